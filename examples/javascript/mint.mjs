@@ -32,7 +32,10 @@ function fallbackSites({ id, neighbours = [], spread = 1 }, callId) {
   return [...equals.slice(first), ...equals.slice(0, first), ...neighbours.slice(spread)];
 }
 
-function edgesNear(sites, home, callId, lane) {
+// Each of a relay's lanes has an equal range of the id's lowest 16 bits.
+const laneOf = (relay, callId) => (Number(callId & 0xffffn) * (relay.lanes ?? 1)) >> 16;
+
+function edgesNear(sites, home, callId) {
   const names = [home, ...fallbackSites(sites.get(home), callId)].slice(0, EDGES_BY_SITE.length);
   return names.flatMap((name, place) => {
     const site = sites.get(name);
@@ -40,7 +43,7 @@ function edgesNear(sites, home, callId, lane) {
     return relays.slice(0, EDGES_BY_SITE[place]).map((relay) => ({
       name: `${name}/${relay.number}`,
       id: { site: site.id, index: relay.number },
-      address: relay.address.replace(/\d+$/, (port) => Number(port) + lane),
+      address: relay.address.replace(/\d+$/, (port) => Number(port) + laneOf(relay, callId)),
       ipv6: relay.ipv6,
       tcp_port: relay.tcp_port,
       web: relay.web,
@@ -116,14 +119,13 @@ async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, va
   const sites = new Map(directory.site.map((site) => [site.name, site]));
   const [call, secret] = [randomBytes(12).toString("hex"), randomBytes(32).toString("base64url")];
   const callId = createHash("sha256").update(call).digest().readBigUInt64BE();
-  const lane = Number(callId % BigInt(directory.lanes ?? 1));
   const cell = ranked(directory.cell ?? [], callId, (cell) => cell.id)[0]?.id ?? null;
   const exp = Math.floor(Date.now() / 1000) + validS;
 
   async function credential(party, home, peerHome) {
     const claims = { call, party, video_kbps: videoKbps, exp, home: sites.get(home).id, peer_home: sites.get(peerHome).id, cell };
     const token = await new SignJWT(claims).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
-    const edges = edgesNear(sites, home, callId, lane);
+    const edges = edgesNear(sites, home, callId);
     return { call, party, token, secret, edges, ice: icePart(iceKey, claims, callId, edges) };
   }
 

@@ -43,12 +43,14 @@ def fallback_sites(home, call_id):
     return equals[first:] + equals[:first] + neighbours[len(equals) :]
 
 
-def edges_near(sites, home, call_id, lane):
+def edges_near(sites, home, call_id):
     for name, count in zip([home, *fallback_sites(sites[home], call_id)], EDGES_BY_SITE):
         site = sites[name]
         ranked = sorted(site.get("relay", []), key=lambda relay: -mix(call_id, site["id"] << 8 | relay["number"]))
         for relay in ranked[:count]:
             host, port = relay["address"].rsplit(":", 1)
+            # Each of a relay's lanes has an equal range of the id's lowest 16 bits.
+            lane = (call_id & 0xFFFF) * relay.get("lanes", 1) >> 16
             yield {
                 "name": f"{name}/{relay['number']}",
                 "id": {"site": site["id"], "index": relay["number"]},
@@ -122,7 +124,6 @@ def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600):
     sites = {site["name"]: site for site in directory["site"]}
     call, secret = secrets.token_hex(12), secrets.token_urlsafe(32)
     call_id = int.from_bytes(hashlib.sha256(call.encode()).digest()[:8], "big")
-    lane = call_id % directory.get("lanes", 1)
     cell = max((cell["id"] for cell in directory.get("cell", [])), key=lambda id: mix(call_id, id), default=None)
 
     def credential(party, home, peer_home):
@@ -136,7 +137,7 @@ def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600):
             "cell": cell,
         }
         token = jwt.encode(claims, issuer, algorithm="EdDSA")
-        edges = list(edges_near(sites, home, call_id, lane))
+        edges = list(edges_near(sites, home, call_id))
         ice = ice_part(ice_key, claims, call_id, edges)
         return {"call": call, "party": party, "token": token, "secret": secret, "edges": edges, "ice": ice}
 

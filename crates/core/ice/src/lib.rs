@@ -40,8 +40,8 @@ use serde::{Deserialize, Serialize};
 use stun_types::message::{IntegrityKey, TransactionId};
 use wire::access::{Down, LONGEST_CALL_S, Up};
 use wire::{
-    Address, Directory, IceClaims, IceKey, Instant, Kind, Leg, Outbox, RelayId, Secret, SiteId, Span,
-    WallClock,
+    Address, Directory, IceClaims, IceKey, Instant, Kind, Lane, LaneId, Leg, Outbox, RelayId, Secret, SiteId,
+    Span, WallClock,
 };
 
 use self::liveness::Liveness;
@@ -152,6 +152,7 @@ pub struct Counters {
 
 /// The ICE agent of one lane of one relay.
 pub struct Agent {
+    lane: Lane,
     sessions: Table,
     shared: Shared,
     keys: Vec<IceKey>,
@@ -159,9 +160,9 @@ pub struct Agent {
 }
 
 impl Agent {
-    /// The agent of relay `me`. The `seed` must be secret, and new at each start.
+    /// The agent of one lane of a relay. The `seed` must be secret, and new at each start.
     pub fn new(
-        me: RelayId,
+        LaneId { relay: me, lane }: LaneId,
         directory: Arc<Directory>,
         fleet_secrets: &[Secret],
         wall_clock: WallClock,
@@ -177,7 +178,7 @@ impl Agent {
             random: ChaCha20Rng::from_seed(seed.0),
         };
         let keys = fleet_secrets.iter().map(IceKey::of_fleet).collect();
-        Self { sessions: Table::default(), shared, keys, wall_clock }
+        Self { lane, sessions: Table::default(), shared, keys, wall_clock }
     }
 
     /// Whether a datagram is for the agent, and not for the trunks that share its port.
@@ -229,6 +230,10 @@ impl Agent {
         let Some(key) = self.verify(check) else { return self.shared.counters.forged_checks += 1 };
         let (claims, unix_time) = (check.claims, self.wall_clock.unix_time(now));
         if unix_time > claims.expires.saturating_add(LONGEST_CALL_S) {
+            return self.shared.counters.expired_checks += 1;
+        }
+        // The credential is from before this relay changed its number of lanes. No media would reach the party here.
+        if !self.lane.carries(claims.leg.call) {
             return self.shared.counters.expired_checks += 1;
         }
         // A party echoes any challenge, so one that is in a call here would validate its address for a forger.

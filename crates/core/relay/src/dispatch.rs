@@ -2,7 +2,7 @@
 
 use routing::{Change, LinkStatus};
 use trunk::{Health, Peer};
-use wire::{Instant, RelayId, SiteId};
+use wire::{Instant, LaneId, RelayId, SiteId};
 
 use crate::links::Link;
 use crate::observe::health_name;
@@ -46,6 +46,9 @@ impl Relay {
         neighbours.on_health(now, relay, health);
         links.reconsider(now, relay, view.me, neighbours);
         out.notice(Notice::Trunk { peer: view.directory.relay_name(relay), health: health_name(health) });
+        if health == Health::Silent {
+            self.share_silence(relay);
+        }
         self.reroute.on_health(now, &mut self.parts.switch(), relay, health);
     }
 
@@ -100,7 +103,9 @@ impl Relay {
         }
         loop {
             while let Some(envelope) = self.next_signal(now) {
-                self.handle_signal(now, envelope);
+                if let Some(envelope) = self.steer_signal(envelope) {
+                    self.handle_signal(now, envelope);
+                }
             }
             if !self.act_for_agent(now) {
                 break;
@@ -110,6 +115,7 @@ impl Relay {
         if changes.is_empty() {
             return;
         }
+        self.share_link_state(changes.iter().any(Change::is_for_the_worse));
         self.edge.on_changes(now, &changes);
         changes.into_iter().for_each(|change| self.handle_change(now, change));
     }
@@ -128,17 +134,17 @@ impl Relay {
         }
     }
 
-    fn handle_signal(&mut self, now: Instant, Envelope { from, signal }: Envelope) {
-        let parts = &mut self.parts;
+    pub(super) fn handle_signal(&mut self, now: Instant, envelope: Envelope) {
+        let (author, Envelope { from, signal, .. }, parts) = (envelope.author(), envelope, &mut self.parts);
         parts.out.counters.signals += 1;
         match signal {
             Signal::Leaving => {
                 self.on_leaving(now, from);
                 self.leader.review(now, &mut self.parts.control());
             }
-            Signal::Local(local) if from.site == parts.view.me.site => self.handle_local(now, from, local),
+            Signal::Local(local) if from.site == parts.view.me.site => self.handle_local(now, author, local),
             Signal::Load(report) => {
-                parts.neighbours.loads.insert(from, (report, now));
+                parts.neighbours.note_load(now, author, report.rescaled(author.lane, parts.view.lane));
                 parts.links.get_mut(from.site).into_iter().for_each(Link::reconsider);
             }
             Signal::StruckOff => parts.neighbours.note_struck_off(now, from),
@@ -154,7 +160,7 @@ impl Relay {
             }
             Signal::Answer { request, short } => self.edge.on_answer(now, parts, from.site, &request, &short),
             Signal::Withdraw(request) => self.leader.on_withdraw(&request),
-            Signal::Refresh(refresh) => self.leader.on_refresh(now, &self.parts.control(), from, refresh),
+            Signal::Refresh(refresh) => self.leader.on_refresh(now, &self.parts.control(), author, refresh),
 
             Signal::LegState(leg_state) => self.edge.on_leg_state(now, parts, leg_state, true),
             Signal::Seek(leg_state) => self.rendezvous.on_seek(now, &mut parts.out, leg_state),
@@ -162,8 +168,7 @@ impl Relay {
             Signal::Ice(message) => parts.webrtc.agent.handle_message(now, from, message),
 
             Signal::Mail { cell, leg, request } => {
-                // Each lane has its own limit, so only the call's own lane may answer.
-                if parts.view.directory.carries(leg.call) && self.fetch_limit.admit(now, leg, &request) {
+                if self.fetch_limit.admit(now, leg, &request) {
                     let reply_to = ReplyTo { edge: from, leg };
                     parts.out.events.push_back(Event::Mail(MailJob { cell, leg, request, reply_to }));
                 } else {
@@ -178,10 +183,11 @@ impl Relay {
         }
     }
 
-    fn handle_local(&mut self, now: Instant, from: RelayId, local: Local) {
+    fn handle_local(&mut self, now: Instant, author: LaneId, local: Local) {
+        let from = author.relay;
         match local {
             Local::Readings(readings) => {
-                self.leader.on_readings(now, &mut self.parts.control(), from, &readings)
+                self.leader.on_readings(now, &mut self.parts.control(), author, &readings)
             }
             Local::Look(far) => {
                 if let Some(link) = self.parts.links.get(far) {
@@ -199,9 +205,10 @@ impl Relay {
             ),
             Local::Lsa(lsa) if self.leader.overrules(now, &self.parts.control(), &lsa) => {}
             Local::Lsa(lsa) => self.distribution.on_lsa(now, &mut self.parts.control(), &lsa),
+            Local::Bandwidth(..) if author == self.parts.view.id() => {}
             Local::Bandwidth(far, report) => {
                 if let Some(bandwidth) = self.parts.links.get_mut(far).and_then(Link::bandwidth) {
-                    bandwidth.handle_report(now, from, report);
+                    bandwidth.handle_report(now, author, report);
                     self.review_link(now, far);
                 }
             }

@@ -9,7 +9,7 @@ use trunk::Quality;
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
 use crate::Steering;
-use crate::links::Bandwidth;
+use crate::links::{Bandwidth, Link};
 use crate::parts::Control;
 use crate::signal::{Local, Signal};
 
@@ -44,7 +44,10 @@ impl Gateway {
         if all {
             self.next_report = now + REPORT_EVERY;
         }
-        let sites = cx.links.iter().filter(|(_, link)| link.is_served);
+        // The first lane speaks for the links that carry no calls.
+        let is_measured =
+            |link: &Link| link.is_served && (cx.view.lane.is_first() || link.bandwidth.is_some());
+        let sites = cx.links.iter().filter(|(_, link)| is_measured(link));
         let mut readings: Vec<_> = sites
             .filter(|&(far, _)| all || only.is_none_or(|only| only == far))
             .filter_map(|(far, _)| self.read(now, cx, far))

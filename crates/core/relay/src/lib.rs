@@ -8,8 +8,8 @@
 //! `leader` it publishes link state and grants reservations, and as a `rendezvous` point it introduces edges to
 //! each other. `parts` holds the state that they share, and `dispatch` passes events to them.
 //!
-//! A *lane* is an independent copy of the overlay, one for each core. A machine runs one [`Relay`] for each lane, and a
-//! call stays in one lane. A *token* is signed by the app's backend, and lets a party ask to join a call. A *ticket* is
+//! A *lane* is the part of a relay that runs on one core, with its own trunks and its share of the calls. A machine runs
+//! one [`Relay`] for each, and `lanes` has what they tell each other. A *token* is signed by the app's backend, and lets a party ask to join a call. A *ticket* is
 //! sealed by an edge, and proves that the call was admitted, so that any other edge can resume it.
 //!
 //! - A dead relay is noticed by its trunk and ranked last in `neighbours`. `links/gateway_choice` then avoids a dead
@@ -25,6 +25,7 @@ mod edge;
 mod fetch_limit;
 mod gateway;
 mod ice_agent;
+mod lanes;
 mod leader;
 mod links;
 mod load;
@@ -53,12 +54,13 @@ pub use self::links::Offload;
 pub use routing::LinkStatus;
 use trunk::{Endpoint, Payloads, Peer};
 use wire::prefetch::in_batches;
-use wire::{Directory, Identity, Instant, Outbox, RelayId, Secret, Span, WallClock, mail};
+use wire::{Directory, Identity, Instant, Lane, LaneId, Outbox, RelayId, Secret, Span, WallClock, mail};
 
 pub use self::census::Census;
 use self::edge::Edge;
 use self::fetch_limit::FetchLimit;
 use self::gateway::Gateway;
+pub use self::lanes::LaneMessage;
 use self::leader::{Leader, LsaDistribution};
 pub use self::load::BUSY_EVERY;
 pub use self::observe::*;
@@ -93,9 +95,11 @@ const LONGEST_DRAIN: Span = Span::from_millis(3_800);
 pub struct Setup {
     /// Which relay it is.
     pub id: RelayId,
+    /// Which of its lanes. They must be as many as the directory says.
+    pub lane: Lane,
     /// Its keys.
     pub identity: Identity,
-    /// The fleet, as one lane sees it.
+    /// The fleet.
     pub directory: Arc<Directory>,
     /// The keys for tickets, shared by all relays. The first encrypts, and any of them decrypts, which allows rotation.
     pub fleet_secrets: Vec<Secret>,
@@ -120,6 +124,10 @@ pub struct Relay {
     fetch_limit: FetchLimit,
     payloads: Payloads,
     socket_wait: SocketWait,
+    /// The sequence number of each site's LSA that the other lanes have been given.
+    shared_seqs: Vec<u64>,
+    /// The last tick at which it had a caller.
+    last_caller: Instant,
     started: Instant,
     now: Instant,
     next_tick: Instant,
@@ -129,16 +137,28 @@ pub struct Relay {
 impl Relay {
     /// Starts a relay.
     pub fn new(now: Instant, setup: Setup) -> Self {
-        let Setup { id, identity, directory, fleet_secrets, policy, unix_time, seed } = setup;
+        let Setup { id, lane, identity, directory, fleet_secrets, policy, unix_time, seed } = setup;
         let random = u64::from_le_bytes(*Secret(seed).derive(b"dice").0.first_chunk().expect("32 bytes"));
-        let endpoint =
-            Endpoint::for_relay(now, id, &identity, directory.clone(), policy.trunk_settings(), seed);
+        let endpoint = Endpoint::for_relay(
+            now,
+            LaneId { relay: id, lane },
+            &identity,
+            directory.clone(),
+            policy.trunk_settings(),
+            seed,
+        );
         let (wall_clock, ice_seed) = (WallClock::read(now, unix_time), Secret(seed).derive(b"ice"));
-        let agent = ice::Agent::new(id, directory.clone(), &fleet_secrets, wall_clock, ice_seed);
+        let agent = ice::Agent::new(
+            LaneId { relay: id, lane },
+            directory.clone(),
+            &fleet_secrets,
+            wall_clock,
+            ice_seed,
+        );
         Self {
             parts: Parts::new(
                 now,
-                View::new(id, directory, policy),
+                View::new(id, lane, directory, policy),
                 endpoint,
                 WebRtc { agent, legs: Default::default() },
             ),
@@ -152,6 +172,8 @@ impl Relay {
             fetch_limit: FetchLimit::default(),
             payloads: Payloads::default(),
             socket_wait: SocketWait::default(),
+            shared_seqs: Vec::new(),
+            last_caller: now,
             started: now,
             now,
             next_tick: now + Span(random % TICK.0),
@@ -269,7 +291,7 @@ impl Relay {
             self.parts.webrtc.agent.deadline(),
             self.leader.deadline(),
             self.distribution.deadline(),
-            self.next_tick,
+            if self.is_asleep() { Instant::NEVER } else { self.next_tick },
         ];
         own.into_iter()
             .fold(self.parts.neighbours.endpoint.deadline().min(self.forwarding_deadline()), Ord::min)
@@ -345,8 +367,16 @@ impl Relay {
         // The gateways of any link that is in use may have changed.
         let in_use = self.parts.links.iter().filter(|(_, link)| link.bandwidth.is_some());
         in_use.map(|(far, _)| far).collect::<Vec<_>>().into_iter().for_each(|far| self.review_link(now, far));
-        self.gateway.report(now, &mut self.parts.control(), None);
-        self.distribution.tick(now, &mut self.parts.control());
+        if !self.parts.ports.is_empty() {
+            self.last_caller = now;
+        }
+        if !self.is_asleep() {
+            self.gateway.report(now, &mut self.parts.control(), None);
+        }
+        if self.parts.view.lane.is_first() {
+            self.distribution.tick(now, &mut self.parts.control());
+            self.share_link_state(false);
+        }
         self.parts.send_messages(now);
         let parts = &mut self.parts;
         parts.load.measure(now, &parts.view, &parts.neighbours, &mut parts.out);

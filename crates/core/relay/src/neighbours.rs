@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use routing::Gateways;
 use trunk::{Endpoint, Health, LinkId, Peer, Quality};
-use wire::{Directory, Instant, Rate, RelayId, STALL, Span};
+use wire::{Directory, Instant, LaneId, Rate, RelayId, STALL, Span};
 
 use crate::load::{self, LoadReport};
 
@@ -75,8 +75,8 @@ pub(crate) struct Neighbours {
     pub siblings: Vec<RelayId>,
     /// The far gateways of the links that this relay serves.
     pub far_gateways: Vec<RelayId>,
-    /// Each neighbour's last load report, and when it came.
-    pub loads: BTreeMap<RelayId, (LoadReport, Instant)>,
+    /// The last load report of each neighbour's lanes that share calls with this one, and when it came.
+    loads: BTreeMap<(RelayId, u8), (LoadReport, Instant)>,
     /// When a trunk last fell silent.
     last_silence: Instant,
     me: RelayId,
@@ -146,11 +146,10 @@ impl Neighbours {
     fn probe_siblings(&mut self, now: Instant) {
         let usual = probe_interval(self.siblings.len(), PROBES_INSIDE_SITE);
         for &sibling in &self.siblings {
-            self.endpoint.link(
-                now,
-                sibling,
-                if self.watched.contains(&sibling) { WATCHED_PROBE } else { usual },
-            );
+            self.endpoint.link(now, sibling, usual);
+            if self.watched.contains(&sibling) {
+                self.endpoint.watch(now, sibling, WATCHED_PROBE);
+            }
         }
     }
 
@@ -205,8 +204,13 @@ impl Neighbours {
 
     /// The load of a neighbour, which is none unless it is busy.
     pub fn load_of(&self, now: Instant, relay: RelayId) -> LoadReport {
-        let fresh = self.loads.get(&relay).filter(|(_, at)| now < *at + load::REPEAT * 5 / 2);
-        fresh.map(|&(report, _)| report).unwrap_or_default()
+        let lanes = self.loads.range((relay, 0)..=(relay, u8::MAX)).map(|(_, heard)| heard);
+        let fresh = lanes.filter(|(_, at)| now < *at + load::REPEAT * 5 / 2);
+        fresh.map(|&(report, _)| report).reduce(LoadReport::max).unwrap_or_default()
+    }
+
+    pub fn note_load(&mut self, now: Instant, from: LaneId, report: LoadReport) {
+        self.loads.insert((from.relay, from.lane.index()), (report, now));
     }
 
     /// The trunk to `relay` has changed its health.

@@ -8,7 +8,7 @@ use wire::{Address, Header, Instant, RelayId, SiteId};
 
 use crate::neighbours::LEADER;
 use crate::signal::{Envelope, Signal};
-use crate::{Census, Counters, Event, Notice};
+use crate::{Census, Counters, Event, LaneMessage, Notice};
 
 pub(crate) enum Message {
     Signal(To, Signal),
@@ -38,6 +38,7 @@ pub(crate) struct Outputs {
     pub headers: Vec<Header>,
     /// Signals that have come for this relay's own roles.
     pub inbox: VecDeque<Envelope>,
+    pub to_lanes: VecDeque<LaneMessage>,
     pub events: VecDeque<Event>,
     pub counters: Counters,
     pub census: Census,

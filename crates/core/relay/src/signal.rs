@@ -4,11 +4,12 @@
 //! is repeated until it is answered or for as long as it is true.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use routing::{Delta, Lsa, Reading, Refresh, ReservationRequest, Resource, Shortage};
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Leg, RelayId, SiteId, TrafficClass, mail};
+use wire::{CellId, Lane, LaneId, Leg, RelayId, SiteId, TrafficClass, mail};
 
 use crate::edge::LegState;
 use crate::links::Report;
@@ -19,6 +20,9 @@ use crate::load::LoadReport;
 pub(crate) struct Envelope {
     pub from: RelayId,
     pub signal: Signal,
+    /// The author's lane.
+    #[serde(default, skip_serializing_if = "Lane::is_only")]
+    pub lane: Lane,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +97,35 @@ struct Head {
 }
 
 impl Envelope {
+    pub fn author(&self) -> LaneId {
+        LaneId { relay: self.from, lane: self.lane }
+    }
+
+    /// Which of the recipient's lanes it is for: those that have any of these keys. It may arrive at any lane.
+    pub fn audience(&self) -> RangeInclusive<u16> {
+        let only = |key| key..=key;
+        match &self.signal {
+            Signal::Answer { request: ReservationRequest { leg, .. }, .. }
+            | Signal::LegState(LegState { leg, .. })
+            | Signal::Seek(LegState { leg, .. })
+            | Signal::Introduce(LegState { leg, .. })
+            | Signal::Mail { leg, .. }
+            | Signal::MailReply { leg, .. }
+            | Signal::Note { leg, .. }
+            | Signal::Ice(ice::Message::Offer { leg, .. } | ice::Message::Lead { leg, .. }) => {
+                only(leg.call.lane_key())
+            }
+            // These are for the lanes that share calls with the author.
+            Signal::Leaving | Signal::Load(_) | Signal::StruckOff | Signal::Ice(ice::Message::Pong(_)) => {
+                self.lane.keys()
+            }
+            Signal::Ice(ice::Message::Ping(_)) => only(*self.lane.keys().start()),
+            Signal::Local(Local::Look(_) | Local::Bandwidth(..)) => 0..=u16::MAX,
+            // Link state and reservation tables are kept by the first lane.
+            _ => only(0),
+        }
+    }
+
     /// Whether `body` is a signal that must come straight from its author, and `via` is another relay. Every hop checks
     /// this, not only the last: otherwise a forgery could be routed through the relay that it names as its author.
     pub fn is_hearsay(body: &[u8], via: RelayId) -> bool {
@@ -156,7 +189,7 @@ mod tests {
             Signal::StruckOff,
             Signal::Directory(vec![1]),
         ] {
-            let body = wire::encode(&Envelope { from, signal });
+            let body = wire::encode(&Envelope { from, signal, lane: Lane::default() });
             assert_eq!([from, other].map(|via| Envelope::is_hearsay(&body, via)), [false, true]);
         }
     }
@@ -167,7 +200,10 @@ mod tests {
             (RelayId { site: SiteId(255), index: 255 }, 1 << 48, LinkMetrics::DOWN);
         let lsa = wire::encode(&Lsa { site: from.site, seq, links: vec![link_metrics; 256] });
         let signal = Signal::SignedLsa { lsa, signature: vec![0; 64] };
-        assert!(wire::encode(&Envelope { from, signal }).len() <= wire::MAX_SEALED);
+        assert!(
+            wire::encode(&Envelope { from, signal, lane: Lane::of(u16::MAX, u8::MAX) }).len()
+                <= wire::MAX_SEALED
+        );
     }
 
     /// `attack/src/targets/overlay.rs` writes signals by their numbers.

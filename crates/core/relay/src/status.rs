@@ -15,7 +15,7 @@ const WARM_UP: Span = Span::from_millis(2_800);
 const LONGEST_WARM_UP: Span = Span::from_secs(15);
 
 impl Relay {
-    /// Whether calls can be placed through this relay.
+    /// Whether calls can be placed through this relay. The first lane answers for what they all share.
     pub fn is_ready(&self) -> bool {
         let (uptime, parts) = (self.now - self.started, &self.parts);
         let sites = || parts.view.directory.sites.keys().copied();
@@ -23,11 +23,14 @@ impl Relay {
             parts.view.table.said(from, to).link_status != routing::LinkStatus::Unknown
                 || !parts.view.directory.has_link(from, to)
         };
+        let is_warm = || {
+            uptime >= WARM_UP
+                && !self.leader.is_resync(self.now)
+                && (uptime >= LONGEST_WARM_UP || sites().all(|from| sites().all(|to| is_known(from, to))))
+        };
         self.draining_since.is_none()
             && !parts.view.is_catching_up
-            && uptime >= WARM_UP
-            && !self.leader.is_resync(self.now)
-            && (uptime >= LONGEST_WARM_UP || sites().all(|from| sites().all(|to| is_known(from, to))))
+            && (!parts.view.lane.is_first() || is_warm())
     }
 
     /// Its state in general.

@@ -3,18 +3,19 @@
 use std::sync::Arc;
 
 use routing::{Planner, SiteBandwidthModel, Table, Topology, Tree};
-use wire::{CallId, CellId, Directory, Path, Rate, RelayId, SiteId, Span};
+use wire::{CallId, CellId, Directory, Lane, LaneId, Path, Rate, RelayId, SiteId, Span};
 
 use crate::Policy;
 
 pub(crate) struct View {
     pub me: RelayId,
+    pub lane: Lane,
     pub directory: Arc<Directory>,
     /// The relay has just started, and its directory may be out of date.
     pub is_catching_up: bool,
     pub policy: Policy,
     pub table: Table,
-    /// What this relay may send in all.
+    /// What this lane may send in all: its share of the relay's rate.
     pub rate: Rate,
     /// The bandwidth model of this site.
     pub bandwidth_model: SiteBandwidthModel,
@@ -35,10 +36,11 @@ impl Cached {
 
 impl View {
     /// Makes an empty view, which must then [follow](Self::follow) the same `directory`.
-    pub fn new(me: RelayId, directory: Arc<Directory>, policy: Policy) -> Self {
+    pub fn new(me: RelayId, lane: Lane, directory: Arc<Directory>, policy: Policy) -> Self {
         let (table, rate, bandwidth_model, signal_paths) = Default::default();
         Self {
             me,
+            lane,
             topology: Topology::new(directory.clone()),
             directory,
             is_catching_up: false,
@@ -52,12 +54,21 @@ impl View {
 
     pub fn follow(&mut self, directory: Arc<Directory>) {
         self.table.grow(directory.sites.last_key_value().map_or(0, |(last, _)| last.index() + 1));
-        self.rate = directory.member(self.me).map_or(self.rate, |me| me.rate);
-        self.bandwidth_model = SiteBandwidthModel::of(&directory, self.me.site);
+        self.rate = directory.member(self.me).map_or(self.rate, |me| me.rate / self.lanes());
+        self.bandwidth_model = SiteBandwidthModel::of(&directory, self.me.site).for_lane(self.lane.count());
         if !Arc::ptr_eq(&self.directory, &directory) {
             self.topology = Topology::new(directory.clone());
         }
         self.directory = directory;
+    }
+
+    pub fn id(&self) -> LaneId {
+        LaneId { relay: self.me, lane: self.lane }
+    }
+
+    /// How many lanes this relay has.
+    pub fn lanes(&self) -> u64 {
+        self.lane.count().into()
     }
 
     pub fn planner(&self) -> Planner<'_> {

@@ -77,6 +77,11 @@ impl SiteBandwidthModel {
         }
     }
 
+    /// The model as one of a relay's `lanes` sees it: its own part of each relay.
+    pub fn for_lane(self, lanes: u8) -> Self {
+        Self { each: self.each / lanes.into(), relays: self.relays * u64::from(lanes), ..self }
+    }
+
     /// The bandwidth reserved on each relay when the site is full and evenly loaded.
     pub fn even_share(&self) -> Rate {
         self.site.capacity / self.relays.max(1)

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Instant, RelayId, Span};
+use wire::{Instant, LaneId, Span};
 
 use crate::{REFRESH, Refresh};
 
@@ -19,7 +19,7 @@ const WINDOW: u32 = 4;
 const MEMORY: Span = Span(REFRESH.0 * 5);
 
 #[derive(Debug, Default)]
-pub(crate) struct Sequence(BTreeMap<RelayId, FromEdge>);
+pub(crate) struct Sequence(BTreeMap<LaneId, FromEdge>);
 
 #[derive(Debug, Default)]
 struct FromEdge {
@@ -44,7 +44,7 @@ impl FromEdge {
 
 impl Sequence {
     /// Takes a refresh, and returns those that can now be recorded, in order.
-    pub fn take(&mut self, now: Instant, edge: RelayId, refresh: Refresh) -> Vec<Refresh> {
+    pub fn take(&mut self, now: Instant, edge: LaneId, refresh: Refresh) -> Vec<Refresh> {
         let from = self.0.entry(edge).or_default();
         if !(1..=WINDOW).contains(&refresh.number.wrapping_sub(from.next))
             || from.early.len() >= WINDOW as usize
@@ -59,7 +59,7 @@ impl Sequence {
     }
 
     /// Returns the refreshes that have timed out waiting for a missing one.
-    pub fn overdue(&mut self, now: Instant) -> Vec<(RelayId, Refresh)> {
+    pub fn overdue(&mut self, now: Instant) -> Vec<(LaneId, Refresh)> {
         self.0.retain(|_, from| now < from.since + MEMORY);
         let mut overdue = Vec::new();
         for (&edge, from) in self.0.iter_mut().filter(|(_, from)| now >= from.since + REORDER_TIMEOUT) {
@@ -82,7 +82,7 @@ mod tests {
 
     #[test]
     fn a_refresh_waits_for_the_one_before_it_but_not_for_long() {
-        let (mut sequence, edge) = (Sequence::default(), RelayId { site: SiteId(0), index: 0 });
+        let (mut sequence, edge) = (Sequence::default(), wire::RelayId { site: SiteId(0), index: 0 }.into());
         let mut take = |number| {
             let passed = sequence.take(Instant(0), edge, Refresh { number, ..Refresh::default() });
             passed.iter().map(|refresh| refresh.number).collect::<Vec<_>>()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Instant, Rate, RelayId, STALL, SiteId, Span};
+use wire::{Instant, LaneId, Rate, RelayId, STALL, SiteId, Span};
 
 use crate::reading::{Reading, distance};
 use crate::{LinkMetrics, LinkStatus, Lsa};
@@ -22,7 +22,7 @@ const NOISE: Span = Span::from_micros(1_250);
 
 #[derive(Debug, Default)]
 struct Link {
-    readings: BTreeMap<RelayId, (Reading, Instant)>,
+    readings: BTreeMap<LaneId, (Reading, Instant)>,
     published: LinkMetrics,
     /// Since when some gateway has been unable to cross it.
     failing_since: Option<Instant>,
@@ -51,9 +51,9 @@ impl Survey {
     }
 
     /// Records a reading. If it shows a failure, returns the gateways that have not reported one, and should check.
-    pub fn record(&mut self, now: Instant, gateway: RelayId, reading: Reading) -> Vec<RelayId> {
+    pub fn record(&mut self, now: Instant, gateway: impl Into<LaneId>, reading: Reading) -> Vec<RelayId> {
         let link = self.links.entry(reading.far).or_default();
-        let before = link.readings.insert(gateway, (reading, now));
+        let before = link.readings.insert(gateway.into(), (reading, now));
         if !before.is_some_and(|(before, _)| has_failed(before.link_metrics, reading.link_metrics)) {
             return Vec::new();
         }
@@ -61,7 +61,9 @@ impl Survey {
             .readings
             .iter()
             .filter(|(_, (other, _))| has_failed(other.link_metrics, reading.link_metrics));
-        unaware.map(|(&other, _)| other).collect()
+        let mut relays: Vec<_> = unaware.map(|(other, _)| other.relay).collect();
+        relays.dedup();
+        relays
     }
 
     /// Updates the published metrics, and returns whether an LSA must be sent at once.
@@ -78,7 +80,7 @@ impl Survey {
         for (&far, link) in &mut self.links {
             // What a gateway said before it fell silent must not count again when it returns.
             link.readings.retain(|&gateway, (reading, at)| {
-                now - *at < READING_LIFETIME && credit(gateway, reading.link_metrics).is_some()
+                now - *at < READING_LIFETIME && credit(gateway.relay, reading.link_metrics).is_some()
             });
             let verdict = link.verdict(now);
             let (before, Some(link_metrics)) = (link.published, link.merge(&credit, capacity(far))) else {
@@ -124,9 +126,9 @@ impl Link {
         capacity: Rate,
     ) -> Option<LinkMetrics> {
         let heard = || {
-            self.readings
-                .iter()
-                .filter_map(|(&from, (reading, _))| Some((credit(from, reading.link_metrics)?, *reading)))
+            self.readings.iter().filter_map(|(&from, (reading, _))| {
+                Some((credit(from.relay, reading.link_metrics)?, *reading))
+            })
         };
         let working = || heard().filter(|(_, reading)| reading.link_metrics.works());
         let Some(best) = working().map(|(credit, _)| credit).min() else {

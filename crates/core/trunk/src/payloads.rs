@@ -12,6 +12,8 @@ pub struct Payload<'a> {
     /// Its priority at a bottleneck.
     pub class: TrafficClass,
     /// A hash of its stream. Streams of one class share a bottleneck equally.
+    ///
+    /// Towards a relay, its upper half is the key that picks the [lane](wire::Lane).
     pub flow: u32,
     /// Whether it is link state, which matters only to [`wire::Purpose`].
     pub link_state: bool,

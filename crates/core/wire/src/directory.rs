@@ -30,11 +30,6 @@ pub struct Directory {
     pub issuers: Vec<PublicKey>,
     /// Where control messages are stored.
     pub cells: BTreeMap<CellId, Cell>,
-    /// How many independent copies of the overlay each relay runs, to use its cores. Lane `n` is at
-    /// the relay's port plus `n`, and has an equal share of every capacity.
-    pub lanes: u8,
-    /// In [one lane's view](Self::lane): that lane, and how many the fleet has.
-    pub view_of: Option<(u8, u8)>,
 }
 
 /// A place with relays.
@@ -57,6 +52,8 @@ pub struct Site {
 pub struct Member {
     /// The address that it advertises. Other relays use no other.
     pub address: SocketAddr,
+    /// How many [lanes](crate::Lane) it runs: one for each core. They listen at consecutive ports, from that of `address`.
+    pub lanes: u8,
     /// A second address for clients, with the same ports.
     pub ipv6: Option<Ipv6Addr>,
     /// Its TCP port for clients, at either address.
@@ -88,11 +85,12 @@ impl Site {
 }
 
 impl Member {
-    /// The entry of the relay that has this `identity`, and no limit on packets.
+    /// The entry of the relay that has this `identity`, one lane, and no limit on packets.
     pub fn new(address: SocketAddr, identity: &Identity, rate: Rate) -> Self {
         let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
         Self {
             address,
+            lanes: 1,
             ipv6: None,
             tcp_port: None,
             exchange_key,
@@ -102,10 +100,15 @@ impl Member {
             web: None,
         }
     }
+
+    /// The address of the lane with this number.
+    pub fn lane_address(&self, lane: u8) -> SocketAddr {
+        SocketAddr::new(self.address.ip(), self.address.port() + u16::from(lane))
+    }
 }
 
 impl Directory {
-    /// A fleet of one lane, whose links are all alike. It has no issuers and no cells.
+    /// A fleet whose links are all alike. It has no issuers and no cells.
     pub fn new(sites: BTreeMap<SiteId, Site>, link_rate: Rate) -> Self {
         Self {
             sites,
@@ -115,14 +118,17 @@ impl Directory {
             risks: BTreeMap::new(),
             issuers: Vec::new(),
             cells: BTreeMap::new(),
-            lanes: 1,
-            view_of: None,
         }
     }
 
     /// The entry for `relay`.
     pub fn member(&self, relay: RelayId) -> Option<&Member> {
         self.sites.get(&relay.site)?.relays.get(&relay.index)
+    }
+
+    /// How many lanes `relay` runs. One that is not listed counts as having one.
+    pub fn lanes(&self, relay: RelayId) -> u8 {
+        self.member(relay).map_or(1, |member| member.lanes)
     }
 
     /// The relays at `site`.
@@ -204,25 +210,6 @@ impl Directory {
         let relay = RelayId { site: self.site_named(site)?, index: index.parse().ok()? };
         self.member(relay).map(|_| relay)
     }
-
-    /// The fleet as one lane sees it: its own ports, and its share of every capacity.
-    pub fn lane(&self, lane: u8) -> Self {
-        let lanes = u64::from(self.lanes.max(1));
-        let mut view = Self { link_rate: self.link_rate / lanes, lanes: 1, ..self.clone() };
-        view.view_of = Some((lane, self.lanes));
-        view.links.values_mut().for_each(|rate| *rate = *rate / lanes);
-        for member in view.sites.values_mut().flat_map(|site| site.relays.values_mut()) {
-            member.address.set_port(member.address.port() + u16::from(lane));
-            member.rate = member.rate / lanes;
-            member.packets = member.packets.map(|packets| packets / lanes);
-        }
-        view
-    }
-
-    /// Whether `call` belongs here. In one lane's view, the calls of other lanes do not.
-    pub fn carries(&self, call: CallId) -> bool {
-        self.view_of.is_none_or(|(lane, lanes)| call.lane(lanes) == lane)
-    }
 }
 
 /// A relay that a caller may attach to.
@@ -251,8 +238,7 @@ impl EdgeHint {
     /// How `call` reaches the relay `id`, if the directory lists it.
     pub fn new(directory: &Directory, id: RelayId, call: CallId) -> Option<Self> {
         let member = directory.member(id)?;
-        let port = member.address.port() + u16::from(call.lane(directory.lanes));
-        let address = SocketAddr::new(member.address.ip(), port);
+        let address = member.lane_address(call.lane(member.lanes));
         let Member { ipv6, tcp_port, exchange_key: key, .. } = *member;
         Some(Self {
             name: directory.relay_name(id),

@@ -47,9 +47,14 @@ impl CallId {
         Self(u64::from_be_bytes(*hash.as_ref().first_chunk().expect("a digest has 32 bytes")))
     }
 
-    /// Which of a fleet's `lanes` carries this call, on every relay that it touches.
+    /// The key that picks its [lane](crate::Lane) at each relay.
+    pub fn lane_key(self) -> u16 {
+        self.0 as u16
+    }
+
+    /// The number of the lane that carries it, at a relay that has so many `lanes`.
     pub fn lane(self, lanes: u8) -> u8 {
-        (self.0 % u64::from(lanes.max(1))) as u8
+        crate::Lane::of(self.lane_key(), lanes).index()
     }
 
     /// The call's hash bucket for load shedding, from 0 to 99. The lowest leave a congested link first.

@@ -21,7 +21,7 @@ pub struct Args {
     /// What each direction between two sites can carry [at first: 1000]
     #[arg(long)]
     link_mbps: Option<f64>,
-    /// How many cores, and consecutive UDP ports, each relay uses [at first: 1]
+    /// How many cores, and consecutive UDP ports, a relay uses, unless its line says otherwise [at first: 1]
     #[arg(long)]
     lanes: Option<u8>,
     /// Let other machines reach the admin API of new relays, each with a token derived from OUT/admin.key

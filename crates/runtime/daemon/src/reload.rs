@@ -16,7 +16,7 @@ pub(crate) fn check(running: &Settings, next: Settings) -> Result<Settings, Prob
     let fixed = [
         ("name", running.id != next.id),
         ("key_file", running.key != next.key),
-        ("lanes", running.listing.directory.lanes != next.listing.directory.lanes),
+        ("lanes", running.member().lanes != next.member().lanes),
         ("listen", old.listen != new.listen),
         ("spare_ports", old.spare_ports != new.spare_ports),
         ("threads", old.threads != new.threads),

@@ -120,7 +120,7 @@ async fn start(settings: Settings, mailboxes: BTreeMap<CellId, Mailbox>) -> Resu
     let lanes = Lanes::start(&settings, &services)?;
     let turn = Turn::start(&settings, services.clock)?;
     let config = &settings.config;
-    info!(name = config.name, listen = %config.listen, admin = %address, lanes = settings.listing.directory.lanes, "started");
+    info!(name = config.name, listen = %config.listen, admin = %address, lanes = settings.member().lanes, "started");
     let node = Arc::new(Node::new(settings, lanes, turn, services));
     open_tcp_port(&node)?;
     tokio::spawn(log::record(node.clone(), to_log));

@@ -124,9 +124,7 @@ impl Settings {
 
     fn check_addresses(&self, document: &Document) -> Result<(), Problem> {
         let Config { listen, ref admin, .. } = self.config;
-        if listen.port() == 0
-            || listen.port().checked_add(u16::from(self.listing.directory.lanes) - 1).is_none()
-        {
+        if listen.port() == 0 || listen.port().checked_add(u16::from(self.member().lanes) - 1).is_none() {
             let remedy = "give a fixed port, with room above it for each lane";
             return Err(document.problem("listen", "the lanes can't listen here", remedy));
         }

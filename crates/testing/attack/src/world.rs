@@ -8,8 +8,8 @@ use caller::{Caller, Checkpoint, Options};
 use relay::{MailJob, Policy, Relay, Setup, Status};
 use trunk::{Endpoint, Peer};
 use wire::{
-    CallId, Credential, Directory, IceKey, Identity, Instant, Invitation, Issuer, LIFETIME, Leg, Outbox,
-    RelayId, Secret, SiteId, Span, VideoRate,
+    CallId, Credential, Directory, IceKey, Identity, Instant, Invitation, Issuer, LIFETIME, Lane, Leg,
+    Outbox, RelayId, Secret, SiteId, Span, VideoRate,
 };
 
 use crate::network::{Datagram, Network};
@@ -80,6 +80,7 @@ impl World {
     /// Starts a relay, in place of whatever was at its address.
     pub fn start(&mut self, id: RelayId) {
         let setup = Setup {
+            lane: Lane::of(0, self.directory.lanes(id)),
             id,
             identity: identity(id),
             directory: self.directory.clone(),

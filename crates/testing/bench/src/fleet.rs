@@ -51,7 +51,7 @@ impl Fleet {
         let mut member = |id: RelayId| {
             let identity = Identity::new(&secret(&root, id));
             let address = (ip(numbers.next().expect("a fleet is small")), PORT).into();
-            (id.index, Member::new(address, &identity, CAPACITY))
+            (id.index, Member { lanes, ..Member::new(address, &identity, CAPACITY) })
         };
         let ids = || (0..relays.len() as u8).map(SiteId);
         let site = |site: SiteId| {
@@ -61,7 +61,7 @@ impl Fleet {
         };
         let issuer = Issuer::new(&root.derive(b"issuer"));
         let (sites, issuers) = (ids().map(site).collect(), vec![issuer.public_key()]);
-        let directory = Directory { issuers, lanes, ..Directory::new(sites, CAPACITY) };
+        let directory = Directory { issuers, ..Directory::new(sites, CAPACITY) };
         let folder = tempfile::tempdir()?;
         Listing { directory: directory.clone(), admin: [].into() }
             .write(&folder.path().join("directory.toml"))?;

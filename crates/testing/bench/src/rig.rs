@@ -112,7 +112,8 @@ impl Rig {
         match role {
             Role::Transit(lanes) => {
                 let fleet = Fleet::new(&[NEIGHBOURS, 1, NEIGHBOURS], lanes)?;
-                let places = (0..NEIGHBOURS).flat_map(|index| (0..lanes).map(move |lane| (index, lane)));
+                let places =
+                    (0..NEIGHBOURS).flat_map(|index| wire::Lane::all(lanes).map(move |lane| (index, lane)));
                 let crews = places.map(|(index, lane)| Neighbours::new(&fleet, index, lane));
                 let load = Load::start(media, crews.collect::<Result<_>>()?)?;
                 Ok(Self { load, servers: vec![fleet.start(program, MIDDLE)?], calls: 0, _fleet: Some(fleet) })

@@ -1,13 +1,11 @@
 //! Stand-ins for the relays on either side of a transit relay: real trunks, with nothing behind them.
 
-use std::sync::Arc;
-
 use anyhow::{Context, Result};
 use daemon::udp::{Inbox, Sender, Socket};
 use trunk::{Endpoint, Health, Payload, Payloads, Peer, Settings};
 use wire::{
-    Address, CallId, Header, Kind, LIFETIME, Leg, Location, MAX_HEADER, Outbox, Party, Path, RelayId, SiteId,
-    Span, TrafficClass,
+    Address, CallId, Header, Kind, LIFETIME, Lane, LaneId, Leg, Location, MAX_HEADER, Outbox, Party, Path,
+    RelayId, SiteId, Span, TrafficClass,
 };
 
 use crate::fleet::Fleet;
@@ -39,14 +37,15 @@ pub struct Neighbours {
 }
 
 impl Neighbours {
-    pub fn new(fleet: &Fleet, index: u8, lane: u8) -> Result<Self> {
-        let directory = Arc::new(fleet.directory.lane(lane));
+    pub fn new(fleet: &Fleet, index: u8, lane: Lane) -> Result<Self> {
+        let directory = &fleet.directory;
         let stand_in = |site| -> Result<_> {
             let (id, seed) = (RelayId { site, index }, daemon::secrets::random().0);
-            let socket = Socket::bind(directory.member(id).context("no such relay")?.address)?;
+            let socket =
+                Socket::bind(directory.member(id).context("no such relay")?.lane_address(lane.index()))?;
             let mut trunks = Endpoint::for_relay(
                 now(),
-                id,
+                LaneId { relay: id, lane },
                 &fleet.identity(id),
                 directory.clone(),
                 Settings::default(),

@@ -25,18 +25,18 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// The fleet of `scenario`, with every key derived from `root` and each relay at its `address`.
+    /// The fleet of `scenario`, with every key derived from `root` and each relay with its `lanes` at its `address`.
     pub fn new(
         scenario: &Scenario,
         root: Secret,
-        lanes: u8,
+        lanes: impl Fn(RelayId) -> u8,
         mut address: impl FnMut(RelayId) -> SocketAddr,
     ) -> Self {
         let world = &scenario.world;
         let issuer = Issuer::new(&root.derive(b"issuer"));
         let mut member = |id: RelayId| {
             let identity = Identity::new(&relay_secret(&root, id));
-            Member::new(address(id), &identity, world.site(id.site).relay_rate)
+            Member { lanes: lanes(id), ..Member::new(address(id), &identity, world.site(id.site).relay_rate) }
         };
         let site = |site: SiteId| {
             let scenario::Site { city, relays, .. } = world.site(site);
@@ -56,8 +56,6 @@ impl Fleet {
             risks: world.risks.iter().map(|risk| (risk.name.clone(), risk.links.clone())).collect(),
             issuers: vec![issuer.public_key()],
             cells: (0..).map(CellId).zip(world.stores.iter().map(|sites| cell(world, sites))).collect(),
-            lanes,
-            view_of: None,
         };
         directory.choose_neighbours(|a, b| world.link(a, b).delay);
         Self { directory: Arc::new(directory), cells: world.stores.clone(), root, issuer }

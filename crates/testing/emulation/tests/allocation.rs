@@ -60,12 +60,24 @@ impl World {
         let scenario = Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap();
         let place = |id: RelayId| id.site.index() * 6 + usize::from(id.index);
         let (fleet, now) =
-            (Fleet::new(&scenario, Secret([1; 32]), 1, |id| address(place(id))), Instant(60_000_000));
+            (Fleet::new(&scenario, Secret([1; 32]), |_| 1, |id| address(place(id))), Instant(60_000_000));
         let start = |id| {
             let (identity, directory) = (Identity::new(&fleet.secret(id)), fleet.directory.clone());
             let (fleet_secrets, policy, seed) =
                 (vec![fleet.fleet_secret()], Policy::default(), [place(id) as u8; 32]);
-            Relay::new(now, Setup { id, identity, directory, fleet_secrets, policy, unix_time: 0, seed })
+            Relay::new(
+                now,
+                Setup {
+                    id,
+                    lane: Default::default(),
+                    identity,
+                    directory,
+                    fleet_secrets,
+                    policy,
+                    unix_time: 0,
+                    seed,
+                },
+            )
         };
         let (relays, (callers, in_flight, outbox)) =
             (fleet.directory.relays().map(start).collect(), Default::default());

@@ -92,7 +92,7 @@ fn remarks(world: &World) -> Vec<String> {
         "Each caller had an address of its own."
     };
     let threads = format!(
-        "Lanes in each relay: {}. Threads for the emulated network: {}, and for the callers: {}.",
+        "Most lanes in a relay: {}. Threads for the emulated network: {}, and for the callers: {}.",
         sizing.lanes,
         usize::from(sizing.lanes) * sizing.switches_per_lane,
         sizing.loadgens,

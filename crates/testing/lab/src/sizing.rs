@@ -33,6 +33,7 @@ const DRAWS: u32 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sizing {
+    /// The most that any relay has, which a relay gets if the scenario does not say.
     pub lanes: u8,
     pub switches_per_lane: usize,
     pub loadgens: usize,
@@ -62,7 +63,7 @@ impl Sizing {
             |load: f64, each: f64, most: usize| ((load / each).ceil() as usize).clamp(1, most.max(1));
         let as_transit = if total > MOST_UNSHARED { threads(total, PER_TRANSIT_LANE, cores / 4) } else { 1 };
         let lanes = threads(busiest_edge, PER_LANE, cores / 4).max(as_transit).min(MAX_LANES.into()) as u8;
-        let lanes = world.lanes.unwrap_or(lanes);
+        let lanes = world.relays().filter_map(|relay| world.lanes(relay)).max().unwrap_or(lanes);
         let has_last_miles = world.profiles.len() > 1;
         let loadgens =
             threads(total * if has_last_miles { LAST_MILE_COST } else { 1.0 }, PER_LOADGEN, cores * 9 / 16);

@@ -118,7 +118,8 @@ impl World {
 
         let addresses = Addresses::claim()?;
         let root = daemon::secrets::random();
-        let mut fleet = Fleet::new(&scenario, root, sizing.lanes, |relay| addresses.advertised(relay, 0));
+        let lanes = |relay| scenario.world.lanes(relay).unwrap_or(sizing.lanes);
+        let mut fleet = Fleet::new(&scenario, root, lanes, |relay| addresses.advertised(relay, 0));
         if options.store == Store::Redb {
             for (cell, sites) in (0..).map(CellId).zip(&scenario.world.stores) {
                 let last = scenario.world.site(sites[0]).relays - 1;

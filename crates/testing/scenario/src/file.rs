@@ -80,6 +80,9 @@ pub struct Site {
     pub name: String,
     pub relays: Option<u8>,
     pub relay_mbps: Option<f64>,
+    /// The lanes of its relays, in order. A list that is too short is repeated.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lanes: Vec<u8>,
 }
 
 /// `[[access]]`.

@@ -28,8 +28,6 @@ pub struct World {
     pub profiles: Vec<Profile>,
     /// The sites of each store cell's nodes.
     pub stores: Vec<Vec<SiteId>>,
-    /// How many cores each relay uses, if the scenario says.
-    pub lanes: Option<u8>,
     /// The share of a core that each relay gets in the simulator, if its host is short of them.
     pub core_share: Option<f64>,
     /// What several links share, in order of name.
@@ -50,6 +48,8 @@ pub struct Site {
     pub relays: u8,
     /// What each of them may send.
     pub relay_rate: Rate,
+    /// How many lanes its relays run, by turns. It is empty if the scenario does not say.
+    lanes: Vec<u8>,
 }
 
 /// One direction between two sites. Both directions are alike.
@@ -162,19 +162,30 @@ impl World {
             .ok_or_else(|| key.unknown("[[access]]", name, names()))
     }
 
+    /// How many lanes `relay` runs, if the scenario says.
+    pub fn lanes(&self, relay: RelayId) -> Option<u8> {
+        self.site(relay.site).lanes.iter().copied().cycle().nth(relay.index.into())
+    }
+
     pub(crate) fn resolve(file: &file::World, atlas: &Atlas) -> Result<Self, Mistake> {
         let key = Key::top("world");
         let cities = pick_cities(&file.sites, &key.at("sites"), atlas)?;
         let relays = at_least_one(&key.at("relays_per_site"), file.relays_per_site)?;
         let relay_rate = key.at("relay_mbps").mbps(file.relay_mbps)?;
-        let site = |&city: &usize| Site { city: atlas.cities[city].clone(), relays, relay_rate };
+        let lanes =
+            Vec::from_iter(file.lanes.map(|lanes| at_least_one(&key.at("lanes"), lanes)).transpose()?);
+        let site = |&city: &usize| Site {
+            city: atlas.cities[city].clone(),
+            relays,
+            relay_rate,
+            lanes: lanes.clone(),
+        };
         let mut world = Self {
             origin: atlas.origin.clone(),
             sites: cities.iter().map(site).collect(),
             access: key.at("access_ms").millis(file.access_ms.unwrap_or(10.0))?,
             profiles: Vec::new(),
             stores: Vec::new(),
-            lanes: file.lanes.map(|lanes| at_least_one(&key.at("lanes"), lanes)).transpose()?,
             core_share: file.core_share.map(|it| key.at("core_share").within(it, 0.001, 1.0)).transpose()?,
             risks: Vec::new(),
             links: Vec::new(),
@@ -222,6 +233,10 @@ impl World {
         let id = self.site_named(&file.name, &key.at("name"))?;
         let site = &mut self.sites[id.index()];
         site.relays = file.relays.map_or(Ok(site.relays), |n| at_least_one(&key.at("relays"), n))?;
+        if !file.lanes.is_empty() {
+            site.lanes =
+                file.lanes.iter().map(|&n| at_least_one(&key.at("lanes"), n)).collect::<Result<_, _>>()?;
+        }
         site.relay_rate = file.relay_mbps.map_or(Ok(site.relay_rate), |n| key.at("relay_mbps").mbps(n))?;
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use emulation::{Dice, Use};
 use scenario::Scenario;
-use wire::{RelayId, SiteId, SourcePort, Span};
+use wire::{RelayId, SiteId, Span};
 
 use crate::Sample;
 use crate::engine::Ferry;
@@ -92,11 +92,6 @@ impl From<SocketAddrV4> for Address {
             _ => Self::Caller(Placement { site, loadgen: first - LOADGENS, number, port: address.port() }),
         }
     }
-}
-
-/// The address from which `relay` sends by `port`.
-pub fn source(relay: RelayId, port: SourcePort) -> SocketAddrV4 {
-    SocketAddrV4::new(*SocketAddrV4::from(Address::Relay(relay)).ip(), RELAY_PORT + u16::from(port.0))
 }
 
 /// The address that a state machine wrote, which it can only have learned from the simulator.

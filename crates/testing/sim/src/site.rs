@@ -6,12 +6,12 @@ use emulation::{Fleet, Host, SiteNet};
 use rayon::prelude::*;
 use relay::{Notice, Policy};
 use scenario::{Scenario, Stalled};
-use wire::{Instant, Outbox, RelayId, SiteId, SourcePort};
+use wire::{Instant, Outbox, RelayId, SiteId};
 
 use crate::Sample;
 use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
 use crate::fluid_model::{FluidModel, Ground};
-use crate::layout::{Address, HALF_SERVICE, Layout, Placement, source, v4};
+use crate::layout::{Address, HALF_SERVICE, Layout, Placement, v4};
 use crate::machine::{Costs, Machine};
 use crate::stalls::Stalls;
 
@@ -28,7 +28,8 @@ const USUAL_OUTPUT: usize = 24;
 /// What one machine did in a tick.
 #[derive(Default)]
 struct Turn {
-    outbox: Outbox,
+    /// One for each lane.
+    outboxes: Vec<Outbox>,
     notices: Vec<Notice>,
     deadline: Instant,
 }
@@ -128,11 +129,11 @@ impl Site {
     fn land(&mut self, envelope: Envelope, datagram: &mut [u8], post: &mut Post) {
         let now = envelope.at.time();
         match envelope.to.into() {
-            // Nobody reads the ports that a relay only sends from.
-            Address::Relay(relay) if envelope.to != source(relay, SourcePort::LISTENING) => {}
             Address::Relay(relay) => {
+                // Nobody reads the ports that a relay only sends from.
+                let Some(lane) = self.machines[usize::from(relay.index)].lane_at(envelope.to) else { return };
                 self.landed += 1;
-                self.touch(relay).deliver(envelope, datagram);
+                self.touch(relay).deliver(lane, envelope, datagram);
             }
             Address::Caller(Placement { site, loadgen, .. }) => {
                 let at = Tick::nearest(now + self.net.access());
@@ -151,7 +152,9 @@ impl Site {
     fn advance(&mut self, now: Tick, due: &[usize]) {
         let is_busy = std::mem::take(&mut self.landed) >= BUSY_TICK;
         let run = |machine: &mut Machine, turn: &mut Turn| {
-            turn.deadline = machine.advance(now.time(), &mut turn.outbox, |notice| turn.notices.push(notice));
+            turn.outboxes.resize_with(machine.lanes.into(), Outbox::default);
+            turn.deadline =
+                machine.advance(now.time(), &mut turn.outboxes, |notice| turn.notices.push(notice));
         };
         if is_busy && self.shares_work {
             let all = self.machines.par_iter_mut().zip(&mut self.turns).enumerate();
@@ -167,10 +170,17 @@ impl Site {
         let (mut turn, mut copy) = (std::mem::take(&mut self.turns[index]), std::mem::take(&mut self.copy));
         let relay = RelayId { site: self.id, index: index as u8 };
         self.alarms.set(index, Tick::not_before(turn.deadline).max(now.next()));
-        for (port, to, datagram) in turn.outbox.with_ports() {
-            datagram.clone_into(&mut copy);
-            let envelope = Envelope { at: now, from: source(relay, port), to: v4(to) };
-            self.send(now, Host::Relay(relay), envelope, &mut copy, post);
+        for (lane, outbox) in (0..=u8::MAX).zip(&mut turn.outboxes) {
+            for (port, to, datagram) in outbox.with_ports() {
+                datagram.clone_into(&mut copy);
+                let envelope =
+                    Envelope { at: now, from: self.machines[index].source(lane, port), to: v4(to) };
+                self.send(now, Host::Relay(relay), envelope, &mut copy, post);
+            }
+            if outbox.len() > USUAL_OUTPUT {
+                *outbox = Outbox::default();
+            }
+            outbox.clear();
         }
         self.with_fluid_model(now, post, |fluid_model, ground| {
             if !turn.notices.is_empty() {
@@ -179,10 +189,6 @@ impl Site {
             fluid_model.obey(ground, index);
         });
         self.notices.extend(turn.notices.drain(..).map(|notice| (now.time(), relay, notice)));
-        if turn.outbox.len() > USUAL_OUTPUT {
-            turn = Turn::default();
-        }
-        turn.outbox.clear();
         (self.turns[index], self.copy) = (turn, copy);
     }
 

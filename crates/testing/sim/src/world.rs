@@ -53,7 +53,9 @@ impl World {
         let world = &scenario.world;
         let root = Secret([0; 32]).derive(&scenario.seed.to_be_bytes());
         let address = |relay| SocketAddrV4::from(Address::Relay(relay)).into();
-        let fleet = Arc::new(Fleet::new(scenario, root, 1, address));
+        // The fluid model and the plain forwarder know nothing of lanes.
+        let lanes = |relay| world.lanes(relay).filter(|_| sample.is_all() && !scenario.plain).unwrap_or(1);
+        let fleet = Arc::new(Fleet::new(scenario, root, lanes, address));
         let layout = Arc::new(Layout::new(scenario, sample));
 
         let share_work = threads > 1 && world.sites.iter().any(|site| site.relays >= LARGE_SITE);
@@ -119,12 +121,12 @@ impl World {
         })
     }
 
-    /// The relays that are neither dead nor paused, each with what its clock reads.
+    /// The lanes of the relays that are neither dead nor paused, each with what its clock reads.
     pub fn running(&mut self) -> impl Iterator<Item = (RelayId, &mut Relay, Instant)> {
         let now = self.now();
-        self.sites().flat_map(|site| &mut site.machines).filter_map(move |machine| {
+        self.sites().flat_map(|site| &mut site.machines).flat_map(move |machine| {
             let id = machine.id;
-            machine.running(now).map(|(relay, reading)| (id, relay, reading))
+            machine.running_lanes(now).map(move |(relay, reading)| (id, relay, reading))
         })
     }
 

@@ -62,7 +62,14 @@ fn media_is_back_within_a_second_after_a_transit_relay_is_killed_and_after_a_lin
 #[test]
 fn a_small_sweep_breaks_no_promise() {
     let mut trials = Vec::new();
-    sweep(Worlds::Basic, 0..24, Atlas::built_in(), Policy::default(), 2, |trial| trials.push(trial));
+    sweep(
+        |seed| Worlds::Basic.invent(seed, Atlas::built_in()),
+        0..24,
+        Atlas::built_in(),
+        Policy::default(),
+        2,
+        |trial| trials.push(trial),
+    );
     let failed: Vec<_> = trials.iter().filter(|trial| !trial.failures.is_empty()).collect();
     assert!(failed.is_empty(), "replay with `meshline sim sweep --seeds 24`: {failed:#?}");
     assert!((0..4).all(|promise| trials.iter().any(|trial| trial.exercised[promise])));

@@ -57,6 +57,11 @@ impl ClientSession {
         let (leg, guessed_home) = (claims.ok()?.leg(), home);
         let is_offered = |site: &_| parts.view.directory.edge_sites(home, leg.call).any(|it| it == *site);
         let homes = [measured.filter(is_offered).unwrap_or(home), peer_home];
+        // The credential is from before this relay changed its number of lanes. No media would reach the caller here.
+        if !parts.view.lane.carries(leg.call) {
+            parts.out.counters.strays += 1;
+            return None;
+        }
         let is_stray = !is_fleets && !parts.view.directory.is_near(home, leg.call, parts.view.me);
         let video_limit = video_kbps.min(VideoRate::MOST);
         let pass =

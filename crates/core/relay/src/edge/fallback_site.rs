@@ -21,7 +21,8 @@ impl CallLeg {
     /// Whether this edge's callers would overload the link to this leg's fallback site, if they all failed over to it.
     pub fn is_fallback_site_narrow(&self, cx: &Context) -> bool {
         let usable = |site| cx.view.directory.capacity(self.pass.homes[0], site).scaled(FITTING);
-        self.fallback_site(cx).is_some_and(|site| cx.edge_state.load.staying() > usable(site))
+        self.fallback_site(cx)
+            .is_some_and(|site| cx.edge_state.load.staying() * cx.view.lanes() > usable(site))
     }
 
     /// Advises the caller of a better fallback site, repeatedly until its edge and standby show that it has moved.

@@ -34,7 +34,7 @@ impl StartupCopies {
         if view.policy.protection != Protection::Mixed || edge_state.next_startup_copies >= *now + SAVED {
             return Self::default();
         }
-        let links = backup.links().map(|(from, to)| view.directory.capacity(from, to));
+        let links = backup.links().map(|(from, to)| view.directory.capacity(from, to) / view.lanes());
         let has_video =
             video.is_some() && links.chain([view.rate]).all(|rate| rate >= video.wire_rate() * LEAST_STREAMS);
         edge_state.next_startup_copies =

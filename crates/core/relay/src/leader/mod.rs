@@ -14,7 +14,7 @@ use routing::{
     LinkMetrics, LinkStatus, Lsa, REFRESH, Reading, Refresh, ReservationRequest, ReservationTable, Resource,
     Survey,
 };
-use wire::{Identity, Instant, RelayId, SiteId, Span};
+use wire::{Identity, Instant, LaneId, RelayId, SiteId, Span};
 
 pub(crate) use self::distribution::LsaDistribution;
 use self::graceful_restart::GracefulRestart;
@@ -87,7 +87,7 @@ impl Leader {
 
     /// Starts or ends a term as leader, according to the health of this site's other relays.
     pub fn review(&mut self, now: Instant, cx: &mut Control) {
-        let leading = cx.neighbours.leader(now) == cx.view.me;
+        let leading = cx.view.lane.is_first() && cx.neighbours.leader(now) == cx.view.me;
         if leading != self.is_leading() {
             self.hand_over(now, cx);
             self.term = leading.then(|| Term::new(now, cx));
@@ -118,7 +118,7 @@ impl Leader {
         }
     }
 
-    pub fn on_readings(&mut self, now: Instant, cx: &mut Control, gateway: RelayId, readings: &[Reading]) {
+    pub fn on_readings(&mut self, now: Instant, cx: &mut Control, gateway: LaneId, readings: &[Reading]) {
         let Some(term) = &mut self.term else { return };
         for &reading in readings {
             for other in term.survey.record(now, gateway, reading) {
@@ -191,7 +191,7 @@ impl Leader {
         }
     }
 
-    pub fn on_refresh(&mut self, now: Instant, cx: &Control, edge: RelayId, refresh: Refresh) {
+    pub fn on_refresh(&mut self, now: Instant, cx: &Control, edge: LaneId, refresh: Refresh) {
         if let Some(term) = &mut self.term {
             term.reservation_table.apply_refresh(now, cx.view.me.site, edge, refresh, &cx.view.directory);
         }

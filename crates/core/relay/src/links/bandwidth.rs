@@ -3,10 +3,11 @@
 //! The [`Estimator`] gives one rate for the whole link. That sets this gateway's [share](super::shares) in the
 //! scheduler, the calls that must leave ([`Shedding`]), and what the site's leader may admit. A link's gateways
 //! exchange [`Report`]s so that all have the same estimate and see the same load, but only while it matters.
+//! Each lane of a gateway takes part in that as a gateway of its own.
 
 use routing::{BANDS, Offered, Pressure, Shedding};
 use trunk::{Estimator, Feedback, LinkLoad, Load, Meter};
-use wire::{Instant, Rate, RelayId, Span, TrafficClass};
+use wire::{Instant, LaneId, Rate, RelayId, Span, TrafficClass};
 
 use super::Report;
 use super::shares::{self, Declared};
@@ -17,7 +18,7 @@ const FILL: f64 = 0.99;
 /// A gateway requests a larger share when its queueing delay exceeds this.
 const SHORT: Span = Span::from_millis(5);
 
-/// Reports are at least this far apart for each sibling, so that a wide link costs a gateway no more than a narrow one.
+/// Reports are at least this far apart for each relay that gets them, so that a wide link costs a gateway no more than a narrow one.
 const REPORT_SPACING: Span = Span::from_millis(5);
 
 /// The time between reports while a link is limited and nothing changes, and the age at which a report is stale.
@@ -39,6 +40,7 @@ const PACKET_HEADERS: usize = 24;
 pub(crate) struct Situation<'a> {
     pub load: LinkLoad,
     pub queued_bytes: u64,
+    pub me: RelayId,
     /// The link's other gateways, and the time up to which they have all acknowledged what they were sent.
     pub siblings: &'a [RelayId],
     pub acknowledged: Instant,
@@ -60,9 +62,11 @@ pub(crate) struct Decision {
 
 #[derive(Default)]
 pub(crate) struct Bandwidth {
+    /// How many lanes this relay has.
+    lanes: u8,
     estimator: Estimator,
     declared: Declared,
-    heard: Vec<(RelayId, Instant, Report)>,
+    heard: Vec<(LaneId, Instant, Report)>,
     reported: Instant,
     /// Since the last report: whether the estimate has changed, and whether a sibling has requested a report.
     has_news: bool,
@@ -83,8 +87,8 @@ pub(crate) struct Bandwidth {
 }
 
 impl Bandwidth {
-    pub fn new(capacity: Rate) -> Self {
-        let mut bandwidth = Self { available: capacity, ..Self::default() };
+    pub fn new(capacity: Rate, lanes: u8) -> Self {
+        let mut bandwidth = Self { lanes, available: capacity, ..Self::default() };
         bandwidth.set_capacity(capacity);
         bandwidth
     }
@@ -116,10 +120,10 @@ impl Bandwidth {
         let offloaded = self.offloaded();
         let load = || {
             let (LinkLoad { sent, sent_to_callers, .. }, fresh) = (load(), fresh(&self.heard, now));
-            let unheard = active.saturating_sub(fresh.clone().count()) as u64;
+            let unheard = unheard(active, self.lanes, fresh.clone().map(|(from, _)| from)) as u64;
             Load {
                 own: sent - sent_to_callers,
-                others: fresh.map(|report| report.sent).sum::<Rate>()
+                others: fresh.map(|(_, report)| report.sent).sum::<Rate>()
                     + (sent + offloaded) * unheard
                     + sent_to_callers
                     + offloaded,
@@ -143,15 +147,17 @@ impl Bandwidth {
         self.estimator.note_silence();
     }
 
-    pub fn handle_report(&mut self, now: Instant, sibling: RelayId, report: Report) {
+    pub fn handle_report(&mut self, now: Instant, from: LaneId, report: Report) {
         self.estimator.adopt(now, report.estimate);
         self.is_asked |= report.wants_answer;
-        self.heard.retain(|&(other, ..)| other != sibling);
-        self.heard.push((sibling, now, report));
+        let is_current = |other: LaneId| other.relay != from.relay || other.lane.count() == from.lane.count();
+        self.heard.retain(|&(other, ..)| other != from && is_current(other));
+        self.heard.push((from, now, report));
     }
 
     pub fn review(&mut self, now: Instant, situation: &Situation) -> Decision {
-        self.heard.retain(|(sibling, ..)| situation.siblings.contains(sibling));
+        self.heard
+            .retain(|(from, ..)| from.relay == situation.me || situation.siblings.contains(&from.relay));
         let has_overflowed = self.shed(now, situation);
         let report = self.report(now, situation);
         let rate = self.share(now, situation);
@@ -233,9 +239,10 @@ impl Bandwidth {
     /// The load of all the gateways. Siblings that have not reported yet are taken to have as much as this one.
     fn pressure(&self, now: Instant, situation: &Situation) -> Pressure {
         let own = self.own_load(now, situation.load.overhead);
-        let theirs = fresh(&self.heard, now).filter_map(|report| report.load.as_deref().copied());
-        let unheard = situation.siblings.len().saturating_sub(theirs.clone().count());
-        let all = theirs.chain(std::iter::repeat_n(own, unheard));
+        let theirs =
+            fresh(&self.heard, now).filter_map(|(from, report)| Some((from, *report.load.as_deref()?)));
+        let unheard = unheard(situation.siblings.len(), self.lanes, theirs.clone().map(|(from, _)| from));
+        let all = theirs.map(|(_, load)| load).chain(std::iter::repeat_n(own, unheard));
         let (offered, stuck) = all.fold(own, |sum, one| (sum.0.plus(one.0), sum.1 + one.1));
         Pressure { offered, stuck, can_leave: situation.can_leave }
     }
@@ -255,7 +262,7 @@ impl Bandwidth {
             std::array::from_fn(|class| self.heard.iter().map(|(.., report)| report.needs[class]).sum());
         let rate = self.estimator.sending_rate(now).min(self.enough.max(self.available)).scaled(FILL);
         let mine = self.declared.needs(situation.acknowledged);
-        shares::share(rate, mine, theirs, situation.siblings.len() + 1)
+        shares::share(rate, mine, theirs, (situation.siblings.len() + 1) * usize::from(self.lanes))
     }
 
     /// A report, if one is due.
@@ -265,15 +272,15 @@ impl Bandwidth {
         let wants_answer = self.has_news || is_short || self.estimator.is_suspicious();
         let is_wanted =
             wants_answer || self.is_asked || (self.is_limited() && now >= self.reported + REPORT_INTERVAL);
-        let may_report =
-            self.declared.is_confirmed() && now >= self.reported + REPORT_SPACING * siblings.len() as u64;
+        let relays_told = siblings.len() as u64 + u64::from(self.lanes > 1);
+        let may_report = self.declared.is_confirmed() && now >= self.reported + REPORT_SPACING * relays_told;
         if !(self.has_news || (is_wanted && may_report)) {
             return None;
         }
         let is_alert = self.is_limited()
             || self.estimator.is_suspicious()
             || (self.is_asked
-                && fresh(&self.heard, now).any(|report| report.wants_answer && report.load.is_some()));
+                && fresh(&self.heard, now).any(|(_, report)| report.wants_answer && report.load.is_some()));
         (self.reported, self.has_news, self.is_asked) = (now, false, false);
         self.declared.declare(now, load.needs);
         Some(Report {
@@ -286,8 +293,20 @@ impl Bandwidth {
     }
 }
 
-fn fresh(heard: &[(RelayId, Instant, Report)], now: Instant) -> impl Iterator<Item = &Report> + Clone {
-    heard.iter().filter(move |(_, at, _)| now < *at + REPORT_LIFETIME).map(|(.., report)| report)
+fn fresh(
+    heard: &[(LaneId, Instant, Report)],
+    now: Instant,
+) -> impl Iterator<Item = (LaneId, &Report)> + Clone {
+    heard
+        .iter()
+        .filter(move |(_, at, _)| now < *at + REPORT_LIFETIME)
+        .map(|(from, _, report)| (*from, report))
+}
+
+/// How much of this relay and of so many `siblings` has not been `heard` from, counted in lanes of this one's size.
+fn unheard(siblings: usize, lanes: u8, heard: impl Iterator<Item = LaneId>) -> usize {
+    let relays_heard: f64 = heard.map(|from| 1.0 / f64::from(from.lane.count())).sum();
+    ((siblings as f64 + 1.0 - relays_heard) * f64::from(lanes) - 1.0).round() as usize
 }
 
 /// The offloaded media on one link that counts as one gateway's. It adds to the link's load like any other.

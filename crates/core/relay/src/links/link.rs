@@ -2,12 +2,12 @@
 
 use routing::{Gateways, SiteBandwidthModel};
 use trunk::Quality;
-use wire::{Directory, Instant, Rate, RelayId, SiteId};
+use wire::{Instant, Rate, RelayId, SiteId};
 
 use super::Bandwidth;
 use super::round_robin::RoundRobin;
 use crate::neighbours::{Neighbours, Tier};
-use crate::view::Cached;
+use crate::view::{Cached, View};
 
 /// How many different detours a link's traffic is spread over.
 pub(crate) const DETOURS: usize = 4;
@@ -17,6 +17,8 @@ pub(crate) struct Link {
     pub near: Gateways,
     pub far: Gateways,
     pub capacity: Rate,
+    /// How many lanes this relay has.
+    lanes: u8,
     /// The bandwidth that each far gateway can reserve, if all relays of the far site are gateways.
     pub(super) far_capacity: Rate,
     /// Whether this relay is one of its gateways.
@@ -29,14 +31,16 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(super) fn follow(&mut self, directory: &Directory, me: RelayId, far: SiteId) {
+    pub(super) fn follow(&mut self, view: &View, far: SiteId) {
+        let (directory, me) = (&*view.directory, view.me);
+        self.lanes = view.lane.count();
         if far != me.site {
             self.near = Gateways::of(directory, me.site, far);
             let rank = self.near.ranked.iter().position(|&near| near == me);
             self.far = Gateways::of(directory, far, me.site).facing(rank.unwrap_or(0));
             self.capacity = directory.capacity(me.site, far);
             if self.far.whole_site {
-                self.far_capacity = SiteBandwidthModel::of(directory, far).each;
+                self.far_capacity = SiteBandwidthModel::of(directory, far).for_lane(self.lanes).each;
             }
             self.is_served = rank.is_some() && !self.far.ranked.is_empty();
             self.bandwidth.take_if(|_| !self.is_served);
@@ -56,7 +60,7 @@ impl Link {
 
     /// Its bandwidth, if this relay is one of its gateways.
     pub fn bandwidth(&mut self) -> Option<&mut Bandwidth> {
-        let new = || Box::new(Bandwidth::new(self.capacity));
+        let new = || Box::new(Bandwidth::new(self.capacity, self.lanes));
         self.is_served.then(|| &mut **self.bandwidth.get_or_insert_with(new))
     }
 

@@ -51,7 +51,7 @@ impl Links {
         // It never shrinks: packets may still be waiting for the link to a site that has been removed.
         self.by_site.resize_with(view.table.lsas().len().max(self.by_site.len()), Link::default);
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut self.by_site) {
-            link.follow(&view.directory, view.me, far);
+            link.follow(view, far);
         }
     }
 
@@ -178,6 +178,7 @@ impl Links {
         let situation = Situation {
             load: neighbours.endpoint.link_load(now, id),
             queued_bytes: neighbours.endpoint.queued_bytes(id),
+            me: view.me,
             siblings: &siblings,
             acknowledged,
             can_leave,
@@ -193,12 +194,17 @@ impl Links {
             probed.filter(|_| decision.probes).map(Peer::Relay),
         );
         // An idle gateway has next to no share, and must still be able to probe.
-        neighbours.endpoint.space_probes(id, bandwidth.available() / (siblings.len() as u64 + 1));
+        neighbours
+            .endpoint
+            .space_probes(id, bandwidth.available() / ((siblings.len() as u64 + 1) * view.lanes()));
         let is_limited = bandwidth.is_limited();
         self.limited.extend(is_limited.then_some(far));
         self.changed.extend((bandwidth.shed_percent() != shed_before).then_some(far));
         for (&sibling, report) in siblings.iter().zip(decision.report.iter().cycle()) {
             out.tell_neighbour(sibling, Signal::Local(Local::Bandwidth(far, report.clone())));
+        }
+        if let Some(report) = decision.report.filter(|_| !view.lane.is_only()) {
+            out.tell(view.me, Signal::Local(Local::Bandwidth(far, report)));
         }
         decision.has_overflowed && can_leave
     }

@@ -104,7 +104,8 @@ impl Switch<'_> {
     }
 
     fn is_backlogged(&self, next: SiteId) -> bool {
-        let even_share = |link: &Link| link.capacity / (link.active_siblings() as u64 + 1);
+        let even_share =
+            |link: &Link| link.capacity / ((link.active_siblings() as u64 + 1) * self.view.lanes());
         let long = self.links.get(next).map_or(0, |link| even_share(link).bytes_in(LONG_QUEUE));
         self.neighbours.endpoint.queued_bytes(LinkId::to_site(next)) > long
     }

@@ -29,14 +29,14 @@ impl Packet<'_> {
         routing::flow(key, self.header.path.sites()[0])
     }
 
-    /// The scheduler's key for fair queueing. It is the same for all packets of one stream.
+    /// The trunk's [flow](Payload::flow). It is the same for all packets of one stream.
     fn stream(&self) -> u32 {
-        let sender = match self.header.to {
-            Address::Caller(leg, _) => leg.call.0 ^ leg.party as u64,
-            Address::Relay(index) => index.into(),
-            Address::Role(key) => key,
+        let (lane_key, sender) = match self.header.to {
+            Address::Caller(leg, _) => (leg.call.lane_key(), leg.call.0 ^ leg.party as u64),
+            Address::Relay(index) => (0, index.into()),
+            Address::Role(key) => (0, key),
         };
-        wire::mix(sender, self.header.kind as u64) as u32
+        u32::from(lane_key) << 16 | u32::from(wire::mix(sender, self.header.kind as u64) as u16)
     }
 
     /// This packet in its protection class, for a second copy or a path where nothing is reserved for it.

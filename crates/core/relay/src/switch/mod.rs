@@ -80,7 +80,7 @@ impl Switch<'_> {
         header.link_state = signal.is_link_state() && !matches!(to, To::Neighbour(_));
         // Control for a neighbour is repeated anyway. Best effort has to wait its turn.
         let deadline = if header.class == TrafficClass::Control { now } else { now + SIGNAL_PATIENCE };
-        let body = wire::encode(&Envelope { from: me, signal });
+        let body = wire::encode(&Envelope { from: me, signal, lane: self.view.lane });
         let packet = Packet { header, sent_at: now.into(), body: &body, via: me };
         let fate = match to {
             To::Neighbour(neighbour) => self.pass(now, neighbour, packet, deadline),

@@ -52,7 +52,14 @@ fn fetching_at_every_edge_and_leaving_before_the_answers_draws_no_more_than_one_
 
 #[test]
 fn only_the_calls_own_lane_answers_its_fetches() {
-    let mut world = World::new(Directory { lanes: 2, ..fleet() }.lane(0));
+    let mut directory = fleet();
+    directory
+        .sites
+        .values_mut()
+        .flat_map(|site| site.relays.values_mut())
+        .for_each(|member| member.lanes = 2);
+    // It runs only the first lane of each relay.
+    let mut world = World::new(directory);
     let mut answered = [0, 0];
     for _ in 0..16 {
         let [credential, _] = world.mint(VideoRate::NONE, [0, 1]);

@@ -13,7 +13,7 @@ mod warm_up;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wire::{Directory, Instant, Leg, Rate, RelayId, SiteId, Span};
+use wire::{Directory, Instant, LaneId, Leg, Rate, SiteId, Span};
 
 use crate::sequence::Sequence;
 use crate::{BandwidthModel, Demand, REFRESH, Refresh, ReservationRequest, Resource, Shortage, Table};
@@ -59,7 +59,7 @@ impl Grant {
 #[derive(Debug, Default)]
 pub struct ReservationTable {
     totals: BTreeMap<Resource, Demand>,
-    refresh: BTreeMap<(RelayId, Resource), (Demand, Instant)>,
+    refresh: BTreeMap<(LaneId, Resource), (Demand, Instant)>,
     sequence: Sequence,
     /// Resources that are over half full, or have been since [`Self::find_tight`].
     tight: BTreeSet<Resource>,
@@ -142,21 +142,22 @@ impl ReservationTable {
         }
     }
 
-    /// Records what `edge` holds at `site`. These calls are already admitted, so it is never refused.
+    /// Records what one lane of an `edge` holds at `site`. These calls are already admitted, so it is never refused.
     pub fn apply_refresh(
         &mut self,
         now: Instant,
         site: SiteId,
-        edge: RelayId,
+        edge: impl Into<LaneId>,
         refresh: Refresh,
         directory: &Directory,
     ) {
+        let edge = edge.into();
         for refresh in self.sequence.take(now, edge, refresh) {
             self.record(now, site, edge, refresh, directory);
         }
     }
 
-    fn record(&mut self, now: Instant, site: SiteId, edge: RelayId, refresh: Refresh, directory: &Directory) {
+    fn record(&mut self, now: Instant, site: SiteId, edge: LaneId, refresh: Refresh, directory: &Directory) {
         for (resource, demand) in refresh.demands {
             let demand = demand.with_shared_risks(resource, directory);
             self.totals.entry(resource).or_default().adjust(&demand, 1);

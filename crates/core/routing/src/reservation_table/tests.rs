@@ -1,6 +1,6 @@
 //! Tests of one site leader, and of the edges that request bandwidth from it.
 
-use wire::{CallId, Identity, Member, Party, Path, Route, Secret, Site, VideoRate};
+use wire::{CallId, Identity, Member, Party, Path, RelayId, Route, Secret, Site, VideoRate};
 
 use super::*;
 use crate::{Gateways, LocalReservations, Requester, Reservation, Stream};

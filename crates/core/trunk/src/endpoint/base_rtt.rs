@@ -2,11 +2,20 @@
 //!
 //! A session that starts behind a standing queue can't measure it, but an older one at either end may have.
 
-use wire::{BaseRtt, Instant, RelayId, SiteId};
+use serde::{Deserialize, Serialize};
+use wire::{BaseRtt, Instant, Lane, RelayId, SiteId};
 
 use super::Endpoint;
 use crate::session::Session;
 use crate::{AccessId, Peer};
+
+/// What each of two relays tells the other in their handshake.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Introduction {
+    /// A trunk is made only if this is a lane that the other's directory leads it to expect.
+    pub lane: Lane,
+    base_rtt: Option<BaseRtt>,
+}
 
 impl Endpoint {
     /// The base RTT of the link to `site`, merged from all trunks to it, including silent ones.
@@ -31,16 +40,22 @@ impl Endpoint {
         }
     }
 
-    /// The encoded base RTT to send to `peer` in a handshake. It is empty for a caller.
-    pub(super) fn base_rtt_message(&self, peer: Option<RelayId>) -> Vec<u8> {
-        let base = peer.and_then(|peer| self.base_rtt_to(peer.site));
-        base.map(|base| wire::encode(&base)).unwrap_or_default()
+    /// The encoded [`Introduction`] for `peer`. It is empty for a caller.
+    pub(super) fn introduction(&self, peer: Option<RelayId>) -> Vec<u8> {
+        let Some((own, peer)) = self.relay.as_ref().zip(peer) else { return Vec::new() };
+        wire::encode(&Introduction { lane: own.lane, base_rtt: self.base_rtt_to(peer.site) })
     }
 
-    /// Initialises the base RTT of a new `session` from this end's measurements and the peer's handshake `message`.
-    pub(super) fn seed_base_rtt(&self, now: Instant, session: &mut Session, peer: Peer, message: &[u8]) {
+    /// Initialises the base RTT of a new `session` from this end's measurements and the peer's.
+    pub(super) fn seed_base_rtt(
+        &self,
+        now: Instant,
+        session: &mut Session,
+        peer: Peer,
+        theirs: &Introduction,
+    ) {
         let Peer::Relay(relay) = peer else { return };
-        for base in [wire::decode(message).ok(), self.base_rtt_to(relay.site)].into_iter().flatten() {
+        for base in [theirs.base_rtt, self.base_rtt_to(relay.site)].into_iter().flatten() {
             session.clock.learn(now, base);
         }
     }

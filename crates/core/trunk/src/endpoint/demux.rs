@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use wire::{Instant, MAX_DATAGRAM, Purpose};
+use wire::{Instant, LaneId, MAX_DATAGRAM, Purpose};
 
 use super::Endpoint;
 use crate::format::{DATAGRAM_OVERHEAD, Unsealed, session_of};
@@ -128,7 +128,10 @@ impl Endpoint {
         let offer = self.responder.offers.remove(&id)?;
         self.responder.accept_queue.forgive();
         let slot = match offer.peer {
-            Peer::Relay(relay) => self.trunk_to(now, relay)?,
+            Peer::Relay(relay) => {
+                self.add_trunks_to(now, relay);
+                self.trunks.find_lane(LaneId { relay, lane: offer.lane })?
+            }
             Peer::Access(access) => access.slot,
         };
         self.install(now, slot, offer.session);
@@ -139,7 +142,6 @@ impl Endpoint {
         self.end_dial(slot);
         self.sessions.insert(session.id, slot);
         let trunk = &mut self.trunks[slot];
-        session.set_idle_probe(trunk.idle_probe);
         (session.link, session.compression.alias) = (trunk.link, trunk.alias);
         (trunk.began, trunk.since, trunk.offer) = (now, now, None);
         if let Some(mut old) = trunk.session.take() {
@@ -149,6 +151,7 @@ impl Endpoint {
             self.events.push_back(Event::Restarted(trunk.peer));
         }
         trunk.session = Some(session);
+        trunk.set_idle_probe(trunk.idle_probe);
         trunk.report_health(now, &mut self.events);
         self.schedule(now, slot);
     }

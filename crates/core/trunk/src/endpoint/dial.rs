@@ -3,6 +3,7 @@
 use wire::{BASE_DATAGRAM, Instant, Outbox, SourcePort, Span};
 
 use super::Endpoint;
+use super::base_rtt::Introduction;
 use crate::Peer;
 use crate::format::Unsealed;
 use crate::noise::{Initiator, Terms};
@@ -78,7 +79,7 @@ impl Endpoint {
             return;
         }
         let relay = if let Peer::Relay(relay) = trunk.peer { Some(relay) } else { None };
-        let base_rtt = self.base_rtt_message(relay);
+        let introduction = self.introduction(relay);
         let dial = self.trunks[slot].dial.get_or_insert_default();
         if let Some(stale) = dial.attempt.take_if(|attempt| now - attempt.began >= lifetime) {
             self.sessions.remove(&stale.session);
@@ -96,7 +97,7 @@ impl Endpoint {
                 ephemeral: wire::Secret(self.rng.bytes()),
             };
             if let Some((initiator, hello)) =
-                terms.initiate(if relay.is_some() { &base_rtt } else { &dial.greeting })
+                terms.initiate(if relay.is_some() { &introduction } else { &dial.greeting })
             {
                 self.sessions.insert(session, slot);
                 dial.attempt = Some(Attempt { session, began: now, hello, initiator, cookie: None });
@@ -129,9 +130,14 @@ impl Endpoint {
             return counters.replayed += 1;
         };
         let Some((reply, keys)) = attempt.initiator.finish(message) else { return counters.forged += 1 };
+        let theirs: Introduction =
+            wire::decode(&reply).ok().filter(|_| trunk.side.is_relay()).unwrap_or_default();
+        if theirs.lane != trunk.lane {
+            return counters.strangers += 1;
+        }
         let (peer, side, began) = (trunk.peer, trunk.side, attempt.began);
         let mut session = Session::new(now, id, side, address, keys, self.margin(peer));
-        self.seed_base_rtt(now, &mut session, peer, &reply);
+        self.seed_base_rtt(now, &mut session, peer, &theirs);
         if let (Side::Caller, true, Ok(alias)) = (side, self.shared.settings.compresses, reply.try_into()) {
             self.set_alias(slot, u16::from_le_bytes(alias));
         }

@@ -2,7 +2,7 @@
 
 use wire::{Instant, Outbox, Span};
 
-use super::{Endpoint, Trunk};
+use super::Endpoint;
 use crate::{Event, Peer};
 
 impl Endpoint {
@@ -63,7 +63,9 @@ impl Endpoint {
         trunk.stranded.take_if(|_| now - trunk.began > crate::format::MAX_PAYLOAD_AGE);
         // A trunk that has just gone silent is kept for one more turn, so that the owner can reclaim its payloads.
         if now >= trunk.expiry() && health == trunk.health {
-            if let Peer::Access(id) = self.remove(slot).peer {
+            let peer = trunk.peer;
+            self.remove_all(peer);
+            if let Peer::Access(id) = peer {
                 self.events.push_back(Event::Closed(id));
             }
             return;
@@ -93,7 +95,11 @@ impl Endpoint {
         }
     }
 
-    pub(super) fn remove(&mut self, slot: u32) -> Box<Trunk> {
+    pub(super) fn remove_all(&mut self, peer: Peer) {
+        self.members(peer).into_iter().for_each(|slot| self.remove(slot));
+    }
+
+    pub(super) fn remove(&mut self, slot: u32) {
         self.end_dial(slot);
         self.timers.set(slot, Instant::NEVER);
         let trunk = self.trunks.remove(slot);
@@ -106,6 +112,5 @@ impl Endpoint {
         if let Some(session) = trunk.offer {
             self.responder.offers.remove(&session);
         }
-        trunk
     }
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use wire::{Directory, Instant, PublicKey, RelayId, Secret, Span};
+use wire::{Directory, Instant, Lane, LaneId, PublicKey, RelayId, Secret, Span};
 
 use super::{Endpoint, Trunk};
 use crate::session::{Side, WIDEST_MARGIN};
@@ -12,18 +12,43 @@ use crate::{Event, Health, Peer};
 /// The burst to allow for: two simultaneous key frames with headers. It takes 25 ms on a link of 20 Mbit/s.
 const BURST_BITS: u64 = 500_000;
 
+/// The trunk between two relays' first lanes is probed for all the others, which together get this many times fewer
+/// probes. But none waits longer than `RAREST_PROBE`, in which clocks can drift apart by 6 ms.
+const FEWER_PROBES: u64 = 8;
+const RAREST_PROBE: Span = Span::from_secs(60);
+
 /// The state that only a relay's endpoint has: its identity and the directory.
 pub(super) struct Membership {
     pub(super) me: RelayId,
+    pub(super) lane: Lane,
     pub(super) secret: Secret,
     pub(super) directory: Arc<Directory>,
 }
 
 impl Membership {
-    /// The address and public key of another relay.
-    pub(super) fn target(&self, relay: RelayId) -> Option<(SocketAddr, PublicKey)> {
-        let member = self.directory.member(relay).filter(|_| relay != self.me)?;
-        Some((member.address, member.exchange_key))
+    /// The public key of another relay.
+    pub(super) fn key(&self, relay: RelayId) -> Option<PublicKey> {
+        self.directory.member(relay).filter(|_| relay != self.me).map(|member| member.exchange_key)
+    }
+
+    /// The lanes of another relay that share calls with this one.
+    pub(super) fn facing(&self, relay: RelayId) -> impl Iterator<Item = Lane> + use<> {
+        let count = self.directory.member(relay).filter(|_| relay != self.me).map(|member| member.lanes);
+        count.map(|count| Lane::covering(self.lane.keys(), count)).into_iter().flatten()
+    }
+
+    /// The address of a lane of another relay, if it [faces](Self::facing) this one.
+    pub(super) fn address(&self, LaneId { relay, lane }: LaneId) -> Option<SocketAddr> {
+        let member = self.directory.member(relay).filter(|_| self.facing(relay).any(|it| it == lane))?;
+        Some(member.lane_address(lane.index()))
+    }
+
+    /// The time between probes on a healthy, idle trunk to a `far` lane, if it is `idle_probe` between the first lanes.
+    fn healthy_probe(&self, far: Lane, idle_probe: Span) -> Span {
+        if self.lane.is_first() && far.is_first() {
+            return Span::ZERO;
+        }
+        RAREST_PROBE.min(idle_probe * FEWER_PROBES * u64::from(self.lane.count().max(far.count())))
     }
 
     pub(super) fn side(&self, relay: RelayId) -> Side {
@@ -41,17 +66,29 @@ impl Membership {
 }
 
 impl Endpoint {
-    /// Keeps a permanent trunk to a relay, and probes it every `idle_probe` when idle.
+    /// Keeps permanent trunks to a relay, and probes it every `idle_probe` when idle. Only the first lanes of the two
+    /// relays do so, unless a trunk is in trouble; the owner must tell its other lanes when to [probe](Self::probe).
     pub fn link(&mut self, now: Instant, to: RelayId, idle_probe: Span) {
-        if let Some(slot) = self.trunk_to(now, to) {
-            self.trunks[slot].linked = true;
-            self.trunks[slot].set_idle_probe(idle_probe);
+        self.add_trunks_to(now, to);
+        for slot in self.members(Peer::Relay(to)) {
+            let (Some(own), trunk) = (&self.relay, &mut self.trunks[slot]) else { return };
+            (trunk.linked, trunk.healthy_probe) = (true, own.healthy_probe(trunk.lane, idle_probe));
+            trunk.set_idle_probe(idle_probe);
             self.schedule(now, slot);
         }
     }
 
-    /// Drops the trunks of relays that have left, starts afresh with those that have a new key, and
-    /// follows new addresses.
+    /// Probes a [linked](Self::link) relay this often from this lane, whichever it is, until it is linked again.
+    pub fn watch(&mut self, now: Instant, relay: RelayId, every: Span) {
+        if let Some(slot) = self.trunks.find(Peer::Relay(relay)) {
+            self.trunks[slot].healthy_probe = Span::ZERO;
+            self.trunks[slot].set_idle_probe(every);
+            self.schedule(now, slot);
+        }
+    }
+
+    /// Drops the trunks of relays that have left, starts afresh with those that have a new key or another number of
+    /// lanes, and follows new addresses.
     pub fn set_directory(&mut self, now: Instant, directory: Arc<Directory>) {
         let Some(own) = &mut self.relay else { return };
         let old = std::mem::replace(&mut own.directory, directory.clone());
@@ -60,20 +97,27 @@ impl Endpoint {
             Peer::Access(_) => true,
         });
         for slot in self.trunks.slots() {
-            let Some(Peer::Relay(id)) = self.trunks.get(slot).map(|trunk| trunk.peer) else { continue };
+            let Some(peer @ Peer::Relay(id)) = self.trunks.get(slot).map(|trunk| trunk.peer) else {
+                continue;
+            };
             let trunk = &mut self.trunks[slot];
-            match directory.member(id) {
-                Some(member) if trunk.target.is_some_and(|(_, key)| key == member.exchange_key) => {
-                    trunk.target = Some((member.address, member.exchange_key));
-                    trunk.session.iter_mut().for_each(|session| session.address = member.address);
+            let same = (trunk.target.map(|(_, key)| key), trunk.lane.count());
+            match directory.member(id).filter(|member| (Some(member.exchange_key), member.lanes) == same) {
+                Some(member) => {
+                    let address = member.lane_address(trunk.lane.index());
+                    trunk.target = Some((address, member.exchange_key));
+                    trunk.session.iter_mut().for_each(|session| session.address = address);
                 }
-                _ => {
-                    let trunk = self.remove(slot);
-                    if trunk.health != Health::Down {
-                        self.events.push_back(Event::Health(trunk.peer, Health::Down));
+                None => {
+                    let (linked, idle_probe) = (trunk.linked, trunk.idle_probe);
+                    let health = self.health(peer);
+                    self.remove_all(peer);
+                    if linked {
+                        self.link(now, id, idle_probe);
                     }
-                    if trunk.linked {
-                        self.link(now, id, trunk.idle_probe);
+                    if health != Health::Down {
+                        self.trunks.group_mut(id).into_iter().for_each(|group| group.reported = health);
+                        self.events.push_back(Event::Health(peer, Health::Down));
                     }
                 }
             }
@@ -89,12 +133,15 @@ impl Endpoint {
         self.shared.settings.margin.max(bursts.min(WIDEST_MARGIN))
     }
 
-    /// The trunk to a relay of the directory, which is made if there is none.
-    pub(super) fn trunk_to(&mut self, now: Instant, relay: RelayId) -> Option<u32> {
-        let (own, peer) = (self.relay.as_ref()?, Peer::Relay(relay));
-        self.trunks.find(peer).or_else(|| {
-            let trunk = Trunk::new(now, peer, own.side(relay), Some(own.target(relay)?));
-            Some(self.trunks.insert_relay(relay, trunk))
-        })
+    /// Makes the trunks to a relay of the directory, if there are none.
+    pub(super) fn add_trunks_to(&mut self, now: Instant, relay: RelayId) {
+        let peer = Peer::Relay(relay);
+        let Some(own) = self.relay.as_ref().filter(|_| self.trunks.find(peer).is_none()) else { return };
+        for lane in own.facing(relay) {
+            let target = own.address(LaneId { relay, lane }).zip(own.key(relay));
+            let mut trunk = Trunk::new(now, peer, own.side(relay), target);
+            trunk.lane = lane;
+            self.trunks.insert_relay(relay, trunk);
+        }
     }
 }

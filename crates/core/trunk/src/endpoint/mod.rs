@@ -7,6 +7,7 @@ mod cookies;
 mod demux;
 mod dial;
 mod event_loop;
+mod group;
 mod membership;
 mod responder;
 mod sending;
@@ -26,7 +27,7 @@ use table::Table;
 use timers::Timers;
 use trunk::Trunk;
 use wire::prefetch::{Pass, Way};
-use wire::{Directory, Identity, Instant, RelayId, Secret, Span};
+use wire::{Directory, Identity, Instant, LaneId, Secret, Span};
 
 use crate::session::{Session, Shared};
 use crate::short_header::alias_of;
@@ -76,16 +77,17 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// The endpoint of relay `me`. The `seed` must be secret, and new at each start.
+    /// The endpoint of one lane of a relay. The `seed` must be secret, and new at each start.
     pub fn for_relay(
         now: Instant,
-        me: RelayId,
+        me: impl Into<LaneId>,
         identity: &Identity,
         directory: Arc<Directory>,
         settings: Settings,
         seed: [u8; 32],
     ) -> Self {
-        let relay = Some(Membership { me, secret: *identity.exchange_secret(), directory });
+        let LaneId { relay: me, lane } = me.into();
+        let relay = Some(Membership { me, lane, secret: *identity.exchange_secret(), directory });
         Self { relay, ..Self::for_caller(now, settings, seed) }
     }
 
@@ -131,38 +133,52 @@ impl Endpoint {
 
     /// Like [`Self::reclaim`], but only for what was sent at or after `since`.
     pub fn reclaim_since(&mut self, now: Instant, peer: Peer, since: Instant, into: &mut Payloads) {
-        let Some(slot) = self.trunks.find(peer) else { return };
-        let trunk = &mut self.trunks[slot];
-        if let Some(mut stranded) = trunk.stranded.take() {
-            stranded.reclaim(now, Instant(0), into);
-        }
-        if let Some(store) = trunk.session.as_mut().and_then(Session::store) {
-            store.reclaim(now, since, into);
-        }
-        if let Some(last_mile) = trunk.session.as_mut().and_then(Session::last_mile_mut) {
-            last_mile.reclaim(now, into);
+        for slot in self.members(peer) {
+            let trunk = &mut self.trunks[slot];
+            if let Some(mut stranded) = trunk.stranded.take() {
+                stranded.reclaim(now, Instant(0), into);
+            }
+            if let Some(store) = trunk.session.as_mut().and_then(Session::store) {
+                store.reclaim(now, since, into);
+            }
+            if let Some(last_mile) = trunk.session.as_mut().and_then(Session::last_mile_mut) {
+                last_mile.reclaim(now, into);
+            }
         }
     }
 
     /// The next event for the owner.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+        loop {
+            let event = self.events.pop_front()?;
+            let Event::Health(peer @ Peer::Relay(relay), _) = event else { return Some(event) };
+            // A member's change of health is news only if it changes that of its group.
+            let health = self.health(peer);
+            let Some(group) = self.trunks.group_mut(relay).filter(|group| group.has_several()) else {
+                return Some(event);
+            };
+            if std::mem::replace(&mut group.reported, health) != health {
+                return Some(Event::Health(peer, health));
+            }
+        }
     }
 
     /// The health of the trunk to `peer`; [`Health::Down`] if there is none.
     pub fn health(&self, peer: Peer) -> Health {
-        self.trunk(peer).map_or(Health::Down, |trunk| trunk.health)
+        self.trunks.members(peer).map(|slot| self.trunks[slot].health).max().unwrap_or(Health::Down)
     }
 
     /// Whether `peer` is silent and has reported that it does not know the session, as after a restart.
     pub fn has_forgotten(&self, peer: Peer) -> bool {
-        self.trunk(peer).is_some_and(Trunk::is_forgotten)
+        self.trunks.members(peer).any(|slot| self.trunks[slot].is_forgotten())
     }
 
     /// Measurements of the path to `peer`, once there has been a session.
     pub fn quality(&self, peer: Peer) -> Option<Quality> {
-        let trunk = self.trunk(peer)?;
-        Some(trunk.session.as_ref()?.quality(self.now, trunk.health, trunk.since))
+        let quality =
+            |trunk: &Trunk| Some(trunk.session.as_ref()?.quality(self.now, trunk.health, trunk.since));
+        let members = self.trunks.members(peer).map(|slot| quality(&self.trunks[slot]));
+        members.reduce(|all, one| Some(all?.merge(one?)))?
     }
 
     /// Notes that the owner has left datagrams unread. Peers are told, so that they don't take it for path delay.
@@ -213,6 +229,10 @@ impl Endpoint {
     pub fn forge(&mut self, peer: Peer, first: u8, number: u64, plain: &[u8]) -> Option<Vec<u8>> {
         let slot = self.trunks.find(peer)?;
         Some(self.trunks[slot].session.as_mut()?.forge(first, number, plain))
+    }
+
+    fn members(&self, peer: Peer) -> Vec<u32> {
+        self.trunks.members(peer).collect()
     }
 
     fn trunk(&self, peer: Peer) -> Option<&Trunk> {

@@ -6,9 +6,10 @@
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use wire::{Bucket, Instant, Outbox, Rate, RelayId, Secret, SourcePort, Span};
+use wire::{Bucket, Instant, Lane, LaneId, Outbox, Rate, RelayId, Secret, SourcePort, Span};
 
 use super::accept_queue::{AcceptQueue, PendingHello, Source};
+use super::base_rtt::Introduction;
 use super::cookies::Cookies;
 use super::{BySession, Endpoint, Trunk};
 use crate::format::Unsealed;
@@ -25,6 +26,7 @@ const UNKNOWN_BURST: Span = Span::from_millis(10);
 
 pub struct Offer {
     pub peer: Peer,
+    pub lane: Lane,
     pub session: Session,
     made: Instant,
     welcome: Vec<u8>,
@@ -124,7 +126,7 @@ impl Endpoint {
         let counters = &mut self.shared.counters;
         if message.len() < crate::noise::OVERHEAD {
             counters.malformed += 1;
-        } else if self.relay.as_ref().is_none_or(|own| relay.is_some_and(|id| own.target(id).is_none())) {
+        } else if self.relay.as_ref().is_none_or(|own| relay.is_some_and(|id| own.key(id).is_none())) {
             counters.strangers += 1;
         } else if let Some(offer) = self.responder.offers.get_mut(&session) {
             // A repeated hello: the welcome may have been lost. If it is also sent to a second address (a caller may
@@ -182,24 +184,36 @@ impl Endpoint {
     /// Makes an offer, if the hello is authentic.
     fn answer(&mut self, now: Instant, pending_hello: &PendingHello) -> Option<()> {
         let own = self.relay.as_ref()?;
-        let target = match pending_hello.relay {
-            Some(id) => Some(own.target(id)?),
+        let key = match pending_hello.relay {
+            Some(id) => Some(own.key(id)?),
             None => None,
         };
         let terms = Terms {
             session: pending_hello.session,
             hello: Unsealed::Hello(pending_hello.relay),
             own: Some(&own.secret),
-            peer: target.as_ref().map(|(_, key)| key),
+            peer: key.as_ref(),
             ephemeral: Secret(self.rng.bytes()),
         };
         let alias = self.free_alias(pending_hello.session).filter(|_| pending_hello.relay.is_none());
         let reply =
-            alias.map_or_else(|| self.base_rtt_message(pending_hello.relay), |it| it.to_le_bytes().into());
+            alias.map_or_else(|| self.introduction(pending_hello.relay), |it| it.to_le_bytes().into());
         let (mut greeting, welcome, keys) = terms.respond(&pending_hello.message, &reply)?;
+        let (theirs, address) = match pending_hello.relay {
+            Some(relay) => {
+                let theirs: Introduction = wire::decode(&greeting).ok()?;
+                let Some(address) = own.address(LaneId { relay, lane: theirs.lane }) else {
+                    self.shared.counters.strangers += 1;
+                    return Some(());
+                };
+                (theirs, address)
+            }
+            None => (Introduction::default(), pending_hello.from),
+        };
+        let lane = theirs.lane;
         let side = pending_hello.relay.map_or(Side::Edge, |id| own.side(id));
         let peer = match pending_hello.relay {
-            Some(id) if self.wins_simultaneous_open(now, id) => return Some(()),
+            Some(relay) if self.wins_simultaneous_open(now, LaneId { relay, lane }) => return Some(()),
             Some(id) => Peer::Relay(id),
             None => {
                 let id = self.trunks.insert_access(|peer| Trunk::new(now, peer, side, None));
@@ -209,10 +223,9 @@ impl Endpoint {
                 Peer::Access(id)
             }
         };
-        let address = target.map_or(pending_hello.from, |(address, _)| address);
         let mut session = Session::new(now, pending_hello.session, side, address, keys, self.margin(peer));
-        self.seed_base_rtt(now, &mut session, peer, &greeting);
-        let offer = Offer { peer, session, made: now, welcome, accepted: false, tries: 0 };
+        self.seed_base_rtt(now, &mut session, peer, &theirs);
+        let offer = Offer { peer, lane, session, made: now, welcome, accepted: false, tries: 0 };
         self.responder.offers.insert(pending_hello.session, Box::new(offer));
         self.responder.expiries.push_back((now + OFFER_LIFETIME, pending_hello.session));
         self.shared.counters.handshakes += 1;
@@ -223,8 +236,8 @@ impl Endpoint {
     }
 
     /// Breaks the tie when two relays dial each other at once: only the hello of the lower relay ID is answered.
-    fn wins_simultaneous_open(&mut self, now: Instant, peer: RelayId) -> bool {
-        let Some(slot) = self.trunks.find(Peer::Relay(peer)) else { return false };
+    fn wins_simultaneous_open(&mut self, now: Instant, peer: LaneId) -> bool {
+        let Some(slot) = self.trunks.find_lane(peer) else { return false };
         let trunk = &mut self.trunks[slot];
         let Some(dial) = trunk.dial.as_mut().filter(|_| trunk.side == Side::Relay { leads: true }) else {
             return false;
@@ -234,11 +247,13 @@ impl Endpoint {
         true
     }
 
-    /// Whether an offer can still be completed. One that is older than the trunk's current session can't.
+    /// Whether an offer can still be completed. One that is older than the trunk's current session can't. In a tie
+    /// it can, or two relays whose handshakes had crossed would each refuse the other's session, time after time.
     pub(super) fn offer_stands(&self, session: u32) -> bool {
         self.responder.offers.get(&session).is_some_and(|offer| {
-            let trunk = self.trunks.find(offer.peer).map(|slot| &self.trunks[slot]);
-            offer.accepted && trunk.is_none_or(|trunk| trunk.session.is_none() || trunk.began < offer.made)
+            let mut trunks = self.trunks.members(offer.peer).map(|slot| &self.trunks[slot]);
+            let trunk = trunks.find(|trunk| trunk.lane == offer.lane);
+            offer.accepted && trunk.is_none_or(|trunk| trunk.session.is_none() || trunk.began <= offer.made)
         })
     }
 }

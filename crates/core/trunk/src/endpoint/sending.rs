@@ -19,7 +19,7 @@ impl Endpoint {
     /// Accepts a payload, unless it is too long or there is no session. A silent trunk still sends.
     pub fn send(&mut self, now: Instant, to: Peer, payload: Payload) -> bool {
         let fits = payload.head.len() + payload.body.len() <= MAX_PAYLOAD;
-        let Some(slot) = self.trunks.find(to).filter(|_| fits) else { return false };
+        let Some(slot) = self.trunks.pick(to, payload.flow).filter(|_| fits) else { return false };
         let Some(session) = self.trunks[slot].open_session(now) else { return false };
         if self.shared.scheduler.submit(now, session.link, to, &payload) && session.send(now, to, &payload) {
             self.now = now;
@@ -51,7 +51,7 @@ impl Endpoint {
 
     /// Sets the bottleneck link that the trunk to `peer` crosses.
     pub fn set_link(&mut self, peer: Peer, link: LinkId) {
-        if let Some(slot) = self.trunks.find(peer) {
+        for slot in self.members(peer) {
             let trunk = &mut self.trunks[slot];
             trunk.link = link;
             trunk.session.iter_mut().for_each(|session| session.link = link);
@@ -116,7 +116,9 @@ impl Endpoint {
         self.plain.clear();
         let Self { shared, trunks, ready, plain, .. } = self;
         shared.scheduler.serve(now, |packet| {
-            let Some(slot) = trunks.find(packet.to) else { return plain.push_back(packet) };
+            let Some(slot) = trunks.pick(packet.to, packet.payload().flow) else {
+                return plain.push_back(packet);
+            };
             let trunk = &mut trunks[slot];
             let has_work = trunk
                 .open_session(now)

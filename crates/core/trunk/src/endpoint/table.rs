@@ -3,29 +3,56 @@
 use std::ops::{Index, IndexMut};
 
 use rustc_hash::FxHashMap;
-use wire::RelayId;
 use wire::prefetch::Pass;
+use wire::{LaneId, RelayId};
 
 use super::Trunk;
+use super::group::Group;
 use crate::{AccessId, Peer};
 
 #[derive(Default)]
 pub struct Table {
     slots: Vec<Option<Box<Trunk>>>,
     free: Vec<u32>,
-    relays: FxHashMap<RelayId, u32>,
+    relays: FxHashMap<RelayId, Group>,
     generation: u32,
 }
 
 impl Table {
-    /// The slot of the trunk to `peer`, unless that is closed.
+    /// The slot of the trunk to `peer`, or of the first in its group, unless that is closed.
     pub fn find(&self, peer: Peer) -> Option<u32> {
         match peer {
-            Peer::Relay(id) => self.relays.get(&id).copied(),
+            Peer::Relay(id) => self.relays.get(&id).map(|group| group.first),
             Peer::Access(id) => {
                 self.get(id.slot).filter(|trunk| trunk.peer == peer && !trunk.closing).map(|_| id.slot)
             }
         }
+    }
+
+    /// The slot of the trunk to `peer` that carries this `flow`.
+    pub fn pick(&self, peer: Peer, flow: u32) -> Option<u32> {
+        match peer {
+            Peer::Relay(id) => self.relays.get(&id).map(|group| group.pick(flow)),
+            Peer::Access(_) => self.find(peer),
+        }
+    }
+
+    /// The slots of all the trunks to `peer`.
+    pub fn members(&self, peer: Peer) -> impl Iterator<Item = u32> {
+        let (group, access) = match peer {
+            Peer::Relay(id) => (self.relays.get(&id), None),
+            Peer::Access(_) => (None, self.find(peer)),
+        };
+        group.into_iter().flat_map(Group::slots).chain(access)
+    }
+
+    /// The slot of the trunk to one lane of a relay.
+    pub fn find_lane(&self, LaneId { relay, lane }: LaneId) -> Option<u32> {
+        self.members(Peer::Relay(relay)).find(|&slot| self[slot].lane == lane)
+    }
+
+    pub fn group_mut(&mut self, relay: RelayId) -> Option<&mut Group> {
+        self.relays.get_mut(&relay)
     }
 
     pub fn get(&self, slot: u32) -> Option<&Trunk> {
@@ -45,11 +72,11 @@ impl Table {
         0..self.slots.len() as u32
     }
 
-    pub fn insert_relay(&mut self, id: RelayId, trunk: Trunk) -> u32 {
+    /// Adds a trunk to the group for `id`. They must be added in the order of their lanes.
+    pub fn insert_relay(&mut self, id: RelayId, trunk: Trunk) {
         let slot = self.vacancy();
+        self.relays.entry(id).and_modify(|group| group.push(slot)).or_insert(Group::new(trunk.lane, slot));
         self.slots[slot as usize] = Some(Box::new(trunk));
-        self.relays.insert(id, slot);
-        slot
     }
 
     pub fn reserve(&mut self) -> AccessId {
@@ -67,6 +94,7 @@ impl Table {
         id
     }
 
+    /// Removes one trunk. If it is in a group, the other members must be removed too.
     pub fn remove(&mut self, slot: u32) -> Box<Trunk> {
         let trunk = self.slots[slot as usize].take().expect("the slot is in use");
         if let Peer::Relay(id) = trunk.peer {

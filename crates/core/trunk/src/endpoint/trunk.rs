@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use wire::{Instant, PublicKey, STALL, Span};
+use wire::{Instant, Lane, PublicKey, STALL, Span};
 
 use super::dial::Dial;
 use crate::session::{DOWN_AFTER, Session, Side, Store};
@@ -18,12 +18,16 @@ const OFFLINE_AFTER: Span = Span::from_secs(2);
 
 pub struct Trunk {
     pub peer: Peer,
+    /// The lane at its far end, if that is a relay's.
+    pub lane: Lane,
     pub side: Side,
     /// The bottleneck that it crosses.
     pub link: LinkId,
     /// The address and public key to dial. An edge never dials.
     pub target: Option<(SocketAddr, PublicKey)>,
+    /// The time between probes while it is idle; and while it is healthy too, if that is longer.
     pub idle_probe: Span,
+    pub healthy_probe: Span,
     /// The trunk is permanent: see `Endpoint::link`.
     pub linked: bool,
     pub health: Health,
@@ -51,10 +55,12 @@ impl Trunk {
         let idle_probe = Span::from_secs(if side == Side::Caller { 1 } else { 20 });
         Self {
             peer,
+            lane: Lane::default(),
             side,
             link: LinkId::LOCAL,
             target,
             idle_probe,
+            healthy_probe: Span::ZERO,
             linked: false,
             health: Health::Down,
             since: now,
@@ -73,7 +79,11 @@ impl Trunk {
     pub fn set_idle_probe(&mut self, every: Span) {
         self.idle_probe = every;
         if let Some(session) = &mut self.session {
-            session.set_idle_probe(every);
+            session.set_idle_probe(if self.health == Health::Good {
+                every.max(self.healthy_probe)
+            } else {
+                every
+            });
         }
     }
 
@@ -93,6 +103,7 @@ impl Trunk {
             }
             self.changed = now;
             self.health = health;
+            self.set_idle_probe(self.idle_probe);
             events.push_back(Event::Health(self.peer, health));
         }
     }

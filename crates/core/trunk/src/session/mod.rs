@@ -75,7 +75,7 @@ impl Side {
         if self.is_relay() { 1 << 20 } else { 1 << 12 }
     }
 
-    fn is_relay(self) -> bool {
+    pub fn is_relay(self) -> bool {
         matches!(self, Self::Relay { .. })
     }
 }

@@ -85,7 +85,7 @@ impl Credentials {
         let hints =
             [self.relay].into_iter().chain(sibling).filter_map(|id| EdgeHint::new(&self.directory, id, call));
         let mut edges: Vec<_> = hints.collect();
-        let lane = u16::from(call.lane(self.directory.lanes));
+        let lane = u16::from(call.lane(self.directory.lanes(self.relay)));
         edges[0].address = SocketAddr::new(self.own_edge.ip(), self.own_edge.port() + lane);
         edges
     }

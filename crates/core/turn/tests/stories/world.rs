@@ -120,8 +120,19 @@ impl World {
             };
             let (identity, directory, unix_time) = (identity(id), directory.clone(), UNIX_START);
             let [seed, other_seed] = [b"relay", b"turn "].map(|it| identity.exchange_secret().derive(it).0);
-            let relay =
-                Relay::new(START, Setup { id, identity, directory, fleet_secrets, policy, unix_time, seed });
+            let relay = Relay::new(
+                START,
+                Setup {
+                    id,
+                    lane: Default::default(),
+                    identity,
+                    directory,
+                    fleet_secrets,
+                    policy,
+                    unix_time,
+                    seed,
+                },
+            );
             let server = Server::new(START, unix_time, settings.clone(), other_seed);
             (id, Host { relay, server, settings, wires: Wires::default() })
         };

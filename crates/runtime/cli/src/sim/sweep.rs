@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use scenario::Atlas;
 use scenario::file::File;
-use sim::sweep::{Summary, Trial, Worlds, sweep};
+use sim::sweep::{Summary, Trial, Worlds, sweep, with_mixed_lanes};
 
 use super::{Common, progress_bar};
 use crate::outcome::{Exit, Outcome};
@@ -26,6 +26,9 @@ pub struct Args {
     /// Make the second sweep's callers stock WebRTC clients, with last miles for odd seeds
     #[arg(long, requires = "realistic", conflicts_with = "last_miles")]
     webrtc: bool,
+    /// Give the relays different numbers of lanes, from 1 to 8
+    #[arg(long)]
+    lanes: bool,
     /// Where to write seeds.tsv, with a line for each seed, and the scenarios that fail
     #[arg(long, value_name = "DIR", default_value = "target/sweep")]
     out: PathBuf,
@@ -42,25 +45,34 @@ impl Args {
 
         let (bar, mut trials) = (progress_bar(self.seeds.into()), Vec::new());
         let mut failed = 0;
-        sweep(self.worlds().0, seeds, &atlas, policy, self.common.threads(), |trial| {
-            failed += usize::from(!trial.failures.is_empty());
-            trials.push(trial);
-            bar.inc(1);
-            bar.set_message(format!("{} seeds, {failed} failed", trials.len()));
-        });
+        sweep(
+            |seed| self.invent(seed, &atlas),
+            seeds,
+            &atlas,
+            policy,
+            self.common.threads(),
+            |trial| {
+                failed += usize::from(!trial.failures.is_empty());
+                trials.push(trial);
+                bar.inc(1);
+                bar.set_message(format!("{} seeds, {failed} failed", trials.len()));
+            },
+        );
         bar.finish_and_clear();
 
         trials.sort_by_key(|trial| trial.seed);
         for trial in trials.iter().filter(|trial| !trial.failures.is_empty()) {
-            self.explain(
-                trial,
-                &File { policy: settings.clone(), ..self.worlds().0.invent(trial.seed, &atlas).0 },
-            )?;
+            self.explain(trial, &File { policy: settings.clone(), ..self.invent(trial.seed, &atlas).0 })?;
         }
         let lines: Vec<_> = trials.iter().map(|trial| format!("{trial}\n")).collect();
         self.write("seeds.tsv", &format!("{}\n{}", Trial::HEADINGS, lines.concat()))?;
         print!("{}", Summary(&trials));
         Ok(Exit::passed(failed == 0))
+    }
+
+    fn invent(&self, seed: u64, atlas: &Atlas) -> (File, &'static str) {
+        let invented = self.worlds().0.invent(seed, atlas);
+        if self.lanes { with_mixed_lanes(invented, atlas) } else { invented }
     }
 
     /// The worlds that were asked for, and the option that asks for them.
@@ -92,9 +104,10 @@ impl Args {
         println!("  replay: meshline sim run {} --out {}{world} --notices", path.display(), stem.display());
         if trial.failures.iter().any(|failure| failure.starts_with("ledgers")) {
             println!(
-                "  audit:  meshline sim sweep --first {} --seeds 1{}{world}",
+                "  audit:  meshline sim sweep --first {} --seeds 1{}{}{world}",
                 trial.seed,
-                self.worlds().1
+                self.worlds().1,
+                if self.lanes { " --lanes" } else { "" }
             );
         }
         Ok(())

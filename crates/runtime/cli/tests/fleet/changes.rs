@@ -142,3 +142,31 @@ fn an_edge_changes_its_key_without_loss_and_then_takes_calls_again() {
     assert_eq!(call.edge(), edge);
     assert_eq!(call.finish().lost, 0);
 }
+
+#[test]
+fn an_edge_changes_its_number_of_lanes_without_loss_and_then_uses_them_all() {
+    let mut fleet =
+        Deployment::plan(&["paris lanes=3", "london lanes=2", "london lanes=1", "london lanes=2"], ipv4, "");
+    fleet.start();
+    let call = Conversation::start(fleet.mint("london", "paris"));
+    let (edge, directory, hosts) =
+        (call.edge(), fleet.listing().directory, fleet.folder.path().join("hosts"));
+
+    assert!(fleet.stop(&edge, SIGTERM));
+    let member = directory.member(directory.relay_named(&edge).unwrap()).unwrap();
+    let line = |lanes| format!("{} london lanes={lanes}", member.address);
+    fs::write(&hosts, fs::read_to_string(&hosts).unwrap().replace(&line(member.lanes), &line(4))).unwrap();
+    fleet.run("fleet hosts");
+    fleet.run("publish --wait");
+    fleet.start();
+    assert_eq!(fleet.report(&edge).lanes, 4);
+
+    let in_lane = |lane| {
+        let mut calls = std::iter::repeat_with(|| fleet.mint("london", "paris"));
+        calls.find(|[a, _]| a.edges[0].name == edge && wire::CallId::named(&a.call).lane(4) == lane).unwrap()
+    };
+    let new_calls = [0, 1, 2, 3].map(in_lane).map(Conversation::start);
+    assert!(new_calls.iter().all(|call| call.edge() == edge));
+    assert_eq!(new_calls.map(|call| call.finish().lost), [0; 4]);
+    assert_eq!(call.finish().lost, 0);
+}

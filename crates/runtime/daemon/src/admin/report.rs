@@ -120,17 +120,13 @@ pub(super) fn sum<T: Serialize + DeserializeOwned>(a: &T, b: &T) -> T {
 }
 
 pub(super) fn merge(lanes: Vec<Status>) -> Status {
-    let count = lanes.len() as f64;
-    let mut all = lanes.into_iter().reduce(add).expect("a relay has a lane");
-    // Every lane has an equal share of capacity. Multiply it rather than sum it, since a lane omits its empty ledgers.
-    all.ledgers.iter_mut().for_each(|ledger| ledger.capacity_mbps *= count);
-    all
+    lanes.into_iter().reduce(add).expect("a relay has a lane")
 }
 
+/// Adds a later lane's status to that of the first, which alone can be site leader and have ledgers.
 fn add(mut all: Status, lane: Status) -> Status {
     all.ready &= lane.ready;
     all.draining |= lane.draining;
-    all.leader |= lane.leader;
     all.callers += lane.callers;
     all.standbys += lane.standbys;
     all.counters = sum(&all.counters, &lane.counters);
@@ -146,15 +142,6 @@ fn add(mut all: Status, lane: Status) -> Status {
                 known.mbps += trunk.mbps;
             }
             None => all.trunks.push(trunk),
-        }
-    }
-    for ledger in lane.ledgers {
-        match all.ledgers.iter_mut().find(|known| known.to == ledger.to) {
-            Some(known) => {
-                known.primary_mbps += ledger.primary_mbps;
-                known.peak_mbps += ledger.peak_mbps;
-            }
-            None => all.ledgers.push(ledger),
         }
     }
     all

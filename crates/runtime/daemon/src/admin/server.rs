@@ -166,7 +166,7 @@ fn describe_route(relay: &Relay, to: SiteId) -> RouteReport {
 }
 
 async fn some_calls(State(node): Shared) -> Answer<Json<Vec<CallStatus>>> {
-    let each = LEGS_LISTED.div_ceil(node.settings().listing.directory.lanes.max(1).into());
+    let each = LEGS_LISTED.div_ceil(node.settings().member().lanes.into());
     let lanes =
         promptly(node.lanes.ask(move |lane, now| lane.relay.legs(now).take(each).collect::<Vec<_>>()));
     Ok(Json(lanes.await?.concat()))

@@ -1,5 +1,5 @@
 //! The plain list of hosts:
-//! `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]` on each line.
+//! `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]` on each line.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
@@ -12,7 +12,7 @@ use crate::document::Document;
 /// The usual port of a relay's first lane.
 pub(super) const RELAY_PORT: u16 = 7400;
 
-const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]";
+const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]";
 
 pub(super) struct Host {
     pub address: SocketAddr,
@@ -22,6 +22,7 @@ pub(super) struct Host {
     pub site: String,
     pub position: Option<(f64, f64)>,
     pub rate: Option<Rate>,
+    pub lanes: Option<u8>,
     /// Set if the host runs a store node of this cell instead of a relay.
     pub store: Option<CellId>,
     /// The byte range of its line in the list.
@@ -72,6 +73,7 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
         site: site.into(),
         position: None,
         rate: None,
+        lanes: None,
         store: None,
         line,
     };
@@ -87,6 +89,7 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
             Some(("ipv6", ip)) if host.address.is_ipv4() => {
                 host.ipv6 = Some(ip.parse().map_err(|_| wrong())?)
             }
+            Some(("lanes", lanes)) => host.lanes = Some(lanes.parse().map_err(|_| wrong())?),
             Some(("tcp", port)) => host.tcp_port = Some(port.parse().map_err(|_| wrong())?),
             Some(("web", url)) => host.web = Some(url.into()),
             Some(("store", cell)) => host.store = Some(CellId(cell.parse().map_err(|_| wrong())?)),

@@ -32,7 +32,7 @@ pub struct Options {
     pub relay_rate: Option<Rate>,
     /// A link's capacity.
     pub link_rate: Option<Rate>,
-    /// How many lanes each relay runs.
+    /// How many lanes a relay runs, unless the host list gives another number.
     pub lanes: Option<u8>,
     /// Lets other machines reach the admin API of new relays, with a token.
     pub open_admin: bool,
@@ -136,6 +136,7 @@ fn add_relays<'a>(
         };
         (member.ipv6, member.tcp_port) = (host.ipv6, host.tcp_port);
         member.web.clone_from(&host.web);
+        member.lanes = host.lanes.or(options.lanes).unwrap_or(member.lanes);
         member.rate = host.rate.or(options.relay_rate).unwrap_or(member.rate);
         listing.directory.sites.get_mut(&site).expect("it was found by name").relays.insert(id.index, member);
     }

@@ -22,7 +22,6 @@ pub(super) fn sites(
     let mut directory = Directory {
         sites: BTreeMap::new(),
         link_rate: options.link_rate.unwrap_or(old.link_rate),
-        lanes: options.lanes.unwrap_or(old.lanes),
         ..old.clone()
     };
     // Tokens and LSAs may still name a removed site, so its id is reused last.

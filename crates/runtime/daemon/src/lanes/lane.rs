@@ -33,22 +33,25 @@ pub(crate) struct Lane {
     spares: Arc<Spares>,
     tunnel: Port,
     traffic: Traffic,
-    lane_handle: LaneHandle,
+    me: wire::Lane,
+    /// Of all the relay's lanes, this one included.
+    lane_handles: Arc<[LaneHandle]>,
     services: Services,
     plan: Plan,
 }
 
 impl Lane {
     pub(super) fn new(
+        me: wire::Lane,
         socket: Arc<Socket>,
         spares: Arc<Spares>,
         tunnel: Port,
-        lane_handle: LaneHandle,
+        lane_handles: Arc<[LaneHandle]>,
         services: Services,
         plan: Plan,
     ) -> Self {
-        let relay = start(&plan, &services);
-        Self { relay, socket, spares, tunnel, traffic: Traffic::default(), lane_handle, services, plan }
+        let relay = start(me, &plan, &services);
+        Self { relay, socket, spares, tunnel, traffic: Traffic::default(), me, lane_handles, services, plan }
     }
 
     /// One turn of the event loop: reads input, runs timers and sends output. Returns the number of datagrams received.
@@ -61,6 +64,9 @@ impl Lane {
         }
         self.relay.advance(now, &mut buffers.outbox);
         self.send(now, buffers);
+        while let Some(message) = self.relay.poll_lane_message() {
+            self.lane_handles[usize::from(message.to)].tell(message);
+        }
         while let Some(event) = self.relay.poll_event() {
             match event {
                 Event::Mail(job) => self.post(job),
@@ -68,7 +74,7 @@ impl Lane {
                 Event::Directory(from, message) => drop(self.services.directory.try_send((from, message))),
                 news => {
                     self.traffic.unlogged +=
-                        u64::from(self.services.news.try_send((self.lane_handle.number, news)).is_err())
+                        u64::from(self.services.news.try_send((self.me.index(), news)).is_err())
                 }
             }
         }
@@ -126,7 +132,7 @@ impl Lane {
     /// retries.
     fn post(&self, MailJob { cell, leg, request, reply_to }: MailJob) {
         let Some(mailbox) = self.services.mailboxes.get(&cell) else { return };
-        let lane_handle = self.lane_handle.clone();
+        let lane_handle = self.lane_handles[usize::from(self.me.index())].clone();
         mailbox.ask(leg, request, move |replies| {
             lane_handle.offer(move |lane, now| {
                 replies.into_iter().for_each(|reply| lane.relay.handle_mail(now, reply_to, reply))
@@ -150,9 +156,10 @@ impl Lane {
     }
 }
 
-fn start(plan: &Plan, services: &Services) -> Relay {
+fn start(lane: wire::Lane, plan: &Plan, services: &Services) -> Relay {
     let setup = Setup {
         id: plan.id,
+        lane,
         identity: wire::Identity::new(&plan.key),
         directory: plan.directory.clone(),
         fleet_secrets: plan.fleet_secrets.clone(),

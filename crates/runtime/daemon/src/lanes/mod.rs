@@ -1,7 +1,8 @@
 //! The packet path, and the handles through which the rest of the process reaches it.
 //!
 //! Lanes share no relay state. Other threads send a lane an order: a closure, which it runs between two batches of
-//! datagrams. A lane's own events go into queues on which it never blocks.
+//! datagrams. Lanes send each other their [messages](relay::LaneMessage) in the same way. A lane's own events go into
+//! queues on which it never blocks.
 
 mod beat;
 mod busy;
@@ -19,6 +20,7 @@ use std::thread;
 use futures_util::future::{join_all, select_all};
 pub(crate) use lane::Lane;
 use mailbox::Mailbox;
+use relay::LaneMessage;
 use serde::{Deserialize, Serialize};
 use spares::Spares;
 use tokio::sync::{mpsc, oneshot};
@@ -69,7 +71,7 @@ pub(crate) struct Services {
     pub directory: mpsc::Sender<(RelayId, Vec<u8>)>,
 }
 
-/// One lane's share of the settings, computed off the packet path.
+/// The settings that a lane needs, copied off the packet path.
 #[derive(Clone)]
 struct Plan {
     id: RelayId,
@@ -80,11 +82,11 @@ struct Plan {
 }
 
 impl Plan {
-    fn new(settings: &Settings, lane: u8) -> Self {
+    fn new(settings: &Settings) -> Self {
         Self {
             id: settings.id,
             key: settings.key,
-            directory: Arc::new(settings.listing.directory.lane(lane)),
+            directory: Arc::new(settings.listing.directory.clone()),
             fleet_secrets: settings.fleet_secrets.clone(),
             policy: settings.config.policy,
         }
@@ -94,7 +96,6 @@ impl Plan {
 /// A handle through which other threads reach one lane.
 #[derive(Clone)]
 pub(crate) struct LaneHandle {
-    number: u8,
     orders: mpsc::Sender<Order>,
     bell: Arc<Bell>,
     tunnel: Entrance,
@@ -118,37 +119,43 @@ impl LaneHandle {
             self.bell.ring();
         }
     }
+
+    /// Queues another lane's message. Like a signal, it is dropped if the queue is full.
+    fn tell(&self, message: LaneMessage) {
+        let is_urgent = message.is_urgent;
+        let order = move |lane: &mut Lane, now| lane.relay.handle_lane_message(now, message);
+        if self.orders.try_send(Box::new(order)).is_ok() && is_urgent {
+            self.bell.ring();
+        }
+    }
 }
 
 /// All of a relay's lanes.
-pub(crate) struct Lanes(Vec<LaneHandle>);
+pub(crate) struct Lanes(Arc<[LaneHandle]>);
 
 impl Lanes {
     /// Opens the sockets and starts the threads.
     pub fn start(settings: &Settings, services: &Services) -> Result<Self, Problem> {
-        let sockets = bind(settings.config.listen, settings.listing.directory.lanes)?;
+        let sockets = bind(settings.config.listen, settings.member().lanes)?;
         let spares = Arc::new(Spares::bind(&settings.config)?);
         let cores = settings.config.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let worker =
             |_| Ok(Worker { lanes: Vec::new(), bell: Arc::new(Bell::new()?), clock: services.clock });
         let workers: std::io::Result<Vec<_>> = (0..cores.min(sockets.len())).map(worker).collect();
-        let (mut workers, mut lane_handles) = (workers.map_err(Problem::exhausted)?, Vec::new());
-        for ((socket, number), turn) in sockets.into_iter().zip(0..).zip((0..workers.len()).cycle()) {
+        let mut workers = workers.map_err(Problem::exhausted)?;
+        let open = |worker: &Worker| {
             let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
-            let bell = workers[turn].bell.clone();
-            let (port, tunnel) = Port::new(bell.clone());
-            let lane_handle = LaneHandle { number, orders, bell, tunnel };
-            let plan = Plan::new(settings, number);
-            let lane = Lane::new(
-                Arc::new(socket),
-                spares.clone(),
-                port,
-                lane_handle.clone(),
-                services.clone(),
-                plan,
-            );
+            let (port, tunnel) = Port::new(worker.bell.clone());
+            (LaneHandle { orders, bell: worker.bell.clone(), tunnel }, (port, waiting))
+        };
+        let (lane_handles, ends): (Vec<_>, Vec<_>) =
+            workers.iter().cycle().take(sockets.len()).map(open).unzip();
+        let (lane_handles, plan) = (Arc::<[_]>::from(lane_handles), Plan::new(settings));
+        let lanes = wire::Lane::all(settings.member().lanes).zip(sockets).zip(ends);
+        for (((me, socket), (port, waiting)), turn) in lanes.zip((0..workers.len()).cycle()) {
+            let (socket, spares, lane_handles) = (Arc::new(socket), spares.clone(), lane_handles.clone());
+            let lane = Lane::new(me, socket, spares, port, lane_handles, services.clone(), plan.clone());
             workers[turn].lanes.push((lane, waiting));
-            lane_handles.push(lane_handle);
         }
         for (number, worker) in workers.into_iter().enumerate() {
             thread::Builder::new()
@@ -169,7 +176,7 @@ impl Lanes {
         self.0.iter().map(|lane_handle| lane_handle.tunnel.clone()).collect()
     }
 
-    /// The lane to query for link state, which all lanes measure alike.
+    /// The lane to query for link state, which it keeps for them all.
     pub fn first(&self) -> &LaneHandle {
         &self.0[0]
     }
@@ -182,10 +189,11 @@ impl Lanes {
         join_all(self.0.iter().map(|lane_handle| lane_handle.ask(question))).await.into_iter().collect()
     }
 
-    /// Hands each lane its share of reloaded settings.
+    /// Hands each lane the reloaded settings.
     pub async fn follow(&self, settings: &Settings) {
-        for lane_handle in &self.0 {
-            let plan = Plan::new(settings, lane_handle.number);
+        let plan = Plan::new(settings);
+        for lane_handle in self.0.iter() {
+            let plan = plan.clone();
             lane_handle.ask(|lane, now| lane.follow(now, plan)).await;
         }
     }

@@ -18,6 +18,9 @@ use crate::udp::{Bell, Waiter};
 /// Most orders that a lane runs before its socket is read again.
 const ORDERS_IN_A_TURN: usize = 64;
 
+/// An idle lane wakes this often, to read the link state that has been queued for it.
+const LONGEST_SLEEP: Span = Span::from_secs(10);
+
 pub(super) struct Worker {
     pub lanes: Vec<(Lane, mpsc::Receiver<Order>)>,
     pub bell: Arc<Bell>,
@@ -35,8 +38,8 @@ impl Worker {
         let (mut beat, mut stalls, mut busy) = (Beat::default(), Stalls::default(), Busy::default());
         loop {
             let began = clock.now();
-            let received = self.lanes.iter_mut().map(|(lane, _)| lane.turn(&mut buffers, &mut busy)).sum();
             let has_orders = self.obey();
+            let received = self.lanes.iter_mut().map(|(lane, _)| lane.turn(&mut buffers, &mut busy)).sum();
             let worked = clock.now();
             stalls.note("working", began, worked);
             let due = match beat.next(began, received) {
@@ -47,7 +50,7 @@ impl Worker {
                     due
                 }
                 None => {
-                    let due = self.earliest(Relay::deadline).clamp(worked, worked + Span::from_secs(1));
+                    let due = self.earliest(Relay::deadline).clamp(worked, worked + LONGEST_SLEEP);
                     waiter.wait((due - worked).into());
                     if waiter.has_input(0) {
                         bell.hush();
@@ -68,15 +71,13 @@ impl Worker {
         self.lanes.iter().map(|(lane, _)| deadline(&lane.relay)).min().unwrap_or(Instant::NEVER)
     }
 
-    /// Runs some of the waiting orders, and returns whether there were any.
+    /// Runs some of the waiting orders, and returns whether there are more.
     fn obey(&mut self) -> bool {
-        let mut any = false;
         for (lane, orders) in &mut self.lanes {
             for order in std::iter::from_fn(|| orders.try_recv().ok()).take(ORDERS_IN_A_TURN) {
                 order(lane, self.clock.now());
-                any = true;
             }
         }
-        any
+        self.lanes.iter().any(|(_, orders)| !orders.is_empty())
     }
 }

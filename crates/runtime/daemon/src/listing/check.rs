@@ -19,16 +19,8 @@ pub fn listing(document: &Document) -> Result<Listing, Problem> {
         let remedy = "add the key that `meshline keygen --kind issuer` prints";
         return Err(document.problem("issuers", "with no issuer, no call can be placed", remedy));
     }
-    if file.lanes == Some(0) {
-        return Err(document.problem(
-            "lanes",
-            "there are no lanes",
-            "give 1, or a lane for each core of a relay",
-        ));
-    }
     let directory = Directory {
         issuers: file.issuers.clone(),
-        lanes: file.lanes.unwrap_or(1),
         ..Directory::new(BTreeMap::new(), link_rate(document, "link_mbps", file.link_mbps)?)
     };
     let (admin, ports, keys, links) = Default::default();
@@ -119,13 +111,22 @@ impl Reader<'_> {
             let what = format!("{} is listed twice", self.directory.relay_name(id));
             return self.refuse(key, "number", what, "give each relay of a site its own number");
         }
-        self.claim_ports(key, id, address)?;
+        let lanes = relay.lanes.unwrap_or(1);
+        if lanes == 0 {
+            return self.refuse(
+                key,
+                "lanes",
+                "there are no lanes",
+                "give 1, or a lane for each of its cores",
+            );
+        }
+        self.claim_ports(key, id, address, lanes)?;
         let format::Relay { ipv6, tcp_port, .. } = *relay;
         if ipv6.is_some_and(|ip| address.is_ipv6() || ip.is_unspecified() || ip.to_ipv4_mapped().is_some()) {
             let remedy = "give the relay's IPv6 address here, and its IPv4 address as `address`";
             return self.refuse(key, "ipv6", "this is no second family of address", remedy);
         }
-        ipv6.iter().try_for_each(|&ip| self.claim_ports(key, id, (ip, address.port()).into()))?;
+        ipv6.iter().try_for_each(|&ip| self.claim_ports(key, id, (ip, address.port()).into(), lanes))?;
         if tcp_port == Some(0) {
             return self.refuse(key, "tcp_port", "nobody can connect to port 0", "give 443, or leave it out");
         }
@@ -133,7 +134,7 @@ impl Reader<'_> {
             let what = format!("{} has this key too", self.directory.relay_name(other));
             return self.refuse(key, "exchange_key", what, "make one for each relay with `meshline keygen`");
         }
-        if packets.is_some_and(|packets| packets < self.directory.lanes.into()) {
+        if packets.is_some_and(|packets| packets == 0) {
             return self.refuse(
                 key,
                 "packets_per_s",
@@ -154,13 +155,13 @@ impl Reader<'_> {
         let rate = rate(self.document, &format!("{key}.mbps"), relay.mbps)?;
         self.entry(site).relays.insert(
             number,
-            Member { address, ipv6, tcp_port, exchange_key, signing_key, rate, packets, web },
+            Member { address, lanes, ipv6, tcp_port, exchange_key, signing_key, rate, packets, web },
         );
         Ok(())
     }
 
-    fn claim_ports(&mut self, key: &str, id: RelayId, address: SocketAddr) -> Result<(), Problem> {
-        let last = address.port().checked_add(u16::from(self.directory.lanes) - 1);
+    fn claim_ports(&mut self, key: &str, id: RelayId, address: SocketAddr, lanes: u8) -> Result<(), Problem> {
+        let last = address.port().checked_add(u16::from(lanes) - 1);
         let Some(last) = last.filter(|_| address.port() > 0 && !address.ip().is_unspecified()) else {
             let remedy = "give the address that others reach it at, with room above the port for each lane";
             return self.refuse(key, "address", format!("nobody can send to {address}"), remedy);

@@ -13,7 +13,6 @@ use super::Listing;
 pub struct File {
     pub issuers: Vec<PublicKey>,
     pub link_mbps: f64,
-    pub lanes: Option<u8>,
     pub site: Vec<Site>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub link: Vec<Link>,
@@ -40,6 +39,7 @@ pub struct Site {
 pub struct Relay {
     pub number: u8,
     pub address: SocketAddr,
+    pub lanes: Option<u8>,
     pub ipv6: Option<Ipv6Addr>,
     pub tcp_port: Option<u16>,
     pub admin: Option<String>,
@@ -73,6 +73,7 @@ impl From<&Listing> for File {
         let relay = |id: RelayId, member: &wire::Member| Relay {
             number: id.index,
             address: member.address,
+            lanes: Some(member.lanes),
             ipv6: member.ipv6,
             tcp_port: member.tcp_port,
             admin: admin.get(&id).cloned(),
@@ -109,7 +110,6 @@ impl From<&Listing> for File {
         Self {
             issuers: directory.issuers.clone(),
             link_mbps: directory.link_rate.as_mbps(),
-            lanes: Some(directory.lanes),
             site: sites.collect(),
             link: links.collect(),
             cell: cells.collect(),

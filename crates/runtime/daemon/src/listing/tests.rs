@@ -4,7 +4,6 @@ use super::*;
 
 const FILE: &str = r#"issuers = ["AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"]
 link_mbps = 1000
-lanes = 2
 [[site]]
 id = 4
 name = "london"
@@ -17,6 +16,7 @@ admin = "http://192.0.2.1:9400"
 exchange_key = "BAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
 signing_key = "CAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
 mbps = 2000
+lanes = 2
 [[site]]
 id = 1
 name = "paris"
@@ -53,13 +53,13 @@ fn what_is_written_reads_back_the_same() {
 #[test]
 fn each_mistake_is_named_with_its_line() {
     let mistakes = [
-        ("lanes = 2", "lanes = 0", "d.toml:3: there are no lanes"),
-        ("lanes = 2", "lames = 2", "d.toml:3: unknown field `lames`"),
-        ("[51.5, -0.1]", "[151.5, 0]", "d.toml:7: this is not on Earth"),
-        ("[\"paris\"]", "[\"parsi\"]", "d.toml:8: there is no site called `parsi`"),
-        ("192.0.2.1:7400", "0.0.0.0:7400", "d.toml:11: nobody can send to"),
-        ("192.0.2.1:7400", "192.0.2.1:65535", "d.toml:11: nobody can send to"),
-        ("\"BAAA", "\"B", "d.toml:13: a key is 43 characters"),
+        ("lanes = 2", "lanes = 0", "d.toml:15: there are no lanes"),
+        ("lanes = 2", "lames = 2", "d.toml:15: unknown field `lames`"),
+        ("[51.5, -0.1]", "[151.5, 0]", "d.toml:6: this is not on Earth"),
+        ("[\"paris\"]", "[\"parsi\"]", "d.toml:7: there is no site called `parsi`"),
+        ("192.0.2.1:7400", "0.0.0.0:7400", "d.toml:10: nobody can send to"),
+        ("192.0.2.1:7400", "192.0.2.1:65535", "d.toml:10: nobody can send to"),
+        ("\"BAAA", "\"B", "d.toml:12: a key is 43 characters"),
         ("id = 1", "id = 4", "d.toml:17: london has this id too"),
         ("[2001:db8::1]:7400", "192.0.2.1:7401", "d.toml:21: london/0 has port 7401"),
         ("\"DAAA", "\"BAAA", "d.toml:22: london/0 has this key too"),

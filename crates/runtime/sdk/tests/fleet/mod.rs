@@ -26,6 +26,7 @@ impl Fleet {
         let (sites, issuers) = ([(SiteId(0), site)].into(), vec![issuer.public_key()]);
         let directory = Arc::new(Directory { issuers, ..Directory::new(sites, rate) });
         let setup = Setup {
+            lane: Default::default(),
             id: RelayId::default(),
             identity,
             directory: Arc::new(Directory::clone(&directory)),

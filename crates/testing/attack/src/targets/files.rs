@@ -37,7 +37,7 @@ pub fn config(input: &[u8]) {
 /// The directory file.
 pub fn directory(input: &[u8]) {
     if let Some(Listing { directory, .. }) = through_a_file(input, Listing::read) {
-        run(&directory.lane(directory.lanes - 1), Policy::default());
+        run(&directory, Policy::default());
         let homes = [directory.sites.keys().min(), directory.sites.keys().max()];
         let homes = homes.map(|home| home.map_or(0, |site| site.0));
         World::empty(directory).mint(VideoRate::USUAL, homes);
@@ -62,12 +62,13 @@ fn through_a_file<T, E: ToString>(input: &[u8], read: impl Fn(&Path) -> Result<T
     read(file.path()).map_err(|problem| problem.to_string()).ok()
 }
 
-/// Runs the first relay of `directory` alone for a while.
+/// Runs the last lane of the first relay of `directory` alone for a while.
 fn run(directory: &Directory, policy: Policy) {
     let Some(id) = directory.relays().next() else { return };
+    let lane = wire::Lane::of(u16::MAX, directory.lanes(id));
     let (identity, directory, fleet_secrets) = (identity(id), directory.clone().into(), vec![FLEET_SECRET]);
     let setup =
-        Setup { id, identity, directory, fleet_secrets, policy, unix_time: UNIX_START, seed: [1; 32] };
+        Setup { id, lane, identity, directory, fleet_secrets, policy, unix_time: UNIX_START, seed: [1; 32] };
     let mut relay = Relay::new(START, setup);
     moments().for_each(|now| relay.advance(now, &mut Outbox::default()));
     relay.route_to(id.site);

@@ -17,7 +17,7 @@ pub fn forward(config: &Path) -> Result<()> {
     let (folder, config) = (config.parent().unwrap_or(config), Config::read(config)?);
     let directory = Arc::new(Listing::read(&folder.join("directory.toml"))?.directory);
     let me = directory.relay_named(&config.name).context("the directory does not list this relay")?;
-    let lanes = (0..u16::from(directory.lanes)).map(|lane| {
+    let lanes = (0..u16::from(directory.lanes(me))).map(|lane| {
         let socket = UdpSocket::bind(SocketAddr::new(config.listen.ip(), config.listen.port() + lane))?;
         socket2::SockRef::from(&socket).set_recv_buffer_size(BUFFER_BYTES)?;
         Ok(socket)

@@ -80,7 +80,8 @@ impl Load {
         open_more_files()?;
 
         let script = Script::new(scenario, &emulation::policy(scenario)?, zero);
-        let (lanes, casting) = (self.console.listing.directory.lanes, self.casting(sites.clone()));
+        let (directory, casting) = (&self.console.listing.directory, self.casting(sites.clone()));
+        let lanes = directory.relays().map(|relay| directory.lanes(relay)).max().unwrap_or(1);
         let muster = Muster { loadgens: self.threads, lanes, shared_addresses: false, casting };
         let totals = Arc::default();
         let mut loadgens =

@@ -1,4 +1,4 @@
-//! A thread that carries one lane's datagrams between relays, and between relays and outside callers.
+//! A thread that carries the datagrams for the lanes of one number, between relays, and between relays and outside callers.
 
 use std::sync::Arc;
 

@@ -3,29 +3,26 @@
 mod costs;
 mod plain;
 mod process;
+mod thread;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use emulation::{Act, Clock, Dice, Fleet, Use};
-use relay::{Event, Notice, Offloaded, Policy, Relay, Setup};
+use relay::{Notice, Offloaded, Policy, Relay, Setup};
 use scenario::{Scenario, Stalled};
-use wire::{Identity, Instant, Leg, Outbox, Purpose, Rate, RelayId, Span};
+use wire::{Identity, Instant, Lane, Leg, Outbox, Rate, RelayId, SourcePort};
 
 pub use self::costs::Costs;
 use self::plain::PlainHost;
 use self::process::Process;
-use crate::cell::Question;
-use crate::engine::{Envelope, Sack, TICK};
+use self::thread::Thread;
+use crate::engine::{Envelope, TICK};
 use crate::layout::Address;
 use crate::stalls::Stalls;
 
-/// What a process's socket holds before the kernel drops datagrams, as the daemon sizes it.
+/// What a lane's socket holds before the kernel drops datagrams, as the daemon sizes it.
 const SOCKET_BUFFER: usize = 8 << 20;
-
-/// A shorter part of a handshake, such as a cookie, took no key exchange.
-const KEY_BYTES: usize = 32;
 
 /// A relay has a core for control for each so much of its rate, and at least one. A real one has many more lanes.
 const RATE_PER_CORE: Rate = Rate::from_kbps(25_000_000);
@@ -44,6 +41,8 @@ pub struct Machine {
     pub id: RelayId,
     /// How far its wall clock is ahead, in seconds. A relay reads it only when it starts.
     pub wall_clock_offset: i64,
+    /// How many lanes its relay runs.
+    pub lanes: u8,
     fleet: Arc<Fleet>,
     policy: Policy,
     costs: Costs,
@@ -54,7 +53,6 @@ pub struct Machine {
     plain: Option<PlainHost>,
     /// Start the relay as soon as none is running, and whether to pause it at once.
     start: Option<bool>,
-    questions: u64,
 }
 
 impl Machine {
@@ -64,6 +62,7 @@ impl Machine {
         Self {
             id,
             wall_clock_offset: 0,
+            lanes: fleet.directory.lanes(id),
             plain: scenario.plain.then(|| PlainHost::new(id.site, fleet.directory.clone())),
             fleet,
             policy,
@@ -72,14 +71,37 @@ impl Machine {
             stalls: Stalls::new(scenario, Stalled::Relay, id.weight(0)),
             process: None,
             start: Some(false),
-            questions: 0,
         }
     }
 
-    /// The relay and what its clock reads, unless it is dead or paused.
+    /// The relay's first lane and what its clock reads, unless it is dead or paused.
     pub fn running(&mut self, now: Instant) -> Option<(&mut Relay, Instant)> {
-        let process = self.process.as_mut().filter(|process| !process.paused)?;
-        Some((&mut process.relay, process.clock.read(now)))
+        self.running_lanes(now).next()
+    }
+
+    /// The same for every lane.
+    pub fn running_lanes(&mut self, now: Instant) -> impl Iterator<Item = (&mut Relay, Instant)> {
+        self.process.iter_mut().filter(|process| !process.paused).flat_map(move |process| {
+            let reading = process.clock.read(now);
+            process.threads.iter_mut().map(move |thread| (&mut thread.relay, reading))
+        })
+    }
+
+    /// The address from which a `lane` sends by `port`. The ports that only send come after those of the lanes.
+    pub fn source(&self, lane: u8, port: SourcePort) -> SocketAddrV4 {
+        let first = SocketAddrV4::from(Address::Relay(self.id));
+        let offset = if port == SourcePort::LISTENING {
+            lane.into()
+        } else {
+            u16::from(self.lanes - 1) + u16::from(port.0)
+        };
+        SocketAddrV4::new(*first.ip(), first.port() + offset)
+    }
+
+    /// The lane that listens at `address`, if any does.
+    pub fn lane_at(&self, address: SocketAddrV4) -> Option<usize> {
+        let lane = address.port() - self.source(0, SourcePort::LISTENING).port();
+        (lane < self.lanes.into()).then_some(lane.into())
     }
 
     /// Whether its relay runs, and means to go on.
@@ -90,15 +112,15 @@ impl Machine {
     /// An offloaded leg attaches, which costs what its message would. [`Self::advance`] must follow.
     pub fn attach(&mut self, now: Instant, caller: Offloaded) {
         if let Some(process) = self.process.as_mut().filter(|process| !process.paused) {
-            process.relay.attach(process.clock.read(now), caller);
-            process.spend(now, self.costs.datagram + self.costs.signal);
+            process.threads[0].relay.attach(process.clock.read(now), caller);
+            process.threads[0].spend(now, self.costs.datagram + self.costs.signal);
         }
     }
 
     /// An offloaded leg has gone. A paused relay would hear of that when it woke, before it could act.
     pub fn detach(&mut self, now: Instant, leg: Leg) {
         if let Some(process) = &mut self.process {
-            process.relay.detach(process.clock.read(now), leg);
+            process.threads[0].relay.detach(process.clock.read(now), leg);
         }
     }
 
@@ -119,25 +141,22 @@ impl Machine {
         }
     }
 
-    /// A datagram reaches the host. [`Self::advance`] must follow.
-    pub fn deliver(&mut self, envelope: Envelope, datagram: &[u8]) {
+    /// A datagram reaches a `lane`. [`Self::advance`] must follow.
+    pub fn deliver(&mut self, lane: usize, envelope: Envelope, datagram: &[u8]) {
         if let Some(plain) = &mut self.plain {
             return plain.deliver(envelope, datagram);
         }
-        if let Some(process) = self.process.as_mut().filter(|process| process.socket.bytes() < SOCKET_BUFFER)
-        {
-            process.socket.push(0, envelope, datagram);
-        }
+        self.process.iter_mut().for_each(|process| process.threads[lane].deliver(envelope, datagram));
     }
 
-    /// Lets the relay do what is due, and says when it next needs to.
-    pub fn advance(&mut self, now: Instant, out: &mut Outbox, mut notice: impl FnMut(Notice)) -> Instant {
+    /// Lets the relay do what is due, and says when it next needs to. Each lane has its own outbox.
+    pub fn advance(&mut self, now: Instant, out: &mut [Outbox], notice: impl FnMut(Notice)) -> Instant {
         if let Some(plain) = &mut self.plain {
             let free = self.stalls.delay(now);
             if free >= now + TICK {
                 return free;
             }
-            plain.advance(out);
+            plain.advance(&mut out[0]);
             return Instant::NEVER;
         }
         if self.process.is_none() {
@@ -146,75 +165,31 @@ impl Machine {
         let Some(process) = self.process.as_mut().filter(|process| !process.paused) else {
             return Instant::NEVER;
         };
-        let free = process.busy_until.max(self.stalls.delay(now));
+        let free = self.stalls.delay(now);
         if free >= now + TICK {
             return free;
         }
-        if process.read(now) {
-            return process.busy_until;
-        }
-        let reading = process.clock.read(now);
-        if process.told_to_drain && !process.draining {
-            process.draining = true;
-            process.relay.drain(reading);
-        }
-        process.relay.advance(reading, out);
-        let Costs { datagram, handshake, .. } = self.costs;
-        let has_key = |sent: &[u8]| Purpose::of(sent) == Purpose::Handshake && sent.len() > KEY_BYTES;
-        let cost = |(_, sent)| if has_key(sent) { handshake } else { datagram };
-        process.spend(now, out.iter().map(cost).sum());
-        while let Some(event) = process.relay.poll_event() {
-            match event {
-                Event::Mail(job) => {
-                    self.questions += 1;
-                    process.asked.insert(self.questions, job.reply_to);
-                    let question = Question { id: self.questions, asker: job.leg, request: job.request };
-                    let cell = SocketAddrV4::from(Address::Cell(job.cell.0.into()));
-                    out.push(cell.into(), &wire::encode(&question));
-                }
-                Event::Notice(what) => notice(what),
-                Event::CallEnded(_) | Event::Page(..) | Event::Directory(..) => {}
-            }
-        }
-        if process.draining && process.relay.is_drained() {
-            self.process = None;
-            return now;
-        }
-        if process.socket.is_empty() {
-            process.clock.when(process.relay.deadline())
-        } else {
-            process.busy_until
-        }
+        let next = process.advance(now, out, notice);
+        if self.process.take_if(|process| process.is_drained()).is_some() { now } else { next }
     }
 
     fn boot(&mut self, now: Instant, paused: bool) -> Process {
         let clock = Clock::new(now, &mut self.dice);
-        let setup = Setup {
-            id: self.id,
-            identity: Identity::new(&self.fleet.secret(self.id)),
-            directory: self.fleet.directory.clone(),
-            fleet_secrets: vec![self.fleet.fleet_secret()],
-            policy: self.policy,
-            unix_time: unix_time(now).saturating_add_signed(self.wall_clock_offset),
-            seed: self.dice.seed(),
+        let rate = self.fleet.directory.member(self.id).map_or(Rate::ZERO, |member| member.rate);
+        let cores = (rate.0 / RATE_PER_CORE.0 / u64::from(self.lanes)).max(1);
+        let start = |lane| {
+            let setup = Setup {
+                id: self.id,
+                lane,
+                identity: Identity::new(&self.fleet.secret(self.id)),
+                directory: self.fleet.directory.clone(),
+                fleet_secrets: vec![self.fleet.fleet_secret()],
+                policy: self.policy,
+                unix_time: unix_time(now).saturating_add_signed(self.wall_clock_offset),
+                seed: self.dice.seed(),
+            };
+            Thread::new(now, Relay::new(clock.read(now), setup), clock, self.costs, cores)
         };
-        Process {
-            relay: Relay::new(clock.read(now), setup),
-            clock,
-            paused,
-            socket: Sack::default(),
-            turn_began: None,
-            costs: self.costs,
-            cores: self
-                .fleet
-                .directory
-                .member(self.id)
-                .map_or(1, |member| (member.rate.0 / RATE_PER_CORE.0).max(1)),
-            busy_until: now,
-            owed: Span::ZERO,
-            asked: BTreeMap::new(),
-            told_to_drain: false,
-            draining: false,
-        }
+        Process { threads: Lane::all(self.lanes).map(start).collect(), clock, paused, told_to_drain: false }
     }
 }

@@ -1,78 +1,42 @@
-//! A relay's process: its socket, and the core that reads it.
-
-use std::collections::BTreeMap;
+//! A relay's process: its lanes, and the clock that they share.
 
 use emulation::Clock;
-use relay::{MAX_READ_TIME, Relay, ReplyTo};
-use wire::{Instant, Span};
+use relay::Notice;
+use wire::{Instant, Outbox};
 
-use super::Costs;
-use crate::cell::Answer;
-use crate::engine::{Envelope, Sack};
-use crate::layout::Address;
-
-/// The daemon reads so many datagrams at once.
-const BATCH: usize = 32;
-
-/// Memory for so many bytes of datagrams is kept from tick to tick.
-const USUAL_BATCH: usize = 8 << 10;
+use super::thread::Thread;
 
 /// A running relay, and all that dies with it.
 pub struct Process {
-    pub relay: Relay,
+    /// One for each lane.
+    pub threads: Vec<Thread>,
     pub clock: Clock,
     pub paused: bool,
-    /// What has come since it last ran.
-    pub socket: Sack,
-    pub turn_began: Option<Instant>,
-    pub costs: Costs,
-    pub cores: u64,
-    pub busy_until: Instant,
-    /// Work that is too little to share among its cores.
-    pub owed: Span,
-    /// Its questions to stores that have not been answered.
-    pub asked: BTreeMap<u64, ReplyTo>,
     /// A paused process gets its SIGTERM when it wakes.
     pub told_to_drain: bool,
-    pub draining: bool,
 }
 
 impl Process {
-    pub fn spend(&mut self, now: Instant, time: Span) {
-        self.owed += time;
-        let whole = self.owed / self.cores;
-        self.owed -= whole * self.cores;
-        self.busy_until = self.busy_until.max(now) + whole;
+    /// Runs the lanes, each into its own outbox, and says when one next needs to run.
+    pub fn advance(&mut self, now: Instant, out: &mut [Outbox], mut notice: impl FnMut(Notice)) -> Instant {
+        let must_drain = self.told_to_drain;
+        // The others run only when the daemon's threads would wake, so that a lane which oversleeps is found out.
+        let is_due = |lane: usize, it: &Thread| lane == 0 || now >= it.wakes || must_drain != it.draining;
+        for (lane, (thread, out)) in self.threads.iter_mut().zip(out).enumerate() {
+            if is_due(lane, thread) {
+                thread.wakes = thread.advance(now, must_drain, out, &mut notice);
+            }
+        }
+        for lane in 0..self.threads.len() {
+            while let Some(message) = self.threads[lane].relay.poll_lane_message() {
+                self.threads[usize::from(message.to)].tell(now, message);
+            }
+        }
+        self.threads.iter().map(|thread| thread.wakes).fold(Instant::NEVER, Ord::min)
     }
 
-    /// Reads from its socket. Says whether it will read more before it does anything else.
-    pub fn read(&mut self, now: Instant) -> bool {
-        let most = if self.costs.is_starved { BATCH } else { usize::MAX };
-        let mut socket = std::mem::take(&mut self.socket);
-        socket.drain_oldest(most, |envelope, datagram| self.take_in(now, envelope, datagram));
-        self.socket = socket;
-        if self.socket.is_empty() {
-            self.socket.trim(USUAL_BATCH);
-        } else if now < *self.turn_began.get_or_insert(now) + MAX_READ_TIME {
-            return true;
-        } else {
-            self.relay.note_backlog(self.clock.read(now));
-        }
-        self.turn_began = None;
-        false
-    }
-
-    fn take_in(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
-        let reading = self.clock.read(now);
-        let Address::Cell(_) = envelope.from.into() else {
-            let before = self.relay.signals_handled();
-            self.relay.handle_datagram(reading, envelope.from.into(), datagram);
-            let signals = self.relay.signals_handled() - before;
-            return self.spend(now, self.costs.datagram + self.costs.signal * signals);
-        };
-        let Answer { id, replies } = wire::decode(datagram).expect("cells are not reached by lossy links");
-        if let Some(to) = self.asked.remove(&id) {
-            replies.into_iter().for_each(|reply| self.relay.handle_mail(reading, to, reply));
-        }
+    /// Whether it may exit.
+    pub fn is_drained(&self) -> bool {
+        self.threads.iter().all(|thread| thread.relay.is_drained())
     }
 }

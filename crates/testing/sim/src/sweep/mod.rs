@@ -2,6 +2,7 @@
 
 mod audit;
 mod invent;
+mod lanes;
 mod last_miles;
 mod realistic;
 mod summary;
@@ -60,9 +61,20 @@ impl Worlds {
     }
 }
 
-/// Tries the scenario that `worlds` makes of each seed, and hands over each trial as it ends.
+/// The same scenario with relays of different sizes.
+pub fn with_mixed_lanes((mut file, shape): (File, &'static str), atlas: &Atlas) -> (File, &'static str) {
+    let sites = parse(&file, atlas).world.sites.into_iter().map(|site| site.city.name);
+    lanes::mix(&mut file, &sites.collect::<Vec<_>>());
+    (file, shape)
+}
+
+fn parse(file: &File, atlas: &Atlas) -> Scenario {
+    Scenario::parse(&file.to_string(), Path::new("sweep"), atlas).expect("it is invented to be valid")
+}
+
+/// Tries the scenario that `invent` makes of each seed, and hands over each trial as it ends.
 pub fn sweep(
-    worlds: Worlds,
+    invent: impl Fn(u64) -> (File, &'static str) + Sync,
     seeds: Range<u64>,
     atlas: &Atlas,
     policy: Policy,
@@ -73,10 +85,8 @@ pub fn sweep(
     let next = || seeds.lock().expect("counting does not panic").next();
     let work = || {
         while let Some(seed) = next() {
-            let (file, shape) = worlds.invent(seed, atlas);
-            let scenario = Scenario::parse(&file.to_string(), Path::new("sweep"), atlas)
-                .expect("it is invented to be valid");
-            let mut trial = trial(&scenario, policy);
+            let (file, shape) = invent(seed);
+            let mut trial = trial(&parse(&file, atlas), policy);
             trial.traits.insert(0, shape);
             tell.lock().expect("the sweep's owner panicked")(trial);
         }

@@ -99,7 +99,12 @@ impl Inventor {
         let link_mbps = self.between(6.0, 10.0);
         // A relay sends each packet twice, to a gateway or a caller and then over a link.
         let (relays, relay_mbps) = (self.pick(&[3, 4, 5]), round(link_mbps * self.between(1.5, 2.5)));
-        let source = Site { name: self.sites[0].clone(), relays: Some(relays), relay_mbps: Some(relay_mbps) };
+        let source = Site {
+            name: self.sites[0].clone(),
+            relays: Some(relays),
+            relay_mbps: Some(relay_mbps),
+            ..Site::default()
+        };
         let world = World { link_mbps, site_overrides: vec![source], ..self.world(false) };
         let mut calls = self.calls(false);
         calls[0].count /= 3;
@@ -111,7 +116,7 @@ impl Inventor {
     fn many_relays(&mut self, atlas: &Atlas) -> (World, Vec<Calls>) {
         self.choose_sites(atlas, 0.5, &[2, 3]);
         let (relays, relay_mbps) = (Some(self.pick(&[8, 12, 16])), Some(self.between(8.0, 30.0)));
-        let large = Site { name: self.sites[0].clone(), relays, relay_mbps };
+        let large = Site { name: self.sites[0].clone(), relays, relay_mbps, ..Site::default() };
         let world = World { site_overrides: vec![large], ..self.world(false) };
         let mut calls = self.calls(false);
         calls[1].count = 8 + self.dice.below(12) as u32;

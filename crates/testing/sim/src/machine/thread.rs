@@ -1,0 +1,155 @@
+//! One lane of a relay: its socket, and the core that reads it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+
+use emulation::Clock;
+use relay::{Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo};
+use wire::{Instant, Outbox, Purpose, Span};
+
+use super::{Costs, SOCKET_BUFFER};
+use crate::cell::{Answer, Question};
+use crate::engine::{Envelope, Sack, TICK};
+use crate::layout::Address;
+
+/// The daemon reads so many datagrams at once.
+const BATCH: usize = 32;
+
+/// Memory for so many bytes of datagrams is kept from tick to tick.
+const USUAL_BATCH: usize = 8 << 10;
+
+/// A shorter part of a handshake, such as a cookie, took no key exchange.
+const KEY_BYTES: usize = 32;
+
+pub struct Thread {
+    pub relay: Relay,
+    /// When it next has something to do.
+    pub wakes: Instant,
+    pub draining: bool,
+    clock: Clock,
+    /// What has come since it last ran, from the network and from the other lanes.
+    socket: Sack,
+    messages: Vec<LaneMessage>,
+    turn_began: Option<Instant>,
+    costs: Costs,
+    cores: u64,
+    busy_until: Instant,
+    /// Work that is too little to share among its cores.
+    owed: Span,
+    /// Its questions to stores that have not been answered, and how many it has put.
+    asked: BTreeMap<u64, ReplyTo>,
+    questions: u64,
+}
+
+impl Thread {
+    /// A lane that starts `now`, and has the time of so many `cores`.
+    pub fn new(now: Instant, relay: Relay, clock: Clock, costs: Costs, cores: u64) -> Self {
+        Self {
+            relay,
+            wakes: now,
+            draining: false,
+            clock,
+            socket: Sack::default(),
+            messages: Vec::new(),
+            turn_began: None,
+            costs,
+            cores,
+            busy_until: now,
+            owed: Span::ZERO,
+            asked: BTreeMap::new(),
+            // An answer to the last process on this host must not be taken for one to this.
+            questions: now.0 << 16,
+        }
+    }
+
+    pub fn deliver(&mut self, envelope: Envelope, datagram: &[u8]) {
+        if self.socket.bytes() < SOCKET_BUFFER {
+            self.socket.push(0, envelope, datagram);
+            self.wakes = Instant(0);
+        }
+    }
+
+    pub fn tell(&mut self, now: Instant, message: LaneMessage) {
+        if message.is_urgent {
+            self.wakes = self.wakes.min(now);
+        }
+        self.messages.push(message);
+    }
+
+    pub fn spend(&mut self, now: Instant, time: Span) {
+        self.owed += time;
+        let whole = self.owed / self.cores;
+        self.owed -= whole * self.cores;
+        self.busy_until = self.busy_until.max(now) + whole;
+    }
+
+    /// Does what is due, and says when it next needs to.
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        must_drain: bool,
+        out: &mut Outbox,
+        mut notice: impl FnMut(Notice),
+    ) -> Instant {
+        if self.busy_until >= now + TICK || self.read(now) {
+            return self.busy_until;
+        }
+        let reading = self.clock.read(now);
+        if must_drain && !std::mem::replace(&mut self.draining, true) {
+            self.relay.drain(reading);
+        }
+        self.relay.advance(reading, out);
+        let Costs { datagram, handshake, .. } = self.costs;
+        let has_key = |sent: &[u8]| Purpose::of(sent) == Purpose::Handshake && sent.len() > KEY_BYTES;
+        self.spend(now, out.iter().map(|(_, sent)| if has_key(sent) { handshake } else { datagram }).sum());
+        while let Some(event) = self.relay.poll_event() {
+            match event {
+                Event::Mail(job) => {
+                    self.questions += 1;
+                    self.asked.insert(self.questions, job.reply_to);
+                    let question = Question { id: self.questions, asker: job.leg, request: job.request };
+                    let cell = SocketAddrV4::from(Address::Cell(job.cell.0.into()));
+                    out.push(cell.into(), &wire::encode(&question));
+                }
+                Event::Notice(what) => notice(what),
+                Event::CallEnded(_) | Event::Page(..) | Event::Directory(..) => {}
+            }
+        }
+        if self.socket.is_empty() { self.clock.when(self.relay.deadline()) } else { self.busy_until }
+    }
+
+    /// Reads the other lanes' messages, and then its socket. Says whether it will read more before it does anything else.
+    fn read(&mut self, now: Instant) -> bool {
+        for message in std::mem::take(&mut self.messages) {
+            self.relay.handle_lane_message(self.clock.read(now), message);
+            self.spend(now, self.costs.signal);
+        }
+        let most = if self.costs.is_starved { BATCH } else { usize::MAX };
+        let mut socket = std::mem::take(&mut self.socket);
+        socket.drain_oldest(most, |envelope, datagram| self.take_in(now, envelope, datagram));
+        self.socket = socket;
+        if self.socket.is_empty() {
+            self.socket.trim(USUAL_BATCH);
+        } else if now < *self.turn_began.get_or_insert(now) + MAX_READ_TIME {
+            return true;
+        } else {
+            self.relay.note_backlog(self.clock.read(now));
+        }
+        self.turn_began = None;
+        false
+    }
+
+    fn take_in(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
+        let reading = self.clock.read(now);
+        let Address::Cell(_) = envelope.from.into() else {
+            let before = self.relay.signals_handled();
+            self.relay.handle_datagram(reading, envelope.from.into(), datagram);
+            let signals = self.relay.signals_handled() - before;
+            return self.spend(now, self.costs.datagram + self.costs.signal * signals);
+        };
+        let Answer { id, replies } = wire::decode(datagram).expect("cells are not reached by lossy links");
+        if let Some(to) = self.asked.remove(&id) {
+            replies.into_iter().for_each(|reply| self.relay.handle_mail(reading, to, reply));
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Relays with different numbers of lanes share a fleet, and do as well as relays that have one.
+
+use std::path::Path;
+
+use check::Report;
+use relay::Policy;
+use scenario::{Atlas, Scenario};
+
+const ONE: [&str; 3] = ["[1]"; 3];
+const MIXED: [&str; 3] = ["[8, 1, 3]", "[2, 5, 1]", "[4]"];
+
+/// Runs `story` in three sites, whose relays have these `lanes`.
+fn run(story: &str, link_mbps: u32, [london, new_york, toronto]: [&str; 3]) -> Report {
+    let text = format!(
+        "seed = 1
+         {story}
+         [world]
+         sites = ['london', 'new-york', 'toronto']
+         relays_per_site = 3
+         relay_mbps = 2000
+         link_mbps = {link_mbps}
+         site = [
+           {{ name = 'london', lanes = {london} }},
+           {{ name = 'new-york', lanes = {new_york} }},
+           {{ name = 'toronto', lanes = {toronto} }},
+         ]"
+    );
+    let scenario = Scenario::parse(&text, Path::new("test"), Atlas::built_in()).unwrap();
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    let report = check::judge(&run, &recordings);
+    assert_eq!(report.exit_status(), 0, "{report}");
+    report
+}
+
+fn figure(report: &Report, key: &str) -> f64 {
+    report.get(key).unwrap().as_f64().unwrap()
+}
+
+#[test]
+fn nobody_notices_the_death_of_a_large_relay_or_a_small_one_or_a_cut() {
+    let story = "
+        duration_s = 16
+        calls = [{ name = 'all', count = 120, from = 'london', to = 'new-york', video_share = 0.2, control_per_s = 0.5 }]
+        fault = [
+          { at_s = 5, kind = 'crash', target = 'london/0', for_s = 1 },
+          { at_s = 9, kind = 'pause', target = 'new-york/2', for_s = 1 },
+          { at_s = 13, kind = 'cut', target = ['london', 'new-york'] },
+        ]";
+    let report = run(story, 1_000, MIXED);
+    assert_eq!(figure(&report, "calls.refused"), 0.0);
+    for fault in 0..3 {
+        assert!(figure(&report, &format!("faults.{fault}.calls_hit")) >= 20.0, "{report}");
+        assert_eq!(figure(&report, &format!("faults.{fault}.usable_share")), 1.0, "{report}");
+    }
+}
+
+/// Each lane's even share of these links is less than one video stream.
+#[test]
+fn a_thin_link_takes_as_many_calls_however_they_fall_among_the_lanes() {
+    let story = "
+        duration_s = 8
+        calls = [{ name = 'all', count = 30, from = 'london', to = 'new-york', video_share = 1 }]";
+    let [one, mixed] = [ONE, MIXED].map(|lanes| run(story, 20, lanes));
+    assert!(figure(&one, "calls.refused") > 0.0);
+    assert_eq!(figure(&mixed, "calls.refused"), figure(&one, "calls.refused"));
+    assert_eq!(figure(&mixed, "calls.usable_share"), 1.0, "{mixed}");
+}
+
+#[test]
+fn probes_and_link_state_hardly_grow_with_the_lanes() {
+    let story = "
+        duration_s = 180
+        calls = [{ name = 'one', count = 1, from = 'toronto', to = 'toronto' }]";
+    let [one, many] = [ONE, ["[16]"; 3]].map(|lanes| run(story, 1_000, lanes));
+    for key in ["overhead.probe_pps", "overhead.link_state_pps"] {
+        assert!(figure(&many, key) < figure(&one, key) * 1.25, "{key}: {one}{many}");
+    }
+}
