@@ -10,6 +10,8 @@ Options without figures were reasoned about and not built.
 
 ## Each server runs an ordinary caller
 
+*This, and the separate call for video, were [replaced](turn-without-a-caller.md).*
+
 The other way was to teach the edge about allocations. That would save a trip through the kernel and a
 seal for each packet, but would put a second kind of leg into admission, steering and tickets. With a
 caller, the relay learns one thing: that the fleet's own issuer may sign for names under one prefix.

@@ -1,8 +1,8 @@
 //! Where the receiver drops media that is late (over 400 ms old) or a duplicate, and reassembles large packets.
 
+use wire::replay_window::Seen;
 use wire::{Instant, LIFETIME, Span, Timestamp};
 
-use crate::replay_window::Seen;
 use crate::seal::{Form, MAX_PLAIN, Opened};
 use crate::sender_clock::{SenderClock, Stamp};
 use crate::{Stream, Summary};

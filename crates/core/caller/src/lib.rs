@@ -4,7 +4,7 @@
 //! [`Caller::advance`], send what it wrote, and take its events.
 //!
 //! - `attachment` keeps an edge and a standby, and fails over between them.
-//! - `seal` encrypts from end to end, which keeps out other calls' packets, and `replay_window` detects duplicates.
+//! - `seal` encrypts from end to end, which keeps out other calls' packets, and detects duplicates.
 //! - `delivery` drops packets that are duplicates or late, by the age that `sender_clock` gives them.
 //! - `frame_policer` drops video over the allowed rate, and `circuit_breaker` slows a sender whose video is broken.
 //! - `control` delivers call-control messages exactly once and in order.
@@ -20,7 +20,6 @@ mod ending;
 mod event;
 mod frame_policer;
 mod quality;
-mod replay_window;
 mod seal;
 mod sender_clock;
 
@@ -28,6 +27,7 @@ use std::net::SocketAddr;
 
 use trunk::{Endpoint, Payloads, Peer};
 use wire::prefetch::{Pass, Way};
+use wire::replay_window::Seen;
 use wire::{
     CallId, Claims, Credential, Instant, Kind, Leg, MAX_SEALED, Outbox, Secret, Span, Timestamp, VideoRate,
 };
@@ -43,7 +43,6 @@ pub use crate::event::{
 };
 use crate::quality::LossMeter;
 pub use crate::quality::Quality;
-use crate::replay_window::Seen;
 use crate::seal::{Form, Opened, Seal};
 
 /// How a caller behaves.
@@ -53,9 +52,6 @@ pub struct Options {
     pub trunk: trunk::Settings,
     /// The video rate to ask for at admission, if it is to be less than the token allows.
     pub video: Option<VideoRate>,
-    /// Drop video that is over the rate which the app was told. Without this, the excess crosses the overlay as best
-    /// effort, which suits a sender that can't be told a rate, such as a TURN client.
-    pub enforce_rate: bool,
     /// Store each message before sending it on, instead of only when it has had no receipt.
     pub always_store: bool,
     /// After a hang-up, how long to go on trying to settle messages when neither the other party nor the
@@ -71,15 +67,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         let (trunk, linger) = (trunk::Settings::default(), Span::from_secs(60));
-        Self {
-            trunk,
-            video: None,
-            enforce_rate: true,
-            always_store: false,
-            linger,
-            durable: false,
-            resume: None,
-        }
+        Self { trunk, video: None, always_store: false, linger, durable: false, resume: None }
     }
 }
 
@@ -99,7 +87,6 @@ pub struct Caller {
     pace: Pace,
     phase: Phase,
     linger: Span,
-    enforce_rate: bool,
     durable: bool,
     /// When there was last a sign of the other party.
     heard: Instant,
@@ -153,7 +140,6 @@ impl Caller {
             pace: Pace::default(),
             phase: Phase::Live,
             linger: options.linger,
-            enforce_rate: options.enforce_rate,
             durable: options.durable,
             heard: now,
             offline_since: Some(now),
@@ -285,7 +271,6 @@ impl Caller {
         } else if payload.len() > MAX_PAYLOAD {
             return Err(SendError::TooLarge);
         } else if stream == Stream::Video
-            && self.enforce_rate
             && !self.attachment.admission.admits_video(now, sent_at, payload.len())
         {
             return Ok(());

@@ -1,9 +1,9 @@
 //! Call quality as reported to the app: RTT, loss and interruptions.
 
+use wire::replay_window::Seen;
 use wire::{Instant, LIFETIME, Span};
 
 use crate::ending::Phase;
-use crate::replay_window::Seen;
 use crate::seal::Opened;
 use crate::{Caller, Event, Interruption, Stream};
 

@@ -14,9 +14,8 @@
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use wire::prefetch::{Pass, Way};
+use wire::replay_window::{Seen, Window};
 use wire::{Kind, MAX_SEALED, Party, Secret, mix};
-
-use crate::replay_window::{Seen, Window};
 
 const SALTED: u32 = 1 << 31;
 const BOUND: u32 = 1 << 30;

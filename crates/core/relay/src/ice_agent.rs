@@ -1,7 +1,7 @@
 //! A relay's ICE agent, and how its datagrams pass through the scheduler.
 
 use rustc_hash::FxHashMap;
-use trunk::{AccessId, Endpoint, Payload, Peer};
+use trunk::{AccessId, Endpoint, Payload};
 use wire::{IP_UDP_OVERHEAD, Instant, Leg, Outbox};
 
 use crate::Counters;
@@ -13,21 +13,8 @@ pub(crate) struct WebRtc {
 }
 
 impl WebRtc {
-    /// Writes out the agent's datagrams, with the packets whose turn has just come.
-    pub fn transmit(
-        &mut self,
-        now: Instant,
-        endpoint: &mut Endpoint,
-        counters: &mut Counters,
-        out: &mut Outbox,
-    ) {
-        while let Some(packet) = endpoint.poll_plain() {
-            if let Peer::Access(id) = packet.to
-                && let Some(&leg) = self.legs.get(&id)
-            {
-                self.send(now, leg, packet.payload(), counters);
-            }
-        }
+    /// Writes out the agent's datagrams.
+    pub fn transmit(&mut self, now: Instant, endpoint: &mut Endpoint, out: &mut Outbox) {
         for (to, datagram) in self.agent.outbox().iter() {
             // The scheduler has been charged for the bytes of each packet, and for nothing else.
             let unpaid = if ice::is_stun(datagram) { datagram.len() } else { 0 };

@@ -22,6 +22,7 @@
 mod census;
 mod dispatch;
 mod edge;
+mod embedded;
 mod fetch_limit;
 mod gateway;
 mod ice_agent;
@@ -276,9 +277,7 @@ impl Relay {
         }
         self.handle_signals(now);
 
-        let Parts { neighbours, webrtc, out: outputs, .. } = &mut self.parts;
-        neighbours.endpoint.advance(now, out);
-        webrtc.transmit(now, &mut neighbours.endpoint, &mut outputs.counters, out);
+        self.parts.transmit(now, out);
         self.handle_trunk_events(now);
         self.handle_signals(now);
         self.socket_wait.note_advance(now, self.deadline());

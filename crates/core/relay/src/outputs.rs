@@ -6,6 +6,7 @@ use trunk::AccessId;
 use wire::access::Down;
 use wire::{Address, Header, Instant, RelayId, SiteId};
 
+use crate::embedded::EmbeddedParties;
 use crate::neighbours::LEADER;
 use crate::signal::{Envelope, Signal};
 use crate::{Census, Counters, Event, LaneMessage, Notice};
@@ -34,6 +35,7 @@ pub(crate) enum To {
 #[derive(Default)]
 pub(crate) struct Outputs {
     pub messages: VecDeque<Message>,
+    pub embedded: EmbeddedParties,
     /// One for each copy that the edge wants sent of a caller's packet.
     pub headers: Vec<Header>,
     /// Signals that have come for this relay's own roles.

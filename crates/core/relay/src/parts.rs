@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trunk::{Endpoint, LinkId, Peer};
-use wire::{Directory, Instant};
+use wire::{Directory, Instant, Outbox};
 
 use crate::ice_agent::WebRtc;
 use crate::links::{Link, Links};
@@ -67,6 +67,20 @@ impl Parts {
                 Message::Close(id) => self.neighbours.endpoint.close(id),
             }
         }
+    }
+
+    /// Writes out the trunks' datagrams, and passes on the packets for parties without a trunk whose turn has come.
+    pub fn transmit(&mut self, now: Instant, out: &mut Outbox) {
+        let endpoint = &mut self.neighbours.endpoint;
+        endpoint.advance(now, out);
+        while let Some(packet) = endpoint.poll_plain() {
+            let Peer::Access(id) = packet.to else { continue };
+            match self.webrtc.legs.get(&id) {
+                Some(&leg) => self.webrtc.send(now, leg, packet.payload(), &mut self.out.counters),
+                None => self.out.embedded.deliver(id, packet.payload()),
+            }
+        }
+        self.webrtc.transmit(now, endpoint, out);
     }
 
     pub fn control(&mut self) -> Control<'_> {

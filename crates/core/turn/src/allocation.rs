@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use stun_types::attribute::ErrorCode;
@@ -13,7 +14,7 @@ use crate::authenticator::Login;
 use crate::message::{Code, Question};
 use crate::overlay::Near;
 use crate::ports::Grant;
-use crate::users::Permit;
+use crate::users::{Permit, User};
 
 /// RFC 8656, sections 9 and 12.
 const PERMISSION_LIFETIME: Span = Span::from_secs(300);
@@ -40,8 +41,9 @@ pub struct Allocation {
     pub expires: Instant,
     /// When it was made.
     made_at: Instant,
-    /// Its unit of the user's allocation quota.
-    _permit: Permit,
+    pub user: Arc<User>,
+    /// Its units of the user's quota of allocations, and of the server's.
+    _permits: [Permit; 2],
     pub held: Vec<Held>,
     permissions: Vec<(IpAddr, Instant)>,
     channels: Vec<Channel>,
@@ -72,7 +74,7 @@ impl Allocation {
         grant: Grant,
         made_by: TransactionId,
         incarnation: u64,
-        permit: Permit,
+        (user, permits): (Arc<User>, [Permit; 2]),
     ) -> Self {
         Self {
             client,
@@ -82,7 +84,8 @@ impl Allocation {
             incarnation,
             expires: now,
             made_at: now,
-            _permit: permit,
+            user,
+            _permits: permits,
             held: Vec::new(),
             permissions: Vec::new(),
             channels: Vec::new(),

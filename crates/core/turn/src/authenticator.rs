@@ -58,18 +58,14 @@ pub struct Authenticator {
     realm: String,
     shared_secrets: Vec<String>,
     nonce_secret: Secret,
-    rate_limits: Vec<Bucket>,
-    rate_limit_salt: u64,
 }
 
 impl Authenticator {
-    pub fn new(settings: &Settings, (nonce_secret, rate_limit_salt): ([u8; 32], u64)) -> Self {
+    pub fn new(settings: &Settings, nonce_secret: [u8; 32]) -> Self {
         Self {
             realm: settings.rules.realm.clone(),
             shared_secrets: settings.shared_secrets.clone(),
             nonce_secret: Secret(nonce_secret),
-            rate_limits: vec![Bucket::default(); RATE_LIMITS],
-            rate_limit_salt,
         }
     }
 
@@ -131,22 +127,34 @@ impl Authenticator {
         question.failure(code).with(&realm).with(&nonce)
     }
 
-    /// Whether one more reply may go to `ip`, which may be the victim of a reflection attack.
+    /// The nonce for `from`. Only a client that receives there can know it, so it proves the source address.
+    fn nonce(&self, period: u64, from: SocketAddr) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(&self.nonce_secret.derive(&wire::encode(&(period, from))).0[..12])
+    }
+}
+
+/// Limits the replies to addresses that may be the victims of a reflection attack.
+pub struct ReplyLimit {
+    buckets: Vec<Bucket>,
+    salt: u64,
+}
+
+impl ReplyLimit {
+    pub fn new(salt: u64) -> Self {
+        Self { buckets: vec![Bucket::default(); RATE_LIMITS], salt }
+    }
+
+    /// Whether one more reply may go to `ip`.
     pub fn may_answer(&mut self, now: Instant, ip: IpAddr) -> bool {
         let network = match ip {
             IpAddr::V4(ip) => ip.to_bits().into(),
             IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
         };
-        self.rate_limits[mix(self.rate_limit_salt, network) as usize % RATE_LIMITS].take(
+        self.buckets[mix(self.salt, network) as usize % RATE_LIMITS].take(
             now,
             1,
             RATE_LIMIT,
             RATE_LIMIT_DEPTH,
         )
-    }
-
-    /// The nonce for `from`. Only a client that receives there can know it, so it proves the source address.
-    fn nonce(&self, period: u64, from: SocketAddr) -> String {
-        BASE64_URL_SAFE_NO_PAD.encode(&self.nonce_secret.derive(&wire::encode(&(period, from))).0[..12])
     }
 }

@@ -1,9 +1,10 @@
 //! The server's counters and gauges.
 
+use derive_more::Add;
 use serde::{Deserialize, Serialize};
 
 /// Totals since the start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Add, Serialize, Deserialize)]
 pub struct Counters {
     /// Binding requests answered.
     pub bindings: u64,
@@ -37,16 +38,16 @@ pub struct Counters {
     pub over_quota: u64,
     /// Overlay calls admitted. Both ends count each.
     pub calls_admitted: u64,
-    /// Overlay calls refused.
+    /// Overlay calls refused, and requests for video.
     pub calls_refused: u64,
-    /// Packets that were too old to send, or to deliver. The latter are counted when their call ends.
+    /// Packets that were too old to send, or to deliver.
     pub late_dropped: u64,
-    /// Further copies of a packet, counted when their call ends.
+    /// Further copies of a packet.
     pub duplicates_dropped: u64,
 }
 
 /// What a server holds at one moment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Add, Serialize, Deserialize)]
 pub struct Population {
     /// Allocations.
     pub allocations: u64,

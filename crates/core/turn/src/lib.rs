@@ -1,7 +1,9 @@
 //! STUN and TURN (RFC 8489, RFC 8656) as a state machine: no sockets, clocks or threads.
 //!
-//! Feed a [`Server`] what arrives from clients, from peers and from relays. Then, and at its deadline, call
+//! Feed a [`Server`] what arrives from clients, from peers and from the edge. Then, and at its deadline, call
 //! [`Server::advance`]. It does its I/O through the [`Sockets`] that it is given.
+//!
+//! A relay runs one for each core. Each has its own clients, and they share their [`Commons`].
 //!
 //! - `authenticator` checks credentials, and rate-limits replies to clients that have none.
 //! - `requests` creates and refreshes each `allocation`, on a port from `ports`.
@@ -11,6 +13,7 @@
 
 mod allocation;
 mod authenticator;
+mod commons;
 mod counters;
 mod direct;
 mod message;
@@ -23,25 +26,25 @@ mod settings;
 mod users;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use stun_types::message::{Message, MessageClass};
 use turn_types::channel::ChannelData;
 use turn_types::message::SEND;
-use wire::{Instant, Outbox, WallClock};
+use wire::embedded::{FromEdge, ToEdge};
+use wire::{Instant, Leg, WallClock};
 
 use crate::allocation::Allocations;
 use crate::authenticator::Authenticator;
 pub use crate::authenticator::password;
+pub use crate::commons::Commons;
 pub use crate::counters::{Counters, Population};
-use crate::direct::DirectLimit;
 pub use crate::message::{MAX_PAYLOAD, framed_length};
 use crate::overlay::{News, Overlay};
 use crate::peers::Peers;
-use crate::ports::Ports;
 pub use crate::settings::{Rules, Settings};
-use crate::users::Users;
 
 /// A client, identified by its transport address and connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -62,18 +65,20 @@ pub trait Sockets {
     fn send_to_client(&mut self, client: Client, message: &[u8]);
     /// Sends a datagram from a relayed port.
     fn send_to_peer(&mut self, port: u16, peer: SocketAddr, datagram: &[u8]);
+    /// Gives a datagram for one of the relay's ports to [`Server::handle_peer`] of the other workers.
+    fn pass_to_workers(&mut self, port: u16, from: SocketAddr, datagram: &[u8]);
+    /// Sends a message to the lane that has the call of `leg`. A signal must not be dropped.
+    fn send_to_edge(&mut self, leg: Leg, message: ToEdge);
 }
 
-/// One relay's TURN server.
+/// One worker of a relay's TURN server.
 pub struct Server {
     rules: Rules,
     authenticator: Authenticator,
     peers: Peers,
-    ports: Ports,
     allocations: Allocations,
     overlay: Overlay,
-    users: Users,
-    direct: DirectLimit,
+    commons: Arc<Commons>,
     wall_clock: WallClock,
     random: ChaCha20Rng,
     is_draining: bool,
@@ -83,18 +88,22 @@ pub struct Server {
 
 impl Server {
     /// A server with no allocations. `unix_time` is the wall clock at `now`, in seconds; `seed` must be secret.
-    pub fn new(now: Instant, unix_time: u64, settings: Settings, seed: [u8; 32]) -> Self {
+    pub fn new(
+        now: Instant,
+        unix_time: u64,
+        settings: Settings,
+        commons: Arc<Commons>,
+        seed: [u8; 32],
+    ) -> Self {
         let mut random = ChaCha20Rng::from_seed(seed);
         let peers = Peers::new(&settings);
         Self {
             authenticator: Authenticator::new(&settings, random.random()),
-            ports: Ports::new(settings.rules.ports),
             allocations: Allocations::default(),
-            overlay: Overlay::new(&settings, peers.own, random.random()),
+            overlay: Overlay::new(&settings, peers.own, commons.clone(), random.random()),
             peers,
             rules: settings.rules,
-            users: Users::default(),
-            direct: DirectLimit::default(),
+            commons,
             wall_clock: WallClock::read(now, unix_time),
             random,
             is_draining: false,
@@ -147,32 +156,33 @@ impl Server {
         }
     }
 
-    /// Takes a datagram that came to the socket from which [`Self::advance`]'s outbox is sent.
-    pub fn handle_relay(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
-        self.overlay.handle_datagram(now, from, datagram);
+    /// Takes a message from the edge, for the party of `leg`.
+    pub fn handle_edge(&mut self, now: Instant, leg: Leg, message: FromEdge, sockets: &mut dyn Sockets) {
+        if let Some((port, peer, payload)) =
+            self.overlay.handle_message(now, leg, message, &mut self.counters)
+        {
+            self.deliver(now, port, peer, &payload, sockets);
+        }
     }
 
-    /// Runs the timers that are due, hands over what the overlay brought, and writes datagrams for relays.
-    pub fn advance(&mut self, now: Instant, sockets: &mut dyn Sockets, to_relays: &mut Outbox) {
+    /// Runs the timers that are due, and sends what there is for the edge.
+    pub fn advance(&mut self, now: Instant, sockets: &mut dyn Sockets) {
         while let Some(port) = self.allocations.next_due(now) {
             self.attend(now, port, sockets);
         }
-        self.overlay.advance(now, self.wall_clock.unix_time(now), to_relays, &mut self.counters);
-        while let Some((port, peer, news)) = self.overlay.poll_news() {
+        self.overlay.advance(now, &mut self.counters);
+        while let Some((port, news)) = self.overlay.poll_news() {
             match news {
-                News::Data(payload) => self.deliver(now, port, peer, &payload, sockets),
                 News::Verdict => self.attend(now, port, sockets),
-                News::Hello(hello) => self.hello(now, port, peer, &hello, sockets),
+                News::Hello(peer, hello) => self.hello(now, port, peer, &hello, sockets),
             }
         }
-        while let Some(port) = self.ports.next_lapsed(now) {
-            sockets.close(port);
-        }
+        self.overlay.drain_messages().for_each(|(leg, message)| sockets.send_to_edge(leg, message));
     }
 
     /// When [`Self::advance`] is next needed.
     pub fn deadline(&self) -> Instant {
-        self.allocations.deadline().min(self.overlay.deadline()).min(self.ports.deadline())
+        self.allocations.deadline().min(self.overlay.deadline())
     }
 
     /// Makes no more allocations, so that new clients go to their next server.

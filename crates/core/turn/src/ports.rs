@@ -1,7 +1,5 @@
 //! Relayed ports. They are chosen at random, so that they can't be guessed, and are quarantined between owners.
 
-use std::collections::VecDeque;
-
 use rand::Rng;
 use wire::{Instant, Span};
 
@@ -39,20 +37,22 @@ pub struct Grant {
 enum State {
     Fresh,
     Taken,
-    Kept { token: u64 },
+    /// It has no socket until it is claimed, since any worker may be the one to claim it.
+    Kept {
+        token: u64,
+        until: Instant,
+    },
     Freed(Instant),
 }
 
 pub struct Ports {
     first: u16,
     states: Vec<State>,
-    /// The tokens given out, and when they lapse, oldest first.
-    tokens: VecDeque<(Instant, u64)>,
 }
 
 impl Ports {
     pub fn new((first, last): (u16, u16)) -> Self {
-        Self { first, states: vec![State::Fresh; (first..=last).len()], tokens: VecDeque::new() }
+        Self { first, states: vec![State::Fresh; (first..=last).len()] }
     }
 
     pub fn take(
@@ -63,7 +63,12 @@ impl Ports {
         sockets: &mut dyn Sockets,
     ) -> Option<Grant> {
         if let Wish::Reserved(token) = wish {
-            return self.redeem(token, State::Taken).map(|port| Grant { port, token: None });
+            let port = token as u16;
+            let is_kept = matches!(self.state(port)?, State::Kept { token: kept, until } if kept == token && now < until);
+            return (is_kept && sockets.open(port)).then(|| {
+                self.set(port, State::Taken);
+                Grant { port, token: None }
+            });
         }
         for rest in RESTS.into_iter().flat_map(|rest| [rest; DRAWS]) {
             let drawn = self.first + random.random_range(0..self.states.len()) as u16;
@@ -75,8 +80,8 @@ impl Ports {
             } else if self.open(now, port + 1, rest, sockets) {
                 // The token's low bits are its port, so that it needs no table.
                 let token = random.random::<u64>() << 16 | u64::from(port + 1);
-                self.set(port + 1, State::Kept { token });
-                self.tokens.push_back((now + RESERVED_FOR, token));
+                self.set(port + 1, State::Kept { token, until: now + RESERVED_FOR });
+                sockets.close(port + 1);
                 return Some(Grant { port, token: Some(token) });
             }
             self.free(now, port, sockets);
@@ -89,24 +94,10 @@ impl Ports {
         self.set(port, State::Freed(now));
     }
 
-    /// The next reserved port whose token has expired unused. It must now be closed.
-    pub fn next_lapsed(&mut self, now: Instant) -> Option<u16> {
-        loop {
-            let (_, token) = self.tokens.pop_front_if(|(lapses, _)| *lapses <= now)?;
-            if let Some(port) = self.redeem(token, State::Freed(now)) {
-                return Some(port);
-            }
-        }
-    }
-
-    pub fn deadline(&self) -> Instant {
-        self.tokens.front().map_or(Instant::NEVER, |&(lapses, _)| lapses)
-    }
-
     fn open(&mut self, now: Instant, port: u16, rest: Span, sockets: &mut dyn Sockets) -> bool {
         let is_rested = match self.state(port) {
             Some(State::Fresh) => true,
-            Some(State::Freed(since)) => now - since >= rest,
+            Some(State::Freed(since) | State::Kept { until: since, .. }) => now - since >= rest,
             _ => false,
         };
         let is_open = is_rested && sockets.open(port);
@@ -114,14 +105,6 @@ impl Ports {
             self.set(port, State::Taken);
         }
         is_open
-    }
-
-    fn redeem(&mut self, token: u64, next: State) -> Option<u16> {
-        let port = token as u16;
-        (self.state(port)? == State::Kept { token }).then(|| {
-            self.set(port, next);
-            port
-        })
     }
 
     fn state(&self, port: u16) -> Option<State> {

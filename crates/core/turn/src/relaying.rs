@@ -69,7 +69,7 @@ impl Server {
             }
             Way::Overlay(site) => {
                 let Some(allocation) = self.allocations.at(port) else { return };
-                let quotas = self.users.get(allocation.login.user()).calls(&self.rules);
+                let quotas = allocation.user.calls(&self.rules);
                 self.overlay.send(now, near, Far { address: peer, site }, packet, quotas, &mut self.counters)
             }
             Way::Direct => {
@@ -92,9 +92,8 @@ impl Server {
         match self.peers.way_to(peer) {
             // Data from the fleet comes only by the overlay, so a forged source address gets nothing in.
             Way::Overlay(site) => {
-                if !self.overlay.handle_hello(now, allocation.near(), Far { address: peer, site }, datagram) {
-                    self.counters.unpermitted += 1;
-                }
+                let far = Far { address: peer, site };
+                self.overlay.handle_hello(now, allocation.near(), far, datagram, &mut self.counters)
             }
             Way::Forbidden => self.counters.forbidden += 1,
             Way::Direct if !allocation.permits(now, peer) => self.counters.unpermitted += 1,
@@ -138,10 +137,13 @@ impl Server {
         hello: &[u8],
         sockets: &mut dyn Sockets,
     ) {
-        if peer.ip() == self.peers.own && self.allocations.at(peer.port()).is_some() {
-            self.handle_peer(now, peer.port(), (self.peers.own, port).into(), hello, sockets);
-        } else {
+        let source = (self.peers.own, port).into();
+        if peer.ip() != self.peers.own {
             sockets.send_to_peer(port, peer, hello);
+        } else if self.allocations.at(peer.port()).is_some() {
+            self.handle_peer(now, peer.port(), source, hello, sockets);
+        } else {
+            sockets.pass_to_workers(peer.port(), source, hello);
         }
     }
 
@@ -149,11 +151,11 @@ impl Server {
     /// On the overlay the edge has a stricter limit, but a flood should not get as far as a lane.
     fn police(&mut self, now: Instant, port: u16, way: Way, payload: &[u8]) -> bool {
         let Some(allocation) = self.allocations.at(port) else { return false };
-        let (user, bytes) = (self.users.get(allocation.login.user()), payload.len() + IP_UDP_OVERHEAD);
+        let (mut user, bytes) = (allocation.user.rates.lock(), payload.len() + IP_UDP_OVERHEAD);
         let [each, all] = [self.rules.user_mbps, self.rules.direct_mbps].map(Rate::from_mbps);
         let fits = payload.len() <= MAX_PAYLOAD
             && user.traffic.take(now, bytes, each, BURST)
-            && (way != Way::Direct || self.direct.take(now, &mut user.direct, bytes, all));
+            && (way != Way::Direct || self.commons.direct.lock().take(now, &mut user.direct, bytes, all));
         self.counters.policed += u64::from(!fits);
         fits
     }

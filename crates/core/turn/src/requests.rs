@@ -82,7 +82,7 @@ impl Server {
     fn may_answer(&mut self, now: Instant, client: Client) -> bool {
         let may = client.connection.is_some()
             || self.serves(client)
-            || self.authenticator.may_answer(now, client.address.ip());
+            || self.commons.replies.lock().may_answer(now, client.address.ip());
         self.counters.rationed += u64::from(!may);
         may
     }
@@ -115,21 +115,17 @@ impl Server {
         let lifetime = lifetime(message)?.max(*LIFETIMES.start());
         if !self.serves(client) {
             let wish = self.wish(message)?;
-            let quota = self.users.get_or_insert(now, login.user()).allocations(&self.rules);
-            let permit = quota.take().ok_or(ErrorCode::ALLOCATION_QUOTA_REACHED)?;
-            if self.is_draining
-                || self.allocations.len() >= self.rules.allocations
-                || self.direct.is_saturated(now, Rate::from_mbps(self.rules.direct_mbps))
-            {
-                return Err(ErrorCode::INSUFFICIENT_CAPACITY);
-            }
-            let grant = self
-                .ports
-                .take(now, wish, &mut self.random, sockets)
-                .ok_or(ErrorCode::INSUFFICIENT_CAPACITY)?;
+            let user = self.commons.users.lock().get_or_insert(now, login.user());
+            let of_user = user.allocations(&self.rules).take().ok_or(ErrorCode::ALLOCATION_QUOTA_REACHED)?;
+            let is_open = !self.is_draining
+                && !self.commons.direct.lock().is_saturated(now, Rate::from_mbps(self.rules.direct_mbps));
+            let of_server = self.commons.allocations(self.rules.allocations).take().filter(|_| is_open);
+            let holder = (user, [of_user, of_server.ok_or(ErrorCode::INSUFFICIENT_CAPACITY)?]);
+            let grant = self.commons.ports.lock().take(now, wish, &mut self.random, sockets);
+            let grant = grant.ok_or(ErrorCode::INSUFFICIENT_CAPACITY)?;
             let (login, incarnation) = (login.clone(), self.random.random());
             let mut allocation =
-                Allocation::new(now, client, login, grant, question.transaction, incarnation, permit);
+                Allocation::new(now, client, login, grant, question.transaction, incarnation, holder);
             allocation.extend(now, lifetime);
             self.allocations.insert(allocation);
             self.counters.allocated += 1;
@@ -198,10 +194,10 @@ impl Server {
             _ => return Err(ErrorCode::BAD_REQUEST),
         }
         let near @ Near { port, .. } = allocation.near();
-        let quotas = self.users.get(allocation.login.user()).calls(&self.rules);
+        let quotas = allocation.user.calls(&self.rules);
         peers.retain(|&peer| match self.peers.way_to(peer) {
             Way::Overlay(site) if peer != (self.peers.own, port).into() => {
-                self.overlay.expect(now, near, Far { address: peer, site }, quotas);
+                self.overlay.expect(now, near, Far { address: peer, site }, quotas, &mut self.counters);
                 true
             }
             _ => false,
@@ -247,8 +243,8 @@ impl Server {
 
     pub(crate) fn release(&mut self, now: Instant, port: u16, sockets: &mut dyn Sockets) {
         self.allocations.remove(port);
-        self.overlay.release(now, port);
-        self.ports.free(now, port, sockets);
+        self.overlay.release(now, port, &mut self.counters);
+        self.commons.ports.lock().free(now, port, sockets);
     }
 
     fn allocation_for(&mut self, request: &Request) -> Result<&mut Allocation, Code> {

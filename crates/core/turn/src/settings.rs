@@ -1,6 +1,5 @@
 //! The server's configuration, given at its start and at each reload.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use ipnet::IpNet;
@@ -14,14 +13,10 @@ pub struct Settings {
     pub relay: RelayId,
     /// The whole fleet, with all its lanes.
     pub directory: Arc<Directory>,
-    /// Where that relay's first lane is reached from its own host.
-    pub own_edge: SocketAddr,
     /// The relay's fleet secrets. The first signs, and all verify.
     pub fleet_secrets: Vec<Secret>,
     /// The secrets from which the app's backend makes credentials. There are two while one replaces the other.
     pub shared_secrets: Vec<String>,
-    /// For the trunks to its edges.
-    pub trunk: trunk::Settings,
     /// The operator's choices.
     pub rules: Rules,
 }

@@ -6,20 +6,21 @@ use rustc_hash::FxHashMap;
 use wire::{Bucket, Instant, Span};
 
 use crate::Rules;
+use crate::commons::Lock;
 use crate::direct::Share;
 
-/// How many of one resource a user holds.
+/// How many of one resource are held.
 ///
 /// The number is the `Arc`'s reference count. Each [`Permit`] holds a clone, so it needs no destructor.
 #[derive(Default)]
-struct Usage(Arc<()>);
+pub struct Usage(Arc<()>);
 
 /// One unit of a quota. Dropping it gives the unit back.
 pub struct Permit {
     _unit: Arc<()>,
 }
 
-/// A user's usage of one resource, and its limit.
+/// The usage of one resource, and its limit.
 #[derive(Clone, Copy)]
 pub struct Quota<'a> {
     usage: &'a Usage,
@@ -29,11 +30,16 @@ pub struct Quota<'a> {
 impl Quota<'_> {
     /// Takes one unit, unless the limit is reached.
     pub fn take(self) -> Option<Permit> {
-        (self.usage.in_use() < self.limit).then(|| Permit { _unit: self.usage.0.clone() })
+        // Counted first, so that two workers can't both take the last.
+        Some(Permit { _unit: self.usage.0.clone() }).filter(|_| self.usage.in_use() <= self.limit)
     }
 }
 
 impl Usage {
+    pub fn up_to(&self, limit: usize) -> Quota<'_> {
+        Quota { usage: self, limit }
+    }
+
     fn in_use(&self) -> usize {
         Arc::strong_count(&self.0) - 1
     }
@@ -51,7 +57,12 @@ pub struct User {
     allocations: Usage,
     audio_calls: Usage,
     video_calls: Usage,
-    /// The rate limit on all that it sends, and all that it receives from peers outside the fleet.
+    pub rates: Lock<Rates>,
+}
+
+#[derive(Default)]
+pub struct Rates {
+    /// The rate limit on all that a user sends, and all that it receives from peers outside the fleet.
     pub traffic: Bucket,
     /// Its fair share of the rate for peers outside the fleet, whose traffic does not cross the overlay.
     pub direct: Share,
@@ -59,40 +70,32 @@ pub struct User {
 
 impl User {
     pub fn allocations(&self, rules: &Rules) -> Quota<'_> {
-        Quota { usage: &self.allocations, limit: rules.allocations_per_user }
+        self.allocations.up_to(rules.allocations_per_user)
     }
 
     pub fn calls(&self, rules: &Rules) -> CallQuotas<'_> {
         CallQuotas {
-            audio: Quota { usage: &self.audio_calls, limit: rules.calls_per_user },
-            video: Quota { usage: &self.video_calls, limit: rules.video_calls_per_user },
+            audio: self.audio_calls.up_to(rules.calls_per_user),
+            video: self.video_calls.up_to(rules.video_calls_per_user),
         }
-    }
-
-    fn is_idle(&self, now: Instant) -> bool {
-        [&self.allocations, &self.audio_calls, &self.video_calls].iter().all(|usage| usage.in_use() == 0)
-            && self.traffic.debt(now) == Span::ZERO
     }
 }
 
 /// Every user, by name. An entry outlives its last allocation, so that reconnecting does not reset its rate limit.
 #[derive(Default)]
 pub struct Users {
-    by_name: FxHashMap<String, User>,
+    by_name: FxHashMap<String, Arc<User>>,
 }
 
 impl Users {
     /// The user of this name, added if it is new. Idle ones are forgotten when the table would have to grow.
-    pub fn get_or_insert(&mut self, now: Instant, name: &str) -> &User {
+    pub fn get_or_insert(&mut self, now: Instant, name: &str) -> Arc<User> {
         if self.by_name.len() == self.by_name.capacity() {
-            self.by_name.retain(|_, user| !user.is_idle(now));
+            self.by_name.retain(|_, user| {
+                Arc::strong_count(user) > 1 || user.rates.lock().traffic.debt(now) > Span::ZERO
+            });
             self.by_name.reserve(self.by_name.len());
         }
-        self.by_name.entry(name.into()).or_default()
-    }
-
-    /// The user of an allocation.
-    pub fn get(&mut self, name: &str) -> &mut User {
-        self.by_name.get_mut(name).expect("a user is kept while it has an allocation")
+        self.by_name.entry(name.into()).or_default().clone()
     }
 }

@@ -67,11 +67,6 @@ impl Issuer {
         Self { key: EncodingKey::from_ed_der(der.as_ref()), public: PublicKey::of_signer(&signer) }
     }
 
-    /// The issuer with which relays sign for the fleet's own calls. Each derives it, so it is not in the directory.
-    pub fn of_fleet(fleet_secret: &Secret) -> Self {
-        Self::new(&fleet_secret.derive(b"meshline issuer"))
-    }
-
     /// The key to list in the directory.
     pub fn public_key(&self) -> PublicKey {
         self.public

@@ -29,8 +29,7 @@ pub struct Claims {
 }
 
 impl Claims {
-    /// Calls whose names start so are the fleet's own, between TURN allocations. Only
-    /// [`crate::Issuer::of_fleet`] may sign for them, and it may sign for no others.
+    /// Calls whose names start so are the fleet's own, between TURN allocations. No token is good for them.
     pub const FLEET_CALLS: &str = "meshline-turn/";
 
     /// The claims of a token that one of `issuers` signed. Expiry is left to the reader, who has a clock.

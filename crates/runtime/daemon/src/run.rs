@@ -118,7 +118,7 @@ async fn start(settings: Settings, mailboxes: BTreeMap<CellId, Mailbox>) -> Resu
     let (directory, to_spread) = mpsc::channel(spread::WAITING_MESSAGES);
     let services = Services { clock: Clock::start(), mailboxes, pages: Default::default(), news, directory };
     let lanes = Lanes::start(&settings, &services)?;
-    let turn = Turn::start(&settings, services.clock)?;
+    let turn = Turn::start(&settings, &lanes, services.clock).await?;
     let config = &settings.config;
     info!(name = config.name, listen = %config.listen, admin = %address, lanes = settings.member().lanes, "started");
     let node = Arc::new(Node::new(settings, lanes, turn, services));

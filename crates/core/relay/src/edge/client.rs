@@ -4,10 +4,7 @@
 
 use trunk::AccessId;
 use wire::access::{Down, Epoch, Greeting, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
-use wire::{
-    BaseRtt, Claims, IceClaims, Instant, Kind, LIFETIME, MAX_SEALED, PublicKey, RelayId, Span, VideoRate,
-    mail,
-};
+use wire::{BaseRtt, Claims, IceClaims, Instant, Kind, LIFETIME, MAX_SEALED, RelayId, Span, VideoRate, mail};
 
 use super::leg_state::Stage;
 use super::pass::Pass;
@@ -47,14 +44,13 @@ pub(super) enum Stay {
 }
 
 impl ClientSession {
-    pub fn greet(parts: &mut Parts, id: AccessId, greeting: &[u8], fleet: &[PublicKey]) -> Option<Self> {
+    pub fn greet(parts: &mut Parts, id: AccessId, greeting: &[u8]) -> Option<Self> {
         let Greeting { token, home: measured } = Greeting::parse(greeting);
-        let unverified = str::from_utf8(token).ok().and_then(|token| Claims::peek(token).ok());
-        let is_fleets = unverified.is_some_and(|claims| claims.call.starts_with(Claims::FLEET_CALLS));
-        let claims = Claims::verify(token, if is_fleets { fleet } else { &parts.view.directory.issuers });
-        let Claims { video_kbps, home, peer_home, cell, exp, .. } =
-            *claims.as_ref().inspect_err(|_| parts.out.counters.bad_tokens += 1).ok()?;
-        let (leg, guessed_home) = (claims.ok()?.leg(), home);
+        let claims = Claims::verify(token, &parts.view.directory.issuers).ok();
+        let claims = claims.filter(|claims| !claims.call.starts_with(Claims::FLEET_CALLS));
+        parts.out.counters.bad_tokens += u64::from(claims.is_none());
+        let Claims { video_kbps, home, peer_home, cell, exp, .. } = *claims.as_ref()?;
+        let (leg, guessed_home) = (claims?.leg(), home);
         let is_offered = |site: &_| parts.view.directory.edge_sites(home, leg.call).any(|it| it == *site);
         let homes = [measured.filter(is_offered).unwrap_or(home), peer_home];
         // The credential is from before this relay changed its number of lanes. No media would reach the caller here.
@@ -62,7 +58,7 @@ impl ClientSession {
             parts.out.counters.strays += 1;
             return None;
         }
-        let is_stray = !is_fleets && !parts.view.directory.is_near(home, leg.call, parts.view.me);
+        let is_stray = !parts.view.directory.is_near(home, leg.call, parts.view.me);
         let video_limit = video_kbps.min(VideoRate::MOST);
         let pass =
             Pass { leg, video_limit, homes, guessed_home, cell, expires: exp, is_stray, offloaded: None };
@@ -70,19 +66,7 @@ impl ClientSession {
     }
 
     pub fn vouched_for(id: AccessId, &Offloaded { tag, leg, homes, .. }: &Offloaded) -> Self {
-        Self::new(
-            id,
-            Pass {
-                leg,
-                video_limit: VideoRate::MOST,
-                homes,
-                guessed_home: homes[0],
-                cell: None,
-                expires: u64::MAX,
-                is_stray: false,
-                offloaded: Some(tag),
-            },
-        )
+        Self::new(id, Pass { offloaded: Some(tag), ..Pass::trusted(leg, VideoRate::MOST, homes) })
     }
 
     pub fn of_webrtc(parts: &Parts, id: AccessId, claims: IceClaims) -> Self {
@@ -100,7 +84,7 @@ impl ClientSession {
         self.pass.offloaded.is_some()
     }
 
-    fn new(id: AccessId, pass: Pass) -> Self {
+    pub fn new(id: AccessId, pass: Pass) -> Self {
         Self {
             id,
             call_leg: None,
@@ -131,6 +115,7 @@ impl ClientSession {
         let port = Port {
             id: self.id,
             is_webrtc: cx.webrtc.legs.contains_key(&self.id),
+            is_embedded: cx.out.embedded.sessions.contains_key(&self.id),
             last_packet: cx.now,
             packets: 0,
             repeats: self.pass.is_away(cx).then(|| Repeats::until(Instant::NEVER)),
@@ -171,7 +156,7 @@ impl ClientSession {
         if let Some(leg) = cx.webrtc.legs.remove(&self.id) {
             cx.webrtc.agent.close(leg);
             cx.neighbours.endpoint.release(self.id);
-        } else if self.is_offloaded() {
+        } else if self.is_offloaded() || cx.out.embedded.sessions.remove(&self.id).is_some() {
             cx.neighbours.endpoint.release(self.id);
         } else {
             cx.out.messages.push_back(Message::Close(self.id));

@@ -206,6 +206,7 @@ impl CallLeg {
         let access = cx.neighbours.endpoint.quality(Peer::Access(self.id));
         let answers = |trunk: Quality| cx.now < trunk.heard + PRESENT && cx.now - trunk.silent_since < STALL;
         self.pass.offloaded.is_some()
+            || cx.out.embedded.sessions.contains_key(&self.id)
             || access.is_some_and(answers)
             || cx.webrtc.agent.round_trip(cx.now, self.pass.leg).is_some()
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use routing::LocalReservations;
 use rustc_hash::FxHashMap;
-use wire::{Instant, Issuer, Leg, PublicKey, Rate, RelayId, Secret, Span, WallClock, mix};
+use wire::{Instant, Leg, Rate, RelayId, Secret, Span, WallClock, mix};
 
 use super::policer::Allowance;
 use super::request_window::RequestWindow;
@@ -29,8 +29,6 @@ pub(super) struct EdgeState {
     pub debts: FxHashMap<Leg, Allowance>,
     pub best_paths: Cached,
     pub seal: TicketSealer,
-    /// Who may sign for calls between TURN allocations.
-    pub fleet_issuers: Vec<PublicKey>,
     wall_clock: WallClock,
     random: u64,
     pub is_draining: bool,
@@ -49,7 +47,6 @@ impl EdgeState {
             debts: FxHashMap::default(),
             best_paths: Cached::default(),
             seal: TicketSealer::new(fleet_secrets),
-            fleet_issuers: fleet_issuers(fleet_secrets),
             wall_clock,
             random,
             is_draining: false,
@@ -60,7 +57,7 @@ impl EdgeState {
     }
 
     pub fn set_fleet_secrets(&mut self, secrets: &[Secret]) {
-        (self.seal, self.fleet_issuers) = (TicketSealer::new(secrets), fleet_issuers(secrets));
+        self.seal = TicketSealer::new(secrets);
     }
 }
 
@@ -107,10 +104,6 @@ impl<'a> Context<'a> {
     pub fn unix_time(&self) -> u64 {
         self.edge_state.wall_clock.unix_time(self.now)
     }
-}
-
-fn fleet_issuers(secrets: &[Secret]) -> Vec<PublicKey> {
-    secrets.iter().map(|secret| Issuer::of_fleet(secret).public_key()).collect()
 }
 
 /// The bandwidth that is reserved for all of an edge's callers.

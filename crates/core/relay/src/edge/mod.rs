@@ -15,6 +15,7 @@
 //! - `fallback_site`: where a caller should go if its site goes dark
 //! - `offloaded`: legs whose media is carried by other means
 //! - `webrtc`: legs of stock WebRTC clients
+//! - `embedded`: legs of the relay's own TURN server
 //! - `standby_watch`: telling callers that their edge has failed
 //! - `ticket`: proof of admission, with which another edge resumes a call
 
@@ -24,6 +25,7 @@ mod call_leg;
 mod client;
 mod contact;
 mod edge_state;
+mod embedded;
 mod failover;
 mod fallback_site;
 mod leg_state;
@@ -100,7 +102,7 @@ impl Edge {
 
     /// Opens a session for a caller that has presented a token, if that is authentic and the relay is serving.
     pub fn on_greeting(&mut self, now: Instant, parts: &mut Parts, id: AccessId, token: &[u8]) {
-        let client = ClientSession::greet(parts, id, token, &self.edge_state.fleet_issuers);
+        let client = ClientSession::greet(parts, id, token);
         let Some(client) = client.filter(|_| !self.edge_state.is_draining && !parts.view.is_catching_up)
         else {
             return parts.neighbours.endpoint.close(id);

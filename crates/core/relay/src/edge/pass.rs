@@ -24,6 +24,20 @@ pub(super) struct Pass {
 }
 
 impl Pass {
+    /// For a party that the relay's own process vouches for, and that has no token.
+    pub fn trusted(leg: Leg, video_limit: VideoRate, homes: [SiteId; 2]) -> Self {
+        Self {
+            leg,
+            video_limit,
+            homes,
+            guessed_home: homes[0],
+            cell: None,
+            expires: u64::MAX,
+            is_stray: false,
+            offloaded: None,
+        }
+    }
+
     /// Whether this relay is not at the party's home site.
     pub fn is_away(&self, cx: &Context) -> bool {
         cx.view.me.site != self.homes[0]

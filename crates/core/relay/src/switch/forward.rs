@@ -1,7 +1,7 @@
 //! Forwarding: picks one packet's next hop and deadline, or drops it if it is already too late.
 
 use routing::Table;
-use trunk::{Health, Payload, Peer};
+use trunk::{Health, LinkId, Payload, Peer};
 use wire::{
     Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span, Timestamp,
     TrafficClass,
@@ -259,7 +259,8 @@ impl Switch<'_> {
         (port.last_packet, port.packets) = (now, port.packets + 1);
         // A best-effort copy may yet be dropped, so it is not recorded as the packet's delivery.
         let counts = header.class != TrafficClass::BestEffort;
-        if (header.kind == Kind::Video || header.kind == Kind::Audio && !counts) && !port.is_webrtc {
+        let is_sealed = !port.is_webrtc && !port.is_embedded;
+        if (header.kind == Kind::Video || header.kind == Kind::Audio && !counts) && is_sealed {
             port.repeats.get_or_insert_with(|| Repeats::until(now)).keep(now);
         }
         port.repeats.take_if(|it| it.is_idle(now));
@@ -280,6 +281,14 @@ impl Switch<'_> {
             return self.deliver_to_webrtc(now, packet, leg, payload);
         }
         self.out.census.saw(&header, true, None);
+        if port.is_embedded {
+            // The TURN server will send it through the same interface.
+            if self.neighbours.endpoint.schedule_plain(now, port.id, LinkId::LOCAL, &payload) {
+                self.out.embedded.deliver(port.id, payload);
+            }
+            self.out.counters.delivered += 1;
+            return Fate::Sent;
+        }
         let is_sent = self.neighbours.endpoint.send(now, to, payload);
         self.out.counters.delivered += u64::from(is_sent);
         Fate::of(is_sent)

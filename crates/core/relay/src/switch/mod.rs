@@ -19,6 +19,7 @@ use routing::LinkStatus;
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Payload, Peer};
 use wire::access::Down;
+use wire::embedded::FromEdge;
 use wire::{Address, Header, Instant, Kind, Leg, Path, SiteId, Span, Timestamp, TrafficClass};
 
 pub(crate) use self::duplicates::Repeats;
@@ -42,6 +43,8 @@ pub(crate) struct Port {
     pub id: AccessId,
     /// It is reached through the ICE agent, and has no trunk.
     pub is_webrtc: bool,
+    /// It runs in this process, and has no trunk.
+    pub is_embedded: bool,
     pub last_packet: Instant,
     pub packets: u64,
     /// The duplicate filter. It is kept while the caller is sent video or copies, or if the way to it crosses a link.
@@ -92,6 +95,8 @@ impl Switch<'_> {
     pub fn send_to_caller(&mut self, now: Instant, id: AccessId, message: &Down) {
         if let Some(&leg) = self.webrtc.legs.get(&id) {
             return self.webrtc.agent.handle_signal(now, leg, message);
+        } else if self.out.embedded.sessions.contains_key(&id) {
+            return self.out.embedded.tell(id, FromEdge::Signal(message.clone()));
         }
         let class =
             if matches!(message, Down::Mail(_)) { TrafficClass::BestEffort } else { TrafficClass::Control };

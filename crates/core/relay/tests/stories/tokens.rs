@@ -18,7 +18,7 @@ fn a_forged_token_is_counted_and_gets_no_answer() {
         format!("{}.{signature}", richer.rsplit_once('.').unwrap().0),
         // Its header is {"alg":"none"}.
         format!("eyJhbGciOiJub25lIn0.{body}."),
-        Issuer::of_fleet(&FLEET_SECRET).sign(&claims),
+        Issuer::new(&FLEET_SECRET).sign(&claims),
         Issuer::new(&APP_KEY).sign(&Claims { call: format!("{}x", Claims::FLEET_CALLS), ..claims.clone() }),
         String::new(),
     ];

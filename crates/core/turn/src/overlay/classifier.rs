@@ -1,11 +1,10 @@
 //! Classifies packets as audio or video. SRTP hides a packet's content but not its size or SSRC, and a payload type
 //! means nothing without the SDP, so a flow is video if it is too big to be speech.
 
-use caller::Stream;
 use stun_types::message::MessageHeader;
-use wire::{Bucket, Instant, Rate, Span};
+use wire::{Bucket, Instant, Kind, Rate, Span};
 
-/// What a packet costs the overlay beyond its own bytes: the seal and the headers.
+/// What a packet costs the overlay beyond its own bytes, at most.
 const OVERHEAD: usize = 105;
 
 /// No speech packet is larger: this is 60 ms of Opus at 64 kbit/s with redundancy. A key frame's are 1,200.
@@ -58,14 +57,14 @@ pub struct Classifier {
 }
 
 impl Classifier {
-    pub fn classify(&mut self, now: Instant, packet: &[u8]) -> Stream {
+    pub fn classify(&mut self, now: Instant, packet: &[u8]) -> Kind {
         let flow = self.flow(now, Name::of(packet));
         let is_large = matches!(flow.name, Name::Rtp { .. }) && packet.len() > LARGEST_AUDIO;
         if !flow.pace.take(now, packet.len() + OVERHEAD, FASTEST_AUDIO, BURST) || is_large {
             flow.video_until = now + MEMORY;
         }
         flow.seen = now;
-        if now < flow.video_until { Stream::Video } else { Stream::Audio }
+        if now < flow.video_until { Kind::Video } else { Kind::Audio }
     }
 
     fn flow(&mut self, now: Instant, name: Name) -> &mut Flow {

@@ -1,284 +1,322 @@
-//! A pair: the overlay calls between one local allocation and one other allocation of the fleet.
+//! A pair: the overlay call between one local allocation and one other allocation of the fleet.
 //!
-//! TURN does not say what a client will send, and ICE tries many pairs to use one. So a pair opens an
-//! *audio* call, which is cheap. When it sees video it opens a *video* call as well, and once that is
-//! admitted sends everything there, so that one path keeps the packets in order.
+//! ICE tries many pairs to use one. So a call is opened on demand, for audio alone, which is cheap, and is hung up when
+//! it is idle.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use caller::{Event, Stream};
+use rand::Rng;
 use serde::{Deserialize, Serialize};
-use wire::{Instant, MAX_AGE, Span};
+use wire::access::{Down, Epoch, State, Up};
+use wire::embedded::{self, FromEdge, ToEdge};
+use wire::{CallId, Claims, Instant, Kind, Leg, MAX_AGE, Party, Span, VideoRate};
 
-use super::call::{Call, Stage};
-use super::classifier::{self, Classifier};
-use super::slot::Slot;
-use super::{Context, Far, Near, News, Packet, PairId, Verdict};
-use crate::Counters;
-use crate::users::CallQuotas;
+use super::classifier::Classifier;
+use super::framing::{Deframed, Deframer, Framer};
+use super::video::Video;
+use super::{Context, Far, Near, News, Packet, SharedState, Verdict};
+use crate::users::{CallQuotas, Permit};
 
 /// A pair releases its reservation after this long without a packet. ICE checks a backup pair every 25 s.
 const IDLE: Span = Span::from_secs(60);
 
-/// The interval at which a hello is retransmitted.
+/// The interval at which a hello is retransmitted, and the one at which an admitted call is reviewed.
 const HELLO_EVERY: Span = Span::from_millis(250);
+const REVIEW_EVERY: Span = Span::from_secs(1);
+
+/// The far server is given up after this long: admission decides within 6 s, and later it sends a note at each review.
+const PATIENCE: Span = Span::from_secs(10);
+
+/// The least time between a call's end and the next one's opening, in which the last call's packets grow too old.
+const PAUSE: Span = Span::from_millis(500);
+
+/// The pause when this server is at its call limit, or its edge is draining: as long as after a refusal.
+const FULL_PAUSE: Span = Span::from_secs(5);
 
 /// The limits on packets queued for admission: no more than an edge then accepts in one burst.
 const MOST_WAITING_BYTES: usize = 24_000;
 const MOST_WAITING: usize = 64;
 
-/// What the two servers say to each other, as control messages of the audio call.
+/// What the two servers say to each other, as control packets of the call. Any may be lost.
 #[derive(Serialize, Deserialize)]
 enum Note {
-    /// The incarnation of the sender's allocation.
-    Incarnation(u64),
-    /// A request to join the video call of this number. If both ends ask at once, the higher number wins.
-    Video(u64),
+    /// The incarnation of the sender's allocation, which is still there.
+    Here(u64),
+    Goodbye,
+}
+
+/// A call, from its opening to its end.
+struct Call {
+    epoch: Epoch,
+    is_admitted: bool,
+    /// When it opened, or the far server was last heard.
+    heard: Instant,
+    video: Video,
+    deframer: Deframer,
+    /// Its unit of the server's limit.
+    _permit: Permit,
 }
 
 pub struct Pair {
-    near: Near,
-    far: Far,
+    pub near: Near,
+    pub far: Far,
+    pub leg: Leg,
+    /// When [`Self::review`] is next due.
+    pub alarm: Instant,
+    call: Option<Box<Call>>,
     /// The incarnation of the allocation at the far address. Later hellos are valid only for that one, so a client that
     /// keeps sending can't reach the port's next owner.
     met: Option<u64>,
-    audio: Slot,
-    video: Slot,
-    video_number: u64,
-    /// Video calls that were replaced, while they hang up.
-    replaced: Vec<Call>,
-    waiting: VecDeque<(Instant, Stream, Vec<u8>)>,
+    /// What became of the latest attempt. A pair that was once admitted stays so, since later requests are refreshes.
+    verdict: Verdict,
+    not_before: Instant,
+    /// When a packet last passed, either way.
+    used: Instant,
+    /// Its unit of the local user's quota, held from that user's first use until the call ends.
+    permit: Option<Permit>,
+    waiting: VecDeque<(Instant, Kind, Vec<u8>)>,
     classifier: Classifier,
-    hello_at: Instant,
-    was_admitted: bool,
-    is_released: bool,
-    pub alarm: Instant,
+    framer: Framer,
 }
 
 impl Pair {
-    pub fn new(near: Near, far: Far) -> Self {
+    /// Both servers derive the call's name from the two addresses, so they need no prior contact.
+    pub fn new(shared: &mut SharedState, near: Near, far: Far) -> Self {
+        let (own, peer) = (SocketAddr::new(shared.hellos.own, near.port), far.address);
+        let call = CallId::named(&format!("{}{}/{}", Claims::FLEET_CALLS, own.min(peer), own.max(peer)));
         Self {
             near,
             far,
+            leg: Leg { call, party: if own < peer { Party::A } else { Party::B } },
+            alarm: Instant::NEVER,
+            call: None,
             met: None,
-            audio: Slot::default(),
-            video: Slot::default(),
-            video_number: 0,
-            replaced: Vec::new(),
+            verdict: Verdict::Pending,
+            not_before: Instant(0),
+            used: Instant(0),
+            permit: None,
             waiting: VecDeque::new(),
             classifier: Classifier::default(),
-            hello_at: Instant::NEVER,
-            was_admitted: false,
-            is_released: false,
-            alarm: Instant::NEVER,
+            framer: Framer::new(shared.random.random()),
         }
     }
 
-    pub fn id(&self) -> PairId {
-        PairId { port: self.near.port, peer: self.far.address }
-    }
-
-    /// The admission verdict. A pair that was once admitted stays so, since its later requests are only refreshes.
     pub fn verdict(&self) -> Verdict {
-        if self.was_admitted {
-            Verdict::Admitted
-        } else if self.audio.is_refused && self.audio.call.is_none() && !self.audio.is_wanted {
-            Verdict::Refused
-        } else {
-            Verdict::Pending
-        }
+        self.verdict
     }
 
     pub fn is_idle(&self) -> bool {
-        self.alarm == Instant::NEVER && !self.audio.is_wanted
+        self.alarm == Instant::NEVER
     }
 
-    pub fn is_released(&self) -> bool {
-        self.is_released
-    }
-
-    /// Prepares an audio call, unless the pair has had one: clients refresh permissions long after they stop using
-    /// them.
-    pub fn expect(&mut self, now: Instant, quotas: CallQuotas) {
-        if !self.was_admitted && !self.audio.acquire(now, quotas.audio) {
-            self.audio.is_refused = true;
+    /// Prepares a call, unless the pair has had one: clients refresh permissions long after they stop using them.
+    pub fn expect(&mut self, cx: &mut Context, quotas: CallQuotas) {
+        if self.verdict != Verdict::Admitted && !self.acquire(cx, quotas) {
+            self.decide(cx, Verdict::Refused);
         }
     }
 
-    /// Joins the call after a hello from the far end. It counts against the far user's quota, so that nobody can use up
-    /// another's.
-    pub fn want(&mut self, now: Instant) {
-        self.audio.want(now);
-    }
-
-    pub fn release(&mut self, now: Instant) {
-        self.is_released = true;
-        self.audio.hang_up(now);
-        self.video.hang_up(now);
-    }
-
-    pub fn send(
-        &mut self,
-        now: Instant,
-        Packet { sent_at, payload }: Packet,
-        quotas: CallQuotas,
-        counters: &mut Counters,
-    ) {
-        if now - sent_at >= MAX_AGE {
-            counters.late_dropped += 1;
+    /// Opens the call if it is not open. After a hello it counts against the far user's quota alone, so that nobody
+    /// can use up another's.
+    pub fn want(&mut self, cx: &mut Context) {
+        self.used = cx.now;
+        if self.call.is_some() || cx.now < self.not_before {
             return;
         }
-        let stream = self.classifier.classify(now, payload);
-        if !self.audio.acquire(now, quotas.audio)
-            || (stream == Stream::Video && !self.video.acquire(now, quotas.video))
-        {
-            counters.over_quota += 1;
-            return;
+        let Some(_permit) = cx.shared.commons.calls(cx.shared.most_calls).take() else {
+            self.not_before = cx.now + FULL_PAUSE;
+            return self.decide(cx, Verdict::Refused);
+        };
+        let epoch = Epoch { incarnation: cx.shared.random.random(), moves: 0 };
+        let (video, deframer) = Default::default();
+        self.call =
+            Some(Box::new(Call { epoch, is_admitted: false, heard: cx.now, video, deframer, _permit }));
+        cx.shared.calls.insert(self.leg, (self.near.port, self.far.address));
+        self.decide(cx, Verdict::Pending);
+        self.tell_edge(cx, ToEdge::Join { video_limit: VideoRate::USUAL, peer_home: self.far.site });
+        self.attach(cx, false);
+        self.alarm = cx.now;
+    }
+
+    /// Wants the call for the local user. Returns false if that would exceed the quota.
+    fn acquire(&mut self, cx: &mut Context, quotas: CallQuotas) -> bool {
+        let Some(permit) = self.permit.take().or_else(|| quotas.audio.take()) else { return false };
+        self.want(cx);
+        self.permit = self.call.is_some().then_some(permit);
+        true
+    }
+
+    pub fn send(&mut self, cx: &mut Context, Packet { sent_at, payload }: Packet, quotas: CallQuotas) {
+        if cx.now - sent_at >= MAX_AGE {
+            return cx.counters.late_dropped += 1;
         }
-        if let Some(call) = self.call_for(stream) {
-            return call.send(now, sent_at, stream, payload, counters);
-        } else if self.audio.admitted().is_some() {
-            counters.unadmitted += 1;
-            return;
+        let kind = self.classifier.classify(cx.now, payload);
+        let is_within_quota = self.acquire(cx, quotas)
+            && (kind != Kind::Video
+                || self.call.as_mut().is_none_or(|it| it.video.on_packet(cx.now, quotas.video)));
+        if !is_within_quota {
+            cx.counters.over_quota += 1;
+        } else if self.call.as_ref().is_some_and(|call| call.is_admitted) {
+            self.forward(cx, sent_at, kind, payload);
+        } else {
+            self.wait(cx, sent_at, kind, payload);
         }
-        self.waiting.push_back((sent_at, stream, payload.to_vec()));
+    }
+
+    fn forward(&mut self, cx: &mut Context, sent_at: Instant, kind: Kind, payload: &[u8]) {
+        if kind == Kind::Video && self.review_video(cx).is_none_or(Video::is_refused) {
+            return cx.counters.unadmitted += 1;
+        }
+        cx.counters.sent_overlay += 1;
+        self.write(cx, sent_at, kind, payload);
+    }
+
+    /// Queues a packet until the call is admitted.
+    fn wait(&mut self, cx: &mut Context, sent_at: Instant, kind: Kind, payload: &[u8]) {
+        self.waiting.push_back((sent_at, kind, payload.to_vec()));
         while self.waiting.len() > MOST_WAITING
             || self.waiting.iter().map(|(_, _, payload)| payload.len()).sum::<usize>() > MOST_WAITING_BYTES
         {
             self.waiting.pop_front();
-            counters.unadmitted += 1;
+            cx.counters.unadmitted += 1;
         }
+        self.alarm = self.alarm.min(sent_at + MAX_AGE);
     }
 
-    /// The call to send `stream` on. While its own call opens, video uses the audio call as best effort. After a
-    /// refusal it is dropped.
-    fn call_for(&mut self, stream: Stream) -> Option<&mut Call> {
-        let may_borrow = stream == Stream::Audio || !self.video.is_refused;
-        self.video.admitted().or(self.audio.admitted().filter(|_| may_borrow))
-    }
-
-    pub fn handle_datagram(&mut self, now: Instant, session: u32, from: SocketAddr, datagram: &mut [u8]) {
-        let mut calls =
-            self.video.call.iter_mut().chain(&mut self.audio.call).map(Box::as_mut).chain(&mut self.replaced);
-        if let Some(call) = calls.find(|call| call.owns(session)) {
-            call.caller.handle_datagram(now, from, datagram);
-        }
-    }
-
-    /// Does whatever is due, and sets the alarm.
-    pub fn advance(&mut self, cx: &mut Context) {
-        let verdict = self.verdict();
-        self.take_events(cx);
-        self.open_calls(cx);
-        self.send_waiting(cx);
-        self.hello(cx);
-        self.audio.advance(cx, IDLE);
-        self.video.advance(cx, classifier::MEMORY);
-        self.replaced.iter_mut().for_each(|call| call.advance(cx));
-        self.take_events(cx);
-        if verdict != self.verdict() {
-            self.tell(cx, News::Verdict);
-        }
-        let calls = self.audio.call.iter().chain(&self.video.call).map(Box::as_ref).chain(&self.replaced);
-        let stale_at = self.waiting.front().map_or(Instant::NEVER, |(sent_at, ..)| *sent_at + MAX_AGE);
-        let timers =
-            [self.hello_at, stale_at, self.audio.idle_at(IDLE), self.video.idle_at(classifier::MEMORY)];
-        self.alarm = calls.map(|call| call.deadline()).chain(timers).fold(Instant::NEVER, Instant::min);
-    }
-
-    fn open_calls(&mut self, cx: &mut Context) {
-        if self.audio.is_wanted {
-            let call = self.open(cx, None);
-            self.audio.fill(cx.now, call);
-            self.hello_at = cx.now;
-            self.say(cx.now, &Note::Incarnation(self.near.incarnation));
-        }
-        if self.video.is_wanted && self.audio.admitted().is_some() {
-            // Number it by the clock, so that it exceeds any number that the far end remembers and this end has
-            // forgotten.
-            self.join_video(cx, cx.unix_time.max(self.video_number + 1));
-            if self.video.call.is_some() {
-                self.say(cx.now, &Note::Video(self.video_number));
+    /// Takes a message from the edge, and returns the payload for the client if that is what it brought.
+    pub fn on_message(&mut self, cx: &mut Context, message: FromEdge) -> Option<Vec<u8>> {
+        let call = self.call.as_mut()?;
+        match message {
+            FromEdge::Packet(packet) => return self.on_packet(cx, packet),
+            FromEdge::Signal(Down::Status { epoch, state, .. }) if epoch == call.epoch => {
+                self.on_status(cx, state)
             }
+            FromEdge::Signal(Down::Elsewhere) if !call.is_admitted => self.on_refusal(cx, FULL_PAUSE),
+            FromEdge::Signal(_) => {}
         }
+        None
     }
 
-    fn join_video(&mut self, cx: &mut Context, number: u64) {
-        self.video.hang_up(cx.now);
-        self.replaced.extend(self.video.call.take().map(|call| *call));
-        let call = self.open(cx, Some(number));
-        self.video.fill(cx.now, call);
-        self.video_number = number;
-    }
-
-    fn open(&self, cx: &mut Context, video: Option<u64>) -> Option<Box<Call>> {
-        let credential =
-            cx.shared_state.credentials.credential(cx.unix_time, self.near.port, self.far, video);
-        Call::open(cx, self.id(), &credential)
-    }
-
-    fn send_waiting(&mut self, cx: &mut Context) {
-        while let Some((sent_at, stream, payload)) = self.waiting.pop_front() {
-            match self.call_for(stream) {
-                _ if cx.now >= sent_at + MAX_AGE => cx.counters.unadmitted += 1,
-                Some(call) => call.send(cx.now, sent_at, stream, &payload, cx.counters),
-                None => return self.waiting.push_front((sent_at, stream, payload)),
+    fn on_packet(&mut self, cx: &mut Context, packet: embedded::Packet) -> Option<Vec<u8>> {
+        let call = self.call.as_mut()?;
+        if cx.now - packet.sent_at > MAX_AGE {
+            cx.counters.late_dropped += u64::from(packet.kind.is_media());
+            return None;
+        }
+        call.heard = cx.now;
+        match call.deframer.deframe(packet.kind, packet.body) {
+            Deframed::Payload(payload) if packet.kind.is_media() => {
+                self.used = cx.now;
+                return Some(payload);
             }
+            Deframed::Payload(note) => match wire::decode(&note) {
+                Ok(Note::Here(incarnation)) => self.met = Some(incarnation),
+                Ok(Note::Goodbye) => self.leave(cx, PAUSE),
+                Err(_) => {}
+            },
+            Deframed::Duplicate => cx.counters.duplicates_dropped += 1,
+            Deframed::Piece => {}
         }
+        None
     }
 
-    fn hello(&mut self, cx: &mut Context) {
-        if !self.audio.call.as_ref().is_some_and(|call| call.is_opening()) {
-            self.hello_at = Instant::NEVER;
-        } else if cx.now >= self.hello_at {
-            self.hello_at = cx.now + HELLO_EVERY;
-            let hello = cx.shared_state.credentials.hello(self.near.port, self.far.address, self.met);
-            self.tell(cx, News::Hello(hello));
-        }
-    }
-
-    fn take_events(&mut self, cx: &mut Context) {
-        while let Some(event) = self
-            .audio
-            .poll_event(cx)
-            .or_else(|| self.video.poll_event(cx))
-            .or_else(|| self.replaced.iter_mut().find_map(|call| call.poll_event(cx)))
-        {
-            match event {
-                Event::Admitted(_) => self.was_admitted = true,
-                // After a stall, a long backlog is read before any of it is handed over.
-                Event::Media { sent_at, .. } if cx.now - sent_at > MAX_AGE => cx.counters.late_dropped += 1,
-                Event::Media { stream, payload, .. } => {
-                    self.audio.used = cx.now;
-                    if stream == Stream::Video {
-                        self.video.used = cx.now;
-                    }
-                    self.tell(cx, News::Data(payload));
+    fn on_status(&mut self, cx: &mut Context, state: State) {
+        match (state, &mut self.call) {
+            (State::Refused(refusal), _) => self.on_refusal(cx, refusal.retry_after),
+            (State::Admitted { video, .. }, Some(call)) if call.is_admitted => {
+                cx.counters.calls_refused += u64::from(call.video.on_status(cx.now, video));
+                self.review_video(cx);
+            }
+            (State::Admitted { .. }, Some(call)) => {
+                (call.is_admitted, call.heard) = (true, cx.now);
+                cx.counters.calls_admitted += 1;
+                self.decide(cx, Verdict::Admitted);
+                self.review(cx);
+                for (sent_at, kind, payload) in std::mem::take(&mut self.waiting) {
+                    self.forward(cx, sent_at, kind, &payload);
                 }
-                Event::Control { body, .. } => match wire::decode(&body) {
-                    Ok(Note::Incarnation(incarnation)) => self.met = Some(incarnation),
-                    Ok(Note::Video(number)) if number > self.video_number && !self.is_released => {
-                        self.join_video(cx, number);
-                    }
-                    _ => {}
-                },
-                _ => {}
             }
-        }
-        self.replaced.retain(|call| call.stage != Stage::Ended);
-    }
-
-    /// Sends a note. One that can't be sent belongs to a call that is ending, and the next call repeats it.
-    fn say(&mut self, now: Instant, note: &Note) {
-        if let Some(call) = &mut self.audio.call {
-            call.caller.send_control(now, &wire::encode(note)).ok();
+            _ => {}
         }
     }
 
-    fn tell(&self, cx: &mut Context, news: News) {
-        if !self.is_released {
-            cx.shared_state.news.push_back((self.near.port, self.far.address, news));
+    fn on_refusal(&mut self, cx: &mut Context, retry_after: Span) {
+        cx.counters.calls_refused += 1;
+        self.leave(cx, retry_after.max(PAUSE));
+        self.decide(cx, Verdict::Refused);
+    }
+
+    /// Does what is due, and sets the alarm.
+    pub fn review(&mut self, cx: &mut Context) {
+        while self.waiting.pop_front_if(|(sent_at, ..)| cx.now >= *sent_at + MAX_AGE).is_some() {
+            cx.counters.unadmitted += 1;
         }
+        if self.call.as_ref().is_some_and(|it| cx.now >= (it.heard + PATIENCE).min(self.used + IDLE)) {
+            self.hang_up(cx);
+        }
+        self.alarm = match &self.call {
+            None => self.waiting.back().map_or(Instant::NEVER, |(sent_at, ..)| *sent_at + MAX_AGE),
+            Some(call) if call.is_admitted => {
+                self.say(cx, &Note::Here(self.near.incarnation));
+                self.review_video(cx);
+                cx.now + REVIEW_EVERY
+            }
+            Some(_) => {
+                let hello = cx.shared.hellos.write(self.near.port, self.far.address, self.met);
+                cx.shared.news.push_back((self.near.port, News::Hello(self.far.address, hello)));
+                cx.now + HELLO_EVERY
+            }
+        };
+    }
+
+    fn review_video(&mut self, cx: &mut Context) -> Option<&Video> {
+        if self.call.as_mut()?.video.review(cx.now) {
+            self.attach(cx, false);
+        }
+        Some(&self.call.as_ref()?.video)
+    }
+
+    pub fn hang_up(&mut self, cx: &mut Context) {
+        if self.call.as_ref().is_some_and(|call| call.is_admitted) {
+            self.say(cx, &Note::Goodbye);
+        }
+        self.leave(cx, PAUSE);
+    }
+
+    /// Ends the call, and opens no other for the length of the `pause`.
+    fn leave(&mut self, cx: &mut Context, pause: Span) {
+        self.attach(cx, true);
+        if self.call.take().is_some() {
+            self.tell_edge(cx, ToEdge::Signal(Up::Leave));
+            cx.shared.calls.remove(&self.leg);
+            (self.permit, self.not_before) = (None, cx.now + pause);
+        }
+    }
+
+    fn decide(&mut self, cx: &mut Context, verdict: Verdict) {
+        if self.verdict != Verdict::Admitted && std::mem::replace(&mut self.verdict, verdict) != verdict {
+            cx.shared.news.push_back((self.near.port, News::Verdict));
+        }
+    }
+
+    fn attach(&self, cx: &mut Context, hung_up: bool) {
+        let Some(call) = &self.call else { return };
+        let (epoch, video) = (call.epoch, call.video.request);
+        let attach = Up::Attach { epoch, standby: None, ticket: None, hung_up, last_mile: None, video };
+        self.tell_edge(cx, ToEdge::Signal(attach));
+    }
+
+    fn say(&mut self, cx: &mut Context, note: &Note) {
+        self.write(cx, cx.now, Kind::Control, &wire::encode(note));
+    }
+
+    fn write(&mut self, cx: &mut Context, sent_at: Instant, kind: Kind, payload: &[u8]) {
+        let packet = |body| (self.leg, ToEdge::Packet(embedded::Packet { kind, sent_at, body }));
+        cx.shared.to_edge.extend(self.framer.frame(kind, payload).map(packet));
+    }
+
+    fn tell_edge(&self, cx: &mut Context, message: ToEdge) {
+        cx.shared.to_edge.push((self.leg, message));
     }
 }

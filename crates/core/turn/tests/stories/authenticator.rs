@@ -84,7 +84,7 @@ fn a_forged_flood_draws_few_replies_and_locks_nobody_else_out() {
 }
 
 #[test]
-fn neither_the_app_nor_the_fleet_can_sign_for_the_others_calls() {
+fn no_token_is_good_for_a_call_between_allocations() {
     let is_honoured = |issuer: &Issuer, call: &str| {
         let mut world = World::lone(Rules::default());
         let (homes, expires) = ([LONDON.site; 2], UNIX_START + 60);
@@ -99,9 +99,9 @@ fn neither_the_app_nor_the_fleet_can_sign_for_the_others_calls() {
         world.run(Span::from_millis(100));
         world.hosts[&LONDON].relay.status(world.now).counters.bad_tokens == 0
     };
-    let verdicts = [Issuer::new(&APP_KEY), Issuer::of_fleet(&FLEET_SECRET)]
+    let verdicts = [Issuer::new(&APP_KEY), Issuer::new(&FLEET_SECRET)]
         .map(|issuer| ["a call", Claims::FLEET_CALLS].map(|call| is_honoured(&issuer, call)));
-    assert_eq!(verdicts, [[true, false], [false, true]]);
+    assert_eq!(verdicts, [[true, false], [false, false]]);
 }
 
 /// The attributes of STUN and TURN, and their neighbours, with any bytes in them.

@@ -90,6 +90,16 @@ fn calls(world: &World) -> u64 {
     ends / 2
 }
 
+/// The parties that have video reserved.
+fn cameras(world: &World) -> usize {
+    world
+        .hosts
+        .values()
+        .flat_map(|host| host.relay.legs(world.now))
+        .filter(|leg| leg.video_kbps.is_some())
+        .count()
+}
+
 fn far_call(link_mbps: f64) -> (World, Conversation) {
     let mut world = World::new(link_mbps, Rules::default());
     let call = Conversation::open(&mut world, [LONDON, NEW_YORK], 1).unwrap();
@@ -127,11 +137,11 @@ fn a_call_stays_usable_through_the_death_of_any_other_relay_and_through_a_cut() 
 fn bandwidth_is_reserved_for_what_is_sent_and_given_back() {
     let (mut world, mut call) = far_call(100.0);
     call.talk(&mut world, &[AUDIO], 2);
-    assert_eq!(calls(&world), 1);
+    assert_eq!((calls(&world), cameras(&world)), (1, 0));
     call.talk(&mut world, &[AUDIO, VIDEO], 2);
-    assert_eq!(calls(&world), 2);
+    assert_eq!((calls(&world), cameras(&world)), (1, 2));
     call.talk(&mut world, &[AUDIO], 17);
-    assert_eq!(calls(&world), 1);
+    assert_eq!((calls(&world), cameras(&world)), (1, 0));
     call.talk(&mut world, &[AUDIO, VIDEO], 2);
     assert_eq!(call.fates(&mut world, [AUDIO, VIDEO]).map(|fate| fate.lost), [0, 0]);
 
@@ -236,8 +246,9 @@ fn servers_meet_while_the_fleet_secret_is_half_replaced() {
     assert_eq!(call.fates(&mut world, [AUDIO])[0].lost, 0);
 }
 
+/// An allocation can't move, so its relay carries it for as long as the process runs.
 #[test]
-fn a_sibling_carries_the_call_while_the_servers_own_relay_drains() {
+fn a_call_loses_nothing_while_the_servers_own_relay_drains() {
     let (mut world, mut call) = far_call(100.0);
     call.talk(&mut world, &[AUDIO, VIDEO], 2);
     let now = world.now;

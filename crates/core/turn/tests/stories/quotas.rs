@@ -1,8 +1,9 @@
 //! What one user can take from the others.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
-use meshline_turn::{Rules, password};
+use meshline_turn::{Commons, Rules, Server, password};
 use wire::{RelayId, Span};
 
 use crate::client::{CHANNEL, User};
@@ -66,6 +67,20 @@ fn a_users_calls_are_limited_over_all_its_allocations_and_come_back_when_they_en
     users[0].refresh(&mut world, 0).unwrap();
     world.run(Span::from_secs(3));
     assert_eq!(users[2].permit(&mut world, far), Ok(()));
+}
+
+#[test]
+fn quotas_hold_over_all_the_workers_of_a_server() {
+    let rules = Rules { allocations_per_user: 2, allocations: 3, ..Rules::default() };
+    let (commons, mut world) = (Arc::new(Commons::new(&rules, 1)), World::lone(rules));
+    let mut workers = Vec::new();
+    let outcomes = [("eve", 1), ("eve", 2), ("eve", 3), ("ada", 4), ("bob", 5)].map(|(name, number)| {
+        let (now, host) = (world.now, world.host(LONDON));
+        let worker = Server::new(now, UNIX_START, host.settings.clone(), commons.clone(), [number; 32]);
+        workers.push(std::mem::replace(&mut host.server, worker));
+        allocate(&mut world, name, LONDON, number).err()
+    });
+    assert_eq!(outcomes, [None, None, Some(486), None, Some(508)]);
 }
 
 #[test]

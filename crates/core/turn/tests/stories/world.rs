@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use meshline_turn::{Client, Rules, Server, Settings, Sockets};
+use meshline_turn::{Client, Commons, Rules, Server, Settings, Sockets};
 use relay::{Policy, Relay, Setup};
-use wire::{Directory, Identity, Instant, Issuer, Member, Outbox, Rate, RelayId, Secret, Site, SiteId, Span};
+use wire::embedded::{Envelope, ToEdge};
+use wire::{
+    Directory, Identity, Instant, Issuer, Leg, Member, Outbox, Rate, RelayId, Secret, Site, SiteId, Span,
+};
 
 pub const LONDON: RelayId = RelayId { site: SiteId(0), index: 0 };
 pub const PARIS: RelayId = RelayId { site: SiteId(1), index: 0 };
@@ -22,7 +25,6 @@ pub const UNIX_START: u64 = 1_800_000_000;
 const START: Instant = Instant(3_600_000_000);
 
 const RELAY_PORT: u16 = 7_400;
-const CALLERS_PORT: u16 = 7_399;
 
 pub fn ip(relay: RelayId) -> IpAddr {
     Ipv4Addr::new(198, 51, relay.site.0, relay.index + 1).into()
@@ -34,6 +36,7 @@ pub struct Wires {
     pub open: BTreeSet<u16>,
     pub to_clients: Vec<(Client, Vec<u8>)>,
     to_peers: Vec<(u16, SocketAddr, Vec<u8>)>,
+    to_edge: Vec<Envelope<ToEdge>>,
 }
 
 impl Sockets for Wires {
@@ -52,6 +55,13 @@ impl Sockets for Wires {
     fn send_to_peer(&mut self, port: u16, peer: SocketAddr, datagram: &[u8]) {
         assert!(self.open.contains(&port));
         self.to_peers.push((port, peer, datagram.into()));
+    }
+
+    /// Each host has one worker.
+    fn pass_to_workers(&mut self, _: u16, _: SocketAddr, _: &[u8]) {}
+
+    fn send_to_edge(&mut self, leg: Leg, message: ToEdge) {
+        self.to_edge.push(Envelope { worker: 0, leg, message });
     }
 }
 
@@ -112,10 +122,8 @@ impl World {
             let settings = Settings {
                 relay: id,
                 directory: directory.clone(),
-                own_edge: (ip(id), RELAY_PORT).into(),
                 fleet_secrets: fleet_secrets.clone(),
                 shared_secrets: vec![SHARED_SECRET.into()],
-                trunk: policy.trunk_settings(),
                 rules: rules.clone(),
             };
             let (identity, directory, unix_time) = (identity(id), directory.clone(), UNIX_START);
@@ -133,7 +141,8 @@ impl World {
                     seed,
                 },
             );
-            let server = Server::new(START, unix_time, settings.clone(), other_seed);
+            let server =
+                Server::new(START, unix_time, settings.clone(), Commons::new(rules, 1).into(), other_seed);
             (id, Host { relay, server, settings, wires: Wires::default() })
         };
         Self {
@@ -179,24 +188,23 @@ impl World {
         let Some(host) = self.hosts.get_mut(&owner(to)) else { return };
         match to.port() {
             RELAY_PORT => host.relay.handle_datagram(self.now, from, &mut datagram),
-            CALLERS_PORT => host.server.handle_relay(self.now, from, &mut datagram),
             port => host.server.handle_peer(self.now, port, from, &datagram, &mut host.wires),
         }
     }
 
     fn advance(&mut self, id: RelayId) {
-        let (now, mut relayed, mut called) = (self.now, Outbox::default(), Outbox::default());
+        let (now, mut relayed) = (self.now, Outbox::default());
         let Host { relay, server, wires, .. } = self.hosts.get_mut(&id).unwrap();
+        server.advance(now, wires);
+        wires.to_edge.drain(..).for_each(|envelope| relay.handle_embedded(now, envelope));
         relay.advance(now, &mut relayed);
         while relay.poll_event().is_some() {}
-        server.advance(now, wires, &mut called);
+        relay.drain_embedded().for_each(|it| server.handle_edge(now, it.leg, it.message, wires));
         for (client, message) in wires.to_clients.drain(..) {
             self.inboxes.entry(client.address).or_default().push((now, message));
         }
         let mut sent = std::mem::take(&mut wires.to_peers);
-        for (port, outbox) in [(RELAY_PORT, relayed), (CALLERS_PORT, called)] {
-            sent.extend(outbox.iter().map(|(to, datagram)| (port, to, datagram.to_vec())));
-        }
+        sent.extend(relayed.iter().map(|(to, datagram)| (RELAY_PORT, to, datagram.to_vec())));
         for (port, to, datagram) in sent {
             let (from, far) = (SocketAddr::new(ip(id), port), owner(to));
             if ip(far) != to.ip() {

@@ -16,7 +16,7 @@ const QUICKEST: Span = Span::from_micros(500);
 const FULL_TURN: u64 = 48;
 
 #[derive(Default)]
-pub(super) struct Beat {
+pub(crate) struct Beat {
     last_turn: Instant,
     last_input: Instant,
 }

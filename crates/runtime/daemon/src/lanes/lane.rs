@@ -9,6 +9,7 @@ use super::busy::{Busy, thread_time};
 use super::{LaneHandle, Plan, Services, Spares, Traffic};
 use crate::secrets;
 use crate::tunnel::{Port, is_tunnelled};
+use crate::turn::LaneQueues;
 use crate::udp::{Inbox, Sender, Socket};
 
 /// If this long has passed since the socket was read, it is read again before timers run. Otherwise a short preemption
@@ -32,6 +33,8 @@ pub(crate) struct Lane {
     pub(super) socket: Arc<Socket>,
     spares: Arc<Spares>,
     tunnel: Port,
+    /// To and from the workers of the TURN server, if there is one.
+    pub turn_queues: Option<LaneQueues>,
     traffic: Traffic,
     me: wire::Lane,
     /// Of all the relay's lanes, this one included.
@@ -51,11 +54,23 @@ impl Lane {
         plan: Plan,
     ) -> Self {
         let relay = start(me, &plan, &services);
-        Self { relay, socket, spares, tunnel, traffic: Traffic::default(), me, lane_handles, services, plan }
+        Self {
+            relay,
+            socket,
+            spares,
+            tunnel,
+            turn_queues: None,
+            traffic: Traffic::default(),
+            me,
+            lane_handles,
+            services,
+            plan,
+        }
     }
 
     /// One turn of the event loop: reads input, runs timers and sends output. Returns the number of datagrams received.
     pub(super) fn turn(&mut self, buffers: &mut Buffers, busy: &mut Busy) -> usize {
+        let from_turn = self.receive_from_turn();
         let (now, received) = self.receive(&mut buffers.inbox);
         if self.relay.handshake_deadline() <= now {
             let before = thread_time();
@@ -63,6 +78,10 @@ impl Lane {
             busy.excuse(thread_time() - before);
         }
         self.relay.advance(now, &mut buffers.outbox);
+        if let Some(queues) = &mut self.turn_queues {
+            self.relay.drain_embedded().for_each(|envelope| queues.push(envelope.worker, envelope));
+            queues.flush();
+        }
         self.send(now, buffers);
         while let Some(message) = self.relay.poll_lane_message() {
             self.lane_handles[usize::from(message.to)].tell(message);
@@ -78,6 +97,14 @@ impl Lane {
                 }
             }
         }
+        received + from_turn
+    }
+
+    fn receive_from_turn(&mut self) -> usize {
+        let Some(queues) = &self.turn_queues else { return 0 };
+        let batch = queues.receive();
+        let (now, received) = (self.services.clock.now(), batch.len());
+        batch.into_iter().for_each(|envelope| self.relay.handle_embedded(now, envelope));
         received
     }
 

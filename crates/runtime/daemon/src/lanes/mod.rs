@@ -17,6 +17,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
 
+pub(crate) use beat::Beat;
 use futures_util::future::{join_all, select_all};
 pub(crate) use lane::Lane;
 use mailbox::Mailbox;
@@ -97,7 +98,7 @@ impl Plan {
 #[derive(Clone)]
 pub(crate) struct LaneHandle {
     orders: mpsc::Sender<Order>,
-    bell: Arc<Bell>,
+    pub bell: Arc<Bell>,
     tunnel: Entrance,
 }
 
@@ -138,7 +139,7 @@ impl Lanes {
     pub fn start(settings: &Settings, services: &Services) -> Result<Self, Problem> {
         let sockets = bind(settings.config.listen, settings.member().lanes)?;
         let spares = Arc::new(Spares::bind(&settings.config)?);
-        let cores = settings.config.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
+        let cores = cores(settings);
         let worker =
             |_| Ok(Worker { lanes: Vec::new(), bell: Arc::new(Bell::new()?), clock: services.clock });
         let workers: std::io::Result<Vec<_>> = (0..cores.min(sockets.len())).map(worker).collect();
@@ -164,6 +165,11 @@ impl Lanes {
                 .map_err(Problem::exhausted)?;
         }
         Ok(Self(lane_handles))
+    }
+
+    /// Every lane, in order.
+    pub fn iter(&self) -> impl Iterator<Item = &LaneHandle> {
+        self.0.iter()
     }
 
     /// The lane that carries `call`.
@@ -202,6 +208,11 @@ impl Lanes {
     pub async fn died(&self) {
         select_all(self.0.iter().map(|lane_handle| Box::pin(lane_handle.orders.closed()))).await;
     }
+}
+
+/// How many cores the packet path may use.
+pub(crate) fn cores(settings: &Settings) -> usize {
+    settings.config.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get)
 }
 
 fn bind(first: SocketAddr, lanes: u8) -> Result<Vec<Socket>, Problem> {

@@ -1,30 +1,35 @@
 //! I/O for the TURN server (RFC 8656). It has threads of its own, so that no TURN client can delay a lane.
 //!
-//! - `worker` runs the server and its UDP sockets
+//! - `worker` runs the server and its UDP sockets, on each core
+//! - `queues` carry the overlay's traffic between the workers and the lanes
 //! - `streams` reads and writes TCP and TLS connections, once an acceptor has done their handshakes
 
 mod config;
+mod queues;
 mod sockets;
 mod streams;
 mod worker;
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{join_all, select_all};
 use tokio::sync::{mpsc, oneshot, watch};
-use turn::{Counters, Population, Server};
+use turn::{Commons, Counters, Population, Server};
 use wire::Instant;
 
 pub use self::config::{Keys, TurnConfig};
+pub(crate) use self::queues::LaneQueues;
+use self::queues::{Queue, Queues};
 use self::sockets::Sockets;
 use self::worker::Worker;
 use crate::clock::Clock;
+use crate::lanes::{self, Lanes};
 use crate::tcp::{Service, Tls};
 use crate::udp::{Bell, open_more_files};
 use crate::{Problem, Settings, secrets};
 
-/// Length of the worker's order queue. Most orders are messages from connections, which stop reading when it is full.
+/// Length of a worker's order queue. Most orders are messages from connections, which stop reading when it is full.
 const WAITING_ORDERS: usize = 1_024;
 
 /// How often a draining server is polled for completion.
@@ -32,7 +37,7 @@ const DRAIN_POLL: Duration = Duration::from_millis(100);
 
 type Order = Box<dyn FnOnce(&mut Worker, Instant) + Send>;
 
-/// A handle through which other threads reach the worker.
+/// A handle through which other threads reach one worker.
 #[derive(Clone)]
 struct WorkerHandle {
     orders: mpsc::Sender<Order>,
@@ -44,11 +49,24 @@ impl WorkerHandle {
         self.orders.send(Box::new(order)).await.ok();
         self.bell.ring();
     }
+
+    /// Queues an order without waiting. It is dropped if the queue is full.
+    fn offer(&self, order: impl FnOnce(&mut Worker, Instant) + Send + 'static) {
+        if self.orders.try_send(Box::new(order)).is_ok() {
+            self.bell.ring();
+        }
+    }
+
+    async fn figures(&self) -> Option<(Counters, Population)> {
+        let (reply, answer) = oneshot::channel();
+        self.tell(|worker, _| _ = reply.send((worker.server.counters(), worker.server.population()))).await;
+        answer.await.ok()
+    }
 }
 
 /// A running TURN server.
 pub(crate) struct Turn {
-    worker_handle: WorkerHandle,
+    workers: Arc<[WorkerHandle]>,
     tls: watch::Sender<Tls>,
     /// Receives the TURN connections that arrive at the shared `[tcp]` port.
     pub service: Service,
@@ -56,27 +74,36 @@ pub(crate) struct Turn {
 
 impl Turn {
     /// Starts one, if the configuration has a `[turn]` table.
-    pub fn start(settings: &Settings, clock: Clock) -> Result<Option<Self>, Problem> {
+    pub async fn start(settings: &Settings, lanes: &Lanes, clock: Clock) -> Result<Option<Self>, Problem> {
         let Some((config, keys)) = settings.turn() else { return Ok(None) };
         // If this fails, the server only holds fewer allocations.
         open_more_files().ok();
-        let (orders, to_obey) = mpsc::channel(WAITING_ORDERS);
-        let worker_handle = WorkerHandle { orders, bell: Arc::new(Bell::new().map_err(Problem::exhausted)?) };
+        let (mut workers, mut to_obey) = (Vec::new(), Vec::new());
+        for _ in 0..lanes::cores(settings).min(lanes.iter().count()) {
+            let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
+            workers.push(WorkerHandle { orders, bell: Arc::new(Bell::new().map_err(Problem::exhausted)?) });
+            to_obey.push(waiting);
+        }
+        let workers: Arc<[_]> = workers.into();
+        // TCP first: a second relay on this address must fail there, before it takes a share of the first one's UDP.
         let (tls, certificates) = watch::channel(keys.tls.clone());
+        let service = streams::start(config, workers.clone(), certificates)?;
 
-        let sockets = Sockets::bind(config.listen, settings.member().address.ip())?;
-        let plan = plan(settings, config, keys);
-        let server = Server::new(clock.now(), clock.unix().as_secs(), plan, secrets::random().0);
-        Worker::start(
-            server,
-            sockets,
-            settings.config.listen.ip(),
-            clock,
-            worker_handle.bell.clone(),
-            to_obey,
-        )?;
-        let service = streams::start(config, worker_handle.clone(), certificates)?;
-        Ok(Some(Self { worker_handle, tls, service }))
+        let of_workers: Vec<_> = workers.iter().map(|worker| Queue::new(worker.bell.clone())).collect();
+        let mut of_lanes = Vec::new();
+        for lane in lanes.iter() {
+            let queues = Queues::new(of_lanes.push_mut(Queue::new(lane.bell.clone())).clone(), &of_workers);
+            lane.ask(|lane, _| lane.turn_queues = Some(queues)).await;
+        }
+        let commons = Arc::new(Commons::new(&config.rules, u64::from_le_bytes(random())));
+        for ((number, orders), queue) in (0..).zip(to_obey).zip(of_workers) {
+            let (advertised, queues) = (settings.member().address.ip(), Queues::new(queue, &of_lanes));
+            let sockets = Sockets::bind(config.listen, advertised, queues, workers.clone(), number)?;
+            let plan = plan(settings, config, keys);
+            let server = Server::new(clock.now(), clock.unix().as_secs(), plan, commons.clone(), random());
+            Worker::start(server, sockets, clock, workers[usize::from(number)].bell.clone(), orders)?;
+        }
+        Ok(Some(Self { workers, tls, service }))
     }
 
     /// Applies reloaded settings. Connections keep the certificate that they began with.
@@ -84,45 +111,44 @@ impl Turn {
         let Some((config, keys)) = settings.turn() else { return };
         self.tls.send_replace(keys.tls.clone());
         let plan = plan(settings, config, keys);
-        self.worker_handle.tell(|worker, _| worker.server.follow(plan)).await;
+        for worker in self.workers.iter() {
+            let plan = plan.clone();
+            worker.tell(|worker, _| worker.server.follow(plan)).await;
+        }
     }
 
     /// Refuses new allocations, and returns when the existing ones have ended.
     pub async fn drain(&self) {
-        self.worker_handle.tell(|worker, _| worker.server.drain()).await;
+        join_all(self.workers.iter().map(|worker| worker.tell(|worker, _| worker.server.drain()))).await;
         while self.figures().await.is_some_and(|(_, population)| population.allocations > 0) {
             tokio::time::sleep(DRAIN_POLL).await;
         }
     }
 
+    /// The sums over all workers. `None` if one has died.
     pub async fn figures(&self) -> Option<(Counters, Population)> {
-        let (reply, answer) = oneshot::channel();
-        self.worker_handle
-            .tell(|worker, _| _ = reply.send((worker.server.counters(), worker.server.population())))
-            .await;
-        answer.await.ok()
+        let each = join_all(self.workers.iter().map(WorkerHandle::figures)).await;
+        each.into_iter().try_fold(Default::default(), |(counters, population), one| {
+            one.map(|one| (one.0 + counters, one.1 + population))
+        })
     }
 
-    /// Returns if its thread panics.
+    /// Returns if a worker's thread panics.
     pub async fn died(&self) {
-        self.worker_handle.orders.closed().await;
+        select_all(self.workers.iter().map(|worker| Box::pin(worker.orders.closed()))).await;
     }
 }
 
+fn random<const N: usize>() -> [u8; N] {
+    *secrets::random().0.first_chunk().expect("a secret has 32 bytes")
+}
+
 fn plan(settings: &Settings, config: &TurnConfig, keys: &Keys) -> turn::Settings {
-    let lanes = settings.config.listen;
-    let own_ip = match lanes.ip() {
-        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
-        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
-        ip => ip,
-    };
     turn::Settings {
         relay: settings.id,
         directory: Arc::new(settings.listing.directory.clone()),
-        own_edge: SocketAddr::new(own_ip, lanes.port()),
         fleet_secrets: settings.fleet_secrets.clone(),
         shared_secrets: keys.shared_secrets.clone(),
-        trunk: settings.config.policy.trunk_settings(),
         rules: config.rules.clone(),
     }
 }

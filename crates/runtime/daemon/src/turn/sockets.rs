@@ -1,4 +1,4 @@
-//! The TURN server's sockets: its listener, its connections, and one for each relayed port.
+//! One worker's I/O: its listener, its connections, a socket for each of its relayed ports, and its queues.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
@@ -6,8 +6,11 @@ use std::sync::Arc;
 
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use turn::Client;
-use wire::Outbox;
+use wire::embedded::{Envelope, FromEdge, ToEdge};
+use wire::{Leg, Outbox};
 
+use super::WorkerHandle;
+use super::queues::Queues;
 use super::streams::Connection;
 use crate::Problem;
 use crate::udp::Socket;
@@ -20,14 +23,24 @@ pub(super) struct Sockets {
     pub relayed: HashMap<u16, UdpSocket>,
     /// Says which relayed ports have input.
     pub epoll: Arc<Epoll>,
+    pub lanes: Queues<FromEdge, ToEdge>,
+    /// All the workers, and the number of this one.
+    pub workers: Arc<[WorkerHandle]>,
+    number: u8,
     relayed_ip: IpAddr,
 }
 
 impl Sockets {
     /// Listens at `listen`. `advertised` is the relayed IP address that clients are given.
-    pub fn bind(listen: SocketAddr, advertised: IpAddr) -> Result<Self, Problem> {
+    pub fn bind(
+        listen: SocketAddr,
+        advertised: IpAddr,
+        lanes: Queues<FromEdge, ToEdge>,
+        workers: Arc<[WorkerHandle]>,
+        number: u8,
+    ) -> Result<Self, Problem> {
         let listener =
-            Socket::bind(listen).map_err(|error| Problem::listening("turn.listen", listen, &error))?;
+            Socket::bind_shared(listen).map_err(|error| Problem::listening("turn.listen", listen, &error))?;
         let relayed_ip = match (listen.ip(), advertised) {
             (ip, _) if ip.is_ipv4() == advertised.is_ipv4() => ip,
             (ip, IpAddr::V4(_)) if ip.is_unspecified() => Ipv4Addr::UNSPECIFIED.into(),
@@ -47,6 +60,9 @@ impl Sockets {
             connections: HashMap::new(),
             relayed: HashMap::new(),
             epoll: Arc::new(epoll),
+            lanes,
+            workers,
+            number,
             relayed_ip,
         })
     }
@@ -77,5 +93,16 @@ impl turn::Sockets for Sockets {
         if let Some(socket) = self.relayed.get(&port) {
             socket.send_to(datagram, peer).ok();
         }
+    }
+
+    fn pass_to_workers(&mut self, port: u16, from: SocketAddr, datagram: &[u8]) {
+        for (_, other) in (0..).zip(self.workers.iter()).filter(|&(number, _)| number != self.number) {
+            let datagram = datagram.to_vec();
+            other.offer(move |it, now| it.server.handle_peer(now, port, from, &datagram, &mut it.sockets));
+        }
+    }
+
+    fn send_to_edge(&mut self, leg: Leg, message: ToEdge) {
+        self.lanes.push(leg.call.lane(self.lanes.others()), Envelope { worker: self.number, leg, message });
     }
 }

@@ -1,6 +1,7 @@
-//! TURN over TCP and TLS: splits each connection's byte stream into messages for the worker.
+//! TURN over TCP and TLS: splits each connection's byte stream into messages for one of the workers.
 
 use std::io;
+use std::sync::Arc;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -32,7 +33,7 @@ impl Connection {
 /// Listens, and serves the connections on a new thread.
 pub(super) fn start(
     config: &TurnConfig,
-    worker_handle: WorkerHandle,
+    workers: Arc<[WorkerHandle]>,
     tls: watch::Receiver<Tls>,
 ) -> Result<Service, Problem> {
     let others = config.also_listen.iter().map(|&address| tcp::bind("turn.also_listen", address));
@@ -43,13 +44,13 @@ pub(super) fn start(
         tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
     let thread = std::thread::Builder::new().name("turn-streams".into());
     thread
-        .spawn(move || runtime.block_on(serve(acceptor, worker_handle)))
+        .spawn(move || runtime.block_on(serve(acceptor, workers)))
         .map(|_| service)
         .map_err(Problem::exhausted)
 }
 
-async fn serve(mut acceptor: Acceptor, worker_handle: WorkerHandle) {
-    for number in 0.. {
+async fn serve(mut acceptor: Acceptor, workers: Arc<[WorkerHandle]>) {
+    for (number, worker_handle) in (0..).zip(workers.iter().cycle()) {
         let Some(Accepted { from, stream }) = acceptor.next().await else { return };
         let client = Client { address: from, connection: Some(number) };
         let ((messages, to_write), (hold, let_go)) = (mpsc::channel(WAITING_MESSAGES), oneshot::channel());

@@ -33,7 +33,17 @@ pub struct Socket {
 impl Socket {
     /// Listens at `address`. `[::]` serves IPv4 as well.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        Self::open(address, false)
+    }
+
+    /// Listens at `address` together with other sockets. The kernel gives each its share of the peers, by a hash.
+    pub fn bind_shared(address: SocketAddr) -> io::Result<Self> {
+        Self::open(address, true)
+    }
+
+    fn open(address: SocketAddr, is_shared: bool) -> io::Result<Self> {
         let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+        socket.set_reuse_port(is_shared)?;
         if address.is_ipv6() {
             socket.set_only_v6(false)?;
         }

@@ -13,7 +13,8 @@ use crate::{APP_KEY, FLEET_SECRET, START, UNIX_START, World, identity};
 
 /// A token or a credential. The corpus has tokens that this issuer did not sign, and none may pass as its.
 pub fn token(input: &[u8]) {
-    static STRANGER: LazyLock<PublicKey> = LazyLock::new(|| Issuer::of_fleet(&APP_KEY).public_key());
+    static STRANGER: LazyLock<PublicKey> =
+        LazyLock::new(|| Issuer::new(&APP_KEY.derive(b"stranger")).public_key());
     assert!(Claims::verify(input, &[*STRANGER]).is_err());
 
     let peeked = str::from_utf8(input).ok().and_then(|token| Claims::peek(token).ok());

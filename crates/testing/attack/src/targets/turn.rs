@@ -7,8 +7,9 @@ use stun_types::message::{
     IntegrityAlgorithm, LongTermKeyCredentials, Message, MessageClass, MessageType, MessageWrite,
     MessageWriteExt, MessageWriteVec, Method,
 };
-use turn::{Client, Rules, Server, Settings, Sockets};
-use wire::Outbox;
+use turn::{Client, Commons, Rules, Server, Settings, Sockets};
+use wire::Leg;
+use wire::embedded::ToEdge;
 
 use super::script::{Step, steps};
 use crate::{FLEET_SECRET, START, UNIX_START, address, directory, relay};
@@ -45,6 +46,10 @@ impl Sockets for Wires {
             |ip| matches!(ip, IpAddr::V4(ip) if ip.is_private() || ip.is_loopback() || ip.is_link_local());
         assert!(!is_private(peer.ip()), "it was made to send to {peer}");
     }
+
+    fn pass_to_workers(&mut self, _: u16, _: SocketAddr, _: &[u8]) {}
+
+    fn send_to_edge(&mut self, _: Leg, _: ToEdge) {}
 }
 
 /// Any bytes from a client or a peer, and any attributes under a good signature.
@@ -53,14 +58,13 @@ pub fn turn(input: &[u8]) {
     let settings = Settings {
         relay: own,
         directory: directory(&[1, 1], 100.0).into(),
-        own_edge: address(own),
         fleet_secrets: vec![FLEET_SECRET],
         shared_secrets: vec![SHARED_SECRET.into()],
-        trunk: trunk::Settings::default(),
         rules: Rules { ports: PORTS, ..Rules::default() },
     };
     let (mut now, mut wires) = (START, Wires::default());
-    let mut server = Server::new(now, UNIX_START, settings, [1; 32]);
+    let commons = Commons::new(&settings.rules, 1).into();
+    let mut server = Server::new(now, UNIX_START, settings, commons, [1; 32]);
     let peers =
         [address(own).ip(), address(far).ip(), [8, 8, 8, 8].into()].map(|ip| SocketAddr::new(ip, PORTS.0));
 
@@ -83,7 +87,7 @@ pub fn turn(input: &[u8]) {
                 }
             }
         }
-        server.advance(now, &mut wires, &mut Outbox::default());
+        server.advance(now, &mut wires);
     }
 }
 

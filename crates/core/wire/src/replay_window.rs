@@ -6,7 +6,9 @@ const WORDS: u32 = 16;
 /// What a [`Window`] knows of a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Seen {
+    /// It is new.
     Never,
+    /// It is a duplicate.
     Before,
     /// It is too far behind to tell.
     Unknown,

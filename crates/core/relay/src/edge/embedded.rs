@@ -1,0 +1,39 @@
+//! The edge's side of [`crate::embedded`]: client sessions that have a queue in place of a trunk.
+
+use trunk::AccessId;
+use wire::embedded::{Envelope, Packet, ToEdge};
+use wire::{Instant, Leg};
+
+use super::client::Stay;
+use super::pass::Pass;
+use super::{ClientSession, Edge};
+use crate::Ending;
+use crate::parts::Parts;
+
+impl Edge {
+    pub fn on_embedded(&mut self, now: Instant, parts: &mut Parts, envelope: Envelope<ToEdge>) {
+        let Envelope { worker, leg, message } = envelope;
+        match (message, session_of(parts, leg)) {
+            (ToEdge::Join { video_limit, peer_home }, _) => {
+                let (id, homes) = (parts.neighbours.endpoint.reserve(), [parts.view.me.site, peer_home]);
+                parts.out.embedded.sessions.insert(id, (worker, leg));
+                self.register(now, parts, ClientSession::new(id, Pass::trusted(leg, video_limit, homes)));
+                self.on_proof(now, parts, id);
+            }
+            (ToEdge::Signal(signal), Some(id)) => {
+                if self.with(now, parts, id, |client, cx| client.on_message(cx, signal)) == Some(Stay::No) {
+                    self.on_closed(now, parts, id, Ending::Left);
+                }
+            }
+            (ToEdge::Packet(Packet { kind, sent_at, body }), Some(id)) => {
+                self.with(now, parts, id, |client, cx| client.on_packet(cx, kind, &body));
+                parts.switch().originate(now, sent_at.into(), &body);
+            }
+            (_, None) => {}
+        }
+    }
+}
+
+fn session_of(parts: &Parts, leg: Leg) -> Option<AccessId> {
+    parts.ports.get(&leg).filter(|port| port.is_embedded).map(|port| port.id)
+}

@@ -1,0 +1,44 @@
+//! Embedded parties, which run in the relay's own process. See [`wire::embedded`].
+
+use rustc_hash::FxHashMap;
+use trunk::{AccessId, Payload};
+use wire::embedded::{Envelope, FromEdge, Packet, ToEdge};
+use wire::{Instant, Kind, Leg};
+
+use crate::Relay;
+
+/// The sessions that stand for embedded parties at the edge, and what waits for them.
+#[derive(Default)]
+pub(crate) struct EmbeddedParties {
+    /// The worker and the leg of each.
+    pub sessions: FxHashMap<AccessId, (u8, Leg)>,
+    outbox: Vec<Envelope<FromEdge>>,
+}
+
+impl EmbeddedParties {
+    pub fn tell(&mut self, id: AccessId, message: FromEdge) {
+        self.outbox.extend(self.sessions.get(&id).map(|&(worker, leg)| Envelope { worker, leg, message }));
+    }
+
+    /// The `payload` is what a party with a trunk would be sent: a packet behind its kind.
+    pub fn deliver(&mut self, id: AccessId, payload: Payload) {
+        let mut body = [payload.head, payload.body].concat();
+        if let Some(kind) = Kind::from_byte(body.remove(0)) {
+            let packet = Packet { kind, sent_at: payload.sent_at.earliest(), body };
+            self.tell(id, FromEdge::Packet(packet));
+        }
+    }
+}
+
+impl Relay {
+    /// Takes a message from an embedded party, whose call must be in this lane.
+    pub fn handle_embedded(&mut self, now: Instant, envelope: Envelope<ToEdge>) {
+        self.edge.on_embedded(now, &mut self.parts, envelope);
+        self.handle_signals(now);
+    }
+
+    /// Takes out the messages for embedded parties. Call it after [`Self::advance`].
+    pub fn drain_embedded(&mut self) -> impl Iterator<Item = Envelope<FromEdge>> {
+        self.parts.out.embedded.outbox.drain(..)
+    }
+}

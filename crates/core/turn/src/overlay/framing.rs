@@ -1,0 +1,129 @@
+//! What one server puts around a client's packet, so that the other delivers it whole and at most once.
+//!
+//! ```text
+//! number (4) | series (2) | index of the piece (4 bits), pieces less one (4 bits) | a piece of the payload
+//! ```
+//!
+//! Each kind of packet is numbered by itself. A sender that starts from zero again does so in a new, random series.
+
+use std::collections::BTreeMap;
+
+use wire::replay_window::{Seen, Window};
+use wire::{Kind, MAX_SEALED};
+
+use crate::MAX_PAYLOAD;
+
+const HEADER: usize = 7;
+const PIECE: usize = MAX_SEALED - HEADER;
+const MOST_PIECES: usize = 16;
+const _: () = assert!(MAX_PAYLOAD <= PIECE * MOST_PIECES);
+
+/// The most pieces that wait for the rest of their packets. WebRTC sends nothing that needs two.
+const MOST_HELD: usize = 4 * MOST_PIECES;
+
+/// The index of a kind's own numbers.
+fn stream_of(kind: Kind) -> usize {
+    match kind {
+        Kind::Audio => 0,
+        Kind::Video => 1,
+        Kind::Control | Kind::Signal => 2,
+    }
+}
+
+pub struct Framer {
+    series: u16,
+    next: [u32; 3],
+}
+
+impl Framer {
+    pub fn new(series: u16) -> Self {
+        Self { series, next: [0; 3] }
+    }
+
+    /// The bodies that carry `payload`.
+    pub fn frame(&mut self, kind: Kind, payload: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+        let (count, series) = (payload.len().div_ceil(PIECE).max(1), self.series.to_be_bytes());
+        let next = &mut self.next[stream_of(kind)];
+        let first = std::mem::replace(next, next.wrapping_add(count as u32));
+        (0..count).map(move |index| {
+            let piece = &payload[index * PIECE..payload.len().min((index + 1) * PIECE)];
+            let number = first.wrapping_add(index as u32).to_be_bytes();
+            [&number[..], &series, &[(index << 4 | (count - 1)) as u8], piece].concat()
+        })
+    }
+}
+
+#[derive(Default)]
+pub struct Deframer {
+    series: u16,
+    windows: [Window; 3],
+    /// Pieces, by their number and kind.
+    held: BTreeMap<(u32, usize), Vec<u8>>,
+}
+
+/// What a body turned out to be.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Deframed {
+    Payload(Vec<u8>),
+    /// It was seen before, or is too far behind to tell.
+    Duplicate,
+    /// It is not a whole packet.
+    Piece,
+}
+
+impl Deframer {
+    pub fn deframe(&mut self, kind: Kind, mut body: Vec<u8>) -> Deframed {
+        let Some(&[a, b, c, d, high, low, pieces]) = body.first_chunk() else { return Deframed::Piece };
+        let (number, series, stream) =
+            (u32::from_be_bytes([a, b, c, d]), u16::from_be_bytes([high, low]), stream_of(kind));
+        if series != self.series {
+            *self = Self { series, ..Self::default() };
+        }
+        if self.windows[stream].mark(number) != Seen::Never {
+            return Deframed::Duplicate;
+        }
+        body.drain(..HEADER);
+        if pieces == 0 {
+            return Deframed::Payload(body);
+        }
+        if self.held.len() == MOST_HELD {
+            self.held.pop_first();
+        }
+        self.held.insert((number, stream), body);
+        let first = number.wrapping_sub(u32::from(pieces >> 4));
+        let keys = (0..=u32::from(pieces & 15)).map(|index| (first.wrapping_add(index), stream));
+        if !keys.clone().all(|key| self.held.contains_key(&key)) {
+            return Deframed::Piece;
+        }
+        Deframed::Payload(keys.filter_map(|key| self.held.remove(&key)).flatten().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_packet_of_any_size_comes_whole_and_once_though_its_pieces_are_reversed_and_repeated() {
+        let (mut framer, mut deframer) = (Framer::new(7), Deframer::default());
+        for size in [0, 1, PIECE, PIECE + 1, MAX_PAYLOAD] {
+            let payload: Vec<_> = (0..size).map(|at| (at % 251) as u8).collect();
+            let bodies: Vec<_> = framer.frame(Kind::Video, &payload).collect();
+            assert!(bodies.iter().all(|body| body.len() <= MAX_SEALED));
+            let arrivals = bodies.iter().rev().chain(&bodies);
+            let mut results: Vec<_> =
+                arrivals.map(|body| deframer.deframe(Kind::Video, body.clone())).collect();
+            results.retain(|result| matches!(result, Deframed::Payload(_)));
+            assert_eq!(results, [Deframed::Payload(payload)]);
+        }
+    }
+
+    #[test]
+    fn a_sender_that_starts_again_is_not_taken_to_repeat_itself() {
+        let mut deframer = Deframer::default();
+        for series in [1, 2] {
+            let body = Framer::new(series).frame(Kind::Audio, b"hi").next().unwrap();
+            assert_eq!(deframer.deframe(Kind::Audio, body), Deframed::Payload(b"hi".into()));
+        }
+    }
+}
