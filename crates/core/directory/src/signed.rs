@@ -16,6 +16,7 @@ use crate::{Hash, Head, Refusal, Version};
 pub(crate) type Pieces = BTreeMap<Hash, Arc<[u8]>>;
 
 /// A whole directory whose signature is good.
+#[derive(PartialEq, Eq)]
 pub struct Signed {
     pub(crate) head: Head,
     pub(crate) pieces: Pieces,

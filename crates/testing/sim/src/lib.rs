@@ -8,6 +8,7 @@ mod fluid_model;
 mod layout;
 mod loadgen;
 mod machine;
+pub mod publication;
 mod sample;
 pub mod scale;
 mod simulation;

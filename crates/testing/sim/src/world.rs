@@ -15,7 +15,7 @@ use crate::engine::{Engine, Island, Post, Sack, Tick};
 use crate::fluid_model::{self, FluidModel};
 use crate::layout::{Address, Layout};
 use crate::loadgen::LoadGenerator;
-use crate::machine::Costs;
+use crate::machine::{Costs, Machine};
 use crate::site::Site;
 
 /// A site with so many relays may be too much for one thread.
@@ -100,6 +100,16 @@ impl World {
             .filter_map(|part| if let Part::Site(site) = part { Some(&mut **site) } else { None })
     }
 
+    /// Every relay's host.
+    pub fn machines(&mut self) -> impl Iterator<Item = &mut Machine> {
+        self.sites().flat_map(|site| &mut site.machines)
+    }
+
+    /// The host of one relay, which will be advanced in the next tick.
+    pub fn touch(&mut self, relay: RelayId) -> &mut Machine {
+        self.site(relay.site).touch(relay)
+    }
+
     /// Every load generator.
     pub fn loadgens(&mut self) -> impl Iterator<Item = &mut LoadGenerator> {
         self.engine.islands.iter_mut().filter_map(|part| {
@@ -124,7 +134,7 @@ impl World {
     /// The lanes of the relays that are neither dead nor paused, each with what its clock reads.
     pub fn running(&mut self) -> impl Iterator<Item = (RelayId, &mut Relay, Instant)> {
         let now = self.now();
-        self.sites().flat_map(|site| &mut site.machines).flat_map(move |machine| {
+        self.machines().flat_map(move |machine| {
             let id = machine.id;
             machine.running_lanes(now).map(move |(relay, reading)| (id, relay, reading))
         })
@@ -160,8 +170,8 @@ impl World {
                 Part::Cell(cell) => cell.apply(now, change),
                 Part::LoadGenerator(_) => {}
             }),
-            Action::Relay(relay, act) => self.site(relay.site).touch(relay).act(act),
-            Action::Clock(relay, offset) => self.site(relay.site).touch(relay).wall_clock_offset = offset,
+            Action::Relay(relay, act) => self.touch(relay).act(act),
+            Action::Clock(relay, offset) => self.touch(relay).wall_clock_offset = offset,
             Action::Store(at, act) => self.cell(at.cell).act(now, zero, at.node, act),
             Action::Offline(ref parties, offline) => {
                 self.loadgens().for_each(|loadgen| {

@@ -2,10 +2,12 @@
 
 use std::path::PathBuf;
 
+use daemon::Listing;
 use indicatif::ProgressBar;
 use scenario::Scenario;
+use sim::publication::{self, Publication};
 use sim::{Happening, Watcher};
-use wire::Span;
+use wire::{Directory, Span};
 
 use super::{Common, progress_bar};
 use crate::outcome::{Exit, Outcome};
@@ -29,6 +31,12 @@ pub struct Args {
     /// Run the same calls with no overlay: each packet once, by one relay at each site and the direct link
     #[arg(long)]
     plain: bool,
+    /// Stop one relay at the start, publish a directory without it so many seconds later, and time its spread
+    #[arg(long, value_name = "SECONDS", conflicts_with = "plain")]
+    publish_at: Option<f64>,
+    /// Have that directory change every relay's entry, so that all of it must be sent
+    #[arg(long, requires = "publish_at")]
+    rewrite: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -48,8 +56,21 @@ impl Args {
             Err("--plain sends every packet of every call, and can't take a sample: use fewer calls"
                 .to_owned())?;
         }
-        let (run, recordings) =
-            sim::run_sampled(&scenario, sample, policy, self.common.threads(), &mut screen);
+        let threads = self.common.threads();
+        let (run, recordings) = match self.publish_at {
+            None => sim::run_sampled(&scenario, sample, policy, threads, &mut screen),
+            Some(seconds) => {
+                let text = |it: &Directory| Listing { directory: it.clone(), admin: [].into() }.text();
+                let plan =
+                    Publication { at: Span::from_millis_f64(seconds * 1e3), is_rewrite: self.rewrite, text };
+                let (run, recordings, spreading) =
+                    publication::run(&scenario, sample, &plan, (policy, threads), &mut screen);
+                let figures = serde_json::to_string(&spreading)?;
+                screen.bar.suspend(|| println!("The directory's spread: {figures}"));
+                std::fs::write(self.out.join("directory.json"), figures)?;
+                (run, recordings)
+            }
+        };
         screen.bar.set_message("judging the records");
         let report = check::conclude(&self.out, &run, &recordings);
         screen.bar.finish_and_clear();

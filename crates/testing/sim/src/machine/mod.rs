@@ -3,19 +3,23 @@
 mod costs;
 mod plain;
 mod process;
+mod spread;
 mod thread;
 
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
+use directory::Signed;
 use emulation::{Act, Clock, Dice, Fleet, Use};
 use relay::{Notice, Offloaded, Policy, Relay, Setup};
 use scenario::{Scenario, Stalled};
-use wire::{Identity, Instant, Lane, Leg, Outbox, Rate, RelayId, SourcePort};
+use wire::{Directory, Identity, Instant, Lane, Leg, Outbox, Rate, RelayId, SourcePort};
 
 pub use self::costs::Costs;
 use self::plain::PlainHost;
 use self::process::Process;
+use self::spread::Spread;
+pub use self::spread::{Catalogue, Disk};
 use self::thread::Thread;
 use crate::engine::{Envelope, TICK};
 use crate::layout::Address;
@@ -49,6 +53,7 @@ pub struct Machine {
     dice: Dice,
     stalls: Stalls,
     process: Option<Process>,
+    disk: Option<Disk>,
     /// What runs in the relay's place, if there is no overlay.
     plain: Option<PlainHost>,
     /// Start the relay as soon as none is running, and whether to pause it at once.
@@ -70,6 +75,7 @@ impl Machine {
             dice,
             stalls: Stalls::new(scenario, Stalled::Relay, id.weight(0)),
             process: None,
+            disk: None,
             start: Some(false),
         }
     }
@@ -124,6 +130,31 @@ impl Machine {
         }
     }
 
+    /// The directory that its relay has, or would start with.
+    pub fn directory(&self) -> Arc<Directory> {
+        self.disk.as_ref().map_or(&self.fleet.directory, |it| &it.catalogue.versions[it.version].1).clone()
+    }
+
+    /// Has its relay keep a replica of the directory from now on. [`Self::advance`] must follow.
+    pub fn start_replica(&mut self, now: Instant, disk: Disk) {
+        if let Some(Process { spread, clock, threads, .. }) = &mut self.process {
+            *spread = Some(Spread::new(clock.read(now), self.id, &threads[0].relay, disk.clone()).into());
+        }
+        self.disk = Some(disk);
+    }
+
+    /// Gives its relay a new directory. [`Self::advance`] must follow.
+    pub fn publish(&mut self, now: Instant, signed: Arc<Signed>) {
+        if let Some(Process { spread: Some(spread), clock, .. }) = &mut self.process {
+            spread.publish(clock.read(now), signed);
+        }
+    }
+
+    /// What its replica has sent.
+    pub fn directory_bytes(&self) -> u64 {
+        self.process.iter().flat_map(|it| &it.spread).map(|it| it.replica.counters().sent_bytes).sum()
+    }
+
     /// Signals or starts the relay. [`Self::advance`] must follow.
     pub fn act(&mut self, act: Act) {
         if let Some(plain) = &mut self.plain {
@@ -170,6 +201,9 @@ impl Machine {
             return free;
         }
         let next = process.advance(now, out, notice);
+        if let Some((disk, spread)) = self.disk.as_mut().zip(process.spread.as_ref()) {
+            disk.version = spread.disk.version;
+        }
         if self.process.take_if(|process| process.is_drained()).is_some() { now } else { next }
     }
 
@@ -177,19 +211,27 @@ impl Machine {
         let clock = Clock::new(now, &mut self.dice);
         let rate = self.fleet.directory.member(self.id).map_or(Rate::ZERO, |member| member.rate);
         let cores = (rate.0 / RATE_PER_CORE.0 / u64::from(self.lanes)).max(1);
+        let directory = self.directory();
         let start = |lane| {
             let setup = Setup {
                 id: self.id,
                 lane,
                 identity: Identity::new(&self.fleet.secret(self.id)),
-                directory: self.fleet.directory.clone(),
+                directory: directory.clone(),
                 fleet_secrets: vec![self.fleet.fleet_secret()],
                 policy: self.policy,
                 unix_time: unix_time(now).saturating_add_signed(self.wall_clock_offset),
                 seed: self.dice.seed(),
             };
-            Thread::new(now, Relay::new(clock.read(now), setup), clock, self.costs, cores)
+            let mut relay = Relay::new(clock.read(now), setup);
+            relay.set_catching_up(self.disk.is_some());
+            Thread::new(now, relay, clock, self.costs, cores)
         };
-        Process { threads: Lane::all(self.lanes).map(start).collect(), clock, paused, told_to_drain: false }
+        let threads: Vec<_> = Lane::all(self.lanes).map(start).collect();
+        let spread = self
+            .disk
+            .clone()
+            .map(|disk| Spread::new(clock.read(now), self.id, &threads[0].relay, disk).into());
+        Process { threads, spread, clock, paused, told_to_drain: false }
     }
 }

@@ -4,12 +4,15 @@ use emulation::Clock;
 use relay::Notice;
 use wire::{Instant, Outbox};
 
+use super::spread::Spread;
 use super::thread::Thread;
 
 /// A running relay, and all that dies with it.
 pub struct Process {
     /// One for each lane.
     pub threads: Vec<Thread>,
+    /// Only in a run that publishes a directory.
+    pub spread: Option<Box<Spread>>,
     pub clock: Clock,
     pub paused: bool,
     /// A paused process gets its SIGTERM when it wakes.
@@ -19,6 +22,7 @@ pub struct Process {
 impl Process {
     /// Runs the lanes, each into its own outbox, and says when one next needs to run.
     pub fn advance(&mut self, now: Instant, out: &mut [Outbox], mut notice: impl FnMut(Notice)) -> Instant {
+        self.spread.iter_mut().for_each(|it| it.advance(self.clock.read(now), &mut self.threads));
         let must_drain = self.told_to_drain;
         // The others run only when the daemon's threads would wake, so that a lane which oversleeps is found out.
         let is_due = |lane: usize, it: &Thread| lane == 0 || now >= it.wakes || must_drain != it.draining;
@@ -32,7 +36,8 @@ impl Process {
                 self.threads[usize::from(message.to)].tell(now, message);
             }
         }
-        self.threads.iter().map(|thread| thread.wakes).fold(Instant::NEVER, Ord::min)
+        let spread = self.spread.as_ref().map(|it| self.clock.when(it.deadline(&self.threads[0])));
+        self.threads.iter().map(|thread| thread.wakes).fold(spread.unwrap_or(Instant::NEVER), Ord::min)
     }
 
     /// Whether it may exit.

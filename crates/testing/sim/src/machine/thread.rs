@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 
 use emulation::Clock;
 use relay::{Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo};
-use wire::{Instant, Outbox, Purpose, Span};
+use wire::{Instant, Outbox, Purpose, RelayId, Span};
 
 use super::{Costs, SOCKET_BUFFER};
 use crate::cell::{Answer, Question};
@@ -26,6 +26,8 @@ pub struct Thread {
     /// When it next has something to do.
     pub wakes: Instant,
     pub draining: bool,
+    /// Its neighbours' messages about the directory, for the process's replica.
+    pub directory_messages: Vec<(RelayId, Vec<u8>)>,
     clock: Clock,
     /// What has come since it last ran, from the network and from the other lanes.
     socket: Sack,
@@ -48,6 +50,7 @@ impl Thread {
             relay,
             wakes: now,
             draining: false,
+            directory_messages: Vec::new(),
             clock,
             socket: Sack::default(),
             messages: Vec::new(),
@@ -112,7 +115,8 @@ impl Thread {
                     out.push(cell.into(), &wire::encode(&question));
                 }
                 Event::Notice(what) => notice(what),
-                Event::CallEnded(_) | Event::Page(..) | Event::Directory(..) => {}
+                Event::CallEnded(_) | Event::Page(..) => {}
+                Event::Directory(from, message) => self.directory_messages.push((from, message)),
             }
         }
         if self.socket.is_empty() { self.clock.when(self.relay.deadline()) } else { self.busy_until }
