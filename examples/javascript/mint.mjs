@@ -115,7 +115,8 @@ class Directory {
 }
 
 // Returns the credentials of parties A and B. Each may send audio, and up to `videoKbps` of video.
-async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, validS = 3600) {
+// Name their `users`, and the operator can deny them.
+async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, validS = 3600, users = []) {
   const sites = new Map(directory.site.map((site) => [site.name, site]));
   const [call, secret] = [randomBytes(12).toString("hex"), randomBytes(32).toString("base64url")];
   const callId = createHash("sha256").update(call).digest().readBigUInt64BE();
@@ -124,7 +125,8 @@ async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, va
 
   async function credential(party, home, peerHome) {
     const claims = { call, party, video_kbps: videoKbps, exp, home: sites.get(home).id, peer_home: sites.get(peerHome).id, cell };
-    const token = await new SignJWT(claims).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
+    const [aud, sub] = [directory.audience, users[Number(party === "b")]];
+    const token = await new SignJWT({ ...claims, aud, sub }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
     const edges = edgesNear(sites, home, callId);
     return { call, party, token, secret, edges, ice: icePart(iceKey, claims, callId, edges) };
   }

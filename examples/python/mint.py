@@ -119,8 +119,11 @@ class Directory:
             self.version, self.contents = version, tomllib.loads(text)
 
 
-def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600):
-    """Returns the credentials of parties A and B. Each may send audio, and up to `video_kbps` of video."""
+def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600, users=(None, None)):
+    """Returns the credentials of parties A and B. Each may send audio, and up to `video_kbps` of video.
+
+    Name their `users`, and the operator can deny them.
+    """
     sites = {site["name"]: site for site in directory["site"]}
     call, secret = secrets.token_hex(12), secrets.token_urlsafe(32)
     call_id = int.from_bytes(hashlib.sha256(call.encode()).digest()[:8], "big")
@@ -135,8 +138,10 @@ def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600):
             "home": sites[home]["id"],
             "peer_home": sites[peer_home]["id"],
             "cell": cell,
+            "aud": directory.get("audience"),
+            "sub": users[party == "b"],
         }
-        token = jwt.encode(claims, issuer, algorithm="EdDSA")
+        token = jwt.encode({key: value for key, value in claims.items() if value is not None}, issuer, algorithm="EdDSA")
         edges = list(edges_near(sites, home, call_id))
         ice = ice_part(ice_key, claims, call_id, edges)
         return {"call": call, "party": party, "token": token, "secret": secret, "edges": edges, "ice": ice}

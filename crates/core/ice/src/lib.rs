@@ -132,7 +132,7 @@ pub struct Counters {
     pub checks: u64,
     /// Checks whose password does not go with their ufrag, or that have another party's address as their source.
     pub forged_checks: u64,
-    /// Checks with an expired credential, of no admitted call.
+    /// Checks with an expired credential of no admitted call, or of a call that is denied.
     pub expired_checks: u64,
     /// Datagrams that are no check, echo, DTLS or SRTP.
     pub malformed: u64,
@@ -229,7 +229,8 @@ impl Agent {
     fn handle_check(&mut self, now: Instant, from: SocketAddr, check: &Check, bytes: usize) {
         let Some(key) = self.verify(check) else { return self.shared.counters.forged_checks += 1 };
         let (claims, unix_time) = (check.claims, self.wall_clock.unix_time(now));
-        if unix_time > claims.expires.saturating_add(LONGEST_CALL_S) {
+        let is_denied = self.shared.directory.denied.calls.contains(&claims.leg.call);
+        if is_denied || unix_time > claims.expires.saturating_add(LONGEST_CALL_S) {
             return self.shared.counters.expired_checks += 1;
         }
         // The credential is from before this relay changed its number of lanes. No media would reach the party here.

@@ -215,7 +215,7 @@ pub struct Counters {
     pub repeats: u64,
     /// Authentic datagrams whose contents could not be parsed or were invalid.
     pub malformed: u64,
-    /// Tokens that were forged or expired.
+    /// Tokens that were forged, expired or denied.
     pub bad_tokens: u64,
     /// Tickets that were forged, stale, or another leg's.
     pub bad_tickets: u64,

@@ -190,6 +190,16 @@ impl Allocations {
         self.alarms.remove(&(alarm, port));
     }
 
+    /// Has the allocations of some logins expire at once.
+    pub fn expire(&mut self, is_meant: impl Fn(&Login) -> bool) {
+        for (_, port) in self.alarms.clone() {
+            if let Some(allocation) = self.at(port).filter(|allocation| is_meant(&allocation.login)) {
+                allocation.expires = Instant(0);
+                self.set_alarm(port);
+            }
+        }
+    }
+
     /// Call this after changing an allocation's expiry or its held requests.
     pub fn set_alarm(&mut self, port: u16) {
         let Some(allocation) = self.by_port.get_mut(&port) else { return };

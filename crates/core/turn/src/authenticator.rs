@@ -3,13 +3,14 @@
 //! Credentials are coturn's time-limited ones: the user name is `EXPIRY` or `EXPIRY:NAME`, with the expiry
 //! in seconds since 1970, and the password is made from it by [`password`].
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
 use aws_lc_rs::{constant_time, hmac};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use stun_types::attribute::{AttributeStaticType, ErrorCode, MessageIntegrity, Nonce, Realm, Username};
 use stun_types::message::{IntegrityAlgorithm, IntegrityKey, LongTermKeyCredentials, Message};
-use wire::{Bucket, Instant, Rate, Secret, Span, mix};
+use wire::{Bucket, Instant, Rate, Secret, Span, UserId, mix};
 
 use crate::Settings;
 use crate::message::{Answer, Code, Question, required};
@@ -57,6 +58,7 @@ pub enum Denial {
 pub struct Authenticator {
     realm: String,
     shared_secrets: Vec<String>,
+    denied: BTreeSet<UserId>,
     nonce_secret: Secret,
 }
 
@@ -65,6 +67,7 @@ impl Authenticator {
         Self {
             realm: settings.rules.realm.clone(),
             shared_secrets: settings.shared_secrets.clone(),
+            denied: settings.directory.denied.users.clone(),
             nonce_secret: Secret(nonce_secret),
         }
     }
@@ -72,6 +75,12 @@ impl Authenticator {
     pub fn follow(&mut self, settings: &Settings) {
         self.realm.clone_from(&settings.rules.realm);
         self.shared_secrets.clone_from(&settings.shared_secrets);
+        self.denied.clone_from(&settings.directory.denied.users);
+    }
+
+    /// Whether the operator has shut out its user.
+    pub fn is_denied(&self, login: &Login) -> bool {
+        self.denied.contains(&UserId::named(login.user()))
     }
 
     /// Checks a request's credential. The one that made the client's allocation, `held`, never expires.
@@ -112,7 +121,9 @@ impl Authenticator {
                 .make_key(IntegrityAlgorithm::Sha1)
         });
         let key = keys.find(is_signed_by).ok_or(Denial::BadCredential)?;
-        Ok(Login { username: username.into(), key })
+        Some(Login { username: username.into(), key })
+            .filter(|it| !self.is_denied(it))
+            .ok_or(Denial::BadCredential)
     }
 
     /// The answer to a request that was denied.

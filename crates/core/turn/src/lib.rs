@@ -113,9 +113,10 @@ impl Server {
     }
 
     /// Applies reloaded settings, in which this relay's IP address and `ports` must be unchanged. Allocations outlive
-    /// the secret that authenticated them.
+    /// the secret that authenticated them, but not the denial of their user.
     pub fn follow(&mut self, settings: Settings) {
         self.authenticator.follow(&settings);
+        self.allocations.expire(|login| self.authenticator.is_denied(login));
         self.overlay.follow(&settings);
         self.peers = Peers::new(&settings);
         self.rules = settings.rules;

@@ -9,12 +9,14 @@ use wire::SiteId;
 
 use crate::Settings;
 
-/// What is not on the public Internet, by IANA's registry of special-purpose addresses.
-const NOT_PUBLIC_V4: [Ipv4Net; 10] = [
+/// What is not on the public Internet, by IANA's registry of special-purpose addresses, and the address at
+/// which Azure's virtual machines reach their host.
+const NOT_PUBLIC_V4: [Ipv4Net; 11] = [
     v4(0, 0, 8),
     v4(10, 0, 8),
     v4(100, 64, 10),
     v4(127, 0, 8),
+    Ipv4Net::new_assert(Ipv4Addr::new(168, 63, 129, 16), 32),
     v4(169, 254, 16),
     v4(172, 16, 12),
     v4(192, 0, 24),

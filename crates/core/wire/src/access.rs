@@ -215,6 +215,8 @@ pub enum Reason {
     Unreachable,
     /// By this edge's clock the token has expired.
     Expired,
+    /// The operator has shut out the call, or this user. It ends a call that was admitted, too.
+    Denied,
 }
 
 /// A caller's count of its own changes of edge or standby.

@@ -80,14 +80,34 @@ impl Issuer {
 
     /// The credentials of parties A and B.
     pub fn mint(&self, directory: &Directory, invitation: &Invitation) -> [Credential; 2] {
+        self.mint_for(directory, invitation, [None; 2])
+    }
+
+    /// The same, with the names of their `users`.
+    pub fn mint_for(
+        &self,
+        directory: &Directory,
+        invitation: &Invitation,
+        users: [Option<&str>; 2],
+    ) -> [Credential; 2] {
         let Invitation { ref call, video, homes, expires, secret } = *invitation;
         let id = CallId::named(call);
         let cell = directory.cells.keys().copied().max_by_key(|cell| mix(id.0, cell.0.into()));
         [Party::A, Party::B].map(|party| {
             let (home, peer_home) = (homes[party as usize], homes[party.other() as usize]);
             let video_kbps = video[party as usize];
-            let claims =
-                Claims { call: call.clone(), party, video_kbps, exp: expires, home, peer_home, cell };
+            let (aud, sub) = (directory.audience.clone(), users[party as usize].map(Into::into));
+            let claims = Claims {
+                call: call.clone(),
+                party,
+                video_kbps,
+                exp: expires,
+                home,
+                peer_home,
+                cell,
+                aud,
+                sub,
+            };
             let edges =
                 directory.edges_for(home, id).filter_map(|edge| EdgeHint::new(directory, edge, id)).collect();
             Credential { call: call.clone(), party, token: self.sign(&claims), secret, edges, ice: None }
@@ -134,9 +154,11 @@ mod tests {
             home,
             peer_home: home,
             cell: None,
+            aud: Some("ours".into()),
+            sub: None,
         };
         let token = ours.sign(&claims);
-        let verify = |token: &str| Claims::verify(token.as_bytes(), &[ours.public_key()]);
+        let verify = |token: &str| Claims::verify(token.as_bytes(), &[ours.public_key()], Some("ours"));
 
         assert_eq!(verify(&token), Ok(claims.clone()));
         assert_eq!(verify(&theirs.sign(&claims)), Err(TokenError));

@@ -1,11 +1,11 @@
-//! The directory: the fleet's sites, relays, links and keys. The daemon loads it from a file.
+//! The directory: the fleet's sites, relays, links and keys. The operator signs it, and the relays spread it.
 
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv6Addr, SocketAddr};
 
-use crate::{CallId, CellId, Identity, PublicKey, Rate, RelayId, SiteId};
+use crate::{CallId, CellId, Claims, Denied, Identity, PublicKey, Rate, RelayId, SiteId, TokenError};
 
 /// How many edges a credential names at the home site, and then at each of its nearest neighbours.
 const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
@@ -28,6 +28,10 @@ pub struct Directory {
     pub risks: BTreeMap<String, BTreeSet<(SiteId, SiteId)>>,
     /// The keys whose tokens are honoured. There are two while one replaces the other.
     pub issuers: Vec<PublicKey>,
+    /// The name that tokens must bear, so that those for another fleet with the same issuer are not honoured.
+    pub audience: Option<String>,
+    /// The calls and users that are shut out.
+    pub denied: Denied,
     /// Where control messages are stored.
     pub cells: BTreeMap<CellId, Cell>,
 }
@@ -117,8 +121,15 @@ impl Directory {
             prices: BTreeMap::new(),
             risks: BTreeMap::new(),
             issuers: Vec::new(),
+            audience: None,
+            denied: Denied::default(),
             cells: BTreeMap::new(),
         }
+    }
+
+    /// The claims of a token that one of its issuers signed for this fleet.
+    pub fn verify(&self, token: &[u8]) -> Result<Claims, TokenError> {
+        Claims::verify(token, &self.issuers, self.audience.as_deref())
     }
 
     /// The entry for `relay`.

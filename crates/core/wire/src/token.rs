@@ -3,7 +3,7 @@
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::{Deserialize, Serialize};
 
-use crate::{CallId, CellId, Leg, Party, PublicKey, SiteId, VideoRate};
+use crate::{CallId, CellId, Leg, Party, PublicKey, SiteId, UserId, VideoRate};
 
 /// The longest token, so that a caller's hello with its cookie fits [`crate::BASE_DATAGRAM`]. A hello is never
 /// fragmented, since an edge would have to buffer fragments for anyone. This leaves about 600 bytes for a call's name.
@@ -26,24 +26,36 @@ pub struct Claims {
     pub peer_home: SiteId,
     /// The cell that stores the call's control messages. The token names it, so that adding cells moves no call.
     pub cell: Option<CellId>,
+    /// The fleet that it is for, which must be the directory's `audience` (RFC 7519, section 4.1.3).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub aud: Option<String>,
+    /// The app's name for the holder, by which the operator can deny them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sub: Option<String>,
 }
 
 impl Claims {
     /// Calls whose names start so are the fleet's own, between TURN allocations. No token is good for them.
     pub const FLEET_CALLS: &str = "meshline-turn/";
 
-    /// The claims of a token that one of `issuers` signed. Expiry is left to the reader, who has a clock.
-    pub fn verify(token: &[u8], issuers: &[PublicKey]) -> Result<Self, TokenError> {
+    /// The claims of a token that one of `issuers` signed for `audience`. Expiry is left to the reader, who has a clock.
+    pub fn verify(token: &[u8], issuers: &[PublicKey], audience: Option<&str>) -> Result<Self, TokenError> {
         let mut validation = Validation::new(Algorithm::EdDSA);
-        validation.validate_exp = false;
+        (validation.validate_exp, validation.validate_aud) = (false, false);
         let read =
             |key: &PublicKey| jsonwebtoken::decode(token, &DecodingKey::from_ed_der(&key.0), &validation);
-        issuers.iter().find_map(|key| read(key).ok()).map(|token| token.claims).ok_or(TokenError)
+        let claims: Option<Self> = issuers.iter().find_map(|key| read(key).ok()).map(|token| token.claims);
+        claims.filter(|claims| claims.aud.as_deref() == audience).ok_or(TokenError)
     }
 
     /// Reads a token's claims without verifying them. For its holder, who has no issuer's key.
     pub fn peek(token: &str) -> Result<Self, TokenError> {
         jsonwebtoken::dangerous::insecure_decode(token).map(|token| token.claims).map_err(|_| TokenError)
+    }
+
+    /// The holder, if the token names them.
+    pub fn user(&self) -> Option<UserId> {
+        self.sub.as_deref().map(UserId::named)
     }
 
     /// The leg that the holder may join.
@@ -52,7 +64,7 @@ impl Claims {
     }
 }
 
-/// The token is malformed, or no listed issuer signed it.
+/// The token is malformed, or no listed issuer signed it for this fleet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the token is malformed, or was not signed by an issuer in the directory")]
+#[error("the token is malformed, or was not signed for this fleet by an issuer in the directory")]
 pub struct TokenError;

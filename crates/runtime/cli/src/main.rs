@@ -10,6 +10,7 @@ mod connect;
 mod dashboard;
 #[cfg(feature = "test-rigs")]
 mod demo;
+mod deny;
 mod fleet;
 #[cfg(feature = "test-rigs")]
 mod forward;
@@ -63,6 +64,8 @@ enum Command {
     Fleet(fleet::Args),
     /// Sign the directory and give it to one relay, from which it spreads to all
     Publish(publish::Args),
+    /// End calls and shut users out, by publishing a directory that lists them
+    Deny(deny::Args),
     /// Write the two parties' credentials for a new call
     Mint(mint::Args),
     /// Join a call, and carry datagrams between local ports and the other party
@@ -120,6 +123,7 @@ fn main() -> ExitCode {
         Command::Forward(args) => args.run(),
         Command::Fleet(args) => args.run(),
         Command::Publish(args) => args.run(),
+        Command::Deny(args) => args.run(),
         Command::Mint(args) => args.run(),
         Command::Connect(args) => args.run(),
         Command::Status(args) => args.run(),

@@ -25,6 +25,9 @@ pub struct Args {
     /// The call's name, which must never have been used before [default: a random one]
     #[arg(long)]
     call: Option<String>,
+    /// The users who are parties A and B, by whose names they can be denied
+    #[arg(long, num_args = 2, value_names = ["A", "B"])]
+    users: Vec<String>,
     /// For how long the parties may join
     #[arg(long, default_value_t = 3_600)]
     valid_s: u32,
@@ -48,7 +51,8 @@ impl Args {
             expires: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() + u64::from(self.valid_s),
             secret: secrets::random(),
         };
-        let mut credentials = issuer.mint(&listing.directory, &invitation);
+        let users = [0, 1].map(|party| self.users.get(party).map(String::as_str));
+        let mut credentials = issuer.mint_for(&listing.directory, &invitation, users);
         if credentials.iter().any(|credential| credential.token.len() > wire::MAX_TOKEN) {
             return Err(Problem::new(
                 "the token would be too long for a handshake",

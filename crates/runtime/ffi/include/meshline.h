@@ -27,6 +27,8 @@ typedef enum MeshlineStatus {
   MESHLINE_STATUS_STALE_STATE,
   // More video was asked for than the token allows.
   MESHLINE_STATUS_OVER_LIMIT,
+  // A pointer was NULL, or a stream was neither audio nor video.
+  MESHLINE_STATUS_INVALID,
 } MeshlineStatus;
 
 // One of a party's two flows of media.
@@ -84,6 +86,7 @@ typedef enum MeshlineEndReason {
 } MeshlineEndReason;
 
 // One party's end of a call. Any thread may use it; media and events are each taken by one at a time.
+// Given NULL for it, a function does nothing, and returns `MESHLINE_STATUS_INVALID` or zeros.
 typedef struct MeshlineCall MeshlineCall;
 
 // A call's latest measurements. All are 0 before admission, and while it has no edge.
@@ -160,12 +163,12 @@ struct MeshlineCall *meshline_join_at_rate(const char *credential,
                                            const char *state_file,
                                            uint32_t video_kbps);
 
-// Sends a media packet. It never blocks.
+// Sends a media packet on a `MeshlineStream`. It never blocks.
 //
 // # Safety
 // `data` points to `len` bytes.
 enum MeshlineStatus meshline_send_media(const struct MeshlineCall *call,
-                                        enum MeshlineStream stream,
+                                        uint32_t stream,
                                         const uint8_t *data,
                                         size_t len);
 
@@ -175,7 +178,7 @@ enum MeshlineStatus meshline_send_media(const struct MeshlineCall *call,
 // # Safety
 // `data` points to `len` bytes.
 enum MeshlineStatus meshline_send_media_aged(const struct MeshlineCall *call,
-                                             enum MeshlineStream stream,
+                                             uint32_t stream,
                                              const uint8_t *data,
                                              size_t len,
                                              uint32_t age_us);

@@ -12,6 +12,7 @@ use types::Lent;
 pub use types::{EndReason, Event, EventKind, Packet, Quality, Status, Stream, Summary};
 
 /// One party's end of a call. Any thread may use it; media and events are each taken by one at a time.
+/// Given NULL for it, a function does nothing, and returns `MESHLINE_STATUS_INVALID` or zeros.
 pub struct Call {
     call: sdk::Call,
     /// What the last packet and the last event point to.
@@ -64,14 +65,14 @@ pub unsafe extern "C" fn meshline_join_at_rate(
     Some(Box::new(Call { call, payload: Mutex::default(), lent: Mutex::default() }))
 }
 
-/// Sends a media packet. It never blocks.
+/// Sends a media packet on a `MeshlineStream`. It never blocks.
 ///
 /// # Safety
 /// `data` points to `len` bytes.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meshline_send_media(
-    call: &Call,
-    stream: Stream,
+    call: Option<&Call>,
+    stream: u32,
     data: *const u8,
     len: usize,
 ) -> Status {
@@ -86,14 +87,17 @@ pub unsafe extern "C" fn meshline_send_media(
 /// `data` points to `len` bytes.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meshline_send_media_aged(
-    call: &Call,
-    stream: Stream,
+    call: Option<&Call>,
+    stream: u32,
     data: *const u8,
     len: usize,
     age_us: u32,
 ) -> Status {
     // SAFETY: as the caller promised.
     let (payload, now) = (unsafe { bytes(data, len) }, std::time::Instant::now());
+    let (Some(call), Some(stream), Some(payload)) = (call, Stream::numbered(stream), payload) else {
+        return Status::Invalid;
+    };
     let made = now.checked_sub(Duration::from_micros(age_us.into())).unwrap_or(now);
     call.call.send_media_made_at(made, stream.into(), payload).map_or_else(Status::from, |()| Status::Ok)
 }
@@ -101,15 +105,16 @@ pub unsafe extern "C" fn meshline_send_media_aged(
 /// Asks to raise or lower the video rate that is reserved for this party. An event gives the answer.
 /// If `jointly`, an increase is granted only together with one that the other party asks for.
 #[unsafe(no_mangle)]
-pub extern "C" fn meshline_request_video(call: &Call, video_kbps: u32, jointly: bool) -> Status {
+pub extern "C" fn meshline_request_video(call: Option<&Call>, video_kbps: u32, jointly: bool) -> Status {
+    let Some(call) = call else { return Status::Invalid };
     let request = if jointly { sdk::Call::request_video_jointly } else { sdk::Call::request_video };
     request(&call.call, sdk::VideoRate(video_kbps)).map_or_else(Status::from, |()| Status::Ok)
 }
 
 /// The call's round trip and loss.
 #[unsafe(no_mangle)]
-pub extern "C" fn meshline_quality(call: &Call) -> Quality {
-    call.call.quality().unwrap_or_default().into()
+pub extern "C" fn meshline_quality(call: Option<&Call>) -> Quality {
+    call.and_then(|call| call.call.quality()).unwrap_or_default().into()
 }
 
 /// Sends a control message of up to 16 KiB, and writes its number to `seq` unless that is NULL.
@@ -119,13 +124,13 @@ pub extern "C" fn meshline_quality(call: &Call) -> Quality {
 /// `data` points to `len` bytes.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meshline_send_message(
-    call: &Call,
+    call: Option<&Call>,
     data: *const u8,
     len: usize,
     seq: Option<&mut u64>,
 ) -> Status {
     // SAFETY: as the caller promised.
-    let body = unsafe { bytes(data, len) };
+    let (Some(call), Some(body)) = (call, unsafe { bytes(data, len) }) else { return Status::Invalid };
     call.call.try_send_message(body).map_or_else(Status::from, |number| {
         seq.into_iter().for_each(|seq| *seq = number);
         Status::Ok
@@ -138,7 +143,12 @@ pub unsafe extern "C" fn meshline_send_message(
 /// # Safety
 /// `packet` points to memory for one.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn meshline_next_media(call: &Call, timeout_ms: i32, packet: *mut Packet) -> Status {
+pub unsafe extern "C" fn meshline_next_media(
+    call: Option<&Call>,
+    timeout_ms: i32,
+    packet: *mut Packet,
+) -> Status {
+    let Some(call) = call.filter(|_| !packet.is_null()) else { return Status::Invalid };
     let (mut payload, was_over) = (call.payload.lock().expect("a panic aborts"), call.call.is_over());
     let Some(next) = call.call.next_media(timeout(timeout_ms)) else { return nothing(was_over, timeout_ms) };
     let age_us = next.sent.elapsed().as_micros() as u32;
@@ -161,7 +171,12 @@ pub unsafe extern "C" fn meshline_next_media(call: &Call, timeout_ms: i32, packe
 /// # Safety
 /// `event` points to memory for one.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn meshline_next_event(call: &Call, timeout_ms: i32, event: *mut Event) -> Status {
+pub unsafe extern "C" fn meshline_next_event(
+    call: Option<&Call>,
+    timeout_ms: i32,
+    event: *mut Event,
+) -> Status {
+    let Some(call) = call.filter(|_| !event.is_null()) else { return Status::Invalid };
     let (mut lent, was_over) = (call.lent.lock().expect("a panic aborts"), call.call.is_over());
     let Some(next) = call.call.next_event(timeout(timeout_ms)) else { return nothing(was_over, timeout_ms) };
     // SAFETY: the memory is there, as the caller promised.
@@ -171,20 +186,20 @@ pub unsafe extern "C" fn meshline_next_event(call: &Call, timeout_ms: i32, event
 
 /// How many messages the party had sent before it restarted, by its state file. It sends later ones again.
 #[unsafe(no_mangle)]
-pub extern "C" fn meshline_sent_before(call: &Call) -> u64 {
-    call.call.resumed_from().map_or(0, sdk::Checkpoint::sent)
+pub extern "C" fn meshline_sent_before(call: Option<&Call>) -> u64 {
+    call.and_then(|call| call.call.resumed_from()).map_or(0, sdk::Checkpoint::sent)
 }
 
 /// The call's figures so far.
 #[unsafe(no_mangle)]
-pub extern "C" fn meshline_summary(call: &Call) -> Summary {
-    call.call.summary().into()
+pub extern "C" fn meshline_summary(call: Option<&Call>) -> Summary {
+    call.map(|call| call.call.summary()).unwrap_or_default().into()
 }
 
 /// Stops sending. Keep taking events until `MESHLINE_EVENT_KIND_ENDED`, while messages are settled.
 #[unsafe(no_mangle)]
-pub extern "C" fn meshline_hang_up(call: &Call) {
-    call.call.hang_up();
+pub extern "C" fn meshline_hang_up(call: Option<&Call>) {
+    call.inspect(|call| call.call.hang_up());
 }
 
 /// Frees a call that no other thread is using. If it has not ended, that is like a crash. NULL is ignored.
@@ -203,10 +218,14 @@ fn nothing(was_over: bool, timeout_ms: i32) -> Status {
 }
 
 /// # Safety
-/// `data` points to `len` bytes that outlive the result, or `len` is 0.
-unsafe fn bytes<'a>(data: *const u8, len: usize) -> &'a [u8] {
-    // SAFETY: as promised. C allows NULL for nothing, and Rust does not.
-    if len == 0 { &[] } else { unsafe { std::slice::from_raw_parts(data, len) } }
+/// `data` is NULL, or points to `len` bytes that outlive the result.
+unsafe fn bytes<'a>(data: *const u8, len: usize) -> Option<&'a [u8]> {
+    // C allows NULL for nothing, and Rust does not.
+    if data.is_null() {
+        return (len == 0).then_some(&[]);
+    }
+    // SAFETY: as promised.
+    Some(unsafe { std::slice::from_raw_parts(data, len) })
 }
 
 /// A path is any bytes on Unix, and UTF-8 elsewhere.

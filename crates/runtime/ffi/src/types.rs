@@ -23,6 +23,8 @@ pub enum Status {
     StaleState,
     /// More video was asked for than the token allows.
     OverLimit,
+    /// A pointer was NULL, or a stream was neither audio nor video.
+    Invalid,
 }
 
 impl From<SendError> for Status {
@@ -45,6 +47,13 @@ pub enum Stream {
     Audio,
     /// It is shed first.
     Video,
+}
+
+impl Stream {
+    /// C may pass any number for an enum, so one is taken as a number and checked.
+    pub(crate) fn numbered(number: u32) -> Option<Self> {
+        [Self::Audio, Self::Video].into_iter().nth(number as usize)
+    }
 }
 
 impl From<Stream> for sdk::Stream {

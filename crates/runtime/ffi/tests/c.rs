@@ -3,7 +3,7 @@
 #[path = "../../sdk/tests/fleet/mod.rs"]
 mod fleet;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{env, fs};
 
@@ -22,16 +22,31 @@ fn the_header_is_what_cbindgen_makes_of_the_source() {
     assert!(fs::read(header).unwrap() == fresh, "run MESHLINE_BLESS=1 cargo test -p meshline-ffi");
 }
 
-#[test]
-fn two_copies_of_the_c_example_hold_a_call() {
-    let folder = tempfile::tempdir().unwrap();
+/// Compiles a C program of this crate into `folder`.
+fn compile(source: &str, folder: &Path) -> PathBuf {
     let (program, library) =
-        (folder.path().join("hello"), env::current_exe().unwrap().with_file_name("libmeshline_ffi.a"));
+        (folder.join("program"), env::current_exe().unwrap().with_file_name("libmeshline_ffi.a"));
     let mut cc = Command::new("cc");
-    cc.current_dir(CRATE).args(["-std=c99", "-Wall", "-Wextra", "-Werror", "-Iinclude", "examples/hello.c"]);
+    cc.current_dir(CRATE).args(["-std=c99", "-Wall", "-Wextra", "-Werror", "-Iinclude", source]);
     assert!(
         cc.arg(library).args(["-lpthread", "-ldl", "-lm", "-o"]).arg(&program).status().unwrap().success()
     );
+    program
+}
+
+#[test]
+fn a_null_pointer_or_an_unknown_stream_is_an_error() {
+    let (folder, fleet) = (tempfile::tempdir().unwrap(), fleet::Fleet::start());
+    let credential = serde_json::to_string(&fleet.call("c")[0]).unwrap();
+    assert!(
+        Command::new(compile("tests/misuse.c", folder.path())).arg(credential).status().unwrap().success()
+    );
+}
+
+#[test]
+fn two_copies_of_the_c_example_hold_a_call() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = compile("examples/hello.c", folder.path());
 
     let refused = Command::new(&program).arg("{").output().unwrap();
     assert_eq!(refused.status.code(), Some(2));

@@ -50,12 +50,12 @@ impl Fleet {
         let prices = pairs().map(|(a, b)| ((a, b), world.link(a, b).price));
         let mut directory = Directory {
             sites: world.ids().map(site).collect(),
-            link_rate,
             links: rates().filter(|&(_, rate)| rate != link_rate).collect(),
             prices: prices.filter(|&(_, price)| price != 1.0).collect(),
             risks: world.risks.iter().map(|risk| (risk.name.clone(), risk.links.clone())).collect(),
             issuers: vec![issuer.public_key()],
             cells: (0..).map(CellId).zip(world.stores.iter().map(|sites| cell(world, sites))).collect(),
+            ..Directory::new([].into(), link_rate)
         };
         directory.choose_neighbours(|a, b| world.link(a, b).delay);
         Self { directory: Arc::new(directory), cells: world.stores.clone(), root, issuer }

@@ -226,6 +226,7 @@ impl Attachment {
                 admission.video.handle_status(video, events);
                 admission.announce_rate(now, events);
             }
+            State::Refused(refusal) if refusal.reason == Reason::Denied => admission.refusal = Some(refusal),
             State::Refused(refusal) if admission.is_open() && refusal.reason != Reason::Expired => {
                 admission.refusal = Some(refusal);
             }

@@ -27,6 +27,8 @@ pub(super) struct ClientSession {
     pub watches: Option<RelayId>,
     /// The caller has yet to be told that this relay is lossy.
     pub owes_report: bool,
+    /// Its token is void, and its session is about to be closed.
+    is_evicted: bool,
     pass: Pass,
     epoch: Option<Epoch>,
     revision: u32,
@@ -46,11 +48,11 @@ pub(super) enum Stay {
 impl ClientSession {
     pub fn greet(parts: &mut Parts, id: AccessId, greeting: &[u8]) -> Option<Self> {
         let Greeting { token, home: measured } = Greeting::parse(greeting);
-        let claims = Claims::verify(token, &parts.view.directory.issuers).ok();
+        let claims = parts.view.directory.verify(token).ok();
         let claims = claims.filter(|claims| !claims.call.starts_with(Claims::FLEET_CALLS));
         parts.out.counters.bad_tokens += u64::from(claims.is_none());
-        let Claims { video_kbps, home, peer_home, cell, exp, .. } = *claims.as_ref()?;
-        let (leg, guessed_home) = (claims?.leg(), home);
+        let Claims { video_kbps, home, peer_home, cell, exp: expires, .. } = *claims.as_ref()?;
+        let (leg, user, guessed_home) = (claims.as_ref()?.leg(), claims?.user(), home);
         let is_offered = |site: &_| parts.view.directory.edge_sites(home, leg.call).any(|it| it == *site);
         let homes = [measured.filter(is_offered).unwrap_or(home), peer_home];
         // The credential is from before this relay changed its number of lanes. No media would reach the caller here.
@@ -61,7 +63,7 @@ impl ClientSession {
         let is_stray = !parts.view.directory.is_near(home, leg.call, parts.view.me);
         let video_limit = video_kbps.min(VideoRate::MOST);
         let pass =
-            Pass { leg, video_limit, homes, guessed_home, cell, expires: exp, is_stray, offloaded: None };
+            Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray, offloaded: None };
         Some(Self::new(id, pass))
     }
 
@@ -76,7 +78,17 @@ impl ClientSession {
         let (guessed_home, cell) = (homes[0], None);
         Self::new(
             id,
-            Pass { leg, video_limit, homes, guessed_home, cell, expires, is_stray, offloaded: None },
+            Pass {
+                leg,
+                video_limit,
+                homes,
+                guessed_home,
+                cell,
+                expires,
+                user: None,
+                is_stray,
+                offloaded: None,
+            },
         )
     }
 
@@ -91,6 +103,7 @@ impl ClientSession {
             alarm: Instant::NEVER,
             watches: None,
             owes_report: false,
+            is_evicted: false,
             pass,
             epoch: None,
             revision: 0,
@@ -148,11 +161,15 @@ impl ClientSession {
         }
     }
 
-    pub fn depart(mut self, cx: &mut Context, ending: Ending) {
-        self.detach(cx, ending);
+    fn close_port(&self, cx: &mut Context) {
         if cx.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             cx.ports.remove(&self.pass.leg);
         }
+    }
+
+    pub fn depart(mut self, cx: &mut Context, ending: Ending) {
+        self.detach(cx, ending);
+        self.close_port(cx);
         if let Some(leg) = cx.webrtc.legs.remove(&self.id) {
             cx.webrtc.agent.close(leg);
             cx.neighbours.endpoint.release(self.id);
@@ -237,10 +254,8 @@ impl ClientSession {
         if self.call_leg.is_none() {
             let admission = ticket.and_then(|ticket| cx.edge_state.seal.open(ticket, self.pass.leg));
             cx.out.counters.bad_tickets += u64::from(ticket.is_some() && admission.is_none());
-            if self.has_lapsed(cx, if admission.is_some() { LONGEST_CALL_S } else { 0 }) {
-                cx.out.counters.bad_tokens += 1;
-                return self
-                    .tell(cx, State::Refused(Refusal { reason: Reason::Expired, retry_after: Span::ZERO }));
+            if let Some(reason) = self.objection(cx, if admission.is_some() { LONGEST_CALL_S } else { 0 }) {
+                return self.refuse(cx, reason);
             }
             cx.out.counters.strays += u64::from(self.pass.is_stray);
             // A new caller may give up when it is sent away, so this attach must not get the other party admitted.
@@ -344,12 +359,35 @@ impl ClientSession {
         cx.out.tell_caller(self.id, Down::Mail(reply));
     }
 
-    /// Whether its token is too old even for a call that was admitted.
-    pub fn is_void(&self, cx: &Context) -> bool {
-        self.has_lapsed(cx, LONGEST_CALL_S)
+    /// Stops all media to and from the caller if its token has become void, and says whether it did.
+    pub fn evict_if_void(&mut self, cx: &mut Context) -> bool {
+        let Some(reason) = self.objection(cx, LONGEST_CALL_S).filter(|_| !self.is_evicted) else {
+            return false;
+        };
+        if self.call_leg.is_some() {
+            self.refuse(cx, reason);
+        }
+        self.detach(cx, Ending::Vanished);
+        self.close_port(cx);
+        self.is_evicted = true;
+        true
     }
 
-    fn has_lapsed(&self, cx: &Context, grace_s: u64) -> bool {
-        cx.unix_time() > self.pass.expires.saturating_add(grace_s)
+    fn refuse(&mut self, cx: &mut Context, reason: Reason) {
+        cx.out.counters.bad_tokens += 1;
+        self.tell(cx, State::Refused(Refusal { reason, retry_after: Span::ZERO }));
+    }
+
+    /// Whether its token is denied, or is too old even for a call that was admitted.
+    fn is_void(&self, cx: &Context) -> bool {
+        self.objection(cx, LONGEST_CALL_S).is_some()
+    }
+
+    /// Why its token is not honoured, if it is good for so long after it expires.
+    fn objection(&self, cx: &Context, grace_s: u64) -> Option<Reason> {
+        if cx.view.directory.denied.lists(self.pass.leg.call, self.pass.user) {
+            return Some(Reason::Denied);
+        }
+        (cx.unix_time() > self.pass.expires.saturating_add(grace_s)).then_some(Reason::Expired)
     }
 }

@@ -103,11 +103,11 @@ impl Edge {
     /// Opens a session for a caller that has presented a token, if that is authentic and the relay is serving.
     pub fn on_greeting(&mut self, now: Instant, parts: &mut Parts, id: AccessId, token: &[u8]) {
         let client = ClientSession::greet(parts, id, token);
-        let Some(client) = client.filter(|_| !self.edge_state.is_draining && !parts.view.is_catching_up)
+        let Some(mut client) = client.filter(|_| !self.edge_state.is_draining && !parts.view.is_catching_up)
         else {
             return parts.neighbours.endpoint.close(id);
         };
-        if client.is_void(&Context::new(now, parts, &mut self.edge_state)) {
+        if client.evict_if_void(&mut Context::new(now, parts, &mut self.edge_state)) {
             self.void_sessions.push_back((now + VOID_STAY, id));
         }
         parts.neighbours.endpoint.accept(now, id);
@@ -264,6 +264,12 @@ impl Edge {
         self.edge_state.window.follow(&parts.view.directory);
         self.edge_state.orders.shrink_to_fit();
         self.edge_state.debts.retain(|_, allowance| allowance.is_in_debt(now));
+        // Each tick also looks at a different share of the sessions.
+        for client in self.clients.iter_mut().skip(phase as usize).step_by(phases as usize).flatten() {
+            if client.evict_if_void(&mut Context::new(now, parts, &mut self.edge_state)) {
+                self.void_sessions.push_back((now + VOID_STAY, client.id));
+            }
+        }
         while let Some((_, id)) = self.void_sessions.pop_front_if(|(until, _)| now >= *until) {
             self.on_closed(now, parts, id, Ending::Vanished);
         }

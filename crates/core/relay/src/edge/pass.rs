@@ -1,6 +1,6 @@
 //! What an edge keeps of a caller's token.
 
-use wire::{CellId, Leg, SiteId, VideoRate};
+use wire::{CellId, Leg, SiteId, UserId, VideoRate};
 
 use super::Context;
 
@@ -16,6 +16,7 @@ pub(super) struct Pass {
     pub guessed_home: SiteId,
     pub(super) cell: Option<CellId>,
     pub(super) expires: u64,
+    pub(super) user: Option<UserId>,
     /// The caller's credential should not name this relay. One token can be shown at every edge in the world, so here
     /// it can't start a call or reserve bandwidth, and a call that moves here is carried as best effort.
     pub is_stray: bool,
@@ -33,6 +34,7 @@ impl Pass {
             guessed_home: homes[0],
             cell: None,
             expires: u64::MAX,
+            user: None,
             is_stray: false,
             offloaded: None,
         }

@@ -9,6 +9,7 @@ mod dial;
 mod event_loop;
 mod group;
 mod membership;
+mod random;
 mod responder;
 mod sending;
 mod table;
@@ -19,8 +20,6 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use membership::Membership;
-use rand_chacha::ChaCha20Rng;
-use rand_chacha::rand_core::{RngCore, SeedableRng};
 use responder::Responder;
 use rustc_hash::FxSeededState;
 use table::Table;
@@ -29,23 +28,13 @@ use trunk::Trunk;
 use wire::prefetch::{Pass, Way};
 use wire::{Directory, Identity, Instant, LaneId, Secret, Span};
 
+use self::random::SeededRng;
 use crate::session::{Session, Shared};
 use crate::short_header::alias_of;
 use crate::{Counters, Event, Health, LinkId, Payloads, Peer, Quality, Settings};
 
 /// A map by session ID. Peers choose those IDs, so the hash has a secret seed against hash flooding.
 type BySession<T> = HashMap<u32, T, FxSeededState>;
-
-/// The endpoint's only source of randomness. It is seeded, so that a simulation replays.
-struct SeededRng(Box<ChaCha20Rng>);
-
-impl SeededRng {
-    fn bytes<const N: usize>(&mut self) -> [u8; N] {
-        let mut bytes = [0; N];
-        self.0.fill_bytes(&mut bytes);
-        bytes
-    }
-}
 
 /// All the trunks of one relay or one caller.
 ///
@@ -93,7 +82,7 @@ impl Endpoint {
 
     /// The endpoint of a caller. The `seed` must be secret, and new at each start.
     pub fn for_caller(now: Instant, settings: Settings, seed: [u8; 32]) -> Self {
-        let mut rng = SeededRng(Box::new(ChaCha20Rng::from_seed(seed)));
+        let mut rng = SeededRng::new(seed);
         let hasher = FxSeededState::with_seed(u64::from_le_bytes(rng.bytes()) as usize);
         Self {
             relay: None,

@@ -86,7 +86,7 @@ fn private_peers_are_forbidden_however_they_are_written() {
         (vec!["10.1.0.0/16".parse().unwrap()], vec!["203.0.114.0/24".parse().unwrap()]);
     let mut world = World::lone(Rules { allow_peers, deny_peers, ..Rules::default() });
     let mut user = User::allocated(&mut world, LONDON, 1);
-    let forbidden = "0.0.0.0 127.0.0.1 10.0.0.1 172.31.0.1 192.168.1.1 169.254.169.254 100.64.0.1 224.0.0.1 \
+    let forbidden = "0.0.0.0 127.0.0.1 10.0.0.1 172.31.0.1 192.168.1.1 169.254.169.254 100.64.0.1 224.0.0.1 168.63.129.16 \
         255.255.255.255 203.0.114.1 [::] [::1] [fe80::1] [fd00::1] [ff02::1] [::ffff:127.0.0.1] [::ffff:10.1.0.1] \
         [::ffff:203.0.113.9] [::127.0.0.1] [64:ff9b::a00:1] [2002:a00:1::] [2001::1]";
     for peer in forbidden.split_whitespace().map(|ip| address(&format!("{ip}:6000"))) {

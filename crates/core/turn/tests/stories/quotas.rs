@@ -126,3 +126,18 @@ fn a_user_that_fills_the_direct_rate_neither_harms_others_nor_locks_them_out() {
     assert_eq!(delivered, 200);
     assert_eq!(allocate(&mut world, "bob", LONDON, 2).map(drop), Ok(()));
 }
+
+#[test]
+fn a_user_who_is_denied_loses_every_allocation_and_gets_no_other() {
+    let mut world = World::lone(Rules::default());
+    let mut users =
+        [("eve", 1), ("eve", 2), ("bob", 3)].map(|(name, n)| allocate(&mut world, name, LONDON, n).unwrap());
+    let host = world.host(LONDON);
+    std::sync::Arc::make_mut(&mut host.settings.directory).denied.users.insert(wire::UserId::named("eve"));
+    host.server.follow(host.settings.clone());
+    world.run(Span::from_millis(10));
+
+    assert_eq!(world.host(LONDON).server.population().allocations, 1);
+    assert_eq!(users.each_mut().map(|user| user.refresh(&mut world, 600)), [Err(401), Err(401), Ok(600)]);
+    assert_eq!(allocate(&mut world, "eve", LONDON, 4).err(), Some(401));
+}

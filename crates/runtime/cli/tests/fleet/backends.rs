@@ -37,7 +37,7 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
     succeed(&mut mint(&[serve(signed), fleet.url("london/0"), format!("http://{}", ipv4())]));
 
     let (theirs, directory) = (fleet.credentials(), fleet.listing().directory);
-    let claims = |token: &str| Claims::verify(token.as_bytes(), &directory.issuers).unwrap();
+    let claims = |token: &str| directory.verify(token.as_bytes()).unwrap();
     let Claims { call, exp, .. } = claims(&theirs[0].token);
     let homes = ["paris", "london"].map(|site| directory.site_named(site).unwrap());
     let invitation =

@@ -9,7 +9,7 @@ use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
 use wire::Identity;
 
 use crate::conversation::Conversation;
-use crate::deployment::{Deployment, eventually, ipv4, succeed};
+use crate::deployment::{Deployment, PATIENCE, eventually, ipv4, succeed};
 
 fn file(fleet: &Deployment) -> String {
     fs::read_to_string(fleet.shared("directory.toml")).unwrap()
@@ -190,4 +190,26 @@ fn a_directory_that_cannot_be_stored_is_in_force_and_is_stored_later() {
     limit(256);
     eventually("it is stored", || fleet.report("paris/0").directory.problem.is_none());
     all_come_to(&fleet, &fleet.names(), &next);
+}
+
+#[test]
+fn one_command_ends_a_users_call_and_another_lets_them_back() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+    fleet.start();
+    let mint = || {
+        fleet.run("mint --from london --to paris --users eve bob a.json b.json");
+        fleet.credentials()
+    };
+    let bystanders = Conversation::start(fleet.mint("london", "paris"));
+    let [eve, _bob] = mint().map(|credential| sdk::Call::join(&credential, sdk::Config::default()).unwrap());
+    let mut events = std::iter::from_fn(|| eve.next_event(Some(PATIENCE)));
+    assert!(events.any(|event| matches!(event, sdk::Event::Admitted(_))));
+
+    fleet.run("deny --user eve");
+    assert!(events.any(|event| matches!(event, sdk::Event::Refused(it) if it.reason == sdk::Reason::Denied)));
+    assert!(events.any(|event| matches!(event, sdk::Event::Ended(_))));
+    assert!(!file(&fleet).contains("\"eve\""));
+    fleet.run("deny --undo --user eve --wait");
+    assert_eq!(Conversation::start(mint()).finish().lost, 0);
+    assert_eq!(bystanders.finish().lost, 0);
 }

@@ -159,7 +159,8 @@ fn blank(out: &Path) -> Result<Listing, Problem> {
         secrets::write(&out.join("ice.key"), &ice_key.0)?;
     }
     let issuers = vec![Issuer::new(&shared_secret(out, "issuer.key")?).public_key()];
-    let directory = Directory { issuers, ..Directory::new(BTreeMap::new(), DEFAULT_RATE) };
+    let audience = Some(format!("meshline-{}", &String::from(publisher)[..8]));
+    let directory = Directory { issuers, audience, ..Directory::new(BTreeMap::new(), DEFAULT_RATE) };
     Ok(Listing { directory, admin: BTreeMap::new() })
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use wire::{Cell, Directory, Member, PublicKey, Rate, RelayId, Site, SiteId};
+use wire::{CallId, Cell, Denied, Directory, Member, PublicKey, Rate, RelayId, Site, SiteId, UserId};
 
 use super::{Listing, format, some_sites};
 use crate::Problem;
@@ -21,6 +21,11 @@ pub fn listing(document: &Document) -> Result<Listing, Problem> {
     }
     let directory = Directory {
         issuers: file.issuers.clone(),
+        audience: file.audience.clone(),
+        denied: Denied {
+            calls: hashes(document, "denied_calls", &file.denied_calls)?.into_iter().map(CallId).collect(),
+            users: hashes(document, "denied_users", &file.denied_users)?.into_iter().map(UserId).collect(),
+        },
         ..Directory::new(BTreeMap::new(), link_rate(document, "link_mbps", file.link_mbps)?)
     };
     let (admin, ports, keys, links) = Default::default();
@@ -39,6 +44,15 @@ fn each<T, U>(
     mut read: impl FnMut(&str, &T) -> Result<U, Problem>,
 ) -> Result<Vec<U>, Problem> {
     items.iter().enumerate().map(|(n, item)| read(&format!("{key}.{n}"), item)).collect()
+}
+
+fn hashes(document: &Document, key: &str, texts: &[String]) -> Result<Vec<u64>, Problem> {
+    each(key, texts, |key, text| {
+        let hash = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+        hash.ok_or_else(|| {
+            document.problem(key, "this is not the hash of a name", "let `meshline deny` write it")
+        })
+    })
 }
 
 /// As [`rate`], but also accepts 0, which means that there is no link.

@@ -12,6 +12,11 @@ use super::Listing;
 #[serde(deny_unknown_fields)]
 pub struct File {
     pub issuers: Vec<PublicKey>,
+    pub audience: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub denied_calls: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub denied_users: Vec<String>,
     pub link_mbps: f64,
     pub site: Vec<Site>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -109,6 +114,9 @@ impl From<&Listing> for File {
         });
         Self {
             issuers: directory.issuers.clone(),
+            audience: directory.audience.clone(),
+            denied_calls: directory.denied.calls.iter().map(|call| format!("{:016x}", call.0)).collect(),
+            denied_users: directory.denied.users.iter().map(|user| format!("{:016x}", user.0)).collect(),
             link_mbps: directory.link_rate.as_mbps(),
             site: sites.collect(),
             link: links.collect(),

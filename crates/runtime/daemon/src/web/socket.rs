@@ -83,12 +83,18 @@ pub(super) async fn accept(stream: Box<dyn Stream>, node: Arc<Node>) -> Option<S
 fn verify(node: &Node, token: &[u8]) -> Result<Claims, CloseCode> {
     let settings = node.settings();
     let directory = &settings.listing.directory;
-    let claims = Claims::verify(token, &directory.issuers).map_err(|_| BAD_TOKEN)?;
-    if claims.call.starts_with(Claims::FLEET_CALLS) || has_lapsed(node, &claims, LONGEST_CALL_S) {
+    let claims = directory.verify(token).map_err(|_| BAD_TOKEN)?;
+    if claims.call.starts_with(Claims::FLEET_CALLS) || is_void(node, &claims) {
         return Err(BAD_TOKEN);
     }
     // Only relays near the home site accept it. Otherwise one token could hold a socket and bandwidth at every relay.
     directory.is_near(claims.home, claims.leg().call, settings.id).then_some(claims).ok_or(CloseCode::Policy)
+}
+
+/// Whether a token is denied, or is too old even for a call that was admitted.
+fn is_void(node: &Node, claims: &Claims) -> bool {
+    let is_denied = node.settings().listing.directory.denied.lists(claims.leg().call, claims.user());
+    is_denied || has_lapsed(node, claims, LONGEST_CALL_S)
 }
 
 fn has_lapsed(node: &Node, claims: &Claims, grace_s: u64) -> bool {
@@ -99,7 +105,7 @@ impl Socket {
     /// Returns when the page has gone, has stopped reading or writing, or has broken the protocol.
     pub async fn serve(mut self) {
         let mut heard = Instant::now();
-        while !has_lapsed(&self.node, &self.claims, LONGEST_CALL_S) {
+        while !is_void(&self.node, &self.claims) {
             match timeout_at(heard + LONGEST_SILENCE, self.turn()).await {
                 Ok(Some(Turn::Read)) => heard = Instant::now(),
                 Ok(Some(Turn::Written)) => {}

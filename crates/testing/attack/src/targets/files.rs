@@ -15,12 +15,14 @@ use crate::{APP_KEY, FLEET_SECRET, START, UNIX_START, World, identity};
 pub fn token(input: &[u8]) {
     static STRANGER: LazyLock<PublicKey> =
         LazyLock::new(|| Issuer::new(&APP_KEY.derive(b"stranger")).public_key());
-    assert!(Claims::verify(input, &[*STRANGER]).is_err());
+    assert!(Claims::verify(input, &[*STRANGER], None).is_err());
 
     let peeked = str::from_utf8(input).ok().and_then(|token| Claims::peek(token).ok());
     if let Some(claims) = peeked.or_else(|| serde_json::from_slice(input).ok()) {
         let issuer = Issuer::new(&APP_KEY);
-        assert_eq!(Claims::verify(issuer.sign(&claims).as_bytes(), &[issuer.public_key()]), Ok(claims));
+        let read =
+            Claims::verify(issuer.sign(&claims).as_bytes(), &[issuer.public_key()], claims.aud.as_deref());
+        assert_eq!(read, Ok(claims));
     }
     if let Ok(credential) = serde_json::from_slice::<Credential>(input) {
         let mut caller = Caller::new(START, &credential, Options::default(), [1; 32]);

@@ -1,0 +1,117 @@
+//! Good tokens that are not honoured: those that are denied, far too old, or for another fleet.
+
+use attack::{APP_KEY, Handle, UNIX_START, World, directory, relay};
+use wire::access::{LONGEST_CALL_S, Reason, Refusal, State};
+use wire::{CallId, Claims, Credential, Denied, Directory, Issuer, Kind, Span, UserId, VideoRate};
+
+use crate::{Plot, attach, ms, streams_held, three_sites};
+
+fn deny(world: &mut World, denied: Denied) {
+    world.reload(Directory { denied, ..(*world.directory).clone() });
+    world.run(ms(1_100));
+}
+
+fn calls(names: &[&str]) -> Denied {
+    Denied { calls: names.iter().map(|name| CallId::named(name)).collect(), ..Denied::default() }
+}
+
+fn amended(credential: &Credential, change: impl FnOnce(&mut Claims)) -> Credential {
+    let mut claims = Claims::peek(&credential.token).unwrap();
+    change(&mut claims);
+    Credential { token: Issuer::new(&APP_KEY).sign(&claims), ..credential.clone() }
+}
+
+/// Whether a packet that one hand-made party sends now reaches any of the other's sessions.
+fn passes(world: &mut World, from: Handle, to: &[Handle]) -> bool {
+    let heard = |world: &mut World| to.iter().map(|&to| world.rogue(to).payloads(Kind::Audio).count()).sum();
+    let before: usize = heard(world);
+    let body = world.now.0.to_le_bytes().repeat(5);
+    world.rogue(from).say(Kind::Audio, &body);
+    world.run(ms(200));
+    heard(world) > before
+}
+
+fn reason(world: &mut World, party: Handle) -> Option<Reason> {
+    if let State::Refused(Refusal { reason, .. }) = world.rogue(party).state()? { Some(reason) } else { None }
+}
+
+#[test]
+fn a_call_that_is_denied_ends_and_its_ticket_resumes_it_nowhere() {
+    let mut world = three_sites(100.0);
+    let (plot, bystanders) =
+        (Plot::hatch(&mut world, VideoRate::USUAL, [0, 2]), world.call(VideoRate::NONE, [0, 0]));
+    let ([a, b], honest) = (plot.parties, world.mint(VideoRate::USUAL, [0, 1]));
+    let phones = honest.each_ref().map(|credential| world.join(credential, VideoRate::USUAL));
+    world.run(ms(500));
+    assert!(passes(&mut world, a, &[b]) && world.phone(phones[0]).has_heard());
+
+    deny(&mut world, calls(&[&plot.credentials[0].call, &honest[0].call]));
+    assert!(phones.iter().all(|&phone| world.phone(phone).is_refused));
+    assert!(!passes(&mut world, a, &[b]) && !passes(&mut world, b, &[a]));
+    let moved = plot.resume(&mut world, plot.edge(1));
+    assert_eq!([a, b, moved].map(|party| reason(&mut world, party)), [Some(Reason::Denied); 3]);
+    world.run(Span::from_secs(5));
+    assert_eq!((streams_held(&world), world.lost(bystanders)), (0.0, 0));
+}
+
+#[test]
+fn a_user_who_is_denied_is_cut_off_at_edge_and_standby_and_joins_no_new_call() {
+    let mut world = three_sites(100.0);
+    let as_eve = |credential: &Credential| amended(credential, |claims| claims.sub = Some("eve".into()));
+    let [for_eve, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+    let (for_eve, [edge, standby]) = (as_eve(&for_eve), [0, 1].map(|rank| for_eve.edges[rank].id));
+    let eve = [edge, standby].map(|relay| world.intrude(relay, &for_eve.token));
+    world.rogue(eve[0]).attach(None, Some(standby));
+    world.rogue(eve[1]).stand_by();
+    let bob = attach(&mut world, for_bob.edges[0].id, &for_bob.token, None);
+    world.run(ms(500));
+    assert!(passes(&mut world, bob, &eve));
+
+    deny(&mut world, Denied { users: [UserId::named("eve")].into(), ..Denied::default() });
+    assert!(!passes(&mut world, bob, &eve) && !passes(&mut world, eve[0], &[bob]));
+    let next = as_eve(&world.mint(VideoRate::NONE, [0, 1])[0]);
+    let again = attach(&mut world, next.edges[0].id, &next.token, None);
+    assert_eq!(reason(&mut world, again), Some(Reason::Denied));
+}
+
+#[test]
+fn a_webrtc_call_that_is_denied_ends() {
+    let mut world = three_sites(100.0);
+    let credentials = world.mint_ice(VideoRate::NONE, [0, 1]);
+    let parties = credentials.each_ref().map(|it| world.browse(it));
+    world.run(Span::from_secs(3));
+    deny(&mut world, calls(&[&credentials[0].call]));
+    let heard = |world: &mut World| parties.map(|party| world.browser(party).heard[0]);
+    let before = heard(&mut world);
+    world.run(Span::from_secs(10));
+    assert!(before[0] > 0 && heard(&mut world) == before);
+    assert_eq!(world.total(|status| status.callers), 0);
+}
+
+#[test]
+fn a_call_ends_a_day_after_its_tokens_expire_though_it_never_moves() {
+    let mut world = three_sites(100.0);
+    let plot = Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
+    let [a, b] = [0, 1].map(|party| {
+        let old = amended(&plot.credentials[party], |claims| claims.exp = UNIX_START + 6 - LONGEST_CALL_S);
+        attach(&mut world, old.edges[0].id, &old.token, Some(plot.tickets[party].clone()))
+    });
+    world.run(ms(500));
+    assert!(passes(&mut world, a, &[b]));
+    world.run(Span::from_secs(4));
+    assert!(!passes(&mut world, a, &[b]));
+    assert_eq!(reason(&mut world, a), Some(Reason::Expired));
+    world.run(Span::from_secs(5));
+    assert_eq!(streams_held(&world), 0.0);
+}
+
+#[test]
+fn a_token_for_another_fleet_with_the_same_issuer_gets_no_answer() {
+    let mut world = World::new(Directory { audience: Some("ours".into()), ..directory(&[1, 1], 100.0) });
+    let [ours, _] = world.mint(VideoRate::NONE, [0, 1]);
+    for (audience, is_honoured) in [(Some("ours"), true), (Some("theirs"), false), (None, false)] {
+        let token = amended(&ours, |claims| claims.aud = audience.map(Into::into)).token;
+        let caller = world.intrude(relay(0, 0), &token);
+        assert_eq!(world.rogue(caller).is_connected(), is_honoured, "{audience:?}");
+    }
+}

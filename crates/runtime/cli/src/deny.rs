@@ -1,0 +1,45 @@
+//! `meshline deny`
+
+use std::collections::BTreeSet;
+
+use daemon::Listing;
+use wire::{CallId, UserId};
+
+use crate::{Outcome, publish};
+
+#[derive(clap::Args)]
+#[group(id = "deny")]
+#[command(group = clap::ArgGroup::new("whom").required(true).multiple(true))]
+pub struct Args {
+    /// A call, by the app's name for it or by the id in a log; may be repeated
+    #[arg(long, value_name = "NAME", group = "whom")]
+    call: Vec<String>,
+    /// A user, by the `sub` of their tokens or the name in their TURN credentials; may be repeated
+    #[arg(long, value_name = "NAME", group = "whom")]
+    user: Vec<String>,
+    /// Take them off the list instead
+    #[arg(long)]
+    undo: bool,
+    #[command(flatten)]
+    publish: publish::Args,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let path = self.publish.whereabouts.directory();
+        let mut listing = Listing::read(&path)?;
+        // An app's name for a call may look like an id, so such a name is taken as both.
+        let as_id =
+            |name: &String| u64::from_str_radix(name, 16).ok().filter(|_| name.len() == 16).map(CallId);
+        let calls = self.call.iter().flat_map(|name| [CallId::named(name)].into_iter().chain(as_id(name)));
+        let denied = &mut listing.directory.denied;
+        amend(&mut denied.calls, calls.collect(), self.undo);
+        amend(&mut denied.users, self.user.iter().map(|name| UserId::named(name)).collect(), self.undo);
+        listing.write(&path)?;
+        self.publish.run()
+    }
+}
+
+fn amend<T: Ord + Clone>(list: &mut BTreeSet<T>, named: BTreeSet<T>, undo: bool) {
+    *list = if undo { &*list - &named } else { &*list | &named };
+}
