@@ -11,10 +11,10 @@ use crate::{Exit, Outcome};
 pub struct Args {
     /// One host a line: HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]
     #[arg(verbatim_doc_comment)]
-    hosts: PathBuf,
+    pub hosts: PathBuf,
     /// Where to write. Hosts that are there already keep their names, keys and configuration
     #[arg(long, default_value = "fleet")]
-    out: PathBuf,
+    pub out: PathBuf,
     /// What a relay may send, unless its line says otherwise [at first: 1000]
     #[arg(long)]
     relay_mbps: Option<f64>,
@@ -36,17 +36,20 @@ pub struct Args {
 }
 
 impl Args {
-    pub fn run(self) -> Outcome {
-        let options = Options {
+    pub fn options(&self) -> Options {
+        Options {
             relay_rate: self.relay_mbps.map(Rate::from_mbps),
             link_rate: self.link_mbps.map(Rate::from_mbps),
             lanes: self.lanes,
             open_admin: self.open_admin,
             turn: self.turn,
-            state: self.state,
+            state: self.state.clone(),
             atlas: well_known_cities().collect(),
-        };
-        for relay in fleet::write(&self.hosts, &self.out, &options)? {
+        }
+    }
+
+    pub fn run(self) -> Outcome {
+        for relay in fleet::write(&self.hosts, &self.out, &self.options())? {
             let change = if relay.is_new { "new" } else { "kept" };
             println!("{:<20} {:<24} {change:<4} {}", relay.name, relay.address, relay.folder.display());
         }

@@ -11,9 +11,11 @@ mod dashboard;
 #[cfg(feature = "test-rigs")]
 mod demo;
 mod deny;
+mod enrol;
 mod fleet;
 #[cfg(feature = "test-rigs")]
 mod forward;
+mod join;
 mod keygen;
 #[cfg(feature = "test-rigs")]
 mod lab;
@@ -62,6 +64,10 @@ enum Command {
     Forward(forward::Args),
     /// Turn a list of hosts into a directory, and a folder of keys and configuration for each host
     Fleet(fleet::Args),
+    /// Add to the list of hosts, and to the running fleet, each new host that runs `meshline join`
+    Enrol(enrol::Args),
+    /// On a new host: make its key, join the fleet, and write its configuration
+    Join(join::Args),
     /// Sign the directory and give it to one relay, from which it spreads to all
     Publish(publish::Args),
     /// End calls and shut users out, by publishing a directory that lists them
@@ -122,6 +128,8 @@ fn main() -> ExitCode {
         #[cfg(feature = "test-rigs")]
         Command::Forward(args) => args.run(),
         Command::Fleet(args) => args.run(),
+        Command::Enrol(args) => args.run(),
+        Command::Join(args) => args.run(),
         Command::Publish(args) => args.run(),
         Command::Deny(args) => args.run(),
         Command::Mint(args) => args.run(),

@@ -42,7 +42,7 @@ impl Problem {
     }
 
     /// Failure to listen at `address`, which the configuration gives under `key`.
-    pub(crate) fn listening(key: &str, address: std::net::SocketAddr, error: &std::io::Error) -> Self {
+    pub fn listening(key: &str, address: std::net::SocketAddr, error: &std::io::Error) -> Self {
         let remedy = format!("set `{key}` to an address of this host whose port is free");
         Self::new(format!("cannot listen at {address}: {error}"), remedy)
     }

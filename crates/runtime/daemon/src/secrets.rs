@@ -42,6 +42,11 @@ pub fn create(path: &Path) -> Result<Secret, Problem> {
     write(path, &secret).map(|()| secret)
 }
 
+/// Reads a key file, or makes it if there is none.
+pub fn read_or_create(path: &Path) -> Result<Secret, Problem> {
+    if path.exists() { read(path) } else { create(path) }
+}
+
 /// Writes or replaces a file, such as a credential, that only its owner may read.
 pub fn write_private(path: &Path, text: &str) -> Result<(), Problem> {
     let file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path);

@@ -21,6 +21,8 @@ pub const PATIENCE: Duration = Duration::from_secs(30);
 pub struct Deployment {
     pub folder: TempDir,
     relays: BTreeMap<String, Child>,
+    /// The folders of the relays that do not run from those that `meshline fleet` wrote.
+    homes: BTreeMap<String, PathBuf>,
 }
 
 /// An address that no other test has: loopback has 16 million.
@@ -44,9 +46,18 @@ pub fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
 }
 
 impl Deployment {
+    pub fn empty() -> Self {
+        Self { folder: TempDir::new().unwrap(), relays: BTreeMap::new(), homes: BTreeMap::new() }
+    }
+
+    /// Gives a relay a folder of its own, apart from the operator's.
+    pub fn move_home(&mut self, relay: &str) -> PathBuf {
+        self.homes.entry(relay.into()).or_insert(self.folder.path().join("homes").join(relay)).clone()
+    }
+
     /// Writes the files for a relay at each of `sites`, and starts nothing.
     pub fn plan(sites: &[&str], address: fn() -> SocketAddr, options: &str) -> Self {
-        let this = Self { folder: TempDir::new().unwrap(), relays: BTreeMap::new() };
+        let this = Self::empty();
         let hosts: String = sites.iter().map(|site| format!("{} {site}\n", address())).collect();
         fs::write(this.folder.path().join("hosts"), hosts).unwrap();
         this.run(&format!("fleet hosts {options}"));
@@ -103,7 +114,7 @@ impl Deployment {
 
     /// A file on one relay's host.
     pub fn file(&self, relay: &str, file: &str) -> PathBuf {
-        self.shared(&relay.replace('/', "-")).join(file)
+        self.homes.get(relay).cloned().unwrap_or_else(|| self.shared(&relay.replace('/', "-"))).join(file)
     }
 
     pub fn log(&self, relay: &str) -> String {
@@ -173,7 +184,7 @@ impl Deployment {
         self.command(arguments).output().unwrap()
     }
 
-    fn command(&self, arguments: &str) -> Command {
+    pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_meshline"));
         command.args(arguments.split_whitespace()).current_dir(&self.folder).env_remove("MESHLINE_LOG");
         command

@@ -37,7 +37,7 @@ pub(super) fn furnish(
     seeds.sort_by_key(|(other, _)| other.weight(id.weight(0)));
     config.seeds = seeds.into_iter().take(SEEDS).map(|(_, url)| url.clone()).collect();
     make_folder(&folder)?;
-    secrets::write(&folder.join(&config.key_file), key)?;
+    key.iter().try_for_each(|key| secrets::write(&folder.join(&config.key_file), key))?;
     secrets::write(&folder.join(&config.fleet_secret_files[0]), &fleet_secret)?;
     if options.open_admin {
         config.admin.listen = config.listen;

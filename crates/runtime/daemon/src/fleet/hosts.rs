@@ -1,10 +1,11 @@
 //! The plain list of hosts:
 //! `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]` on each line.
+//! A host that has joined also has `keys=EXCHANGE,SIGNING`.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 
-use wire::{CellId, Rate};
+use wire::{CellId, PublicKey, Rate};
 
 use crate::Problem;
 use crate::document::Document;
@@ -12,7 +13,7 @@ use crate::document::Document;
 /// The usual port of a relay's first lane.
 pub(super) const RELAY_PORT: u16 = 7400;
 
-const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]";
+pub(super) const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]";
 
 pub(super) struct Host {
     pub address: SocketAddr,
@@ -25,11 +26,22 @@ pub(super) struct Host {
     pub lanes: Option<u8>,
     /// Set if the host runs a store node of this cell instead of a relay.
     pub store: Option<CellId>,
+    /// Its public keys for handshakes and link state, if it made its own.
+    pub keys: Option<[PublicKey; 2]>,
     /// The byte range of its line in the list.
     pub line: Range<usize>,
 }
 
 pub(super) fn parse(list: &Document) -> Result<Vec<Host>, Problem> {
+    let hosts = parse_any(list)?;
+    if hosts.iter().all(|host| host.store.is_some()) {
+        return Err(list.problem_at(0..0, "there are no hosts for relays", SHAPE));
+    }
+    Ok(hosts)
+}
+
+/// The same, for a list that may have no relays yet.
+pub(super) fn parse_any(list: &Document) -> Result<Vec<Host>, Problem> {
     let (mut hosts, mut start) = (Vec::<Host>::new(), 0);
     for line in list.text.split_inclusive('\n') {
         let words = line.split('#').next().unwrap_or_default().trim_end();
@@ -50,9 +62,6 @@ pub(super) fn parse(list: &Document) -> Result<Vec<Host>, Problem> {
             ));
         }
         hosts.push(host);
-    }
-    if hosts.iter().all(|host| host.store.is_some()) {
-        return Err(list.problem_at(0..0, "there are no hosts for relays", SHAPE));
     }
     Ok(hosts)
 }
@@ -75,6 +84,7 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
         rate: None,
         lanes: None,
         store: None,
+        keys: None,
         line,
     };
     for word in words {
@@ -93,10 +103,16 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
             Some(("tcp", port)) => host.tcp_port = Some(port.parse().map_err(|_| wrong())?),
             Some(("web", url)) => host.web = Some(url.into()),
             Some(("store", cell)) => host.store = Some(CellId(cell.parse().map_err(|_| wrong())?)),
+            Some(("keys", keys)) => host.keys = Some(public_keys(keys).ok_or_else(wrong)?),
             _ => return Err(wrong()),
         }
     }
     Ok(host)
+}
+
+fn public_keys(text: &str) -> Option<[PublicKey; 2]> {
+    let (exchange, signing) = text.split_once(',')?;
+    Some([exchange.parse().ok()?, signing.parse().ok()?])
 }
 
 fn position(degrees: &str) -> Option<(f64, f64)> {
@@ -106,7 +122,7 @@ fn position(degrees: &str) -> Option<(f64, f64)> {
 }
 
 /// Resolves a host name. This is done only here, so that no relay depends on DNS.
-fn resolve(host: &str) -> Result<SocketAddr, String> {
+pub(super) fn resolve(host: &str) -> Result<SocketAddr, String> {
     if let Ok(ip) = host.parse::<IpAddr>() {
         return Ok((ip, RELAY_PORT).into());
     }

@@ -4,6 +4,7 @@ mod cells;
 mod certificates;
 mod furnish;
 mod hosts;
+pub mod joining;
 mod numbering;
 #[cfg(test)]
 mod tests;
@@ -61,24 +62,28 @@ pub struct Placed {
 struct Newcomer<'a> {
     id: RelayId,
     host: &'a Host,
-    key: Secret,
+    /// Its private key, unless the host has made its own.
+    key: Option<Secret>,
 }
 
 /// Writes or updates the fleet in `out`. Hosts that were there keep their names, keys and configuration. The folder of
 /// a removed host is kept, and its name is not reused.
 pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, Problem> {
-    let list = Document::read(list)?;
+    write_listed(&Document::read(list)?, out, options)
+}
+
+fn write_listed(list: &Document, out: &Path, options: &Options) -> Result<Vec<Placed>, Problem> {
     let (stores, hosts): (Vec<_>, Vec<_>) =
-        hosts::parse(&list)?.into_iter().partition(|host| host.store.is_some());
+        hosts::parse(list)?.into_iter().partition(|host| host.store.is_some());
     let path = out.join(DIRECTORY_FILE);
     let is_first = !path.exists();
     let old = if is_first { blank(out)? } else { Listing::read(&path)? };
     let mut listing =
-        Listing { directory: numbering::sites(&list, &hosts, &old.directory, options)?, ..old.clone() };
-    let newcomers = add_relays(&list, &hosts, &old.directory, &mut listing, out, options)?;
+        Listing { directory: numbering::sites(list, &hosts, &old.directory, options)?, ..old.clone() };
+    let newcomers = add_relays(list, &hosts, &old.directory, &mut listing, out, options)?;
     numbering::choose_neighbours(&mut listing.directory);
     let new_relays: Vec<_> = newcomers.iter().map(|newcomer| newcomer.id).collect();
-    let cells = cells::found(&list, &stores, &new_relays, &mut listing.directory, out)?;
+    let cells = cells::found(list, &stores, &new_relays, &mut listing.directory, out)?;
     if is_first && cells.is_empty() {
         listing.directory.cells.insert(CellId(0), Cell { proxies: vec![newcomers[0].id] });
     }
@@ -93,8 +98,8 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
     let signed = publish::sign(&path, None)?.file();
     let place = |id| {
         let folder = folder(out, &listing.directory, id);
-        // The operator may have moved the folder, with its key, to its host.
-        if folder.exists() {
+        // A folder with no key is not one to start a relay from: it has been moved, or its host joined by itself.
+        if folder.join("relay.key").exists() {
             document::write_text(&folder.join(DIRECTORY_FILE), &signed)?;
         }
         let address = listing.directory.member(id).expect("it is listed").address;
@@ -130,10 +135,12 @@ fn add_relays<'a>(
                 let id = id.ok_or_else(|| list.problem_at(host.line.clone(), full, "split it in two"))?;
                 let key = secrets::random();
                 listing.admin.extend(admin_url(host, options).map(|url| (id, url)));
-                newcomers.push(Newcomer { id, host, key });
+                newcomers.push(Newcomer { id, host, key: host.keys.is_none().then_some(key) });
                 (id, member(host, &key))
             }
         };
+        [member.exchange_key, member.signing_key] =
+            host.keys.unwrap_or([member.exchange_key, member.signing_key]);
         (member.ipv6, member.tcp_port) = (host.ipv6, host.tcp_port);
         member.web.clone_from(&host.web);
         member.lanes = host.lanes.or(options.lanes).unwrap_or(member.lanes);
@@ -165,8 +172,7 @@ fn blank(out: &Path) -> Result<Listing, Problem> {
 }
 
 fn shared_secret(out: &Path, name: &str) -> Result<Secret, Problem> {
-    let path = out.join(name);
-    if path.exists() { secrets::read(&path) } else { secrets::create(&path) }
+    secrets::read_or_create(&out.join(name))
 }
 
 fn member(host: &Host, key: &Secret) -> Member {

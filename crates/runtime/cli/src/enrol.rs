@@ -1,0 +1,44 @@
+//! `meshline enrol`
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+
+use daemon::fleet::joining::Registrar;
+use daemon::{Problem, publish, secrets};
+
+use crate::{Exit, Outcome, fleet};
+
+#[derive(clap::Args)]
+#[group(id = "enrol")]
+pub struct Args {
+    #[command(flatten)]
+    fleet: fleet::Args,
+    /// Where new hosts will reach this machine
+    #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:9401")]
+    listen: SocketAddr,
+    /// The token that they must have, as `meshline keygen --kind shared` writes it [default: a new one]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let token = self.token_file.as_deref().map_or_else(|| Ok(secrets::random()), secrets::read)?;
+        let listener =
+            TcpListener::bind(self.listen).map_err(|it| Problem::listening("--listen", self.listen, &it))?;
+        println!("meshline join http://{} --token={}", listener.local_addr()?, String::from(token));
+        eprintln!(
+            "Run that on each new host, with its address and its site at the end. Press Ctrl-C when all have joined."
+        );
+        let registrar = Registrar {
+            options: self.fleet.options(),
+            list: self.fleet.hosts,
+            out: self.fleet.out,
+            token,
+            publish: |signed| publish::send(signed, None).is_ok(),
+            log: |line| eprintln!("{line}"),
+        };
+        registrar.serve(listener)?;
+        Ok(Exit::OK)
+    }
+}

@@ -1,0 +1,44 @@
+//! `meshline join`
+
+use std::path::PathBuf;
+
+use daemon::fleet::joining::join;
+use wire::Secret;
+
+use crate::{Exit, Outcome};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where `meshline enrol` listens
+    url: String,
+    /// The token that it printed
+    #[arg(long, allow_hyphen_values = true)]
+    token: Secret,
+    /// This host's line, as for `meshline fleet`: HOST[:PORT] SITE [mbps=N] and so on
+    #[arg(required = true, num_args = 2..)]
+    line: Vec<String>,
+    /// Where to write the relay's key and configuration
+    #[arg(long, value_name = "DIR", default_value = "/etc/meshline")]
+    out: PathBuf,
+    /// Where the relay keeps the files that it writes, such as /var/lib/meshline [default: as `enrol` was told]
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
+    /// Take the name and place of the relay that is listed at this address with other keys
+    #[arg(long)]
+    replace: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let (name, is_published) =
+            join((&self.url, &self.token), &self.line, (&self.out, self.state), self.replace)?;
+        println!("{name}");
+        eprintln!("Start it with `meshline relay --config {}`.", self.out.join("relay.toml").display());
+        if !is_published {
+            eprintln!(
+                "No running relay has heard of it. If it is not the first, run `meshline publish` once one runs."
+            );
+        }
+        Ok(Exit::OK)
+    }
+}

@@ -1,0 +1,81 @@
+//! Hosts that make their own keys, and join with one command.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Stdio};
+
+use nix::sys::signal::Signal::SIGKILL;
+
+use crate::conversation::Conversation;
+use crate::deployment::{Deployment, ipv4};
+
+/// A running `meshline enrol`, and the arguments of the command that it printed.
+struct Registrar(Child, String);
+
+impl Registrar {
+    fn start(fleet: &Deployment) -> Self {
+        let mut command = fleet.command("enrol hosts --open-admin --listen 127.0.0.1:0");
+        let (mut child, mut line) = (command.stdout(Stdio::piped()).spawn().unwrap(), String::new());
+        BufReader::new(child.stdout.take().unwrap()).read_line(&mut line).unwrap();
+        Self(child, line.trim().strip_prefix("meshline ").unwrap().into())
+    }
+}
+
+impl Drop for Registrar {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+fn holds(path: &Path, secret: &str) -> bool {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().any(|entry| holds(&entry.path(), secret)),
+        Err(_) => fs::read_to_string(path).is_ok_and(|text| text.contains(secret.trim())),
+    }
+}
+
+#[test]
+fn a_fleet_grows_from_nothing_and_no_private_key_leaves_its_host() {
+    let mut fleet = Deployment::empty();
+    let registrar = Registrar::start(&fleet);
+    let join = |fleet: &mut Deployment, name: &str, line: &str| {
+        let home = fleet.move_home(name);
+        assert_eq!(fleet.run(&format!("{} --out {} {line}", registrar.1, home.display())).trim(), name);
+        let key = fs::read_to_string(home.join("relay.key")).unwrap();
+        assert!(
+            holds(&home, &key) && !holds(&fleet.shared(""), &key) && !holds(&fleet.shared("../hosts"), &key)
+        );
+        for secret in ["publisher.key", "issuer.key", "admin.key"] {
+            assert!(!holds(&home, &fs::read_to_string(fleet.shared(secret)).unwrap()), "{secret}");
+        }
+        fleet.start();
+    };
+    let rome = format!("{} rome mbps=250", ipv4());
+    join(&mut fleet, "london/0", &format!("{} london", ipv4()));
+    join(&mut fleet, "paris/0", &format!("{} paris", ipv4()));
+    let call = Conversation::start(fleet.mint("london", "paris"));
+    join(&mut fleet, "rome/0", &rome);
+    assert_eq!(Conversation::start(fleet.mint("rome", "london")).finish().lost, 0);
+
+    // Rome loses its disk, key and all.
+    fleet.stop("rome/0", SIGKILL);
+    fs::remove_dir_all(fleet.file("rome/0", "")).unwrap();
+    let before = fleet.listing();
+    let wrong_token = format!("{}={}", registrar.1.split_once('=').unwrap().0, "A".repeat(43));
+    let mistakes = [
+        (&registrar.1, rome.clone(), "other keys"),
+        (&registrar.1, format!("{} rome store=0", ipv4()), "not a relay's line"),
+        (&registrar.1, format!("{} rome mbps=fast", ipv4()), "mbps=fast"),
+        (&wrong_token, format!("{} rome", ipv4()), "403"),
+    ];
+    for (command, line, reason) in mistakes {
+        let said =
+            String::from_utf8(fleet.attempt(&format!("{command} --out stranger {line}")).stderr).unwrap();
+        assert!(said.contains(reason) && fleet.listing() == before, "{said}");
+    }
+    join(&mut fleet, "rome/0", &format!("--replace {rome}"));
+    assert_eq!(Conversation::start(fleet.mint("rome", "paris")).finish().lost, 0);
+    fleet.run("status");
+    assert_eq!(call.finish().lost, 0);
+}

@@ -1,0 +1,63 @@
+//! The new host's side of a join.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ureq::Agent;
+use wire::{Identity, Secret};
+
+use super::message::{Answer, Application, open, seal};
+use crate::fleet::{hosts, make_folder};
+use crate::{Problem, secrets};
+
+/// The registrar takes one host at a time, so a host may wait for many others.
+const TIMEOUT: Duration = Duration::from_secs(300);
+
+/// The longest answer, which holds a directory.
+const MOST_BYTES: u64 = 64 << 20;
+
+/// Joins the fleet of the registrar at `url`, as the host that `line` describes, and writes the relay's files to `out`.
+/// Returns its name, and whether a running relay took the directory that lists it.
+///
+/// A key that is in `out` already is kept, so a join that failed can be repeated.
+pub fn join(
+    (url, token): (&str, &Secret),
+    line: &[String],
+    (out, state): (&Path, Option<PathBuf>),
+    replaces: bool,
+) -> Result<(String, bool), Problem> {
+    let (address, words) =
+        line.split_first().ok_or_else(|| Problem::new("no host is named", hosts::SHAPE))?;
+    let address = hosts::resolve(address).map_err(|what| Problem::new(what, hosts::SHAPE))?;
+    make_folder(out)?;
+    let identity = Identity::new(&secrets::read_or_create(&out.join("relay.key"))?);
+    let keys = [identity.exchange_key(), identity.signing_key()];
+    let application = Application { address, words: words.into(), keys, state, replaces };
+    let json = serde_json::to_vec(&application).map_err(|error| Problem::new(error, "use paths in UTF-8"))?;
+    let request = seal(token, &[], json);
+
+    let unanswered = |why: String| {
+        Problem::new(
+            format!("{url} did not answer: {why}"),
+            "give the URL and the token that `meshline enrol` printed",
+        )
+    };
+    let answer = post(url, &request).map_err(|error| unanswered(error.to_string()))?;
+    match open(token, &request, &answer).ok_or_else(|| unanswered("it is not the registrar".into()))? {
+        Answer::Refused { what, remedy } => Err(Problem::new(what, remedy)),
+        Answer::Admitted { name, files, is_published } => {
+            for (file, text) in
+                files.iter().filter_map(|(file, text)| Some((Path::new(file).file_name()?, text)))
+            {
+                secrets::write_private(&out.join(file), text.strip_suffix('\n').unwrap_or(text))?;
+            }
+            Ok((name, is_published))
+        }
+    }
+}
+
+fn post(url: &str, request: &[u8]) -> Result<Vec<u8>, ureq::Error> {
+    let agent: Agent = Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).build().into();
+    let response = agent.post(format!("{}/v1/join", url.trim_end_matches('/'))).send(request)?;
+    response.into_body().into_with_config().limit(MOST_BYTES).read_to_vec()
+}
