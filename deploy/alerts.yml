@@ -57,6 +57,17 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} refuses its files, and may not start again with them" }
 
+      - alert: MeshlineDirectoryBehind
+        expr: meshline_directory_serial < scalar(max(meshline_directory_serial))
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} does not have the newest directory in force" }
+
+      - alert: MeshlineDirectoryForged
+        expr: increase(meshline_directory_forged_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "A neighbour offered {{ $labels.instance }} a directory that no publisher signed" }
+
       - alert: MeshlineSecretsDisagree
         expr: rate(meshline_relay_bad_tickets_total[10m]) > 0
         for: 10m

@@ -1,6 +1,6 @@
 //! Graceful removal of relays that a new directory leaves out while they are still running.
 //!
-//! They were not drained, and may never be given that directory. So the trunks on which they carry calls are kept for a
+//! They were not drained, and may never fetch that directory. So the trunks on which they carry calls are kept for a
 //! grace period, in which they are told and send their callers elsewhere with nothing lost. All their other trunks
 //! close at once, and no new packet is routed through them.
 
