@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use caller::{Caller, Checkpoint, Options};
-use relay::{MailJob, Policy, Relay, Setup, Status};
+use relay::{Event, MailJob, Policy, Relay, Setup, Status};
 use trunk::{Endpoint, Peer};
 use wire::{
     CallId, Credential, Directory, IceKey, Identity, Instant, Invitation, Issuer, LIFETIME, Lane, Leg,
@@ -41,6 +41,8 @@ pub struct World {
     pub tap: Option<Vec<Datagram>>,
     /// The requests that store proxies were given.
     pub mail: Vec<(Handle, MailJob)>,
+    /// The messages about the directory that relays have received, and from whom.
+    pub(crate) directory_messages: Vec<(Handle, RelayId, Vec<u8>)>,
     hosts: BTreeMap<Handle, Host>,
     /// They run no timers, and lose what is sent to them.
     paused: BTreeSet<Handle>,
@@ -59,6 +61,7 @@ impl World {
             directory: directory.into(),
             tap: None,
             mail,
+            directory_messages: Vec::new(),
             hosts,
             paused,
             deaf,
@@ -288,7 +291,11 @@ impl World {
         for (&handle, host) in self.hosts.iter_mut().filter(|(handle, _)| !self.paused.contains(handle)) {
             if host.deadline() <= now || woken.contains(&handle) {
                 let mut out = Outbox::default();
-                host.advance(now, &mut out, |job| self.mail.push((handle, job)));
+                host.advance(now, &mut out, |event| match event {
+                    Event::Mail(job) => self.mail.push((handle, job)),
+                    Event::Directory(from, message) => self.directory_messages.push((handle, from, message)),
+                    _ => {}
+                });
                 sent.push((handle, out));
             }
             next = next.min(host.deadline());
@@ -327,18 +334,14 @@ impl Host {
         }
     }
 
-    fn advance(&mut self, now: Instant, out: &mut Outbox, mut post: impl FnMut(MailJob)) {
+    fn advance(&mut self, now: Instant, out: &mut Outbox, handle_event: impl FnMut(Event)) {
         match self {
             Self::Phone(phone) => phone.advance(now, out),
             Self::Browser(browser) => browser.advance(now, out),
             Self::Rogue(rogue) => rogue.advance(now, out),
             Self::Relay(relay) => {
                 relay.advance(now, out);
-                while let Some(event) = relay.poll_event() {
-                    if let relay::Event::Mail(job) = event {
-                        post(job);
-                    }
-                }
+                std::iter::from_fn(|| relay.poll_event()).for_each(handle_event);
             }
         }
     }

@@ -11,6 +11,7 @@ mod reloads;
 mod reservations;
 mod restarts;
 mod routing;
+mod spread;
 mod tokens;
 mod webrtc;
 

@@ -5,6 +5,7 @@ mod hop;
 mod ice;
 mod overlay;
 mod party;
+mod publishing;
 mod script;
 mod turn;
 
@@ -12,7 +13,7 @@ mod turn;
 pub type Target = fn(&[u8]);
 
 /// Every target, under the name of its folder in `tests/fuzz/corpus`.
-pub const TARGETS: [(&str, Target); 11] = [
+pub const TARGETS: [(&str, Target); 14] = [
     ("datagram", hop::datagram),
     ("trunk", hop::trunk),
     ("edge", overlay::edge),
@@ -23,5 +24,8 @@ pub const TARGETS: [(&str, Target); 11] = [
     ("token", files::token),
     ("config", files::config),
     ("directory", files::directory),
+    ("signed", publishing::signed_file),
+    ("spread", publishing::spread),
+    ("join", publishing::join),
     ("scenario", files::scenario),
 ];

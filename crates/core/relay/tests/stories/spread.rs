@@ -1,0 +1,163 @@
+//! A stolen relay attacks the spread of the signed directory, while a call goes on beside it.
+
+use std::sync::Arc;
+
+use attack::{Handle, Replicas, World, directory, identity, publisher, relay, signed};
+use directory::{Head, Message, Signed, Stage, Status};
+use wire::{RelayId, Span, VideoRate};
+
+use crate::ms;
+
+/// It is a neighbour of every other relay, and the sibling of the first.
+const THIEF: RelayId = relay(0, 1);
+const FAR: RelayId = relay(2, 0);
+
+/// About 100 kB.
+fn version(serial: u64) -> Arc<Signed> {
+    signed(serial, serial, 2_000, &publisher())
+}
+
+/// Three sites of two relays that all hold version 1, and a call.
+fn fleet() -> (Replicas, [Handle; 2]) {
+    let mut world = World::new(directory(&[2, 2, 2], 20.0));
+    let call = world.call(VideoRate::USUAL, [0, 2]);
+    (Replicas::new(world, &version(1), THIEF), call)
+}
+
+fn tell_all(fleet: &mut Replicas, message: &Message) {
+    let honest: Vec<_> = fleet.honest.keys().copied().collect();
+    honest.into_iter().for_each(|to| fleet.send(THIEF, to, wire::encode(message)));
+}
+
+fn claim(head: &Head) -> Message {
+    Message::Announce(Status { head: head.clone(), stage: Stage::Serving })
+}
+
+fn total(fleet: &Replicas, of: fn(directory::Counters) -> u64) -> u64 {
+    fleet.honest.values().map(|replica| of(replica.counters())).sum()
+}
+
+#[test]
+fn nothing_is_sent_while_all_agree() {
+    let (mut fleet, _) = fleet();
+    tell_all(&mut fleet, &claim(version(1).head()));
+    fleet.run(Span::from_secs(2));
+    let before = total(&fleet, |it| it.sent_bytes);
+    fleet.run(Span::from_secs(7));
+    assert_eq!((total(&fleet, |it| it.sent_bytes), fleet.caught_up.len()), (before, 5));
+}
+
+#[test]
+fn a_forged_directory_is_refused_by_each_relay_once_and_does_not_block_the_next() {
+    let (mut fleet, call) = fleet();
+    let (own, genuine) = (signed(u64::MAX, 7, 10, &identity(THIEF)), version(1).head().clone());
+    let renumbered = Head { version: own.version(), ..genuine.clone() };
+    let rerooted = Head { root: own.head().root, ..version(3).head().clone() };
+    for head in [own.head(), &renumbered, &rerooted, &Head { signature: vec![], ..renumbered.clone() }] {
+        tell_all(&mut fleet, &claim(head));
+        fleet.run(ms(200));
+    }
+    assert!(
+        fleet.all_hold(&version(1)) && !fleet.overheard.iter().any(|it| matches!(it.1, Message::Want(_)))
+    );
+    assert_eq!(total(&fleet, |it| it.forged), 4 * 5);
+    assert!(fleet.accusations.len() == 5 && fleet.accusations.iter().all(|&(_, by)| by == THIEF));
+
+    fleet.publish(FAR, &version(2));
+    fleet.run(Span::from_secs(2));
+    assert!(fleet.all_hold(&version(2)));
+    assert_eq!(fleet.world.lost(call), 0);
+}
+
+#[test]
+fn an_old_directory_that_is_replayed_takes_nobody_back_and_fools_no_relay_that_restarts() {
+    let (mut fleet, _) = fleet();
+    let (old, new) = (version(1), version(2));
+    fleet.publish(FAR, &new);
+    fleet.run(Span::from_secs(2));
+    // Its answer comes long before those from other sites.
+    fleet.restart(relay(0, 0), &old);
+    fleet.run_with(Span::from_secs(2), |fleet| {
+        tell_all(fleet, &claim(old.head()));
+        assert!(!fleet.caught_up.contains(&relay(0, 0)) || fleet.all_hold(&new));
+    });
+    assert!(fleet.all_hold(&new) && fleet.caught_up.contains(&relay(0, 0)));
+}
+
+#[test]
+fn a_relay_that_offers_a_directory_and_sends_nothing_or_junk_only_delays_it() {
+    for sends_junk in [false, true] {
+        let (mut fleet, call) = fleet();
+        let next = version(2);
+        tell_all(&mut fleet, &claim(next.head()));
+        fleet.run(ms(100));
+        fleet.publish(FAR, &next);
+        fleet.run_with(Span::from_secs(3), |fleet| {
+            for (from, message) in std::mem::take(&mut fleet.overheard) {
+                let Message::Want(names) = message else { continue };
+                for name in names.iter().filter(|_| sends_junk) {
+                    fleet.send(THIEF, from, wire::encode(&Message::Piece(name.to_vec())));
+                }
+            }
+        });
+        assert!(fleet.all_hold(&next) && total(&fleet, |it| it.timeouts) > 0);
+        assert_eq!(fleet.world.lost(call), 0);
+    }
+}
+
+#[test]
+fn a_newer_directory_that_only_the_thief_has_keeps_out_neither_an_older_one_nor_a_relay_that_restarts() {
+    let (mut fleet, _) = fleet();
+    let withheld = claim(version(3).head());
+    tell_all(&mut fleet, &withheld);
+    fleet.publish(FAR, &version(2));
+    fleet.run_with(Span::from_secs(4), |fleet| tell_all(fleet, &withheld));
+    assert!(fleet.all_hold(&version(2)));
+
+    fleet.restart(FAR, &version(1));
+    fleet.run_with(ms(10_100), |fleet| tell_all(fleet, &withheld));
+    assert!(fleet.all_hold(&version(2)) && fleet.caught_up.contains(&FAR));
+}
+
+#[test]
+fn a_flood_of_requests_and_forgeries_is_policed_and_holds_up_neither_calls_nor_the_directory() {
+    let (mut fleet, call) = fleet();
+    let forgery = claim(signed(9, 9, 1, &identity(THIEF)).head());
+    // It asks for the top of the tree, 32 times over in each request.
+    let [old, new] = [1, 2].map(|serial| Message::Want(vec![version(serial).head().root; 32]));
+    fleet.publish(FAR, &version(2));
+    let before = total(&fleet, |it| it.sent_bytes);
+    fleet.run_with(Span::from_secs(4), |fleet| {
+        fleet.overheard.clear();
+        [&forgery, &old, &new].into_iter().for_each(|message| tell_all(fleet, message));
+    });
+    assert!(fleet.all_hold(&version(2)) && total(&fleet, |it| it.policed) > 10_000);
+    let each_mbps = (total(&fleet, |it| it.sent_bytes) - before) as f64 * 8e-6 / 4.0 / 5.0;
+    assert!(each_mbps < 42.0 && total(&fleet, |it| it.forged) < 5 * 4 * 320, "{each_mbps}");
+    assert_eq!(fleet.world.lost(call), 0);
+}
+
+#[test]
+fn a_site_that_restarts_with_old_disks_does_not_take_its_own_word() {
+    let mut fleet = Replicas::new(World::new(directory(&[7, 2], 20.0)), &version(2), relay(1, 1));
+    let site: Vec<_> = (0..7).map(|index| relay(0, index)).collect();
+    // So large that fetching it takes longer than the wait for witnesses.
+    let large = signed(3, 3, 80_000, &publisher());
+    fleet.publish(relay(1, 0), &large);
+    site.iter().for_each(|&id| fleet.restart(id, &version(1)));
+    fleet.run_with(Span::from_secs(10), |fleet| {
+        assert!(fleet.caught_up.iter().all(|id| fleet.honest[id].held().version() == large.version()));
+    });
+    assert!(fleet.all_hold(&large) && fleet.caught_up.len() == 8);
+}
+
+#[test]
+fn two_directories_with_one_serial_end_as_one_wherever_they_start() {
+    for places in [[relay(0, 0), FAR], [FAR, relay(0, 0)]] {
+        let (mut fleet, _) = fleet();
+        let rivals = [20, 21].map(|salt| signed(2, salt, 2_000, &publisher()));
+        places.iter().zip(&rivals).for_each(|(&at, rival)| fleet.publish(at, rival));
+        fleet.run(Span::from_secs(3));
+        assert!(fleet.all_hold(rivals.iter().max_by_key(|it| it.version()).unwrap()));
+    }
+}
