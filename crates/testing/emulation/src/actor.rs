@@ -257,7 +257,10 @@ impl Actor {
             match self.caller.library_mut() {
                 Some(caller) => _ = caller.request_video_jointly(reading, self.call.video),
                 // Any other client asks by starting to send, and hears no answer.
-                None => pattern.start_video(now, self.call.video, &mut self.dice),
+                None => {
+                    pattern.start_video(now, self.call.video, &mut self.dice);
+                    pattern.follow(self.call.video);
+                }
             }
         }
         while let Some(output) = pattern.pop(talks_until) {

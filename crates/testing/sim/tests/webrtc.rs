@@ -90,3 +90,17 @@ fn a_lossy_relay_does_not_keep_the_parties_that_it_takes_from_its_sibling() {
         assert!(figure(&report, "gap_ms.max") < 1_000.0, "{report}");
     }
 }
+
+/// The second camera comes on after the edge has given back the video that was reserved at admission.
+#[test]
+fn a_camera_that_comes_on_later_is_carried() {
+    for (from_s, duration_s) in [(2, 6), (18, 22)] {
+        let report = judge(&format!(
+            "duration_s = {duration_s}
+            calls = [{{ name = 'all', count = 2, from = 'london', to = 'paris', ramp_s = 1, video_share = 1, video_from_s = {from_s}, client = 'webrtc' }}]
+            [world]\nsites = ['london', 'paris']\nrelays_per_site = 2\nrelay_mbps = 1000\nlink_mbps = 1000"
+        ));
+        assert!(figure(&report, "video.delivered_share") > 0.95, "{report}");
+        assert_eq!(figure(&report, "calls.usable_share"), 1.0, "{report}");
+    }
+}
