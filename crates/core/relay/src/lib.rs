@@ -65,7 +65,7 @@ pub use self::lanes::LaneMessage;
 use self::leader::{Leader, LsaDistribution};
 pub use self::load::BUSY_EVERY;
 pub use self::observe::*;
-pub use self::offload::{Dispatch, Forwarding, Offloaded, Orders};
+pub use self::offload::{Dispatch, Forwarding};
 use self::parts::Parts;
 pub use self::policy::{Policy, Protection, Steering};
 use self::removal::GracefulRemoval;

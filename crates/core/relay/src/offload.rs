@@ -1,45 +1,14 @@
-//! Offloaded calls: the relay admits and routes them, but something else carries their media.
+//! Offloaded media: the relay admits and routes it, but something else carries it.
 //!
-//! The shell vouches for such a caller, so there is no trunk or token. The leg is then found, admitted,
-//! ticketed and rerouted like any other, and no other relay can tell the difference. Whatever carries its
-//! media follows the edge's [`Orders`], and each gateway's [`Forwarding`].
+//! This file is the whole interface. The carrier reads where media goes, from its edge's [`Dispatch`] and each
+//! gateway's [`Forwarding`]. It writes one thing: how much it sends over a link, which the gateway's estimator counts as
+//! load and its scheduler leaves free.
 
-use wire::access::{Epoch, Refusal, Ticket, VideoRequest, VideoStatus};
 use wire::{Instant, Leg, Path, Rate, RelayId, Route, SiteId, VideoRate};
 
 use crate::Relay;
 use crate::links::{Offload, Trust};
 use crate::parts::Parts;
-
-/// A caller that the shell vouches for, and what it would say in [`wire::access::Up::Attach`].
-#[derive(Clone, Debug)]
-pub struct Offloaded {
-    /// The shell's own identifier for it, which comes back with its orders.
-    pub tag: u32,
-    /// Who it is.
-    pub leg: Leg,
-    /// The video that it wants reserved.
-    pub video: VideoRequest,
-    /// Its home site, and the other party's.
-    pub homes: [SiteId; 2],
-    /// The sequence number of this move among the caller's others.
-    pub epoch: Epoch,
-    /// The relay that it would fail over to.
-    pub standby: Option<RelayId>,
-    /// Its latest ticket, if it was ever admitted.
-    pub ticket: Option<Ticket>,
-}
-
-/// What is to be done with an offloaded leg from now on.
-#[derive(Clone, Debug)]
-pub struct Orders {
-    /// As in [`Offloaded`].
-    pub tag: u32,
-    /// The leg.
-    pub leg: Leg,
-    /// Where its media goes, and its ticket; or why it goes nowhere.
-    pub outcome: Result<(Dispatch, Ticket), Refusal>,
-}
 
 /// What an edge would write in the header of each of a leg's packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,8 +19,8 @@ pub struct Dispatch {
     pub far_edge: RelayId,
     /// Whether its route is reserved. If not, its video is carried in the lower, protection class.
     pub is_reserved: bool,
-    /// Its video rate.
-    pub video: VideoStatus,
+    /// The video that it may send.
+    pub video: VideoRate,
     /// What the other party has reserved.
     pub far_video: VideoRate,
     /// A best-effort copy of its audio is sent on the backup.
@@ -77,21 +46,9 @@ impl Forwarding {
 }
 
 impl Relay {
-    /// Becomes the edge of an offloaded leg, or notes its new standby.
-    pub fn attach(&mut self, now: Instant, caller: Offloaded) {
-        self.edge.attach_offloaded(now, &mut self.parts, caller);
-        self.handle_signals(now);
-    }
-
-    /// Stops being the edge of an offloaded leg.
-    pub fn detach(&mut self, now: Instant, leg: Leg) {
-        self.edge.detach_offloaded(now, &mut self.parts, leg);
-        self.handle_signals(now);
-    }
-
-    /// The next change for an offloaded leg.
-    pub fn poll_orders(&mut self) -> Option<Orders> {
-        self.edge.poll_orders()
+    /// Where the media of an admitted `leg` goes now. It changes only when the caller is sent a new status.
+    pub fn dispatch(&self, leg: Leg) -> Option<Dispatch> {
+        self.edge.dispatch(&self.parts, leg)
     }
 
     /// What this relay would now do with media for the link to `far`, which it must serve.
@@ -120,10 +77,5 @@ impl Relay {
         if let Some(bandwidth) = self.parts.links.get_mut(far).and_then(|link| link.bandwidth()) {
             bandwidth.offload = offload.map(Box::new);
         }
-    }
-
-    /// How many signals it has acted on, which is most of what control costs it.
-    pub fn signals_handled(&self) -> u64 {
-        self.parts.out.counters.signals
     }
 }

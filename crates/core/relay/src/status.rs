@@ -113,6 +113,11 @@ impl Relay {
         self.parts.view.planner().route(trip, |_, _| false).ok()
     }
 
+    /// How many signals it has acted on, which is most of what control costs it.
+    pub fn signals_handled(&self) -> u64 {
+        self.parts.out.counters.signals
+    }
+
     /// Starts to note which calls' media passes.
     pub fn start_census(&mut self) {
         self.parts.out.census.start();

@@ -83,6 +83,11 @@ impl Gateways {
         }
     }
 
+    /// Whether two gateways are of one crew, and so keep trunks to the same far gateways.
+    pub fn are_one_crew(&self, a: RelayId, b: RelayId) -> bool {
+        self.in_crews && self.ranked.chunks(CREW).any(|crew| crew.contains(&a) && crew.contains(&b))
+    }
+
     /// Whether every relay at `site` is a gateway for each of its links.
     pub fn are_whole_site(directory: &Directory, site: SiteId) -> bool {
         let mut others = directory.sites.keys().filter(|&&other| directory.has_link(site, other));

@@ -22,8 +22,8 @@ pub enum ToEdge {
     Join {
         /// The most video that it may reserve.
         video_limit: VideoRate,
-        /// The other party's site.
-        peer_home: SiteId,
+        /// Its site, and the other party's.
+        homes: [SiteId; 2],
     },
     /// As from the caller library.
     Signal(Up),

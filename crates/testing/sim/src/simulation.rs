@@ -33,13 +33,14 @@ const EVERY_PACKET: &str =
 const SAMPLED: [&str; 5] = [
     "Relays are the shipped state machines, and they admit and reroute every call. The measured calls are \
      the shipped callers, and send every packet.",
-    "The other callers are modelled: they have no handshake, token, last mile or control messages, and move to their \
+    "The other callers are modelled: they have no token, last mile or control messages, and move to their \
      standby or the next site after a drawn delay.",
     "Their media is a rate, all that they are allowed, which follows the edges' routes and the gateways' \
-     detours and fills the same queues. It is not repaired or replayed, and it does not keep trunks busy.",
+     detours and fills the same queues. It is not repaired, and it does not keep trunks busy.",
     "Each fault is aimed 2.5 s ahead. If it would hit too few measured calls, some in its way are placed \
      again as measured ones.",
-    "Datagrams, signals and handshakes take a relay's time, on one core for each 25 Gbit/s. Rates take none.",
+    "Modelled calls pay for their media, replays and handshakes in processor time, at measured prices. Datagrams and \
+     signals take what that leaves of one core for each 25 Gbit/s.",
 ];
 const MODELLED: [&str; 2] = [
     "The network, clocks and processes are modelled, in ticks of 0.1 ms.",
@@ -183,6 +184,13 @@ impl<'a> Simulation<'a> {
     /// What the checker needs.
     pub fn records(&mut self) -> (Run, Vec<Recording>) {
         let mut run = self.run.clone();
+        let cores = self.world.sites().flat_map(|site| &site.machines).filter_map(|machine| machine.cores());
+        let (busy, wait) =
+            cores.fold((0.0, Span::ZERO), |(busy, wait), it| (it.worst.0.max(busy), it.worst.1.max(wait)));
+        run.modelled.extend((!self.sample.is_all()).then(|| {
+            let (percent, millis) = (busy * 100.0, wait.as_millis_f64());
+            format!("Modelled calls took at most {percent:.0}% of a surviving relay's cores, and held its input up by {millis:.0} ms.")
+        }));
         let nets: Vec<_> = self.world.sites().map(|site| &site.net).collect();
         nets.iter().for_each(|net| net.report(&mut run.network));
         run.faults = self.faults.records(|fault| nets.iter().find_map(|net| net.fell_to(fault)));

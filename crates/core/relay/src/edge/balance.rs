@@ -75,7 +75,6 @@ impl CallLeg {
         cx.report_load();
         // A move is a small risk, so only a new caller is moved, or one for which there is no capacity.
         if self.route_state.is_some()
-            && self.pass.offloaded.is_none()
             && cx.view.policy.steering == Steering::Reserved
             && (self.load.is_surplus || cx.now < self.load.since + SETTLING)
             && self.load.asked.is_none_or(|(_, at)| cx.now >= at + REQUEST_AGAIN)

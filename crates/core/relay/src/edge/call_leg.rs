@@ -121,9 +121,7 @@ impl CallLeg {
             cx.out.counters.resumed += 1;
             call_leg.load.has_fled = true;
             call_leg.stage = Stage::Admitted(route_state.route);
-            if pass.offloaded.is_none() {
-                call_leg.take_over(cx);
-            }
+            call_leg.take_over(cx);
             call_leg.resume(cx, route_state.at(video.min(pass.video_limit)));
         } else {
             call_leg.want_video(cx, video, false);

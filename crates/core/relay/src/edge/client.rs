@@ -10,11 +10,11 @@ use super::leg_state::Stage;
 use super::pass::Pass;
 use super::policer::Allowance;
 use super::{CallLeg, Context, LegState};
+use crate::Ending;
 use crate::outputs::Message;
 use crate::parts::Parts;
 use crate::signal::Signal;
 use crate::switch::{Port, Repeats};
-use crate::{Ending, Offloaded};
 
 /// The least time between `Detached` messages to a caller that sends through the wrong relay.
 const DETACHED_EVERY: Span = Span::from_millis(50);
@@ -62,13 +62,8 @@ impl ClientSession {
         }
         let is_stray = !parts.view.directory.is_near(home, leg.call, parts.view.me);
         let video_limit = video_kbps.min(VideoRate::MOST);
-        let pass =
-            Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray, offloaded: None };
+        let pass = Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray };
         Some(Self::new(id, pass))
-    }
-
-    pub fn vouched_for(id: AccessId, &Offloaded { tag, leg, homes, .. }: &Offloaded) -> Self {
-        Self::new(id, Pass { offloaded: Some(tag), ..Pass::trusted(leg, VideoRate::MOST, homes) })
     }
 
     pub fn of_webrtc(parts: &Parts, id: AccessId, claims: IceClaims) -> Self {
@@ -76,24 +71,7 @@ impl ClientSession {
         let video_limit = video_limit.min(VideoRate::MOST);
         let is_stray = !parts.view.directory.is_near(homes[0], leg.call, parts.view.me);
         let (guessed_home, cell) = (homes[0], None);
-        Self::new(
-            id,
-            Pass {
-                leg,
-                video_limit,
-                homes,
-                guessed_home,
-                cell,
-                expires,
-                user: None,
-                is_stray,
-                offloaded: None,
-            },
-        )
-    }
-
-    pub fn is_offloaded(&self) -> bool {
-        self.pass.offloaded.is_some()
+        Self::new(id, Pass { leg, video_limit, homes, guessed_home, cell, expires, user: None, is_stray })
     }
 
     pub fn new(id: AccessId, pass: Pass) -> Self {
@@ -173,7 +151,7 @@ impl ClientSession {
         if let Some(leg) = cx.webrtc.legs.remove(&self.id) {
             cx.webrtc.agent.close(leg);
             cx.neighbours.endpoint.release(self.id);
-        } else if self.is_offloaded() || cx.out.embedded.sessions.remove(&self.id).is_some() {
+        } else if cx.out.embedded.sessions.remove(&self.id).is_some() {
             cx.neighbours.endpoint.release(self.id);
         } else {
             cx.out.messages.push_back(Message::Close(self.id));
@@ -303,7 +281,7 @@ impl ClientSession {
     fn detach(&mut self, cx: &mut Context, ending: Ending) {
         if let Some(mut call_leg) = self.call_leg.take() {
             self.overheard = call_leg.contact.peer.map(Box::new);
-            if ending != Ending::Vanished && !self.is_offloaded() {
+            if ending != Ending::Vanished {
                 call_leg.hand_over(cx);
             }
             call_leg.end(cx, ending);
@@ -334,9 +312,7 @@ impl ClientSession {
         if self.alarm <= cx.now || next < self.alarm {
             self.alarm = next;
         }
-        if let Some(tag) = self.pass.offloaded {
-            call_leg.give_orders(cx, tag);
-        } else if let Some(state) = call_leg.news(cx) {
+        if let Some(state) = call_leg.news(cx) {
             self.tell(cx, state);
         }
     }

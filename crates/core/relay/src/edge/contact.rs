@@ -132,7 +132,7 @@ impl CallLeg {
             Some(Location { edge, .. }) if edge.site == home => self.contact.tries == 2,
             _ => self.contact.tries == 1,
         };
-        if is_time && self.pass.offloaded.is_none() && !self.pass.is_stray {
+        if is_time && !self.pass.is_stray {
             let others = cx.view.directory.edges_for(home, self.pass.leg.call);
             relays.extend(others.filter(|relay| !relays.contains(relay)).collect::<Vec<_>>());
         }
@@ -195,18 +195,20 @@ impl CallLeg {
         access.map_or(Span::ZERO, |trunk| trunk.rtt / 2)
     }
 
+    /// Whether packets from the other party are overdue. Embedded parties send none to keep in touch.
     fn is_starved(&self, cx: &Context) -> bool {
         let expects_packets = self.route_state.is_some() || self.stage == Stage::HungUp;
         expects_packets
-            && self.pass.offloaded.is_none()
-            && cx.ports.get(&self.pass.leg).is_some_and(|port| cx.now >= port.last_packet + STARVED)
+            && cx
+                .ports
+                .get(&self.pass.leg)
+                .is_some_and(|port| !port.is_embedded && cx.now >= port.last_packet + STARVED)
     }
 
     fn is_present(&self, cx: &Context) -> bool {
         let access = cx.neighbours.endpoint.quality(Peer::Access(self.id));
         let answers = |trunk: Quality| cx.now < trunk.heard + PRESENT && cx.now - trunk.silent_since < STALL;
-        self.pass.offloaded.is_some()
-            || cx.out.embedded.sessions.contains_key(&self.id)
+        cx.out.embedded.sessions.contains_key(&self.id)
             || access.is_some_and(answers)
             || cx.webrtc.agent.round_trip(cx.now, self.pass.leg).is_some()
     }

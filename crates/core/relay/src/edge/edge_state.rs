@@ -1,6 +1,6 @@
 //! The state that all legs at one edge share, and the context that a leg is given when it runs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use routing::LocalReservations;
 use rustc_hash::FxHashMap;
@@ -10,7 +10,6 @@ use super::policer::Allowance;
 use super::request_window::RequestWindow;
 use super::shortages::Shortages;
 use super::ticket::TicketSealer;
-use crate::Orders;
 use crate::ice_agent::WebRtc;
 use crate::links::Links;
 use crate::load::Load;
@@ -35,7 +34,6 @@ pub(super) struct EdgeState {
     pub window: RequestWindow,
     /// The rate limit on start-up copies: when the next leg may have them, if no burst were allowed.
     pub next_startup_copies: Instant,
-    pub orders: VecDeque<Orders>,
 }
 
 impl EdgeState {
@@ -52,7 +50,6 @@ impl EdgeState {
             is_draining: false,
             window: RequestWindow::default(),
             next_startup_copies: now,
-            orders: VecDeque::new(),
         }
     }
 

@@ -14,8 +14,8 @@ impl Edge {
     pub fn on_embedded(&mut self, now: Instant, parts: &mut Parts, envelope: Envelope<ToEdge>) {
         let Envelope { worker, leg, message } = envelope;
         match (message, session_of(parts, leg)) {
-            (ToEdge::Join { video_limit, peer_home }, _) => {
-                let (id, homes) = (parts.neighbours.endpoint.reserve(), [parts.view.me.site, peer_home]);
+            (ToEdge::Join { video_limit, homes }, _) => {
+                let id = parts.neighbours.endpoint.reserve();
                 parts.out.embedded.sessions.insert(id, (worker, leg));
                 self.register(now, parts, ClientSession::new(id, Pass::trusted(leg, video_limit, homes)));
                 self.on_proof(now, parts, id);

@@ -13,7 +13,6 @@
 //! - `balance`: moving callers to a sibling that has less load
 //! - `remote_access`: bandwidth for a caller that is attached away from its home site
 //! - `fallback_site`: where a caller should go if its site goes dark
-//! - `offloaded`: legs whose media is carried by other means
 //! - `webrtc`: legs of stock WebRTC clients
 //! - `embedded`: legs of the relay's own TURN server
 //! - `standby_watch`: telling callers that their edge has failed
@@ -29,7 +28,6 @@ mod embedded;
 mod failover;
 mod fallback_site;
 mod leg_state;
-mod offloaded;
 mod pass;
 mod policer;
 mod rate;
@@ -57,7 +55,7 @@ pub(crate) use self::leg_state::LegState;
 use crate::parts::Parts;
 use crate::signal::Signal;
 use crate::switch::Port;
-use crate::{CallStatus, Ending, Notice, TICK};
+use crate::{CallStatus, Dispatch, Ending, Notice, TICK};
 
 /// The most legs that run in one batch, so that moving 40,000 calls does not delay their media.
 const BATCH: usize = 32;
@@ -262,7 +260,6 @@ impl Edge {
         Context::new(now, parts, &mut self.edge_state).report_load();
         self.edge_state.shortages.forget(now);
         self.edge_state.window.follow(&parts.view.directory);
-        self.edge_state.orders.shrink_to_fit();
         self.edge_state.debts.retain(|_, allowance| allowance.is_in_debt(now));
         // Each tick also looks at a different share of the sessions.
         for client in self.clients.iter_mut().skip(phase as usize).step_by(phases as usize).flatten() {
@@ -297,6 +294,20 @@ impl Edge {
     /// The number of callers whose standby this relay is.
     pub fn standby_count(&self) -> u64 {
         self.clients.iter().flatten().filter(|client| client.call_leg.is_none()).count() as u64
+    }
+
+    /// Where the media of an admitted `leg` goes.
+    pub fn dispatch(&self, parts: &Parts, leg: Leg) -> Option<Dispatch> {
+        let call_leg = self.clients.get(parts.ports.get(&leg)?.id.slot())?.as_ref()?.call_leg.as_ref()?;
+        let (route_state, far) = call_leg.route_state.zip(call_leg.contact.peer)?;
+        Some(Dispatch {
+            route: route_state.route,
+            far_edge: far.location.edge,
+            is_reserved: route_state.is_reserved,
+            video: call_leg.allowed_video().video,
+            far_video: call_leg.rates.far,
+            is_audio_doubled: route_state.is_audio_doubled,
+        })
     }
 
     pub fn describe_all(&self, now: Instant, parts: &Parts) -> impl Iterator<Item = CallStatus> {

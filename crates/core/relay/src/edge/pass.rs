@@ -20,8 +20,6 @@ pub(super) struct Pass {
     /// The caller's credential should not name this relay. One token can be shown at every edge in the world, so here
     /// it can't start a call or reserve bandwidth, and a call that moves here is carried as best effort.
     pub is_stray: bool,
-    /// The shell's tag, if the leg is offloaded.
-    pub offloaded: Option<u32>,
 }
 
 impl Pass {
@@ -36,7 +34,6 @@ impl Pass {
             expires: u64::MAX,
             user: None,
             is_stray: false,
-            offloaded: None,
         }
     }
 

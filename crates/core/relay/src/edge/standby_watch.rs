@@ -35,12 +35,7 @@ impl Edge {
         }
         self.reported = now;
         parts.neighbours.endpoint.excuse_loss(now + FAILING_FOR);
-        for client in self
-            .clients
-            .iter_mut()
-            .flatten()
-            .filter(|client| client.call_leg.is_some() && !client.is_offloaded())
-        {
+        for client in self.clients.iter_mut().flatten().filter(|client| client.call_leg.is_some()) {
             (client.alarm, client.owes_report) = (now, true);
             self.alarms.push(Reverse((now, client.id)));
         }

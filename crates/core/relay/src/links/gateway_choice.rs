@@ -58,12 +58,13 @@ impl Link {
         choice.until = choice.siblings.iter().map(given_up).fold(choice.until, Ord::min);
     }
 
-    /// The gateway at this site, other than `me`, for a flow.
+    /// The gateway at this site, other than `me`, for a flow. A gateway asks only when it has no trunk over the link,
+    /// and then neither has the rest of its crew.
     pub fn near_gateway(&self, flow: u64, me: RelayId) -> Option<RelayId> {
         let near = &self.choice.near;
-        (0..near.len().min(2))
+        (0..near.len())
             .map(|step| near[(flow as usize + step) % near.len()])
-            .find(|&relay| relay != me)
+            .find(|&relay| relay != me && !(self.is_served && self.near.are_one_crew(me, relay)))
     }
 
     /// The far gateway to which `me` sends its padding. Each near one takes another.

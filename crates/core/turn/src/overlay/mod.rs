@@ -88,6 +88,7 @@ pub struct Overlay {
 
 /// What all pairs share.
 struct SharedState {
+    site: SiteId,
     hellos: Hellos,
     /// The pair of each call that is open.
     calls: FxHashMap<Leg, PairId>,
@@ -108,6 +109,7 @@ struct Context<'a> {
 impl Overlay {
     pub fn new(settings: &Settings, own: IpAddr, commons: Arc<Commons>, seed: [u8; 32]) -> Self {
         let shared = SharedState {
+            site: settings.relay.site,
             hellos: Hellos::new(own, &settings.fleet_secrets),
             calls: FxHashMap::default(),
             most_calls: most_calls(settings),

@@ -134,7 +134,10 @@ impl Pair {
             Some(Box::new(Call { epoch, is_admitted: false, heard: cx.now, video, deframer, _permit }));
         cx.shared.calls.insert(self.leg, (self.near.port, self.far.address));
         self.decide(cx, Verdict::Pending);
-        self.tell_edge(cx, ToEdge::Join { video_limit: VideoRate::USUAL, peer_home: self.far.site });
+        self.tell_edge(
+            cx,
+            ToEdge::Join { video_limit: VideoRate::USUAL, homes: [cx.shared.site, self.far.site] },
+        );
         self.attach(cx, false);
         self.alarm = cx.now;
     }

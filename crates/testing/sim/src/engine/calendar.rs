@@ -95,6 +95,11 @@ impl Sack {
         }
     }
 
+    /// When each datagram arrived, oldest first.
+    pub fn arrivals(&self) -> impl Iterator<Item = Tick> {
+        self.entries.iter().map(|entry| entry.envelope.at)
+    }
+
     /// Moves everything to the end of `other`.
     pub fn pour_into(&mut self, other: &mut Self) {
         let base = other.bytes.len() as u32;

@@ -3,13 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use relay::{Forwarding, Offload};
+use relay::{BUSY_EVERY, Forwarding, Offload};
 use routing::{Gateways, Offered};
 use scenario::Scenario;
 use serde::{Deserialize, Serialize};
 use wire::{Directory, Header, Instant, Path, Rate, SiteId, Span};
 
-use super::{Ground, Word};
+use super::{Ground, Word, prices};
 
 /// Gateways are polled for this long after any sign of trouble on their link.
 const WATCH: Span = Span::from_secs(1);
@@ -67,8 +67,10 @@ pub(super) struct Channel {
 /// All the rates at one site.
 pub struct Currents {
     pub(super) channels: Vec<Channel>,
-    /// By relay: what it sends as an edge.
-    edges: Vec<i64>,
+    /// By relay: what it sends as an edge, and the microseconds of processor time that this takes in each second.
+    edges: Vec<(i64, i64)>,
+    /// By relay: the processor time that all its rates took in each second, at the last tally.
+    media: Vec<Span>,
     /// What the sites beyond have yet to be told.
     ripples: BTreeMap<(SiteId, Current), i64>,
     watched: Vec<SiteId>,
@@ -100,7 +102,8 @@ impl Currents {
         };
         Self {
             channels: scenario.world.ids().map(channel).collect(),
-            edges: vec![0; scenario.world.site(site).relays.into()],
+            edges: vec![(0, 0); scenario.world.site(site).relays.into()],
+            media: vec![Span::ZERO; scenario.world.site(site).relays.into()],
             ripples: BTreeMap::new(),
             watched: Vec::new(),
             changed: Vec::new(),
@@ -114,9 +117,10 @@ impl Currents {
         self.channels[site.index()].delay
     }
 
-    /// Adds to what an edge sends.
-    pub(super) fn load_edge(&mut self, edge: u8, kbps: i64) {
-        self.edges[usize::from(edge)] += kbps;
+    /// Adds to what an edge sends, and to the processor time that it takes in each second.
+    pub(super) fn load_edge(&mut self, edge: u8, kbps: i64, micros: i64) {
+        let load = &mut self.edges[usize::from(edge)];
+        *load = (load.0 + kbps, load.1 + micros);
     }
 
     /// Adds to what passes, both ways and by no gateway, between this site and callers at `home`.
@@ -197,6 +201,17 @@ impl Currents {
                 forwardings.push(relay.map_or(strand.forwarding, |(relay, now)| relay.forwarding(now, far)));
             }
             if !channel.strands.iter().map(|strand| &strand.forwarding).eq(&forwardings) {
+                // A gateway that begins to doubt its link sends again all that has not been acknowledged.
+                for (strand, _) in channel
+                    .strands
+                    .iter()
+                    .zip(&forwardings)
+                    .filter(|(old, new)| new.round && !old.forwarding.round)
+                {
+                    let unanswered = channel.delay * 2 + prices::UNNOTICED;
+                    let work = prices::of_replay(prices::in_transit(strand.offered[0]), unanswered);
+                    ground.machines[usize::from(strand.gateway)].work(ground.now, work);
+                }
                 let strand = |(old, forwarding): (&Strand, _)| Strand {
                     forwarding,
                     offered: [0; 2],
@@ -226,7 +241,7 @@ impl Currents {
 
     /// Brings the relays' own queues up to date, and has the network count what has passed.
     pub(super) fn tally(&mut self, ground: &mut Ground) {
-        let mut ports: Vec<_> = self.edges.iter().copied().map(rate).collect();
+        let mut ports: Vec<_> = self.edges.iter().map(|&(kbps, _)| rate(kbps)).collect();
         let from_callers = ports.iter().copied().sum::<Rate>() / 2;
         // Where all relays are gateways, no packet takes a hop inside the site.
         let mut links = self.channels.iter().filter(|channel| !channel.gateways.ranked.is_empty());
@@ -240,8 +255,23 @@ impl Currents {
             channel.strands.iter().for_each(|it| ports[usize::from(it.gateway)] += it.sent + passed_on);
         }
         ground.net.tally(ground.now, &ports, from_callers);
+        self.charge(ground, &ports);
         for far in self.sites().filter(|&far| ground.net.backlog(ground.now, far) >= BACKLOG) {
             self.watch(ground.now, far);
+        }
+    }
+
+    /// Takes the processor time of each relay, which sends what its `ports` say. What it sends beyond its own callers'
+    /// media is transit. A rise is charged with a replay, whether or not a failure caused it.
+    fn charge(&mut self, ground: &mut Ground, ports: &[Rate]) {
+        let is_time_to_tell = ground.now.0.is_multiple_of(BUSY_EVERY.0);
+        for (index, machine) in ground.machines.iter_mut().enumerate() {
+            let (own_kbps, own_micros) = self.edges[index];
+            let media =
+                Span(own_micros as u64) + prices::in_transit((ports[index].0 / 1_000) as i64 - own_kbps);
+            let rise = media - std::mem::replace(&mut self.media[index], media);
+            machine.set_media(ground.now, media, is_time_to_tell);
+            machine.work(ground.now, prices::of_replay(rise, prices::REPLAYED));
         }
     }
 

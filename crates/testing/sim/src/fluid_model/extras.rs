@@ -6,14 +6,16 @@ use std::sync::Arc;
 
 use check::PartyRecord;
 use emulation::{Call, Dice, Fleet, Log, News, RETRY, Use};
-use relay::{Dispatch, Offloaded, Orders};
+use relay::Dispatch;
+use rustc_hash::FxHashMap;
 use scenario::Scenario;
 use serde::{Deserialize, Serialize};
-use wire::access::{Epoch, Ticket, VideoRequest, VideoStatus};
+use wire::access::{Down, Epoch, State, Ticket, Up, VideoRequest, VideoStatus};
+use wire::embedded::ToEdge;
 use wire::{CallId, Instant, LIFETIME, Leg, Party, SiteId, Span, VideoRate};
 
 use super::currents::{Current, Currents};
-use super::{Ground, Word, relay};
+use super::{Ground, Word, prices, relay};
 
 /// Beyond three trips over the access leg: the wait for the standby's handshake on joining; and, when an
 /// edge fails, the wait for the next packet, for its acknowledgement, and for the margin.
@@ -22,6 +24,9 @@ const NOTICING: [Span; 2] = [Span::from_millis(45), Span::from_millis(70)];
 
 /// A caller probes its standby each second, and gives it half a second of grace.
 const NOTICING_STANDBY: [Span; 2] = [Span::from_millis(600), Span::from_millis(1_600)];
+
+/// An admitted caller that lacks a standby dials one after this long.
+const REDIALLING: [Span; 2] = [Span::from_millis(150), Span::from_millis(1_000)];
 
 /// One party. There are millions, so it is kept small.
 #[derive(Serialize, Deserialize)]
@@ -54,6 +59,7 @@ enum Chore {
     Attach,
     HangUp,
     RequestVideo,
+    DialStandby,
 }
 
 /// The parties whose edges are at one site.
@@ -63,6 +69,7 @@ pub struct Extras {
     /// When sending stops.
     pub end: Instant,
     pub(super) placements: Vec<Option<Extra>>,
+    by_leg: FxHashMap<Leg, u32>,
     free: Vec<u32>,
     expected: VecDeque<(Call, Party)>,
     /// Each names a slot, and the call that it was for.
@@ -112,7 +119,7 @@ impl Extra {
         let (Some(dispatch), Some(edge)) = (self.dispatch, self.edge) else { return };
         let kbps = |video: VideoRate| sign * (video.wire_rate().0 / 1_000) as i64;
         let (incoming, audio) = (kbps(dispatch.far_video), kbps(VideoRate::NONE));
-        let video = kbps(dispatch.video.allowed.video) - audio;
+        let video = kbps(dispatch.video) - audio;
         let spare = if dispatch.is_reserved { 0 } else { video };
 
         let (path, backup, hash_bucket) =
@@ -124,19 +131,35 @@ impl Extra {
             currents.pour(ground, Current { path, backup: None, spare: true, ..current }, audio);
         }
         // Its edge sends what it says to a gateway, and what the other party says to it.
-        currents.load_edge(edge, audio + video + incoming);
+        let work = prices::at_edge(dispatch.video) + prices::at_edge(dispatch.far_video);
+        currents.load_edge(edge, audio + video + incoming, sign * work.0 as i64);
         let home = self.homes[self.leg.party as usize];
         if home != ground.site {
             currents.load_visitor(ground.site, home, incoming);
         }
     }
 
+    fn tell(&self, ground: &mut Ground, message: ToEdge) {
+        let (Some(edge), now) = (self.edge, ground.now) else { return };
+        ground.stir(edge).signal(now, self.leg, message);
+    }
+
+    fn attachment(&mut self, site: SiteId, hung_up: bool) -> ToEdge {
+        self.epoch.moves += 1;
+        ToEdge::Signal(Up::Attach {
+            epoch: self.epoch,
+            standby: self.standby.map(|index| relay(site, index)),
+            ticket: self.ticket.as_ref().map(|ticket| Ticket(ticket.to_vec())),
+            hung_up,
+            last_mile: None,
+            video: self.request,
+        })
+    }
+
     fn leave_edge(&mut self, ground: &mut Ground, currents: &mut Currents) {
         self.redirect(ground, currents, None);
-        if let Some(edge) = self.edge.take() {
-            let now = ground.now;
-            ground.stir(edge).detach(now, self.leg);
-        }
+        self.tell(ground, ToEdge::Signal(Up::Leave));
+        self.edge = None;
     }
 }
 
@@ -146,6 +169,7 @@ impl Extras {
             log: Log::default(),
             end: Instant::NEVER,
             placements: Vec::new(),
+            by_leg: FxHashMap::default(),
             free: Vec::new(),
             expected: VecDeque::new(),
             chores: BinaryHeap::new(),
@@ -192,13 +216,19 @@ impl Extras {
             self.chores.peek().filter(|next| next.0.0 <= now)
         {
             self.chores.pop();
-            if self.placements[placement as usize].as_ref().is_none_or(|extra| extra.number != number) {
+            let Some(extra) = self.placements[placement as usize].as_mut().filter(|it| it.number == number)
+            else {
                 continue;
-            }
+            };
             match chore {
                 Chore::Attach => self.attach(ground, placement, serving, currents),
                 Chore::RequestVideo => self.request_video(ground, placement, serving, currents),
+                Chore::DialStandby => {
+                    extra.standby.into_iter().for_each(|it| ground.machines[usize::from(it)].shake_hands(now))
+                }
                 Chore::HangUp => {
+                    let goodbye = extra.attachment(ground.site, true);
+                    extra.tell(ground, goodbye);
                     self.remove_party(ground, placement, currents)
                         .write(&mut self.log, |party_record| party_record.hung_up(now));
                     self.log.news.push(News::Ended(number, now));
@@ -223,6 +253,7 @@ impl Extras {
         if extra.next_request < self.end {
             self.chores.push(Reverse((extra.next_request, placement, extra.number, Chore::RequestVideo)));
         }
+        self.by_leg.insert(extra.leg, placement);
         self.placements[placement as usize] = Some(extra);
     }
 
@@ -244,27 +275,60 @@ impl Extras {
         }
     }
 
-    pub(super) fn obey(&mut self, ground: &mut Ground, edge: u8, orders: Orders, currents: &mut Currents) {
-        let Orders { tag: placement, leg, outcome } = orders;
-        let is_meant = |extra: &&mut Extra| (extra.leg, extra.edge) == (leg, Some(edge));
+    /// Gives a party a signal from its `edge`.
+    pub(super) fn obey(
+        &mut self,
+        ground: &mut Ground,
+        edge: u8,
+        (leg, signal): (Leg, Down),
+        serving: &[bool],
+        currents: &mut Currents,
+    ) {
+        let Some(&placement) = self.by_leg.get(&leg) else { return };
+        let is_meant = |extra: &&mut Extra| extra.edge == Some(edge);
         let Some(extra) = self.placements[placement as usize].as_mut().filter(is_meant) else { return };
         let (heard, number) = (ground.now + self.access, extra.number);
-        let Ok((dispatch, Ticket(ticket))) = outcome else {
-            self.remove_party(ground, placement, currents)
-                .write(&mut self.log, |party_record| party_record.refused(heard));
-            return self.log.news.push(News::Refused(number, heard));
-        };
+        match signal {
+            Down::Status { state: State::Admitted { ticket, video, .. }, .. } => {
+                let relay = ground.machines[usize::from(edge)].running(ground.now);
+                if let Some(dispatch) = relay.and_then(|(relay, _)| relay.dispatch(leg)) {
+                    self.follow_status(ground, placement, (dispatch, ticket, video), currents);
+                }
+            }
+            Down::Status { state: State::Refused(_), .. } => {
+                self.remove_party(ground, placement, currents)
+                    .write(&mut self.log, |party_record| party_record.refused(heard));
+                self.log.news.push(News::Refused(number, heard));
+            }
+            Down::Prefer(sibling) if serving[usize::from(sibling.index)] => {
+                extra.leave_edge(ground, currents);
+                extra.standby = Some(sibling.index);
+                self.attach(ground, placement, serving, currents);
+            }
+            _ => {}
+        }
+    }
+
+    fn follow_status(
+        &mut self,
+        ground: &mut Ground,
+        placement: u32,
+        (dispatch, Ticket(ticket), video): (Dispatch, Ticket, VideoStatus),
+        currents: &mut Currents,
+    ) {
+        let Some(extra) = &mut self.placements[placement as usize] else { return };
+        let (heard, number, leg) = (ground.now + self.access, extra.number, extra.leg);
         let is_new = extra.ticket.replace(ticket.as_slice().into()).is_none();
-        let path = dispatch.route.primary;
+        let (path, edge) = (dispatch.route.primary, extra.edge.map(|edge| relay(ground.site, edge)));
         if extra.dispatch.is_none_or(|before| before.route.primary != path) {
             extra.write(&mut self.log, |party_record| {
                 if is_new {
                     party_record.admitted(heard);
                 }
-                party_record.route(heard, Some(relay(ground.site, edge)), path.sites());
+                party_record.route(heard, edge, path.sites());
             });
         }
-        let wait = match extra.take_answer(dispatch.video) {
+        let wait = match extra.take_answer(video) {
             Some(is_granted) => {
                 extra.write(&mut self.log, |party_record| party_record.upgrade(heard, is_granted));
                 (!is_granted).then_some(RETRY)
@@ -315,14 +379,22 @@ impl Extras {
         let Some(edge) = extra.edge.or(kept_standby).or_else(|| best(None)) else {
             return self.try_next_site(ground, placement, currents);
         };
-        (extra.edge, extra.standby) = (Some(edge), best(Some(edge)));
-        extra.epoch.moves += 1;
-        let Extra { leg, request: video, epoch, .. } = *extra;
-        let homes = [leg.party, leg.party.other()].map(|party| extra.homes[party as usize]);
-        let standby = extra.standby.map(|index| relay(ground.site, index));
-        let ticket = extra.ticket.as_ref().map(|ticket| Ticket(ticket.to_vec()));
-        let caller = Offloaded { tag: placement, leg, video, homes, epoch, standby, ticket };
-        ground.stir(edge).attach(now, caller);
+        let (standby, number) = (best(Some(edge)), extra.number);
+        let has_new_standby = std::mem::replace(&mut extra.standby, standby) != standby;
+        if extra.edge.replace(edge).is_none() {
+            let homes = [extra.leg.party, extra.leg.party.other()].map(|party| extra.homes[party as usize]);
+            extra.tell(ground, ToEdge::Join { video_limit: VideoRate::MOST, homes });
+        }
+        let attachment = extra.attachment(ground.site, false);
+        extra.tell(ground, attachment);
+        if extra.ticket.is_none() && has_new_standby {
+            // The third is for its fallback relay. That is at another site, whose own callers come here.
+            let relays = [Some(edge), standby, standby].into_iter().flatten();
+            relays.for_each(|index| ground.machines[usize::from(index)].shake_hands(now));
+        } else if has_new_standby {
+            let at = now + self.after(REDIALLING);
+            self.chores.push(Reverse((at, placement, number, Chore::DialStandby)));
+        }
     }
 
     /// A party that is between two edges asks when it reaches the next.
@@ -364,6 +436,7 @@ impl Extras {
     fn remove_party(&mut self, ground: &mut Ground, placement: u32, currents: &mut Currents) -> Extra {
         let mut extra = self.placements[placement as usize].take().expect("the seat is taken");
         extra.leave_edge(ground, currents);
+        self.by_leg.remove(&extra.leg);
         self.free.push(placement);
         extra
     }

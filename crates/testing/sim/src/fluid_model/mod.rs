@@ -1,10 +1,12 @@
 //! The fluid model, for the calls that are not in the sample.
 //!
-//! Their legs are [offloaded](relay::Offloaded): the shipped code finds, admits and reroutes each one.
-//! What is modelled is the caller (`extras`), and its media, which is a rate (`currents`).
+//! Their parties are [embedded](wire::embedded): the shipped code finds, admits and reroutes each one.
+//! What is modelled is the caller (`extras`), and its media, which is a rate (`currents`). Both take
+//! processor time (`prices`).
 
 mod currents;
 mod extras;
+mod prices;
 mod trails;
 
 use std::net::SocketAddrV4;
@@ -13,6 +15,7 @@ use std::sync::Arc;
 use emulation::{Fleet, SiteNet};
 use scenario::Scenario;
 use serde::{Deserialize, Serialize};
+use wire::embedded::{self, FromEdge};
 use wire::{Instant, RelayId, SiteId, Span};
 
 use self::currents::{Current, Currents};
@@ -108,11 +111,13 @@ impl FluidModel {
         }
     }
 
-    /// Carries out the orders of a relay that has just been advanced.
+    /// Gives the parties the signals of a relay that has just been advanced.
     pub fn obey(&mut self, ground: &mut Ground, index: usize) {
-        while let Some(orders) = ground.machines[index].running(ground.now).and_then(|it| it.0.poll_orders())
-        {
-            self.extras.obey(ground, index as u8, orders, &mut self.currents);
+        let Some((relay, _)) = ground.machines[index].running(ground.now) else { return };
+        for embedded::Envelope { leg, message, .. } in relay.drain_embedded().collect::<Vec<_>>() {
+            if let FromEdge::Signal(signal) = message {
+                self.extras.obey(ground, index as u8, (leg, signal), &self.serving, &mut self.currents);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! One relay's host: it does for the shipped [`Relay`] what the daemon and the operating system do.
 
+mod cores;
 mod costs;
 mod plain;
 mod process;
@@ -11,10 +12,12 @@ use std::sync::Arc;
 
 use directory::Signed;
 use emulation::{Act, Clock, Dice, Fleet, Use};
-use relay::{Notice, Offloaded, Policy, Relay, Setup};
+use relay::{Notice, Policy, Relay, Setup};
 use scenario::{Scenario, Stalled};
-use wire::{Directory, Identity, Instant, Lane, Leg, Outbox, Rate, RelayId, SourcePort};
+use wire::embedded::{self, ToEdge};
+use wire::{Directory, Identity, Instant, Lane, Leg, Outbox, Rate, RelayId, SourcePort, Span};
 
+pub use self::cores::Cores;
 pub use self::costs::Costs;
 use self::plain::PlainHost;
 use self::process::Process;
@@ -28,8 +31,12 @@ use crate::stalls::Stalls;
 /// What a lane's socket holds before the kernel drops datagrams, as the daemon sizes it.
 const SOCKET_BUFFER: usize = 8 << 20;
 
-/// A relay has a core for control for each so much of its rate, and at least one. A real one has many more lanes.
-const RATE_PER_CORE: Rate = Rate::from_kbps(25_000_000);
+/// Unless its scenario gives it lanes, a relay has a core for each so much of its rate: about what an edge's core sends
+/// when a quarter of its calls have video.
+const RATE_PER_CORE: Rate = Rate::from_kbps(1_000_000);
+
+/// Control, and the calls that send packets, get one of those cores for each so much, and at least one.
+const RATE_PER_CONTROL_CORE: Rate = Rate::from_kbps(25_000_000);
 
 /// The wall clock when the world is switched on: the first second of 2027.
 const SWITCHED_ON: u64 = 1_798_761_600;
@@ -50,6 +57,7 @@ pub struct Machine {
     fleet: Arc<Fleet>,
     policy: Policy,
     costs: Costs,
+    cores: u64,
     dice: Dice,
     stalls: Stalls,
     process: Option<Process>,
@@ -63,11 +71,13 @@ pub struct Machine {
 impl Machine {
     /// A host that starts its relay when it is first advanced.
     pub fn new(id: RelayId, fleet: Arc<Fleet>, policy: Policy, costs: Costs, scenario: &Scenario) -> Self {
-        let dice = Dice::new(scenario.seed, Use::Clock, id.weight(0));
+        let (dice, rate) =
+            (Dice::new(scenario.seed, Use::Clock, id.weight(0)), scenario.world.site(id.site).relay_rate);
         Self {
             id,
             wall_clock_offset: 0,
             lanes: fleet.directory.lanes(id),
+            cores: scenario.world.lanes(id).map_or(rate.0.div_ceil(RATE_PER_CORE.0), u64::from),
             plain: scenario.plain.then(|| PlainHost::new(id.site, fleet.directory.clone())),
             fleet,
             policy,
@@ -115,18 +125,33 @@ impl Machine {
         self.process.as_ref().is_some_and(|process| !process.paused && !process.told_to_drain)
     }
 
-    /// An offloaded leg attaches, which costs what its message would. [`Self::advance`] must follow.
-    pub fn attach(&mut self, now: Instant, caller: Offloaded) {
-        if let Some(process) = self.process.as_mut().filter(|process| !process.paused) {
-            process.threads[0].relay.attach(process.clock.read(now), caller);
-            process.threads[0].spend(now, self.costs.datagram + self.costs.signal);
+    /// A modelled caller, which is an embedded party, sends a message. A paused relay would read it when it woke, before it could act.
+    /// [`Self::advance`] must follow.
+    pub fn signal(&mut self, now: Instant, leg: Leg, message: ToEdge) {
+        if let Some(Process { threads, clock, .. }) = &mut self.process {
+            threads[0].relay.handle_embedded(clock.read(now), embedded::Envelope { worker: 0, leg, message });
+            threads[0].cores.add(now, self.costs.datagram + self.costs.signal);
         }
     }
 
-    /// An offloaded leg has gone. A paused relay would hear of that when it woke, before it could act.
-    pub fn detach(&mut self, now: Instant, leg: Leg) {
-        if let Some(process) = &mut self.process {
-            process.threads[0].relay.detach(process.clock.read(now), leg);
+    /// A modelled caller opens a session.
+    pub fn shake_hands(&mut self, now: Instant) {
+        self.work(now, self.costs.handshake);
+    }
+
+    /// Modelled calls take so much processor time, once.
+    pub fn work(&mut self, now: Instant, work: Span) {
+        self.process.iter_mut().for_each(|process| process.threads[0].cores.add(now, work));
+    }
+
+    /// From now on they take so much in each second. If it is time, the relay is told, as the daemon would tell it.
+    pub fn set_media(&mut self, now: Instant, each_second: Span, is_time_to_tell: bool) {
+        let Some(Thread { cores, relay, .. }) = self.process.as_mut().map(|it| &mut it.threads[0]) else {
+            return;
+        };
+        cores.set_media(now, each_second);
+        if is_time_to_tell {
+            relay.note_busy(cores.busy().min(1.0));
         }
     }
 
@@ -153,6 +178,11 @@ impl Machine {
     /// What its replica has sent.
     pub fn directory_bytes(&self) -> u64 {
         self.process.iter().flat_map(|it| &it.spread).map(|it| it.replica.counters().sent_bytes).sum()
+    }
+
+    /// Its running relay's cores.
+    pub fn cores(&self) -> Option<Cores> {
+        Some(self.process.as_ref()?.threads[0].cores)
     }
 
     /// Signals or starts the relay. [`Self::advance`] must follow.
@@ -210,8 +240,8 @@ impl Machine {
     fn boot(&mut self, now: Instant, paused: bool) -> Process {
         let clock = Clock::new(now, &mut self.dice);
         let rate = self.fleet.directory.member(self.id).map_or(Rate::ZERO, |member| member.rate);
-        let cores = (rate.0 / RATE_PER_CORE.0 / u64::from(self.lanes)).max(1);
         let directory = self.directory();
+        let control_cores = (rate.0 / RATE_PER_CONTROL_CORE.0 / u64::from(self.lanes)).max(1);
         let start = |lane| {
             let setup = Setup {
                 id: self.id,
@@ -225,7 +255,7 @@ impl Machine {
             };
             let mut relay = Relay::new(clock.read(now), setup);
             relay.set_catching_up(self.disk.is_some());
-            Thread::new(now, relay, clock, self.costs, cores)
+            Thread::new(now, relay, clock, self.costs, Cores::new(self.cores), control_cores)
         };
         let threads: Vec<_> = Lane::all(self.lanes).map(start).collect();
         let spread = self

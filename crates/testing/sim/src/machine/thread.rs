@@ -7,7 +7,7 @@ use emulation::Clock;
 use relay::{Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo};
 use wire::{Instant, Outbox, Purpose, RelayId, Span};
 
-use super::{Costs, SOCKET_BUFFER};
+use super::{Cores, Costs, SOCKET_BUFFER};
 use crate::cell::{Answer, Question};
 use crate::engine::{Envelope, Sack, TICK};
 use crate::layout::Address;
@@ -28,15 +28,18 @@ pub struct Thread {
     pub draining: bool,
     /// Its neighbours' messages about the directory, for the process's replica.
     pub directory_messages: Vec<(RelayId, Vec<u8>)>,
+    /// What modelled calls take of the relay's cores.
+    pub cores: Cores,
     clock: Clock,
     /// What has come since it last ran, from the network and from the other lanes.
     socket: Sack,
     messages: Vec<LaneMessage>,
     turn_began: Option<Instant>,
     costs: Costs,
-    cores: u64,
+    /// How many of them do its other work.
+    control_cores: u64,
     busy_until: Instant,
-    /// Work that is too little to share among its cores.
+    /// Work that is too little to share among those cores.
     owed: Span,
     /// Its questions to stores that have not been answered, and how many it has put.
     asked: BTreeMap<u64, ReplyTo>,
@@ -44,8 +47,15 @@ pub struct Thread {
 }
 
 impl Thread {
-    /// A lane that starts `now`, and has the time of so many `cores`.
-    pub fn new(now: Instant, relay: Relay, clock: Clock, costs: Costs, cores: u64) -> Self {
+    /// A lane that starts `now`.
+    pub fn new(
+        now: Instant,
+        relay: Relay,
+        clock: Clock,
+        costs: Costs,
+        cores: Cores,
+        control_cores: u64,
+    ) -> Self {
         Self {
             relay,
             wakes: now,
@@ -57,6 +67,7 @@ impl Thread {
             turn_began: None,
             costs,
             cores,
+            control_cores,
             busy_until: now,
             owed: Span::ZERO,
             asked: BTreeMap::new(),
@@ -80,9 +91,9 @@ impl Thread {
     }
 
     pub fn spend(&mut self, now: Instant, time: Span) {
-        self.owed += time;
-        let whole = self.owed / self.cores;
-        self.owed -= whole * self.cores;
+        self.owed += self.cores.stretch(time);
+        let whole = self.owed / self.control_cores;
+        self.owed -= whole * self.control_cores;
         self.busy_until = self.busy_until.max(now) + whole;
     }
 
@@ -119,7 +130,9 @@ impl Thread {
                 Event::Directory(from, message) => self.directory_messages.push((from, message)),
             }
         }
-        if self.socket.is_empty() { self.clock.when(self.relay.deadline()) } else { self.busy_until }
+        let next_read =
+            self.socket.arrivals().next().map(|at| self.busy_until.max(at.time() + self.cores.wait(now)));
+        self.clock.when(self.relay.deadline()).min(next_read.unwrap_or(Instant::NEVER))
     }
 
     /// Reads the other lanes' messages, and then its socket. Says whether it will read more before it does anything else.
@@ -128,15 +141,21 @@ impl Thread {
             self.relay.handle_lane_message(self.clock.read(now), message);
             self.spend(now, self.costs.signal);
         }
-        let most = if self.costs.is_starved { BATCH } else { usize::MAX };
+        let (batch, wait) = (if self.costs.is_starved { BATCH } else { usize::MAX }, self.cores.wait(now));
+        let most = self
+            .socket
+            .arrivals()
+            .take(batch)
+            .take_while(|at| wait < TICK || at.time() + wait <= now)
+            .count();
         let mut socket = std::mem::take(&mut self.socket);
         socket.drain_oldest(most, |envelope, datagram| self.take_in(now, envelope, datagram));
         self.socket = socket;
         if self.socket.is_empty() {
             self.socket.trim(USUAL_BATCH);
-        } else if now < *self.turn_began.get_or_insert(now) + MAX_READ_TIME {
+        } else if most == batch && now < *self.turn_began.get_or_insert(now) + MAX_READ_TIME {
             return true;
-        } else {
+        } else if most == batch || wait >= MAX_READ_TIME {
             self.relay.note_backlog(self.clock.read(now));
         }
         self.turn_began = None;

@@ -61,3 +61,10 @@ fn a_link_that_has_grown_quicker_says_so_even_while_it_sheds_calls() {
     let report = run(include_str!("quicker-while-congested.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
+
+/// The two gateways of a crew that had lost its far crew passed each packet back and forth, and then dropped it.
+#[test]
+fn a_crew_with_no_trunk_left_passes_its_packets_to_another() {
+    let report = run(include_str!("a-whole-crew-dies.toml"));
+    assert!(report.get("gap_ms.max").unwrap().as_f64().unwrap() < 200.0, "{report}");
+}
