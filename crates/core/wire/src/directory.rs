@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use crate::{CallId, CellId, Claims, Denied, Identity, PublicKey, Rate, RelayId, SiteId, TokenError};
 
@@ -54,8 +54,10 @@ pub struct Site {
 /// A relay, as the others know it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
-    /// The address that it advertises. Other relays use no other.
+    /// The address that it advertises, to clients and to other sites.
     pub address: SocketAddr,
+    /// Its address on its site's own network, with the same ports. Siblings that both have one use it between them.
+    pub private: Option<IpAddr>,
     /// How many [lanes](crate::Lane) it runs: one for each core. They listen at consecutive ports, from that of `address`.
     pub lanes: u8,
     /// A second address for clients, with the same ports.
@@ -94,6 +96,7 @@ impl Member {
         let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
         Self {
             address,
+            private: None,
             lanes: 1,
             ipv6: None,
             tcp_port: None,
@@ -135,6 +138,14 @@ impl Directory {
     /// The entry for `relay`.
     pub fn member(&self, relay: RelayId) -> Option<&Member> {
         self.sites.get(&relay.site)?.relays.get(&relay.index)
+    }
+
+    /// Where the relay `from` sends to reach this `lane` of the relay `to`.
+    pub fn trunk_address(&self, from: RelayId, to: RelayId, lane: u8) -> Option<SocketAddr> {
+        let member = self.member(to)?;
+        let public = member.lane_address(lane);
+        let shares_network = from.site == to.site && self.member(from).is_some_and(|it| it.private.is_some());
+        Some(member.private.filter(|_| shares_network).map_or(public, |ip| (ip, public.port()).into()))
     }
 
     /// How many lanes `relay` runs. One that is not listed counts as having one.

@@ -128,6 +128,14 @@ impl Settings {
             let remedy = "give a fixed port, with room above it for each lane";
             return Err(document.problem("listen", "the lanes can't listen here", remedy));
         }
+        if self.member().private.is_some_and(|ip| ip != listen.ip() && !listen.ip().is_unspecified()) {
+            let what = "the directory gives this relay a `private` address, at which it would not listen";
+            return Err(document.problem(
+                "listen",
+                what,
+                "listen at 0.0.0.0 or [::], which serve every address",
+            ));
+        }
         if self.member().ipv6.is_some() && listen.ip() != Ipv6Addr::UNSPECIFIED {
             let what = "the directory gives this relay an `ipv6` address, at which it would not listen";
             return Err(document.problem("listen", what, "listen at [::], which serves both families"));

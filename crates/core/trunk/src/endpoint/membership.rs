@@ -39,8 +39,8 @@ impl Membership {
 
     /// The address of a lane of another relay, if it [faces](Self::facing) this one.
     pub(super) fn address(&self, LaneId { relay, lane }: LaneId) -> Option<SocketAddr> {
-        let member = self.directory.member(relay).filter(|_| self.facing(relay).any(|it| it == lane))?;
-        Some(member.lane_address(lane.index()))
+        self.facing(relay).find(|&it| it == lane)?;
+        self.directory.trunk_address(self.me, relay, lane.index())
     }
 
     /// The time between probes on a healthy, idle trunk to a `far` lane, if it is `idle_probe` between the first lanes.
@@ -91,7 +91,7 @@ impl Endpoint {
     /// lanes, and follows new addresses.
     pub fn set_directory(&mut self, now: Instant, directory: Arc<Directory>) {
         let Some(own) = &mut self.relay else { return };
-        let old = std::mem::replace(&mut own.directory, directory.clone());
+        let (me, old) = (own.me, std::mem::replace(&mut own.directory, directory.clone()));
         self.responder.offers.retain(|_, offer| match offer.peer {
             Peer::Relay(id) => old.member(id) == directory.member(id),
             Peer::Access(_) => true,
@@ -102,9 +102,10 @@ impl Endpoint {
             };
             let trunk = &mut self.trunks[slot];
             let same = (trunk.target.map(|(_, key)| key), trunk.lane.count());
-            match directory.member(id).filter(|member| (Some(member.exchange_key), member.lanes) == same) {
-                Some(member) => {
-                    let address = member.lane_address(trunk.lane.index());
+            let member =
+                directory.member(id).filter(|member| (Some(member.exchange_key), member.lanes) == same);
+            match member.zip(directory.trunk_address(me, id, trunk.lane.index())) {
+                Some((member, address)) => {
                     trunk.target = Some((address, member.exchange_key));
                     trunk.session.iter_mut().for_each(|session| session.address = address);
                 }

@@ -170,3 +170,26 @@ fn an_edge_changes_its_number_of_lanes_without_loss_and_then_uses_them_all() {
     assert_eq!(new_calls.map(|call| call.finish().lost), [0; 4]);
     assert_eq!(call.finish().lost, 0);
 }
+
+/// Nothing listens at the relays' public addresses here, so they can find each other only on the private ones.
+#[test]
+fn siblings_move_to_the_private_addresses_that_they_are_given() {
+    let mut fleet = Deployment::plan(&["london", "london"], ipv4, "");
+    let private = [ipv4(), ipv4()];
+    for (name, address) in fleet.names().iter().zip(private) {
+        fleet.configure(name, |config| config.listen = address);
+        fleet.spawn(name);
+    }
+    let trunks = |name| fleet.admin(name).status().map(|report| report.status.trunks).unwrap_or_default();
+    eventually("both run", || !trunks("london/0").is_empty() && !trunks("london/1").is_empty());
+    assert_eq!(trunks("london/0")[0].health, "down");
+
+    let hosts = fleet.folder.path().join("hosts");
+    let before = fs::read_to_string(&hosts).unwrap();
+    let lines =
+        before.lines().zip(private).map(|(line, address)| format!("{line} private={}\n", address.ip()));
+    fs::write(hosts, lines.collect::<String>()).unwrap();
+    fleet.run("fleet hosts");
+    fleet.names().iter().for_each(|name| drop(fleet.run(&format!("publish --to {}", fleet.url(name)))));
+    eventually("they hear each other", || trunks("london/0")[0].health == "good");
+}

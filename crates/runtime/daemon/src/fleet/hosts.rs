@@ -1,6 +1,6 @@
 //! The plain list of hosts:
-//! `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]` on each line.
-//! A host that has joined also has `keys=EXCHANGE,SIGNING`.
+//! `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [private=ADDRESS] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]`
+//! on each line. A host that has joined also has `keys=EXCHANGE,SIGNING`.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
@@ -13,10 +13,11 @@ use crate::document::Document;
 /// The usual port of a relay's first lane.
 pub(super) const RELAY_PORT: u16 = 7400;
 
-pub(super) const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]";
+pub(super) const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [private=ADDRESS] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]";
 
 pub(super) struct Host {
     pub address: SocketAddr,
+    pub private: Option<IpAddr>,
     pub ipv6: Option<Ipv6Addr>,
     pub tcp_port: Option<u16>,
     pub web: Option<String>,
@@ -76,6 +77,7 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
     }
     let mut host = Host {
         address: resolve(host)?,
+        private: None,
         ipv6: None,
         tcp_port: None,
         web: None,
@@ -99,6 +101,7 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
             Some(("ipv6", ip)) if host.address.is_ipv4() => {
                 host.ipv6 = Some(ip.parse().map_err(|_| wrong())?)
             }
+            Some(("private", ip)) => host.private = Some(ip.parse().map_err(|_| wrong())?),
             Some(("lanes", lanes)) => host.lanes = Some(lanes.parse().map_err(|_| wrong())?),
             Some(("tcp", port)) => host.tcp_port = Some(port.parse().map_err(|_| wrong())?),
             Some(("web", url)) => host.web = Some(url.into()),
@@ -136,7 +139,7 @@ pub(super) fn resolve(host: &str) -> Result<SocketAddr, String> {
 pub(super) fn local_ip(host: &Host) -> IpAddr {
     match host.address.ip() {
         _ if host.ipv6.is_some() => Ipv6Addr::UNSPECIFIED.into(),
-        ip if ip.is_loopback() => ip,
+        ip if ip.is_loopback() && host.private.is_none() => ip,
         IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
         IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
     }

@@ -141,7 +141,7 @@ fn add_relays<'a>(
         };
         [member.exchange_key, member.signing_key] =
             host.keys.unwrap_or([member.exchange_key, member.signing_key]);
-        (member.ipv6, member.tcp_port) = (host.ipv6, host.tcp_port);
+        (member.private, member.ipv6, member.tcp_port) = (host.private, host.ipv6, host.tcp_port);
         member.web.clone_from(&host.web);
         member.lanes = host.lanes.or(options.lanes).unwrap_or(member.lanes);
         member.rate = host.rate.or(options.relay_rate).unwrap_or(member.rate);

@@ -135,7 +135,10 @@ impl Reader<'_> {
             );
         }
         self.claim_ports(key, id, address, lanes)?;
-        let format::Relay { ipv6, tcp_port, .. } = *relay;
+        let format::Relay { private, ipv6, tcp_port, .. } = *relay;
+        private
+            .iter()
+            .try_for_each(|&ip| self.check_private(key, site, (ip, address.port()).into(), address, lanes))?;
         if ipv6.is_some_and(|ip| address.is_ipv6() || ip.is_unspecified() || ip.to_ipv4_mapped().is_some()) {
             let remedy = "give the relay's IPv6 address here, and its IPv4 address as `address`";
             return self.refuse(key, "ipv6", "this is no second family of address", remedy);
@@ -169,9 +172,37 @@ impl Reader<'_> {
         let rate = rate(self.document, &format!("{key}.mbps"), relay.mbps)?;
         self.entry(site).relays.insert(
             number,
-            Member { address, lanes, ipv6, tcp_port, exchange_key, signing_key, rate, packets, web },
+            Member { address, private, lanes, ipv6, tcp_port, exchange_key, signing_key, rate, packets, web },
         );
         Ok(())
+    }
+
+    /// Checks a private address. Another site may use the same one, on its own network.
+    fn check_private(
+        &self,
+        key: &str,
+        site: SiteId,
+        private: SocketAddr,
+        public: SocketAddr,
+        lanes: u8,
+    ) -> Result<(), Problem> {
+        if private.is_ipv4() != public.is_ipv4() || private.ip().is_unspecified() {
+            let remedy = "give its address on the site's own network, of the same family as `address`";
+            return self.refuse(key, "private", format!("siblings can't send to {private}"), remedy);
+        }
+        let overlaps = |other: &Member| {
+            let [first, theirs] = [private.port(), other.address.port()].map(u32::from);
+            other.private == Some(private.ip())
+                && first < theirs + u32::from(other.lanes)
+                && theirs < first + u32::from(lanes)
+        };
+        match self.directory.relays_at(site).find(|&id| self.directory.member(id).is_some_and(overlaps)) {
+            Some(other) => {
+                let what = format!("{} has this address and port too", self.directory.relay_name(other));
+                self.refuse(key, "private", what, "give each relay of a site its own")
+            }
+            None => Ok(()),
+        }
     }
 
     fn claim_ports(&mut self, key: &str, id: RelayId, address: SocketAddr, lanes: u8) -> Result<(), Problem> {

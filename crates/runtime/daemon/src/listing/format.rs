@@ -1,7 +1,7 @@
 //! The directory file's TOML format. It has names instead of ids, and Mbit/s instead of bit/s.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use wire::{CellId, PublicKey, RelayId, SiteId};
@@ -44,6 +44,7 @@ pub struct Site {
 pub struct Relay {
     pub number: u8,
     pub address: SocketAddr,
+    pub private: Option<IpAddr>,
     pub lanes: Option<u8>,
     pub ipv6: Option<Ipv6Addr>,
     pub tcp_port: Option<u16>,
@@ -78,6 +79,7 @@ impl From<&Listing> for File {
         let relay = |id: RelayId, member: &wire::Member| Relay {
             number: id.index,
             address: member.address,
+            private: member.private,
             lanes: Some(member.lanes),
             ipv6: member.ipv6,
             tcp_port: member.tcp_port,

@@ -92,3 +92,31 @@ fn a_link_may_have_a_price_and_risks_without_a_rate_of_its_own() {
     assert_eq!(Listing::read(&path).unwrap(), listing);
     assert!(parse(&text.replace("2.5", "-1")).unwrap_err().to_string().starts_with("d.toml:28: -1 is not"));
 }
+
+#[test]
+fn a_private_address_is_for_siblings_that_have_one_too() {
+    let relay = |number: u8, private: &str| {
+        let key = format!("{}{}", char::from(b'F' + number), "A".repeat(42));
+        format!(
+            "[[site.relay]]\nnumber = {number}\naddress = \"192.0.2.1{number}:7400\"\n{private}\n\
+             exchange_key = \"{key}\"\nsigning_key = \"{key}\"\nmbps = 1\n"
+        )
+    };
+    let with = |private: &str| {
+        let london = format!("lanes = 2\nprivate = \"10.0.0.1\"\n{}{}", relay(1, private), relay(2, ""));
+        let paris = relay(4, "private = \"10.0.0.1\"") + "[[link]]";
+        parse(&FILE.replace("lanes = 2\n", &london).replace("[[link]]", &paris))
+    };
+    let directory = with("private = \"10.0.0.2\"").unwrap().directory;
+    let named = |name| directory.relay_named(name).unwrap();
+    let seen_from = |name| directory.trunk_address(named(name), named("london/0"), 1).unwrap().to_string();
+    assert_eq!(
+        ["london/1", "london/2", "paris/4"].map(seen_from),
+        ["10.0.0.1:7401", "192.0.2.1:7401", "192.0.2.1:7401"]
+    );
+
+    for (private, said) in [("10.0.0.1", "london/0 has this address"), ("fd00::1", "siblings can't send")] {
+        let problem = with(&format!("private = \"{private}\"")).unwrap_err().to_string();
+        assert!(problem.contains(said), "{problem}");
+    }
+}
