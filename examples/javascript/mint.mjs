@@ -12,6 +12,7 @@ import { SignJWT } from "jose";
 import { parse } from "smol-toml";
 
 const EDGES_BY_SITE = [4, 2, 1]; // at the home site, then at each of its nearest neighbours
+const REGION_KM = 1000; // cells that are no farther than the nearest plus this share its calls
 const PKCS8_ED25519 = Buffer.from("302e020100300506032b657004220420", "hex"); // what precedes a bare seed
 
 // Meshline's rendezvous hash. Only the eight heaviest relays of a site take a new call.
@@ -50,6 +51,19 @@ function edgesNear(sites, home, callId) {
       key: relay.exchange_key,
     }));
   });
+}
+
+function distanceKm(...sites) {
+  const [[latA, lonA], [latB, lonB]] = sites.map(({ position = [0, 0] }) => position.map((it) => (it * Math.PI) / 180));
+  const cosine = Math.sin(latA) * Math.sin(latB) + Math.cos(latA) * Math.cos(latB) * Math.cos(lonA - lonB);
+  return 6371 * Math.acos(Math.max(-1, Math.min(cosine, 1)));
+}
+
+// Where the call's messages are stored. Both tokens must name the same cell, for the call's whole life.
+function cellNear(sites, home, cells, callId) {
+  const km = (cell) => distanceKm(sites.get(home), sites.get(cell.proxies[0].replace(/\/\d+$/, "")));
+  const near = cells.filter((cell) => km(cell) <= Math.min(...cells.map(km)) + REGION_KM);
+  return ranked(near, callId, (cell) => cell.id)[0]?.id ?? null;
 }
 
 // UDP at each edge's address, then at its IPv6 address, and then TCP at each edge's two.
@@ -120,7 +134,7 @@ async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, va
   const sites = new Map(directory.site.map((site) => [site.name, site]));
   const [call, secret] = [randomBytes(12).toString("hex"), randomBytes(32).toString("base64url")];
   const callId = createHash("sha256").update(call).digest().readBigUInt64BE();
-  const cell = ranked(directory.cell ?? [], callId, (cell) => cell.id)[0]?.id ?? null;
+  const cell = cellNear(sites, siteA, directory.cell ?? [], callId);
   const exp = Math.floor(Date.now() / 1000) + validS;
 
   async function credential(party, home, peerHome) {

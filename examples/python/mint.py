@@ -10,6 +10,7 @@ import base64
 import hashlib
 import hmac
 import json
+import math
 import secrets
 import struct
 import sys
@@ -24,6 +25,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 EDGES_BY_SITE = (4, 2, 1)  # at the home site, then at each of its nearest neighbours
+REGION_KM = 1000  # cells that are no farther than the nearest plus this share its calls
 WORD = 2**64
 
 
@@ -58,6 +60,19 @@ def edges_near(sites, home, call_id):
                 "key": relay["exchange_key"],
                 **{key: relay[key] for key in ("ipv6", "tcp_port", "web") if key in relay},
             }
+
+
+def distance_km(a, b):
+    (lat_a, lon_a), (lat_b, lon_b) = (map(math.radians, site.get("position", (0, 0))) for site in (a, b))
+    cosine = math.sin(lat_a) * math.sin(lat_b) + math.cos(lat_a) * math.cos(lat_b) * math.cos(lon_a - lon_b)
+    return 6371 * math.acos(max(-1, min(cosine, 1)))
+
+
+def cell_near(sites, home, cells, call_id):
+    """Where the call's messages are stored. Both tokens must name the same cell, for the call's whole life."""
+    km = {cell["id"]: distance_km(sites[home], sites[cell["proxies"][0].rsplit("/", 1)[0]]) for cell in cells}
+    near = [id for id in km if km[id] <= min(km.values()) + REGION_KM]
+    return max(near, key=lambda id: mix(call_id, id), default=None)
 
 
 def candidates(edges):
@@ -127,7 +142,7 @@ def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600, users=(N
     sites = {site["name"]: site for site in directory["site"]}
     call, secret = secrets.token_hex(12), secrets.token_urlsafe(32)
     call_id = int.from_bytes(hashlib.sha256(call.encode()).digest()[:8], "big")
-    cell = max((cell["id"] for cell in directory.get("cell", [])), key=lambda id: mix(call_id, id), default=None)
+    cell = cell_near(sites, homes[0], directory.get("cell", []), call_id)
 
     def credential(party, home, peer_home):
         claims = {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CallId, Claims, Directory, EdgeHint, IceClaims, IceCredential, IceKey, Party, PublicKey, Secret, SiteId,
-    VideoRate, mix,
+    VideoRate,
 };
 
 /// All that one party needs to join one call. It is kept as JSON.
@@ -92,7 +92,7 @@ impl Issuer {
     ) -> [Credential; 2] {
         let Invitation { ref call, video, homes, expires, secret } = *invitation;
         let id = CallId::named(call);
-        let cell = directory.cells.keys().copied().max_by_key(|cell| mix(id.0, cell.0.into()));
+        let cell = directory.cell_for(homes[0], id);
         [Party::A, Party::B].map(|party| {
             let (home, peer_home) = (homes[party as usize], homes[party.other() as usize]);
             let video_kbps = video[party as usize];

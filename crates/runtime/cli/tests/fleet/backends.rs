@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::process::Command;
 
 use daemon::publish;
-use wire::{Claims, IceKey, Invitation, Issuer, VideoRate};
+use wire::{Cell, CellId, Claims, IceKey, Invitation, Issuer, VideoRate};
 
 use crate::conversation::Conversation;
 use crate::deployment::{Deployment, ipv4, repository, succeed};
@@ -64,13 +64,35 @@ fn serve(file: String) -> String {
     url
 }
 
+fn assert_chooses_the_same_cells(program: &str, script: &str) {
+    let fleet = Deployment::plan(&["london", "paris", "sydney", "singapore"], ipv4, "");
+    let mut listing = fleet.listing();
+    let cells = listing.directory.relays().take(3).map(|proxy| Cell { proxies: vec![proxy] });
+    listing.directory.cells = (0..).map(CellId).zip(cells).collect();
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    let signed = publish::sign(&fleet.shared("directory.toml"), None).unwrap().file();
+    for (from, to) in
+        [("london", "sydney"), ("paris", "singapore"), ("singapore", "london"), ("sydney", "paris")]
+    {
+        let arguments = [&serve(signed.clone()), "fleet/issuer.key", from, to, "a.json", "b.json"];
+        let mut command = Command::new(program);
+        succeed(
+            command.arg(repository(script)).args(arguments).current_dir(&fleet.folder).env("no_proxy", "*"),
+        );
+        let [a, b] = fleet.credentials().map(|credential| Claims::peek(&credential.token).unwrap());
+        assert_eq!([a.cell, b.cell], [listing.directory.cell_for(a.home, a.leg().call); 2]);
+    }
+}
+
 #[test]
 fn python_mints_a_call() {
     // The system's own interpreter is the one that sees the system's PyJWT.
     assert_mints_working_credentials("/usr/bin/python3", "examples/python/mint.py");
+    assert_chooses_the_same_cells("/usr/bin/python3", "examples/python/mint.py");
 }
 
 #[test]
 fn javascript_mints_a_call() {
     assert_mints_working_credentials("node", "examples/javascript/mint.mjs");
+    assert_chooses_the_same_cells("node", "examples/javascript/mint.mjs");
 }

@@ -9,8 +9,8 @@ use super::hosts::Host;
 use crate::Problem;
 use crate::document::Document;
 
-/// Latency in fibre across one radian of the Earth, for a cable 1.5 times as long as the great circle.
-const RADIAN: Span = Span::from_millis(47);
+/// How far light gets in a millisecond, in a cable 1.5 times as long as the great circle.
+const KM_PER_MS: f64 = 135.5;
 
 /// The next version of the directory `old`, with the sites of `hosts` and no relays yet.
 pub(super) fn sites(
@@ -52,12 +52,6 @@ pub(super) fn sites(
 /// Gives each site its neighbours, with latencies estimated from the sites' positions.
 pub(super) fn choose_neighbours(directory: &mut Directory) {
     let positions: BTreeMap<_, _> = directory.sites.iter().map(|(&id, site)| (id, site.position)).collect();
-    let angle = |a, b| 2.0 * haversine(positions[&a], positions[&b]).min(1.0).sqrt().asin();
-    directory.choose_neighbours(|a, b| RADIAN.scaled(angle(a, b)));
-}
-
-/// The haversine of the central angle between two points on a sphere.
-fn haversine(a: (f64, f64), b: (f64, f64)) -> f64 {
-    let of = |degrees: f64| (degrees.to_radians() / 2.0).sin().powi(2);
-    of(a.0 - b.0) + a.0.to_radians().cos() * b.0.to_radians().cos() * of(a.1 - b.1)
+    let km = |a, b| wire::distance_km(positions[&a], positions[&b]);
+    directory.choose_neighbours(|a, b| Span::from_millis_f64(km(a, b) / KM_PER_MS));
 }
