@@ -81,6 +81,7 @@ The entries keep the words and file names of their day, and some describe mechan
 - [Lives without state, and disks that lie](lives-without-state-and-disks-that-lie.md)
 - [Printing a message exactly once](printing-a-message-exactly-once.md)
 - [The gate before etcd](the-gate-before-etcd.md)
+- [Which etcd, and whether the gate must still write its log](which-etcd.md)
 - [Copying the log between gates](copying-the-log-between-gates.md)
 - [Keys, leases and compaction](keys-leases-and-compaction.md)
 

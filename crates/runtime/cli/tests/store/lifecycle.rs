@@ -201,3 +201,12 @@ fn what_is_damaged_on_the_nearest_disk_is_read_from_another() {
         assert_eq!(ask((call, number), copy), [Reply::MessageFragment(fragment(call, number)), end]);
     }
 }
+
+#[test]
+fn a_version_of_etcd_that_was_not_tested_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let etcd = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/untested-etcd").into();
+    let [config, ..] = Config::local(dir.path());
+    let refusal = mailbox::store::run(Config { etcd, ..config }).unwrap_err().to_string();
+    assert!(refusal.contains("is 3.5.16, and the store is known to be safe only with"), "{refusal}");
+}

@@ -163,7 +163,10 @@ fn a_node_that_etcd_stops_catching_up_borrows_the_rest() {
 
     let log = std::fs::read_to_string(log).unwrap();
     let has_borrowed = |(_, since): (_, &str)| since.contains("copied what the log lacked");
-    assert!(log.split_once("stopped catching up").is_some_and(has_borrowed), "{log}");
+    // etcd 3.4 always gets stuck here. A later one may catch up by itself.
+    let may_catch_up =
+        !Command::new("etcd").arg("--version").output().unwrap().stdout.starts_with(b"etcd Version: 3.4.");
+    assert!(log.split_once("stopped catching up").map_or(may_catch_up, has_borrowed), "{log}");
     paths.are_slow.store(false, Relaxed);
     rig.crash(near, Disk::Kept);
     store(&rig.proxy(leader, 1), &[(0, 2)].into());

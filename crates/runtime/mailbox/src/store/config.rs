@@ -18,7 +18,7 @@ pub struct Config {
     pub name: String,
     /// Holds all of the node's state.
     pub data_dir: PathBuf,
-    /// The etcd program, 3.4 or later.
+    /// The etcd program. Only the versions that were tested are accepted.
     #[serde(default = "default_etcd")]
     pub etcd: PathBuf,
     /// The Raft election timeout. At least five times the cell's longest RTT.

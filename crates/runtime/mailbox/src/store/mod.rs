@@ -21,6 +21,7 @@ mod plan;
 mod port;
 mod rejoin;
 mod report;
+mod version;
 mod wal;
 
 use std::convert::Infallible;

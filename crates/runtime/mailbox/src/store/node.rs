@@ -15,24 +15,15 @@ use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Config;
+use super::version::{Version, not_installed};
 use crate::Error;
 
 /// How long etcd is given to hand over its leadership and exit, or to finish dying.
 const LAST_WORDS: Duration = Duration::from_secs(3);
 
-/// Settings that only some versions of etcd know. They go in the environment, where unknown ones are ignored.
-const SETTINGS_OF_SOME_VERSIONS: [(&str, &str); 5] = [
-    // Entries are whole batches and stay in memory until a snapshot: the default of 100,000 is gigabytes.
-    ("ETCD_SNAPSHOT_COUNT", "5000"),
-    // Without this, versions before 3.6 start every lease afresh at each election.
-    ("ETCD_EXPERIMENTAL_ENABLE_LEASE_CHECKPOINT", "true"),
-    // A compaction visits every live key, with a sync and a 10 ms pause after each batch of them.
-    ("ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT", "5000"),
-    // The mailbox frees pages as fast as it fills them, and the default freelist is searched linearly.
-    ("ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE", "map"),
-    // The cell's authority decides who is a peer. Behind a NAT, a peer's source address is not in its certificate.
-    ("ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true"),
-];
+/// Entries are whole batches and stay in memory until a snapshot: the default of 3.4 would be gigabytes. It is passed in
+/// the environment, so that a wrapper can change it.
+const SNAPSHOT_COUNT: &str = "5000";
 
 /// The state from which etcd starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,17 +64,21 @@ impl Etcd {
             }
             sleep(Duration::from_millis(20)).await;
         }
-        let version = Command::new(&config.etcd).arg("--version").output().await;
-        version.map_err(not_installed(config))?;
+        Version::of(config)?;
         Ok(Self { lock, process: None })
     }
 
     pub fn start(&mut self, config: &Config, place: usize, start: Start) -> Result<(), Error> {
+        // The program may have been replaced since the last start.
+        let version = Version::of(config)?;
         if start != Start::Resume {
             wipe(config).map_err(Error::file(&config.data_dir))?;
         }
         let mut command = Command::new(&config.etcd);
-        command.args(flags(config, place, start)).envs(SETTINGS_OF_SOME_VERSIONS);
+        command
+            .args(flags(config, place, start))
+            .args(version.flags)
+            .env("ETCD_SNAPSHOT_COUNT", SNAPSHOT_COUNT);
         command.stdin(self.lock.try_clone().map_err(Error::file(&config.data_dir))?).stdout(Stdio::null());
         let gate = getpid();
         let die_with_gate = move || {
@@ -117,13 +112,6 @@ impl Etcd {
         }
         self.kill().await;
     }
-}
-
-fn not_installed(config: &Config) -> impl FnOnce(io::Error) -> Error {
-    Error::system(format!(
-        "run `{}` (install etcd 3.4 or later, such as Debian's etcd-server)",
-        config.etcd.display()
-    ))
 }
 
 /// Deletes etcd's data. It renames first, so that a crash leaves all of the data or none.

@@ -17,7 +17,7 @@ pub struct Report {
     /// Whether its disk has a log that it could not read, and that `phase` therefore omits.
     #[serde(default)]
     pub unreadable: bool,
-    /// Whether it has left the gate, and is fetching what its log lacks before it starts etcd.
+    /// Whether it has left the gate, and is fetching what it needs before it can take part in an election.
     #[serde(default)]
     pub copying: bool,
     pub phase: Phase,

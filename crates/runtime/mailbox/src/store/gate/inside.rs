@@ -38,6 +38,7 @@ impl StartupGate {
         self.failures += 1;
         self.failures_as_host += u32::from(matches!(entry, Entry::Host { .. }));
         loop {
+            self.report.send_modify(|report| report.copying = self.is_fetching_membership(entry));
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
             self.note(status.as_ref())?;
@@ -66,6 +67,12 @@ impl StartupGate {
             }
             sleep(if is_serving { GLANCE } else { LOOK }).await;
         }
+    }
+
+    /// Whether this is a guest whose etcd has yet to learn its membership and open its log. Its host must wait for that:
+    /// etcd 3.7 first spends over 5 s on a question that a host without a quorum can't answer.
+    fn is_fetching_membership(&self, entry: &Entry) -> bool {
+        matches!(entry, Entry::Guest(Start::Blank { .. })) && !self.config.member_dir().join("wal").exists()
     }
 
     /// Whether etcd exited because it started too early. A guest with an empty disk exits if it requests its membership

@@ -128,7 +128,7 @@ impl StartupGate {
             if let Some(entry) = self.wait().await? {
                 self.run(&entry).await?;
                 self.etcd.kill().await;
-                self.report.send_modify(|report| report.store_status = StoreStatus::default());
+                self.report.send_modify(|report| (report.store_status, report.copying) = Default::default());
             }
             sleep(GLANCE).await;
         }
