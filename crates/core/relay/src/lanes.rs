@@ -10,6 +10,7 @@ use trunk::{Health, Peer};
 use wire::{Instant, Lane, RelayId, Span};
 
 use crate::Relay;
+use crate::parts::Parts;
 use crate::signal::Envelope;
 
 /// A lane other than the first stops its periodic work when it has had no caller and no media for this long. By then
@@ -34,6 +35,8 @@ enum News {
     LinkState(Arc<[Lsa]>),
     /// This neighbour has gone silent, which a lane that sends it nothing would not notice.
     Silent(RelayId),
+    /// This lane uses so much of an even share of the relay's bandwidth.
+    Uses(Lane, f64),
 }
 
 impl Relay {
@@ -51,6 +54,7 @@ impl Relay {
                 self.parts.neighbours.endpoint.probe(now, Peer::Relay(relay));
             }
             News::Silent(_) => {}
+            News::Uses(lane, used) => self.redivide_bandwidth(now, lane, used),
         }
         self.handle_signals(now);
     }
@@ -86,6 +90,25 @@ impl Relay {
         if !changed.is_empty() {
             self.tell_lanes(Lane::all(me.count()), is_urgent, &News::LinkState(changed));
         }
+    }
+
+    /// Tells the other lanes if this one's use of the relay's bandwidth has changed.
+    pub(super) fn review_bandwidth_share(&mut self, now: Instant) {
+        let Parts { view, load, .. } = &self.parts;
+        let (me, used) = (view.lane, || load.bandwidth_used(view) * view.share);
+        if !me.is_only()
+            && let Some(used) = self.lane_shares.to_declare(me, used())
+        {
+            self.tell_lanes(Lane::all(me.count()), false, &News::Uses(me, used));
+            self.redivide_bandwidth(now, me, used);
+        }
+    }
+
+    fn redivide_bandwidth(&mut self, now: Instant, lane: Lane, used: f64) {
+        let Parts { view, neighbours, .. } = &mut self.parts;
+        self.lane_shares.declare(lane, used);
+        view.set_share(self.lane_shares.of(view.lane));
+        neighbours.endpoint.set_rate(now, view.rate);
     }
 
     /// Whether this lane has nothing to do at its ticks. It then ticks only when something else wakes it.

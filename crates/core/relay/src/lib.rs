@@ -64,6 +64,7 @@ use self::gateway::Gateway;
 pub use self::lanes::LaneMessage;
 use self::leader::{Leader, LsaDistribution};
 pub use self::load::BUSY_EVERY;
+use self::load::LaneShares;
 pub use self::observe::*;
 pub use self::offload::{Dispatch, Forwarding};
 use self::parts::Parts;
@@ -125,6 +126,7 @@ pub struct Relay {
     fetch_limit: FetchLimit,
     payloads: Payloads,
     socket_wait: SocketWait,
+    lane_shares: LaneShares,
     /// The sequence number of each site's LSA that the other lanes have been given.
     shared_seqs: Vec<u64>,
     /// The last tick at which it had a caller.
@@ -173,6 +175,7 @@ impl Relay {
             fetch_limit: FetchLimit::default(),
             payloads: Payloads::default(),
             socket_wait: SocketWait::default(),
+            lane_shares: LaneShares::new(lane.count()),
             shared_seqs: Vec::new(),
             last_caller: now,
             started: now,
@@ -269,6 +272,7 @@ impl Relay {
         self.distribution.flush(now, &mut self.parts.control());
         self.review_cpu_overload(now);
         self.edge.advance(now, &mut self.parts);
+        self.review_bandwidth_share(now);
         self.parts.webrtc.agent.advance(now);
         self.parts.send_messages(now);
         self.reroute.advance(now, &mut self.parts.switch());

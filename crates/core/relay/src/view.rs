@@ -17,8 +17,11 @@ pub(crate) struct View {
     pub table: Table,
     /// What this lane may send in all: its share of the relay's rate.
     pub rate: Rate,
-    /// The bandwidth model of this site.
+    /// The bandwidth model of this site, with this lane's share of each relay.
     pub bandwidth_model: SiteBandwidthModel,
+    /// That share, as a multiple of an even one; and the rate and the model that an even one gives.
+    pub share: f64,
+    even: (Rate, SiteBandwidthModel),
     topology: Topology,
     signal_paths: Cached,
 }
@@ -48,18 +51,27 @@ impl View {
             table,
             rate,
             bandwidth_model,
+            share: 1.0,
+            even: Default::default(),
             signal_paths,
         }
     }
 
     pub fn follow(&mut self, directory: Arc<Directory>) {
         self.table.grow(directory.sites.last_key_value().map_or(0, |(last, _)| last.index() + 1));
-        self.rate = directory.member(self.me).map_or(self.rate, |me| me.rate / self.lanes());
-        self.bandwidth_model = SiteBandwidthModel::of(&directory, self.me.site).for_lane(self.lane.count());
+        let rate = directory.member(self.me).map_or(self.even.0, |me| me.rate / self.lanes());
+        self.even = (rate, SiteBandwidthModel::of(&directory, self.me.site).for_lane(self.lane.count()));
+        self.set_share(self.share);
         if !Arc::ptr_eq(&self.directory, &directory) {
             self.topology = Topology::new(directory.clone());
         }
         self.directory = directory;
+    }
+
+    pub fn set_share(&mut self, share: f64) {
+        (self.share, (self.rate, self.bandwidth_model)) = (share, self.even);
+        (self.rate, self.bandwidth_model.each) =
+            (self.rate.scaled(share), self.bandwidth_model.each.scaled(share));
     }
 
     pub fn id(&self) -> LaneId {

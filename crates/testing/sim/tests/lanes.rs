@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use check::Report;
+use check::{Report, Verdict};
 use relay::Policy;
 use scenario::{Atlas, Scenario};
 
@@ -25,7 +25,11 @@ fn run(story: &str, link_mbps: u32, [london, new_york, toronto]: [&str; 3]) -> R
            {{ name = 'toronto', lanes = {toronto} }},
          ]"
     );
-    let scenario = Scenario::parse(&text, Path::new("test"), Atlas::built_in()).unwrap();
+    run_text(&text)
+}
+
+fn run_text(text: &str) -> Report {
+    let scenario = Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap();
     let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
     let report = check::judge(&run, &recordings);
     assert_eq!(report.exit_status(), 0, "{report}");
@@ -75,4 +79,17 @@ fn probes_and_link_state_hardly_grow_with_the_lanes() {
     for key in ["overhead.probe_pps", "overhead.link_state_pps"] {
         assert!(figure(&many, key) < figure(&one, key) * 1.25, "{key}: {one}{many}");
     }
+}
+
+/// With even shares of their relay's rate, the lanes that had drawn the most video overflowed after the crash.
+#[test]
+fn full_relays_degrade_no_call_that_a_failure_did_not_hit() {
+    let text = "
+        seed = 1
+        duration_s = 8
+        calls = [{ name = 'all', count = 90, from = 'london', to = 'new-york', video_share = 0.6, ramp_s = 2 }]
+        fault = [{ at_s = 5, kind = 'crash', target = 'london/0' }]
+        world = { sites = ['london', 'new-york'], relays_per_site = 3, relay_mbps = 80, link_mbps = 10000, lanes = 8 }";
+    let report = run_text(text);
+    assert!(figure(&report, "calls.refused") > 0.0 && report.promises.admission == Verdict::Held, "{report}");
 }

@@ -7,11 +7,13 @@
 //! A busy relay reports its load to its siblings, and to the far gateways that choose among them. Others say nothing.
 
 mod cpu_overload;
+mod lane_shares;
 mod report;
 
 use wire::{Instant, Rate, SiteId, Span};
 
 pub(crate) use self::cpu_overload::CpuOverload;
+pub(crate) use self::lane_shares::LaneShares;
 pub(crate) use self::report::{LoadReport, REPEAT};
 use crate::Notice;
 use crate::links::Links;
@@ -58,6 +60,11 @@ impl Load {
     pub fn note_busy(&mut self, share: f64) {
         self.processor.rotate_right(1);
         self.processor[0] = share;
+    }
+
+    /// The greater of the shares of this lane's bandwidth that it sends, and that are reserved for its own callers.
+    pub fn bandwidth_used(&self, view: &View) -> f64 {
+        (share(self.sending, view.rate) / FULL_RELAY).max(share(self.own.callers, view.bandwidth_model.each))
     }
 
     /// Measures the use of bandwidth and of the processor.
