@@ -387,6 +387,11 @@ impl Caller {
         if self.offline_since.is_some() { Instant::NEVER } else { self.control.deadline() }
     }
 
+    /// The relays that it sends to: those of its credential, whose ports can change during the call.
+    pub fn edges(&self) -> impl Iterator<Item = &wire::EdgeHint> {
+        self.attachment.edges()
+    }
+
     /// When [`Self::advance`] is next needed.
     pub fn deadline(&self) -> Instant {
         if self.phase == Phase::Ended {

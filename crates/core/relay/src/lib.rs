@@ -321,6 +321,7 @@ impl Relay {
     /// Applies a new directory.
     pub fn set_directory(&mut self, now: Instant, directory: Arc<Directory>) {
         self.parts.webrtc.agent.set_directory(directory.clone());
+        self.edge.announce_resized(&mut self.parts, &directory);
         self.removal.reload(now, &mut self.parts, directory);
         self.parts.send_messages(now);
     }

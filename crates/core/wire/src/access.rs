@@ -97,6 +97,13 @@ pub enum Down {
     },
     /// "This relay is silent or lossy." Sent by a standby that [watches](Up::Watch) it, or by the relay itself.
     Failing(RelayId),
+    /// "This relay has changed its number of lanes, so your credential has the wrong port for it."
+    Resized {
+        /// The relay.
+        relay: RelayId,
+        /// The port of the call's lane there.
+        port: u16,
+    },
 }
 
 /// Where a call stands.

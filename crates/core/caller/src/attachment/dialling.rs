@@ -2,7 +2,7 @@
 
 use trunk::Peer;
 use wire::access::Up;
-use wire::{Instant, Span};
+use wire::{EdgeHint, Instant, RelayId, Span};
 
 use super::Attachment;
 use super::edges::{Edge, Fitness, Preference, Session};
@@ -161,6 +161,21 @@ impl Attachment {
         let Some(edge) = free.min_by_key(promise) else { return };
         let id = self.trunks.dial(now, edge.hint.address, edge.hint.key, &self.greeting);
         edge.session = Some(Session::new(now, id));
+    }
+
+    /// The relays that it may dial, at their present addresses.
+    pub fn edges(&self) -> impl Iterator<Item = &EdgeHint> {
+        self.candidates.iter().map(|edge| &edge.hint)
+    }
+
+    /// Dials `relay` at another `port` from now on, unless it is the edge.
+    pub(super) fn change_port(&mut self, now: Instant, relay: RelayId, port: u16) {
+        let index =
+            self.candidates.iter().position(|it| it.hint.id == relay && it.hint.address.port() != port);
+        if let Some(index) = index.filter(|&index| Some(index) != self.active) {
+            self.drop_session(now, index, false);
+            self.candidates[index].hint.address.set_port(port);
+        }
     }
 
     fn drop_if_useless(&mut self, now: Instant, index: usize, reach: Preference) {

@@ -211,7 +211,8 @@ impl Attachment {
             {
                 self.handle_report(now);
             }
-            Down::Prefer(_) | Down::FallbackSite(_) | Down::Failing(_) => {}
+            Down::Resized { relay, port } if from_edge => self.change_port(now, relay, port),
+            Down::Prefer(_) | Down::FallbackSite(_) | Down::Failing(_) | Down::Resized { .. } => {}
         }
         self.review_at = now;
         None

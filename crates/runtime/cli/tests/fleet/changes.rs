@@ -143,23 +143,37 @@ fn an_edge_changes_its_key_without_loss_and_then_takes_calls_again() {
     assert_eq!(call.finish().lost, 0);
 }
 
-#[test]
-fn an_edge_changes_its_number_of_lanes_without_loss_and_then_uses_them_all() {
-    let mut fleet =
-        Deployment::plan(&["paris lanes=3", "london lanes=2", "london lanes=1", "london lanes=2"], ipv4, "");
-    fleet.start();
-    let call = Conversation::start(fleet.mint("london", "paris"));
-    let (edge, directory, hosts) =
-        (call.edge(), fleet.listing().directory, fleet.folder.path().join("hosts"));
-
-    assert!(fleet.stop(&edge, SIGTERM));
-    let member = directory.member(directory.relay_named(&edge).unwrap()).unwrap();
+/// Drains a relay of London, gives it so many `lanes`, and starts it again.
+fn resize(fleet: &mut Deployment, relay: &str, lanes: u8) {
+    let (directory, hosts) = (fleet.listing().directory, fleet.folder.path().join("hosts"));
+    let member = directory.member(directory.relay_named(relay).unwrap()).unwrap();
     let line = |lanes| format!("{} london lanes={lanes}", member.address);
-    fs::write(&hosts, fs::read_to_string(&hosts).unwrap().replace(&line(member.lanes), &line(4))).unwrap();
+
+    assert!(fleet.stop(relay, SIGTERM));
+    fs::write(&hosts, fs::read_to_string(&hosts).unwrap().replace(&line(member.lanes), &line(lanes)))
+        .unwrap();
     fleet.run("fleet hosts");
     fleet.run("publish --wait");
     fleet.start();
-    assert_eq!(fleet.report(&edge).lanes, 4);
+    assert_eq!(fleet.report(relay).lanes, lanes);
+}
+
+#[test]
+fn a_sites_relays_change_their_lanes_in_turn_without_loss_and_then_use_them_all() {
+    let mut fleet = Deployment::plan(&["paris lanes=3", "london lanes=1", "london lanes=2"], ipv4, "");
+    fleet.start();
+    // A call whose credential will have the wrong port for the first relay.
+    let mut calls = std::iter::repeat_with(|| fleet.mint("london", "paris"));
+    let call = Conversation::start(calls.find(|[a, _]| wire::CallId::named(&a.call).lane(4) == 3).unwrap());
+
+    let edge = "london/0";
+    resize(&mut fleet, edge, 4);
+    eventually("the caller is back, at its new port", || {
+        let status = fleet.report(edge).status;
+        status.callers + status.standbys > 0
+    });
+    resize(&mut fleet, "london/1", 1);
+    assert_eq!(call.edge(), edge);
 
     let in_lane = |lane| {
         let mut calls = std::iter::repeat_with(|| fleet.mint("london", "paris"));

@@ -87,6 +87,9 @@ impl Network {
             let drained = (0..READS_IN_A_ROW).any(|_| !self.receive(shared, &mut buffer));
             let mut inner = shared.lock();
             inner.caller.advance(shared.now(), &mut out);
+            if !inner.caller.edges().eq(&self.edges) {
+                self.edges = inner.caller.edges().cloned().collect();
+            }
             // Send before publishing events, since an app that sees the last event may exit at once.
             self.send(shared.now(), &mut out);
             shared.publish(&mut inner);
