@@ -133,5 +133,6 @@ The entries keep the words and file names of their day, and some describe mechan
 - [Narrow paths, and one dead route among many](narrow-paths-and-dead-routes.md)
 - [Reaching a relay: two families, TCP, and the nearest site](reaching-a-relay.md)
 - [Messages that can grow](messages-that-can-grow.md)
+- [A record of each call](call-records.md)
 - [A packet's age, for a client that can't tell it](a-packets-age-for-a-stock-client.md)
 - [TURN without a caller](turn-without-a-caller.md)

@@ -43,6 +43,9 @@ impl Caller {
     pub(crate) fn close(&mut self, now: Instant, reason: EndReason) {
         if self.phase == Phase::Live {
             self.summary.reason = reason;
+            if self.interruption.is_some() {
+                self.attachment.meter.note_silence(now - self.heard);
+            }
             self.attachment.hang_up(now);
             self.control.close(now, self.refusal(), &mut self.events);
             self.phase = Phase::Closing { since: now, progress: self.control.progress() };

@@ -27,6 +27,7 @@ use std::net::SocketAddr;
 
 use trunk::{Endpoint, Payloads, Peer};
 use wire::prefetch::{Pass, Way};
+use wire::reception::Sample;
 use wire::replay_window::Seen;
 use wire::{
     CallId, Claims, Credential, Instant, Kind, Leg, MAX_SEALED, Outbox, Secret, Span, Timestamp, VideoRate,
@@ -203,6 +204,9 @@ impl Caller {
             (packet.sequence, packet.seen == Seen::Never, self.summary.late_dropped);
         let delivery = self.arrivals.judge(now, sent_at, stream, packet, &mut self.summary);
         let is_late = self.summary.late_dropped > late_before;
+        if let Some(sample) = Sample::sealed(kind, sent_at.at, body).filter(|_| is_new && !is_late) {
+            self.attachment.meter.note(now, sample);
+        }
         match stream {
             Stream::Video if is_new => self.reception.note_video(sequence, !is_late),
             Stream::Audio if is_new => {

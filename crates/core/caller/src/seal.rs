@@ -306,6 +306,15 @@ mod tests {
     }
 
     #[test]
+    fn an_edge_can_count_losses_without_the_key() {
+        let (mut a, mut meter, now) = (acquainted().0, wire::reception::Meter::default(), wire::Instant(1));
+        for sealed in (0..70_000).map(|_| packet(&mut a, Kind::Audio)).step_by(7) {
+            meter.note(now, wire::reception::Sample::sealed(Kind::Audio, now, &sealed).unwrap());
+        }
+        assert_eq!(meter.reception().audio.lost, 9_999 * 6);
+    }
+
+    #[test]
     fn nothing_altered_reflected_or_foreign_opens() {
         let (mut a, mut b) = (incarnation(Party::A, 1), incarnation(Party::B, 2));
         let sealed = packet(&mut a, Kind::Audio);

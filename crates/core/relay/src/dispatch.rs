@@ -177,6 +177,7 @@ impl Relay {
                 }
             }
             Signal::MailReply { leg, reply } => self.deliver_mail(now, leg, reply),
+            Signal::LegEnded(report) => parts.out.events.push_back(Event::LegEnded(report)),
             Signal::Note { leg, body } => {
                 parts.out.events.push_back(Event::Page(leg, ForPage::Note(from, body)))
             }

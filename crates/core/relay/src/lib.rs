@@ -38,6 +38,7 @@ mod page;
 mod parts;
 mod policy;
 mod prefetch;
+mod record;
 mod removal;
 mod rendezvous;
 mod reroute;
@@ -69,6 +70,7 @@ pub use self::observe::*;
 pub use self::offload::{Dispatch, Forwarding};
 use self::parts::Parts;
 pub use self::policy::{Policy, Protection, Steering};
+pub use self::record::{Blame, CallRecord, Cause, LegReport, PartyRecord, Placement, Reports};
 use self::removal::GracefulRemoval;
 use self::rendezvous::Rendezvous;
 use self::reroute::Reroute;
@@ -224,7 +226,7 @@ impl Relay {
                 batch.iter().for_each(|&(sent_at, packet)| switch.receive(now, via, sent_at, packet));
             }),
             Some(Peer::Access(id)) => payloads.iter().for_each(|(sent_at, payload)| {
-                edge.on_payload(now, parts, id, payload);
+                edge.on_payload(now, parts, id, sent_at.at, payload);
                 parts.send_messages(now);
                 // The first byte is the payload's kind, which the edge has just read.
                 let body = payload.get(1..).unwrap_or_default();

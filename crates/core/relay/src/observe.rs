@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use wire::access::Refusal;
 use wire::{CallId, CellId, Leg, Party, RelayId, SiteId, VideoRate, mail};
 
+use crate::LegReport;
+
 /// Something for the shell to act on or to log.
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -16,8 +18,8 @@ pub enum Event {
     Page(Leg, ForPage),
     /// A neighbour's message about the signed directory.
     Directory(RelayId, Vec<u8>),
-    /// An admitted leg has left this edge.
-    CallEnded(CallRecord),
+    /// A party has left a call whose record this relay keeps.
+    LegEnded(Box<LegReport>),
     /// A failure, a recovery or a move.
     Notice(Notice),
 }
@@ -42,16 +44,6 @@ pub struct ReplyTo {
     pub(crate) leg: Leg,
 }
 
-/// How one leg fared while this relay was its edge.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CallRecord {
-    /// The leg as it stood at the end.
-    #[serde(flatten)]
-    pub status: CallStatus,
-    /// Why it ended here.
-    pub ending: Ending,
-}
-
 /// Why a relay ceased to be a leg's edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -64,18 +56,6 @@ pub enum Ending {
     Moved,
     /// The caller's session timed out or was closed by the relay.
     Vanished,
-}
-
-impl Ending {
-    /// As it is written in a record.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::HungUp => "hung-up",
-            Self::Left => "left",
-            Self::Moved => "moved",
-            Self::Vanished => "vanished",
-        }
-    }
 }
 
 /// One leg, as its edge sees it.

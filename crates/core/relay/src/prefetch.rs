@@ -38,7 +38,11 @@ impl Parts {
     }
 
     fn prefetch_ports(&self, legs: impl IntoIterator<Item = Option<Leg>>) {
-        let receivers = slots(legs, |leg| Some(self.ports.get(&leg?)?.id.slot()));
+        let receivers = slots(legs, |leg| {
+            let port = self.ports.get(&leg?)?;
+            Pass::all(Way::Out, 1).zip(&port.meter).for_each(|(pass, port)| port.meter.prefetch(pass));
+            Some(port.id.slot())
+        });
         for pass in Pass::all(Way::Out, DEPTH) {
             receivers.iter().flatten().for_each(|&slot| self.neighbours.endpoint.prefetch_trunk(pass, slot));
         }

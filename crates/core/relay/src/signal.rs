@@ -11,6 +11,7 @@ use routing::{Delta, Lsa, Reading, Refresh, ReservationRequest, Resource, Shorta
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Lane, LaneId, Leg, RelayId, SiteId, TrafficClass, mail};
 
+use crate::LegReport;
 use crate::edge::LegState;
 use crate::links::Report;
 use crate::load::LoadReport;
@@ -69,6 +70,9 @@ pub(crate) enum Signal {
 
     /// To a trunk peer: a message of the protocol that spreads the signed directory.
     Directory(Vec<u8>),
+
+    /// A party's last edge to the keepers of the call's record. Unlike the others, it is sent only once.
+    LegEnded(Box<LegReport>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,10 +161,17 @@ impl Signal {
         wire::decode(&wire::encode(self)).expect("a signal begins with that number")
     }
 
-    /// Its traffic class. Mailbox traffic, pages' notes and the directory have no reservation, so they are best effort.
+    /// Its traffic class. Mailbox traffic, pages' notes, the directory and call records have no reservation, so they are
+    /// best effort.
     pub fn class(&self) -> TrafficClass {
-        if matches!(self, Self::Mail { .. } | Self::MailReply { .. } | Self::Note { .. } | Self::Directory(_))
-        {
+        if matches!(
+            self,
+            Self::Mail { .. }
+                | Self::MailReply { .. }
+                | Self::Note { .. }
+                | Self::Directory(_)
+                | Self::LegEnded(_)
+        ) {
             TrafficClass::BestEffort
         } else {
             TrafficClass::Control
@@ -211,6 +222,6 @@ mod tests {
     fn the_fuzzer_can_spell_every_signal() {
         assert_eq!(Signal::SignedLsa { lsa: vec![], signature: vec![] }.variant(), 2);
         let beyond = Signal::deserialize(U32Deserializer::<Error>::new(u32::MAX)).unwrap_err();
-        assert!(beyond.to_string().ends_with("0 <= i < 18"), "{beyond}");
+        assert!(beyond.to_string().ends_with("0 <= i < 19"), "{beyond}");
     }
 }

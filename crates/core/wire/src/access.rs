@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::reception::Packed;
 use crate::{BaseRtt, RelayId, SiteId, Span, VideoRate, mail};
 
 /// What a caller's hello carries: its token and, if that names the wrong home, a zero byte and the right one.
@@ -49,6 +50,12 @@ pub enum Up {
         last_mile: Option<BaseRtt>,
         /// The video that it wants reserved.
         video: VideoRequest,
+        /// What has reached it of the other party's media, for the call's record. A move leaves it out.
+        #[serde(default)]
+        reception: Option<Packed>,
+        /// It left its last edge because that had failed.
+        #[serde(default)]
+        is_failover: bool,
     },
     /// "Another relay is my edge since `epoch`; deliver whatever reaches you."
     StandBy {

@@ -21,6 +21,7 @@ mod outbox;
 mod packet;
 mod path;
 pub mod prefetch;
+pub mod reception;
 pub mod replay_window;
 mod timestamp;
 mod token;

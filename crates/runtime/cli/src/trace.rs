@@ -25,17 +25,22 @@ impl Args {
             answer.map_or_else(|problem| eprintln!("{}", problem.in_full()), |found| legs.extend(found));
         }
         legs.sort_by_key(|leg| leg.party);
+        if legs.is_empty() {
+            let record = console.record(&sites, &self.call);
+            match &record {
+                Some(record) => println!("{}", serde_json::to_string_pretty(record)?),
+                None => {
+                    eprintln!("No relay that answered has this call or its record. Try the relays' logs.")
+                }
+            }
+            return Ok(Exit::passed(record.is_some()));
+        }
         if self.fleet.json {
             println!("{}", serde_json::to_string_pretty(&legs)?);
         } else {
             legs.iter().for_each(print_leg);
         }
-        if legs.is_empty() {
-            eprintln!(
-                "No relay that answered has this call. If it has ended, its edges have logged how it went."
-            );
-        }
-        Ok(Exit::passed(!legs.is_empty()))
+        Ok(Exit::OK)
     }
 }
 

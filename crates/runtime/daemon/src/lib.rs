@@ -15,6 +15,7 @@ mod log;
 mod node;
 mod problem;
 pub mod publish;
+mod records;
 mod reload;
 mod run;
 pub mod secrets;

@@ -2,8 +2,9 @@
 
 use std::io::{IsTerminal, stderr};
 use std::sync::Arc;
+use std::time::Duration;
 
-use relay::{CallRecord, Event, Hop};
+use relay::{CallRecord, Event};
 use tokio::sync::mpsc;
 use tracing::info;
 use tracing::level_filters::LevelFilter;
@@ -14,8 +15,11 @@ use crate::LogFormat;
 use crate::admin::Bulletin;
 use crate::node::Node;
 
-/// Length of the log queue. A drain ends the call legs of 40,000 callers at once, and logs each one.
+/// Length of the log queue. When a large event ends, tens of thousands of calls do so at once.
 pub(crate) const WAITING_NEWS: usize = 65_536;
+
+/// How often records that are overdue are looked for.
+const SWEEP: Duration = Duration::from_secs(10);
 
 /// Starts logging, at the level that `MESHLINE_LOG` gives. Dropping the result flushes the log.
 pub(crate) fn start(format: LogFormat) -> WorkerGuard {
@@ -35,14 +39,26 @@ pub(crate) fn start(format: LogFormat) -> WorkerGuard {
 
 /// Logs the lanes' notices and call records, for as long as the lanes run.
 pub(crate) async fn record(node: Arc<Node>, mut news: mpsc::Receiver<(u8, Event)>) {
-    while let Some((lane, event)) = news.recv().await {
+    let (clock, mut sweep) = (node.services.clock, tokio::time::interval(SWEEP));
+    loop {
+        let (lane, event) = tokio::select! {
+            Some(news) = news.recv() => news,
+            _ = sweep.tick() => {
+                let settings = node.settings();
+                std::iter::from_fn(|| node.records().give_up(clock.now(), &settings.listing.directory)).for_each(log_call);
+                continue;
+            }
+        };
         match event {
             Event::Notice(notice) => {
                 info!(target: "notice", lane, "{notice}");
-                let unix_ms = node.services.clock.unix().as_millis() as u64;
+                let unix_ms = clock.unix().as_millis() as u64;
                 node.remember(Bulletin { unix_ms, lane, text: notice.to_string(), notice });
             }
-            Event::CallEnded(record) => log_quality(&record),
+            Event::LegEnded(report) => {
+                let record = node.records().add(clock.now(), *report, &node.settings().listing.directory);
+                record.into_iter().for_each(log_call);
+            }
             Event::Mail(_) | Event::Page(..) | Event::Directory(..) => {
                 unreachable!("lanes pass these on themselves")
             }
@@ -50,29 +66,7 @@ pub(crate) async fn record(node: Arc<Node>, mut news: mpsc::Receiver<(u8, Event)
     }
 }
 
-fn log_quality(CallRecord { status: leg, ending }: &CallRecord) {
-    info!(
-        target: "call",
-        call = leg.call,
-        party = ?leg.party,
-        video_kbps = leg.video_kbps.0,
-        ending = ending.name(),
-        seconds = leg.seconds,
-        far_edge = leg.far_edge,
-        path = sites(&leg.path),
-        backup = leg.backup.as_deref().map(sites),
-        path_delay_ms = leg.path.iter().fold(0.0, |sum, hop| sum + hop.delay_ms),
-        reroutes = leg.reroutes,
-        access_rtt_ms = leg.access_rtt_ms,
-        access_loss = leg.access_loss,
-        packets_up = leg.packets_up,
-        packets_down = leg.packets_down,
-        packets_policed = leg.packets_policed,
-        "call ended"
-    );
-}
-
-fn sites(path: &[Hop]) -> String {
-    let first = path.first().map(|hop| hop.from.as_str());
-    first.into_iter().chain(path.iter().map(|hop| hop.to.as_str())).collect::<Vec<_>>().join(">")
+fn log_call(record: CallRecord) {
+    let (call, json) = (&record.call, serde_json::to_string(&record).expect("a record is plain data"));
+    info!(target: "call", call, usable = record.blame.is_none(), record = %json, "call ended");
 }

@@ -8,6 +8,7 @@ use tokio::sync::watch;
 
 use crate::admin::{Bulletin, Reloads};
 use crate::lanes::{Lanes, Services};
+use crate::records::Records;
 use crate::spread::Spread;
 use crate::tcp::Tls;
 use crate::turn::Turn;
@@ -25,6 +26,7 @@ pub(crate) struct Node {
     pub tls: watch::Sender<Tls>,
     /// Mutable state. No lane ever takes this lock.
     memory: Mutex<Memory>,
+    records: Mutex<Records>,
 }
 
 struct Memory {
@@ -44,7 +46,7 @@ impl Node {
             notices: VecDeque::new(),
             is_stopping: false,
         };
-        Self { lanes, turn, services, spread, tls, memory: Mutex::new(memory) }
+        Self { lanes, turn, services, spread, tls, memory: Mutex::new(memory), records: Mutex::default() }
     }
 
     /// The settings in force.
@@ -97,6 +99,11 @@ impl Node {
     /// The recent notices, oldest first.
     pub fn notices(&self) -> Vec<Bulletin> {
         self.memory().notices.iter().cloned().collect()
+    }
+
+    /// The records of ended calls.
+    pub fn records(&self) -> MutexGuard<'_, Records> {
+        self.records.lock().expect("nothing panics while it holds this lock")
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {

@@ -53,6 +53,7 @@ pub fn router(console: Console, lab: Option<Box<dyn Playground>>) -> Router {
         .route("/api/overview", get(overview))
         .route("/api/sites/{site}", get(site))
         .route("/api/calls/{call}", get(call))
+        .route("/api/records/{call}", get(record))
         .route("/api/lab/fault", post(fault))
         .route("/api/lab/call/{from}/{to}", post(new_call))
         .with_state(Arc::new(Fleet {
@@ -118,6 +119,10 @@ async fn call(State(fleet): Shared, Path(call): Path<String>, Query(given): Quer
         Ok(json!(answers.into_values().flatten().flatten().collect::<Vec<_>>()))
     })
     .await
+}
+
+async fn record(State(fleet): Shared, Path(call): Path<String>) -> Answer {
+    answer(move || Ok(json!(fleet.console.record(&[], &call)))).await
 }
 
 async fn fault(State(fleet): Shared, line: String) -> Answer {

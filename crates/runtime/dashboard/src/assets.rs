@@ -30,6 +30,7 @@ const FILES: &[(&str, &str)] = files!["../web/" at "/":
     "panels/site.js",
     "panels/link.js",
     "panels/call.js",
+    "panels/record.js",
     "phone/phone.js",
     "phone/felt.js",
     "phone/media.js"

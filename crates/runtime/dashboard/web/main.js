@@ -13,6 +13,7 @@ import { sitePanel } from "./panels/site.js";
 import { installPhone } from "./phone/phone.js";
 
 const TOAST_MS = 4000;
+const SEARCHES = 3;
 
 const [world, land] = await Promise.all([get("world"), fetch("land.json").then((file) => file.json())]);
 const fleet = new Fleet(world);
@@ -82,6 +83,10 @@ async function askCall(chosen) {
   // A party that has just moved is at two edges for a moment, and the newer is right.
   chosen.legs = legs.sort((a, b) => a.party.localeCompare(b.party) || a.seconds - b.seconds);
   chosen.leg = chosen.legs[0];
+  // A search for a record asks every relay, so it is repeated only while the last report may be on its way.
+  if (legs.some((leg) => leg.stage !== "hung-up")) chosen.searches = 0;
+  else if (chosen.record?.parties.length !== 2 && (chosen.searches = (chosen.searches ?? 0) + 1) <= SEARCHES)
+    chosen.record = await get(`records/${encodeURIComponent(chosen.call)}`);
 }
 
 function toast(content) {

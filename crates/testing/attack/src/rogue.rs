@@ -77,6 +77,8 @@ impl Rogue {
     pub fn attach(&mut self, ticket: Option<Ticket>, standby: Option<RelayId>) {
         self.epoch.moves += 1;
         self.tell(&Up::Attach {
+            reception: None,
+            is_failover: false,
             epoch: self.epoch,
             standby,
             ticket,

@@ -1,6 +1,7 @@
 //! The caller's side of admission: it repeats `Attach` until the edge admits or refuses the call.
 
 use wire::access::{AllowedVideo, Bottleneck, Epoch, Reason, Refusal, State, Ticket, Up};
+use wire::reception::Packed;
 use wire::{Instant, Span, VideoRate};
 
 use super::edges::Edge;
@@ -29,6 +30,8 @@ pub struct AdmissionState {
     pub epoch: Epoch,
     pub ticket: Option<Ticket>,
     pub hung_up: bool,
+    /// The last edge was left because it had failed.
+    pub is_failover: bool,
     pub refusal: Option<Refusal>,
     pub placement: Option<Placement>,
     /// The epoch's move count when `Attach` was first sent to the current edge.
@@ -59,6 +62,7 @@ impl AdmissionState {
             epoch: Epoch { incarnation, moves: 0 },
             ticket,
             hung_up: false,
+            is_failover: false,
             refusal: None,
             placement: None,
             edge_since: 0,
@@ -169,9 +173,12 @@ impl AdmissionState {
 impl Attachment {
     /// Sends `Attach`, if it is due.
     pub(super) fn send_attach(&mut self, now: Instant) {
+        let Some(edge) = self.active.filter(|_| self.admission.retry.is_due(now)) else { return };
+        // No answer can come sooner, and a site's callers would fill the link to a far edge with repeats.
+        let round_trip = self.edge_quality().map_or(Span::ZERO, |trunk| trunk.rtt);
         let admission = &mut self.admission;
-        let Some(edge) = self.active.filter(|_| admission.retry.is_due(now)) else { return };
-        admission.retry.tried(now, if admission.answer.is_none() { UNANSWERED } else { WAITING });
+        let backoff = if admission.answer.is_none() { UNANSWERED } else { WAITING };
+        admission.retry.tried(now, backoff.map(|wait| wait.max(round_trip)));
         let attach = Up::Attach {
             epoch: admission.epoch,
             standby: self.standby.map(|index| self.candidates[index].hint.id),
@@ -179,6 +186,9 @@ impl Attachment {
             hung_up: admission.hung_up,
             video: admission.video.request,
             last_mile: self.last_mile,
+            reception: (admission.answer.is_some() || admission.hung_up)
+                .then(|| Packed(self.meter.reception())),
+            is_failover: admission.is_failover,
         };
         self.tell(now, edge, &attach);
     }

@@ -232,6 +232,8 @@ impl Attachment {
         let old = self.active.replace(next);
         let has_failed = old.is_some_and(|old| self.candidates[old].fitness(now) != Fitness::Fit)
             || self.is_reported_failing(now);
+        self.admission.is_failover =
+            has_failed && old.is_some_and(|old| !self.candidates[old].has_rejected());
         (self.recommended, self.reported, self.overtaken) = (None, Instant::default(), None);
         if let Some(home) = old.filter(|&old| self.candidates[old].distance == 0) {
             self.last_mile = self.trunks.base_rtt(Peer::Access(self.session(home).id)).or(self.last_mile);

@@ -16,6 +16,7 @@ mod rate;
 use trunk::{AccessId, Endpoint, Health, Payload, Peer};
 use wire::access::{Down, Greeting, Reason, Up};
 use wire::prefetch::Pass;
+use wire::reception::Meter;
 use wire::{BaseRtt, Credential, Instant, Kind, Span, TrafficClass, mail};
 
 pub use self::admission::{AdmissionState, RETRY_AFTER};
@@ -47,6 +48,8 @@ pub fn split(payload: &[u8]) -> Option<(Kind, &[u8])> {
 pub struct Attachment {
     pub trunks: Endpoint,
     pub admission: AdmissionState,
+    /// Measures the other party's media. `Attach` reports it.
+    pub meter: Meter,
     pub nearest_site: NearestSite,
     /// The encoded [`Greeting`] for its hellos.
     greeting: Vec<u8>,
@@ -89,6 +92,7 @@ impl Attachment {
             jitter: f64::from(admission.epoch.incarnation) / f64::from(u32::MAX),
             nearest_site: NearestSite::new(now, &credential.edges, admission.epoch.incarnation),
             admission,
+            meter: Meter::default(),
             greeting: credential.token.clone().into_bytes(),
             candidates: Edge::all(&credential.edges),
             active: None,

@@ -71,6 +71,8 @@ impl Session {
         let video = self.follower.request();
         let Some(lead) = self.own_lead() else { return };
         let attach = Up::Attach {
+            reception: None,
+            is_failover: false,
             video,
             epoch: lead.epoch,
             standby: lead.successors.first().copied(),

@@ -9,6 +9,7 @@ use super::Context;
 use super::admission::RequestState;
 use super::balance::LegLoad;
 use super::contact::Contact;
+use super::history::Recorder;
 use super::leg_state::{LegState, Stage};
 use super::pass::Pass;
 use super::policer::Allowance;
@@ -21,7 +22,7 @@ use crate::ice_agent::WebRtc;
 use crate::neighbours::Neighbours;
 use crate::switch::Ports;
 use crate::view::View;
-use crate::{CallRecord, CallStatus, Ending, Event};
+use crate::{CallStatus, Ending};
 
 /// Every leg is reviewed about this often, even if nothing happens to it.
 const REVIEW: Span = Span::from_secs(1);
@@ -61,6 +62,7 @@ pub(super) struct CallLeg {
     pub has_no_fallback_site: bool,
     pub next_advice: Instant,
     pub started: Instant,
+    pub recorder: Recorder,
     stage_since: Instant,
     packets: u64,
     policed: u64,
@@ -110,11 +112,13 @@ impl CallLeg {
             has_no_fallback_site: false,
             next_advice: cx.now,
             started: cx.now,
+            recorder: Recorder::default(),
             stage_since: cx.now,
             packets: 0,
             policed: 0,
         };
-        if let Some(TicketContents { route_state, edge, .. }) = admission {
+        if let Some(TicketContents { route_state, edge, history, .. }) = admission {
+            call_leg.inherit_history(cx, history, edge.unwrap_or(cx.view.me), route_state.route.primary);
             if let Some(edge) = edge.filter(|edge| edge.site == cx.view.me.site) {
                 cx.edge_state.load.arrivals.insert(edge, cx.now);
             }
@@ -176,15 +180,11 @@ impl CallLeg {
         }
     }
 
-    /// Releases the leg's reservations, and emits a call record if it was admitted.
+    /// Releases the leg's reservations, and reports how it went if it was admitted.
     pub fn end(&mut self, cx: &mut Context, ending: Ending) {
         self.requests.abandon(cx);
         if self.route_state.is_some() {
-            let record = CallRecord {
-                status: self.describe(cx.now, cx.view, cx.neighbours, cx.ports, cx.webrtc),
-                ending,
-            };
-            cx.out.events.push_back(Event::CallEnded(record));
+            self.close_history(cx, ending);
         }
         self.set_route_state(cx, None);
         self.end_remote_access(cx);
@@ -213,6 +213,7 @@ impl CallLeg {
         }
         self.balance(cx);
         self.review_receivable(cx);
+        self.review_history(cx);
         let next = self
             .keep_in_touch(cx)
             .min(self.requests.deadline(cx.now))
@@ -257,6 +258,7 @@ impl CallLeg {
             written,
             edge,
             is_fallback_site_narrow,
+            history: self.history(cx),
         })
     }
 

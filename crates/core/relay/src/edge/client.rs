@@ -4,8 +4,10 @@
 
 use trunk::AccessId;
 use wire::access::{Down, Epoch, Greeting, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
+use wire::reception::Sample;
 use wire::{BaseRtt, Claims, IceClaims, Instant, Kind, LIFETIME, MAX_SEALED, RelayId, Span, VideoRate, mail};
 
+use super::history::Account;
 use super::leg_state::Stage;
 use super::pass::Pass;
 use super::policer::Allowance;
@@ -109,6 +111,7 @@ impl ClientSession {
             is_embedded: cx.out.embedded.sessions.contains_key(&self.id),
             last_packet: cx.now,
             packets: 0,
+            meter: None,
             repeats: self.pass.is_away(cx).then(|| Repeats::until(Instant::NEVER)),
             is_thinned: false,
             is_surplus: false,
@@ -161,13 +164,24 @@ impl ClientSession {
         }
     }
 
-    pub fn on_payload(&mut self, cx: &mut Context, payload: &[u8]) -> Stay {
+    pub fn on_payload(&mut self, cx: &mut Context, sent_at: Instant, payload: &[u8]) -> Stay {
         let split = payload.split_first().filter(|(_, body)| body.len() <= MAX_SEALED);
         let Some((kind, body)) = split.and_then(|(&kind, body)| Some((Kind::from_byte(kind)?, body))) else {
             cx.out.counters.malformed += 1;
             return Stay::Yes;
         };
+        self.meter(cx, Sample::sealed(kind, sent_at, body));
         self.on_packet(cx, kind, body)
+    }
+
+    /// Measures the caller's last mile by a packet of its media, unless that has waited for this relay.
+    pub fn meter(&mut self, cx: &Context, sample: Option<Sample>) {
+        let Some((call_leg, sample)) = self.call_leg.as_mut().zip(sample) else { return };
+        if cx.edge_state.on_time.contains(&cx.now) {
+            call_leg.recorder.from_party.note(cx.now, sample);
+        } else {
+            call_leg.recorder.from_party.skip();
+        }
     }
 
     pub fn on_packet(&mut self, cx: &mut Context, kind: Kind, body: &[u8]) -> Stay {
@@ -195,9 +209,18 @@ impl ClientSession {
 
     pub fn on_message(&mut self, cx: &mut Context, message: Up) -> Stay {
         match message {
-            Up::Attach { epoch, standby, ticket, hung_up, video, last_mile } if self.advance_to(epoch) => {
+            Up::Attach { epoch, standby, ticket, hung_up, video, last_mile, reception, is_failover }
+                if self.advance_to(epoch) =>
+            {
                 self.describe_path(cx, last_mile);
-                self.attach(cx, epoch, standby, ticket.as_ref(), hung_up, video);
+                self.attach(
+                    cx,
+                    epoch,
+                    standby,
+                    ticket.as_ref(),
+                    hung_up,
+                    (video, Account { reception, is_failover }),
+                );
             }
             Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, Ending::Moved),
             Up::Mail { attempt, request } => self.post(cx, attempt, request),
@@ -227,7 +250,7 @@ impl ClientSession {
         standby: Option<RelayId>,
         ticket: Option<&Ticket>,
         hung_up: bool,
-        video: VideoRequest,
+        (video, account): (VideoRequest, Account),
     ) {
         if self.call_leg.is_none() {
             let admission = ticket.and_then(|ticket| cx.edge_state.seal.open(ticket, self.pass.leg));
@@ -254,6 +277,7 @@ impl ClientSession {
         if let Some(call_leg) = &mut self.call_leg {
             let standby = standby.filter(|&standby| cx.view.directory.member(standby).is_some());
             call_leg.rates.caller_receivable = video.receivable;
+            call_leg.recorder.note_account(account);
             call_leg.on_attach(cx, epoch, standby, hung_up);
             call_leg.on_video_request(cx, video);
         }

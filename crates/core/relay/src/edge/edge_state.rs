@@ -1,6 +1,7 @@
 //! The state that all legs at one edge share, and the context that a leg is given when it runs.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use routing::LocalReservations;
 use rustc_hash::FxHashMap;
@@ -31,6 +32,8 @@ pub(super) struct EdgeState {
     wall_clock: WallClock,
     random: u64,
     pub is_draining: bool,
+    /// From when the relay had caught up with its last stall, until its next tick would be so late as to show another.
+    pub on_time: Range<Instant>,
     pub window: RequestWindow,
     /// The rate limit on start-up copies: when the next leg may have them, if no burst were allowed.
     pub next_startup_copies: Instant,
@@ -48,6 +51,7 @@ impl EdgeState {
             wall_clock,
             random,
             is_draining: false,
+            on_time: now..now,
             window: RequestWindow::default(),
             next_startup_copies: now,
         }

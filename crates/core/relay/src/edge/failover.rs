@@ -114,6 +114,7 @@ impl CallLeg {
         }
         let before = std::mem::replace(&mut self.route_state, route_state);
         self.update_refresh(cx);
+        route_state.into_iter().for_each(|after| self.record_route(cx, before, after));
         if before.zip(route_state).is_some_and(|(before, after)| before.route.primary != after.route.primary)
         {
             self.reroutes += 1;

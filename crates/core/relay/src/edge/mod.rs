@@ -16,6 +16,7 @@
 //! - `webrtc`: legs of stock WebRTC clients
 //! - `embedded`: legs of the relay's own TURN server
 //! - `standby_watch`: telling callers that their edge has failed
+//! - `history`: a leg's moves and the quality of its media, for the call's record
 //! - `ticket`: proof of admission, with which another edge resumes a call
 
 mod admission;
@@ -27,6 +28,7 @@ mod edge_state;
 mod embedded;
 mod failover;
 mod fallback_site;
+mod history;
 mod leg_state;
 mod pass;
 mod policer;
@@ -52,6 +54,7 @@ use wire::{CallId, Directory, EdgeHint, Instant, Leg, Party, RelayId, Secret, Sp
 use self::call_leg::CallLeg;
 use self::client::ClientSession;
 use self::edge_state::{Context, EdgeState};
+pub(crate) use self::history::History;
 pub(crate) use self::leg_state::LegState;
 use crate::parts::Parts;
 use crate::signal::Signal;
@@ -145,8 +148,17 @@ impl Edge {
         }
     }
 
-    pub fn on_payload(&mut self, now: Instant, parts: &mut Parts, id: AccessId, payload: &[u8]) {
-        if self.with(now, parts, id, |client, cx| client.on_payload(cx, payload)) == Some(client::Stay::No) {
+    pub fn on_payload(
+        &mut self,
+        now: Instant,
+        parts: &mut Parts,
+        id: AccessId,
+        sent_at: Instant,
+        payload: &[u8],
+    ) {
+        if self.with(now, parts, id, |client, cx| client.on_payload(cx, sent_at, payload))
+            == Some(client::Stay::No)
+        {
             self.on_closed(now, parts, id, Ending::Left);
         }
     }
@@ -209,7 +221,8 @@ impl Edge {
 
     pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
         let client = self.clients.get(slot)?;
-        pass.follow(client)?.fetch(client.as_ref()?.call_leg.as_deref()?);
+        let (pass, call_leg) = (pass.follow(client)?, client.as_ref()?.call_leg.as_deref()?);
+        call_leg.recorder.from_party.prefetch(pass.follow(call_leg)?);
         Some(())
     }
 
@@ -249,6 +262,8 @@ impl Edge {
         // Each tick refreshes the reservations at a different share of the sites, to spread the signals.
         let phases = routing::REFRESH.0 / TICK.0;
         self.ticks += 1;
+        let on_time = &mut self.edge_state.on_time;
+        *on_time = if now < on_time.end { on_time.start } else { now + TICK }..now + TICK * 3 / 2;
         let phase = self.ticks % phases;
         for site in
             self.edge_state.local_reservations.sites_to_tell(|site| u64::from(site.0) % phases == phase)

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use wire::access::Ticket;
 use wire::{Leg, RelayId, Secret};
 
-use super::LegState;
 use super::route_state::RouteState;
+use super::{History, LegState};
 
 /// All that an edge needs in order to carry on where another left off.
 #[derive(Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub(super) struct TicketContents {
     pub edge: Option<RelayId>,
     /// As computed by that edge, which alone knew the load of its callers.
     pub is_fallback_site_narrow: bool,
+    #[serde(default)]
+    pub history: History,
 }
 
 /// How long a ticket is valid. A caller gets a new one every ten seconds, and its reservation is kept for thirty; the

@@ -2,6 +2,7 @@
 
 use trunk::AccessId;
 use wire::access::Up;
+use wire::reception::Sample;
 use wire::{IceClaims, Instant, Leg, MAX_SEALED};
 
 use super::client::Stay;
@@ -28,7 +29,10 @@ impl Edge {
         if packet.len() > MAX_SEALED {
             parts.out.counters.malformed += 1;
         } else if let Some(id) = session_of(parts, media.leg) {
-            self.with(now, parts, id, |client, cx| client.on_packet(cx, media.kind, packet));
+            self.with(now, parts, id, |client, cx| {
+                client.meter(cx, Sample::rtp(media.kind, media.sent, packet));
+                client.on_packet(cx, media.kind, packet)
+            });
         }
     }
 

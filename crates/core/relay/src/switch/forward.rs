@@ -257,6 +257,7 @@ impl Switch<'_> {
             return Fate::Stranded;
         };
         (port.last_packet, port.packets) = (now, port.packets + 1);
+        port.measure(now, &packet);
         // A best-effort copy may yet be dropped, so it is not recorded as the packet's delivery.
         let counts = header.class != TrafficClass::BestEffort;
         let is_sealed = !port.is_webrtc && !port.is_embedded;

@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 use trunk::{AccessId, Payload, Peer};
 use wire::access::Down;
 use wire::embedded::FromEdge;
+use wire::reception::{Meter, Sample};
 use wire::{Address, Header, Instant, Kind, Leg, Path, SiteId, Span, Timestamp, TrafficClass};
 
 pub(crate) use self::duplicates::Repeats;
@@ -47,12 +48,37 @@ pub(crate) struct Port {
     pub is_embedded: bool,
     pub last_packet: Instant,
     pub packets: u64,
+    /// Only the edge of an admitted leg has one.
+    pub meter: Option<PortMeter>,
     /// The duplicate filter. It is kept while the caller is sent video or copies, or if the way to it crosses a link.
     pub repeats: Option<Box<Repeats>>,
     /// The link to the caller has no capacity for its video, except at the minimum rate.
     pub is_thinned: bool,
     /// This relay has no capacity for the caller, so its video has lower priority.
     pub is_surplus: bool,
+}
+
+/// Measures the media that has crossed the overlay to a caller's edge.
+#[derive(Debug, Default)]
+pub(crate) struct PortMeter {
+    pub meter: Meter,
+    /// Some audio came only by fast reroute.
+    pub is_rerouted: bool,
+}
+
+impl Port {
+    fn measure(&mut self, now: Instant, Packet { header, sent_at, body, .. }: &Packet) {
+        let Some(port) = &mut self.meter else { return };
+        let read = match (self.is_webrtc, self.is_embedded) {
+            (true, _) => Sample::rtp,
+            (_, true) => Sample::numbered,
+            _ => Sample::sealed,
+        };
+        let sample = read(header.kind, sent_at.at, body);
+        let is_new = sample.is_some_and(|sample| port.meter.note(now, sample));
+        let is_rerouted = header.class == TrafficClass::AudioProtection || header.detours > 0;
+        port.is_rerouted |= is_new && header.kind == Kind::Audio && is_rerouted;
+    }
 }
 
 /// What the choice of a next hop reads and changes.

@@ -306,7 +306,16 @@ impl Pair {
     fn attach(&self, cx: &mut Context, hung_up: bool) {
         let Some(call) = &self.call else { return };
         let (epoch, video) = (call.epoch, call.video.request);
-        let attach = Up::Attach { epoch, standby: None, ticket: None, hung_up, last_mile: None, video };
+        let attach = Up::Attach {
+            epoch,
+            standby: None,
+            ticket: None,
+            hung_up,
+            last_mile: None,
+            video,
+            reception: None,
+            is_failover: false,
+        };
         self.tell_edge(cx, ToEdge::Signal(attach));
     }
 

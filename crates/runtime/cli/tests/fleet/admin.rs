@@ -30,7 +30,8 @@ fn json(text: &str) -> Value {
 #[test]
 fn a_call_can_be_followed_while_it_lasts_and_leaves_a_record() {
     let mut fleet = Deployment::plan(&["london", "paris", "toronto"], ipv4, "--lanes 2");
-    fleet.configure("london/0", |config| config.log = LogFormat::Json);
+    let homes = ["london/0", "paris/0"];
+    homes.into_iter().for_each(|relay| fleet.configure(relay, |config| config.log = LogFormat::Json));
     fleet.start();
     assert!(fleet.run("status").contains("3 of 3 relays are ready"));
     assert!(fleet.run("route london paris").contains("london > "));
@@ -50,10 +51,12 @@ fn a_call_can_be_followed_while_it_lasts_and_leaves_a_record() {
     let sightings = london.take_census().unwrap();
     assert!(matches!(&sightings[..], [seen] if seen.call == id && seen.own_caller && !seen.links.is_empty()));
 
-    eventually("the record is logged", || fleet.log("london/0").contains("call ended"));
-    let record = fleet.log("london/0").lines().map(json).find(|line| line["target"] == "call").unwrap();
-    assert_eq!([&record["call"], &record["ending"]], [&id.to_string(), "hung-up"]);
-    assert!(record["packets_up"].as_u64().unwrap() > 0);
+    let logs = || homes.map(|relay| fleet.log(relay)).concat();
+    eventually("the record is logged", || logs().contains("call ended"));
+    let line = logs().lines().map(json).find(|line| line["target"] == "call").unwrap();
+    let record = json(line["record"].as_str().unwrap());
+    assert_eq!([&record["call"], &record["parties"][0]["ending"]], [&id.to_string(), "hung-up"]);
+    assert!(record["parties"][1]["at_far_edge"]["audio"]["received"].as_u64().unwrap() > 0);
 
     fleet.stop("toronto/0", SIGKILL);
     assert_eq!(fleet.attempt("status").status.code(), Some(1));

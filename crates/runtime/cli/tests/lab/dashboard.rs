@@ -6,7 +6,7 @@ use std::process::Stdio;
 use serde_json::json;
 
 use crate::chromium::Browser;
-use crate::harness::{Lab, Running, eventually, meshline, take_turn};
+use crate::harness::{Lab, Running, eventually, meshline, read_json, take_turn};
 
 fn open(lab: &Lab) -> Browser {
     let mut page = Browser::open(lab.cluster()["dashboard"].as_str().unwrap(), &[]);
@@ -18,7 +18,7 @@ fn open(lab: &Lab) -> Browser {
 fn a_visitor_cuts_a_link_and_kills_a_relay_and_sees_a_call_move() {
     let _turn = take_turn();
     let lab = Lab::start(&["--redb"]);
-    let (_parties, mut page) = (lab.call("london", "new-york"), open(&lab));
+    let (mut parties, mut page) = (lab.call("london", "new-york"), open(&lab));
 
     page.click("#calls a");
     page.await_text("#inspector h2", "london ⇄ new-york");
@@ -40,6 +40,16 @@ fn a_visitor_cuts_a_link_and_kills_a_relay_and_sees_a_call_move() {
 
     page.click(".way .station a");
     page.await_text("#inspector", "no answer");
+
+    let credential = read_json(&lab.dir.join("london-new-york-a.json")).unwrap();
+    parties[0].command(r#"{"hangup": true}"#);
+    parties.iter().for_each(|party| drop(party.event("ended")));
+    page.click("#search input");
+    page.type_in(&format!("{}\r", credential["call"].as_str().unwrap()));
+    page.await_text("#inspector .verdict", "A failure hit it");
+    for history in [&format!("{edge} › new-yorkadmitted"), "paris › new-yorkpath failed", "edge failed"] {
+        page.await_text("#inspector", history);
+    }
     assert_eq!(page.errors, [json!(null); 0]);
 }
 

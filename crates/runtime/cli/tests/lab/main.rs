@@ -9,6 +9,7 @@ mod connect;
 mod dashboard;
 mod harness;
 mod pages;
+mod records;
 mod run;
 mod up;
 mod webrtc;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use directory::Version;
-use relay::{CallStatus, Hop, Sighting};
+use relay::{CallRecord, CallStatus, Hop, Sighting};
 use serde::de::DeserializeOwned;
 use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body, RequestBuilder};
@@ -76,6 +76,12 @@ impl Client {
     pub fn call(&self, call: &str) -> Result<Vec<CallStatus>, Problem> {
         let call = percent_encoding::utf8_percent_encode(call, percent_encoding::NON_ALPHANUMERIC);
         self.read(self.get(&format!("/v1/calls/{call}")).call())
+    }
+
+    /// The record of a call that has ended, if this relay keeps it.
+    pub fn record(&self, call: &str) -> Result<Option<CallRecord>, Problem> {
+        let call = percent_encoding::utf8_percent_encode(call, percent_encoding::NON_ALPHANUMERIC);
+        self.read(self.get(&format!("/v1/records/{call}")).call())
     }
 
     /// Starts a census: from now on, the relay records which calls' media it carries.

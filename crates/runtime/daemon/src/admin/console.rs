@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Mutex;
 use std::thread;
 
+use relay::CallRecord;
 use wire::{RelayId, Secret, SiteId};
 
 use super::{Client, token_of};
@@ -73,6 +74,12 @@ impl Console {
             let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
             threads.into_iter().flat_map(|thread| thread.join().expect("questions don't panic")).collect()
         })
+    }
+
+    /// The fullest record of an ended call that any relay at `sites` keeps, or at any site if `sites` is empty.
+    pub fn record(&self, sites: &[SiteId], call: &str) -> Option<CallRecord> {
+        let answers = self.ask_all(sites, |relay| relay.record(call)).into_values();
+        answers.flatten().flatten().max_by_key(|record| (record.parties.len(), record.seconds))
     }
 
     /// Queries the relays at `site` one by one, and returns the first successful answer.

@@ -11,12 +11,14 @@ use relay::{Hop, Ledger, LinkStatus};
 use super::Report;
 use super::report::{HEALTHS, counts};
 use crate::lanes::Services;
+use crate::records::Totals;
 
 const VALID: &str = "names are valid and distinct";
 
 pub(super) fn render(
     report: &Report,
     links: &[Hop],
+    calls: &Totals,
     Services { mailboxes, pages, .. }: &Services,
     turn: Option<(turn::Counters, turn::Population)>,
 ) -> String {
@@ -31,6 +33,7 @@ pub(super) fn render(
     let mut spread = counts(&report.directory.counters);
     spread.insert("refused".into(), report.directory.refused);
     page.counters("directory", &[], [(vec![], spread)]);
+    page.counters("calls", &[], [(vec![], counts(calls))]);
     let cells =
         mailboxes.iter().map(|(cell, mailbox)| (vec![cell.0.to_string()], counts(&mailbox.counters())));
     page.counters("mailbox", &["cell"], cells);

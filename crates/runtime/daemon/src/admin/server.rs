@@ -9,7 +9,7 @@ use axum::middleware;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use relay::{CallStatus, Hop, Relay};
+use relay::{CallRecord, CallStatus, Hop, Relay};
 use serde::Deserialize;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
@@ -45,6 +45,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/v1/route", get(route))
         .route("/v1/calls", get(some_calls))
         .route("/v1/calls/{call}", get(call))
+        .route("/v1/records/{call}", get(record))
         .route("/v1/census/start", post(start_census).layer(Extension(CensusTimer::default())))
         .route("/v1/census/take", post(take_census))
         .layer(middleware::from_fn_with_state(node.clone(), guard))
@@ -101,9 +102,10 @@ async fn scrape(State(node): Shared) -> Answer<impl IntoResponse> {
         Some(turn) => turn.figures().await,
         None => None,
     };
+    let calls = node.records().totals.clone();
     Ok((
         [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)],
-        metrics::render(&report, &links, &node.services, turn),
+        metrics::render(&report, &links, &calls, &node.services, turn),
     ))
 }
 
@@ -172,11 +174,20 @@ async fn some_calls(State(node): Shared) -> Answer<Json<Vec<CallStatus>>> {
     Ok(Json(lanes.await?.concat()))
 }
 
-/// The legs of one call. An app's name for a call may look like an id, so `name` is tried as both.
+/// An app's name for a call may look like an id, so `name` is tried as both.
+fn calls_named(name: &str) -> impl Iterator<Item = CallId> {
+    [CallId::named(name)].into_iter().chain(u64::from_str_radix(name, 16).ok().map(CallId))
+}
+
+async fn record(State(node): Shared, Path(name): Path<String>) -> Json<Option<CallRecord>> {
+    let settings = node.settings();
+    Json(calls_named(&name).find_map(|call| node.records().find(call, &settings.listing.directory)))
+}
+
+/// The legs of one call.
 async fn call(State(node): Shared, Path(name): Path<String>) -> Answer<Json<Vec<CallStatus>>> {
-    let as_id = u64::from_str_radix(&name, 16).ok().map(CallId);
     let mut legs = Vec::new();
-    for call in [CallId::named(&name)].into_iter().chain(as_id) {
+    for call in calls_named(&name) {
         legs.extend(promptly(node.lanes.of(call).ask(move |lane, now| lane.relay.call(now, call))).await?);
     }
     Ok(Json(legs))

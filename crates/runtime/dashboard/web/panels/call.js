@@ -4,13 +4,11 @@ import { h } from "../dom.js";
 import { delayOf, siteOf, trouble, works } from "../fleet.js";
 import { count, millis, percent } from "../metrics.js";
 import { address, harm, section, tiles, title } from "./parts.js";
+import { recordPanel } from "./record.js";
 
-export function callPanel({ fleet, call, legs, leg }) {
-  if (!leg)
-    return title(
-      call,
-      legs ? "No relay has this call. If it has ended, its edges have logged how it went." : "Looking…",
-    );
+export function callPanel({ fleet, call, legs, leg, record }) {
+  if (record) return recordPanel(record);
+  if (!leg) return title(call, record === null ? "No relay has this call, or its record." : "Looking…");
   const far = legs.find((other) => other.party !== leg.party && other.edge === leg.far_edge);
   const ends = [leg.edge, leg.far_edge].filter(Boolean).map(siteOf);
   const heading = title(ends.join(" ⇄ "), `${leg.video_kbps > 0 ? "Video" : "Audio"} call ${leg.call}`);

@@ -147,6 +147,8 @@ impl Extra {
     fn attachment(&mut self, site: SiteId, hung_up: bool) -> ToEdge {
         self.epoch.moves += 1;
         ToEdge::Signal(Up::Attach {
+            reception: None,
+            is_failover: false,
             epoch: self.epoch,
             standby: self.standby.map(|index| relay(site, index)),
             ticket: self.ticket.as_ref().map(|ticket| Ticket(ticket.to_vec())),

@@ -126,7 +126,7 @@ impl Thread {
                     out.push(cell.into(), &wire::encode(&question));
                 }
                 Event::Notice(what) => notice(what),
-                Event::CallEnded(_) | Event::Page(..) => {}
+                Event::LegEnded(_) | Event::Page(..) => {}
                 Event::Directory(from, message) => self.directory_messages.push((from, message)),
             }
         }

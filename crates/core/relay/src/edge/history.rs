@@ -1,0 +1,198 @@
+//! What has happened to a leg since its admission, for the call's [record](crate::record).
+//!
+//! It travels in the ticket, so it outlives any edge, less what happened after that edge's last ticket. When the party
+//! leaves, its edge sends the history to the relays that keep the record.
+
+use serde::{Deserialize, Serialize};
+use wire::reception::{Meter, PACKET_MS, Packed, Reception};
+use wire::{Address, Path, RelayId, SiteId, Span, mix};
+
+use super::route_state::RouteState;
+use super::{CallLeg, Context};
+use crate::Ending;
+use crate::record::{Cause, LegReport};
+use crate::signal::Signal;
+
+/// A ticket holds the first move and the latest few.
+const MOVES_KEPT: usize = 5;
+
+/// How many sites keep a record: one more than can go dark in a single failure.
+const KEEPERS: usize = 2;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct History {
+    /// When the leg was admitted, in seconds since 1970.
+    pub began: u64,
+    pub moves: Vec<Move>,
+    /// The moves since admission, those that were not kept included.
+    pub move_count: u32,
+    /// It was moved by a failure, or some of its audio came by fast reroute.
+    pub is_hit: bool,
+    pub has_lost_edge: bool,
+    /// The party's media as it reached the party's edges, and the other party's as it did.
+    pub from_party: Packed,
+    pub for_party: Packed,
+}
+
+/// The leg's taking of an edge or of a path.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Move {
+    pub after_s: u64,
+    pub cause: Cause,
+    pub edge: RelayId,
+    pub path: Path,
+}
+
+/// What a caller says of itself in an `Attach`.
+pub(super) struct Account {
+    pub reception: Option<Packed>,
+    pub is_failover: bool,
+}
+
+/// The part of a call leg that makes its history.
+#[derive(Default)]
+pub(super) struct Recorder {
+    /// What the ticket said, and the moves since. The meters are added when it is read.
+    history: History,
+    pub from_party: Meter,
+    /// What the party says has reached it. A WebRTC party says nothing.
+    pub at_party: Option<Reception>,
+    /// Whether the leg was hit, and whether its media was unusable, when it was last reviewed.
+    reviewed: [bool; 3],
+}
+
+impl Recorder {
+    pub fn note_account(&mut self, Account { reception, is_failover }: Account) {
+        self.at_party = reception.map(|Packed(reception)| reception).or(self.at_party);
+        // A caller may notice its edge's failure before the standby does.
+        let arrival = self
+            .history
+            .moves
+            .iter_mut()
+            .rfind(|it| matches!(it.cause, Cause::EdgeChanged | Cause::EdgeFailed));
+        if let Some(arrival) = arrival.filter(|_| is_failover) {
+            (arrival.cause, self.history.is_hit, self.history.has_lost_edge) =
+                (Cause::EdgeFailed, true, true);
+        }
+    }
+
+    fn note_move(&mut self, cx: &Context, cause: Cause, path: Path) {
+        let history = &mut self.history;
+        if cause == Cause::Admitted {
+            history.began = cx.unix_time();
+        } else {
+            history.move_count += 1;
+        }
+        history.is_hit |= matches!(cause, Cause::EdgeFailed | Cause::PathFailed);
+        if history.moves.len() >= MOVES_KEPT {
+            history.moves.remove(1);
+        }
+        let after_s = cx.unix_time().saturating_sub(history.began);
+        history.moves.reserve_exact(1);
+        history.moves.push(Move { after_s, cause, edge: cx.view.me, path });
+    }
+}
+
+impl CallLeg {
+    /// Takes up the history from the ticket that the edge `before` wrote.
+    pub fn inherit_history(&mut self, cx: &Context, mut history: History, before: RelayId, path: Path) {
+        let here = cx.view.me.site;
+        // No trunk need join two sites' edges, but a party leaves its home site only when that fails.
+        let has_failed = match before.site == here {
+            true => before != cx.view.me && cx.neighbours.has_failed(before),
+            false => before.site == self.pass.homes[0],
+        };
+        history.has_lost_edge |= has_failed;
+        let trunk = cx.neighbours.quality(before).filter(|_| has_failed && before.site == here);
+        if let Some(trunk) = trunk.filter(|_| cx.webrtc.legs.contains_key(&self.id)) {
+            history.for_party.0.audio.note_gap(cx.now - trunk.heard + Span::from_millis(PACKET_MS.into()));
+        }
+        self.recorder.history = history;
+        self.recorder.note_move(cx, if has_failed { Cause::EdgeFailed } else { Cause::EdgeChanged }, path);
+    }
+
+    /// Notes that the leg has the route `after`, and had the one `before`.
+    pub fn record_route(&mut self, cx: &mut Context, before: Option<RouteState>, after: RouteState) {
+        let cause = match before {
+            Some(before) if before.route.primary == after.route.primary => return,
+            Some(before) if after.displacements > before.displacements => Cause::PathFailed,
+            Some(_) => Cause::PathChanged,
+            None => {
+                // A standby sees only scraps of the media, so the meter starts afresh.
+                if let Some(port) = cx.ports.get_mut(&self.pass.leg) {
+                    port.meter = Some(Default::default());
+                }
+                if !self.recorder.history.moves.is_empty() {
+                    return;
+                }
+                Cause::Admitted
+            }
+        };
+        self.recorder.note_move(cx, cause, after.route.primary);
+    }
+
+    pub fn history(&self, cx: &Context) -> History {
+        let (from_party, for_party, is_hit) = self.measure(cx);
+        History {
+            from_party: Packed(from_party),
+            for_party: Packed(for_party),
+            is_hit,
+            ..self.recorder.history.clone()
+        }
+    }
+
+    fn measure(&self, cx: &Context) -> (Reception, Reception, bool) {
+        let Recorder { history, from_party, .. } = &self.recorder;
+        let port = cx.ports.get(&self.pass.leg).and_then(|port| port.meter.as_ref());
+        (
+            history.from_party.0.then(from_party.reception()),
+            history.for_party.0.then(port.map(|it| it.meter.reception()).unwrap_or_default()),
+            history.is_hit || port.is_some_and(|it| it.is_rerouted),
+        )
+    }
+
+    /// Gives the caller a new ticket as soon as there is trouble to remember, and not at its next refresh.
+    pub fn review_history(&mut self, cx: &Context) {
+        let (from_party, for_party, is_hit) = self.measure(cx);
+        let trouble = [is_hit, from_party.harm() >= 1.0, for_party.harm() >= 1.0];
+        self.has_news |= std::mem::replace(&mut self.recorder.reviewed, trouble) != trouble;
+    }
+
+    /// Stops measuring. Unless the party has only moved, sends its history to the keepers.
+    pub fn close_history(&mut self, cx: &mut Context, ending: Ending) {
+        let history = self.history(cx);
+        cx.ports.get_mut(&self.pass.leg).into_iter().for_each(|port| port.meter = None);
+        if ending == Ending::Moved {
+            return;
+        }
+        let report = LegReport {
+            leg: self.pass.leg,
+            epoch: self.epoch,
+            peer_epoch: self.contact.peer.map(|peer| peer.epoch),
+            ending,
+            ended: cx.unix_time(),
+            history,
+            at_party: self.recorder.at_party,
+            is_spare: false,
+        };
+        // With the call's own hash, the keeper would be its first edge.
+        let keeper = Address::Role(mix(self.pass.leg.call.0, 1));
+        for (rank, site) in self.keeper_sites(cx).into_iter().enumerate() {
+            let report = Box::new(LegReport { is_spare: rank > 0, ..report.clone() });
+            cx.out.signal(site, keeper, Signal::LegEnded(report));
+        }
+    }
+
+    /// The parties' homes, and then fallback sites, as far as they can be reached. Both edges choose alike.
+    fn keeper_sites(&self, cx: &mut Context) -> Vec<SiteId> {
+        let (directory, mut homes) = (cx.view.directory.clone(), self.pass.homes);
+        homes.sort_by_key(|site| mix(self.pass.leg.call.0, site.0.into()));
+        let (paths, mut sites) = (cx.view.signal_paths(), Vec::new());
+        for site in homes.into_iter().chain(directory.fallback_sites(homes[0], self.pass.leg.call)) {
+            if sites.len() < KEEPERS && paths.cost_to(site).is_some() && !sites.contains(&site) {
+                sites.push(site);
+            }
+        }
+        sites
+    }
+}

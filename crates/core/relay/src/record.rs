@@ -1,0 +1,203 @@
+//! A call's record: how each party's media fared, and what was to blame if it was unusable.
+//!
+//! Each direction is measured at three points. Harm that is first seen at the sender's edge was done by its last mile,
+//! at the receiver's edge by the overlay, and at the receiver by that party's last mile.
+
+use serde::{Deserialize, Serialize};
+use wire::access::Epoch;
+use wire::reception::Reception;
+use wire::{CallId, Directory, Leg, Party};
+
+use crate::Ending;
+use crate::edge::History;
+
+/// One party's half of a record, which its last edge sends to the record's keepers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LegReport {
+    pub(crate) leg: Leg,
+    pub(crate) epoch: Epoch,
+    /// The other party's, as far as this edge knew.
+    pub(crate) peer_epoch: Option<Epoch>,
+    pub(crate) ending: Ending,
+    pub(crate) ended: u64,
+    pub(crate) history: History,
+    pub(crate) at_party: Option<Reception>,
+    /// Another keeper logs and counts the call.
+    pub(crate) is_spare: bool,
+}
+
+impl LegReport {
+    /// The call.
+    pub fn call(&self) -> CallId {
+        self.leg.call
+    }
+}
+
+/// The reports that a keeper has of one call.
+#[derive(Debug, Default)]
+pub struct Reports([Option<LegReport>; 2]);
+
+impl Reports {
+    /// Adds a report, and says whether it is news. An edge that was cut off may take its party for vanished when it has
+    /// only moved, so such a report yields to a later one.
+    pub fn add(&mut self, report: LegReport) -> bool {
+        let known = &mut self.0[report.leg.party as usize];
+        let is_news = known.as_ref().is_none_or(|known| {
+            known.ending == Ending::Vanished
+                && known.epoch != report.epoch
+                && !report.epoch.is_before(known.epoch)
+        });
+        if is_news {
+            *known = Some(report);
+        }
+        is_news
+    }
+
+    /// Whether both parties have reported, and neither is known to have gone on afterwards.
+    pub fn is_complete(&self) -> bool {
+        let [Some(a), Some(b)] = &self.0 else { return false };
+        let went_on = |one: &LegReport, other: &LegReport| {
+            one.ending == Ending::Vanished && other.peer_epoch.is_some_and(|later| one.epoch.is_before(later))
+        };
+        !went_on(a, b) && !went_on(b, a)
+    }
+
+    /// Whether this keeper is the one to log and count the call, and the call is known to be over. The edges may have
+    /// chosen differently, so party A's decides.
+    pub fn is_to_be_counted(&self) -> bool {
+        let reports = || self.0.iter().flatten();
+        reports().next().is_some_and(|it| !it.is_spare)
+            && (self.is_complete() || reports().any(|it| it.ending != Ending::Vanished))
+    }
+
+    /// The record that they make.
+    pub fn record(&self, call: CallId, directory: &Directory) -> CallRecord {
+        let ([a, b], reports) = (self.0.each_ref().map(Option::as_ref), || self.0.iter().flatten());
+        let parties = [(a, b), (b, a)].map(|(own, other)| Some(PartyRecord::new(own?, other, directory)));
+        let parties: Vec<_> = parties.into_iter().flatten().collect();
+        let began = reports().map(|it| it.history.began).max().unwrap_or_default();
+        CallRecord {
+            call: call.to_string(),
+            began,
+            seconds: reports().map(|it| it.ended).min().unwrap_or_default().saturating_sub(began),
+            is_hit: reports().any(|it| it.history.is_hit),
+            blame: parties.iter().filter_map(|party| party.blame).min(),
+            parties,
+        }
+    }
+}
+
+/// How a call went.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallRecord {
+    /// The call's identifier, in hexadecimal.
+    pub call: String,
+    /// When it was admitted, in seconds since 1970.
+    pub began: u64,
+    /// How long it lasted.
+    pub seconds: u64,
+    /// Whether a failure in the overlay touched it.
+    pub is_hit: bool,
+    /// What made it unusable, if it was. If both directions were, the overlay's fault is named first.
+    pub blame: Option<Blame>,
+    /// Both parties, or one if the other's edge has not reported.
+    pub parties: Vec<PartyRecord>,
+}
+
+/// Where one party was, and what it received.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartyRecord {
+    /// Which end.
+    pub party: Party,
+    /// How it left.
+    pub ending: Ending,
+    /// Its first edge and path, and its latest few.
+    pub placements: Vec<Placement>,
+    /// How often it changed either.
+    pub moves: u32,
+    /// The other party's media as it reached that party's own edge.
+    pub at_far_edge: Option<Reception>,
+    /// As it reached this party's edge.
+    pub at_edge: Reception,
+    /// As it reached this party, unless that is a WebRTC client, which does not say.
+    pub at_party: Option<Reception>,
+    /// What made that media unusable, if it was.
+    pub blame: Option<Blame>,
+}
+
+impl PartyRecord {
+    fn new(own: &LegReport, other: Option<&LegReport>, directory: &Directory) -> Self {
+        let history = &own.history;
+        let placements = history.moves.iter().map(|it| Placement {
+            after_s: it.after_s,
+            cause: it.cause,
+            edge: directory.relay_name(it.edge),
+            path: it.path.sites().iter().map(|&site| directory.site_name(site).to_owned()).collect(),
+        });
+        let at_far_edge = other.map(|other| other.history.from_party.0);
+        Self {
+            party: own.leg.party,
+            ending: own.ending,
+            placements: placements.collect(),
+            moves: history.move_count,
+            at_far_edge,
+            at_edge: history.for_party.0,
+            at_party: own.at_party,
+            blame: blame(own, at_far_edge.unwrap_or_default()),
+        }
+    }
+}
+
+/// The stretch of the way that added the most harm, if what the `receiver` got was unusable.
+fn blame(receiver: &LegReport, at_far_edge: Reception) -> Option<Blame> {
+    let (party, history) = (receiver.leg.party, &receiver.history);
+    let in_all = receiver.at_party.unwrap_or(history.for_party.0).harm();
+    // No edge sees the silence between a failed edge and its successor, so the last mile is not blamed for that.
+    let at_edge = if history.has_lost_edge { in_all } else { history.for_party.0.harm().min(in_all) };
+    let at_far_edge = at_far_edge.harm().min(at_edge);
+    let added = [
+        (at_far_edge, Blame::LastMile(party.other())),
+        (in_all - at_edge, Blame::LastMile(party)),
+        (at_edge - at_far_edge, Blame::Overlay),
+    ];
+    added.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, blame)| blame).filter(|_| in_all >= 1.0)
+}
+
+/// What made media unusable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Blame {
+    /// A relay or a link.
+    Overlay,
+    /// This party's own network or device.
+    LastMile(Party),
+}
+
+/// An edge and a path that a party had.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Placement {
+    /// From how long after its admission.
+    pub after_s: u64,
+    /// Why it took them.
+    pub cause: Cause,
+    /// The edge.
+    pub edge: String,
+    /// The sites that its media crossed.
+    pub path: Vec<String>,
+}
+
+/// Why a party took an edge or a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Cause {
+    /// The call began.
+    Admitted,
+    /// Its edge, or its site, failed.
+    EdgeFailed,
+    /// Its edge was draining or busy, or a better one came back.
+    EdgeChanged,
+    /// Its path failed, or was congested.
+    PathFailed,
+    /// There was a better path, or one of the parties had changed site.
+    PathChanged,
+}

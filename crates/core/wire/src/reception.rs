@@ -1,0 +1,309 @@
+//! How well a stream of media arrives at some point on its way: its loss, its delay and its worst gap.
+//!
+//! Loss is found from sequence numbers, as in RTCP's receiver reports (RFC 3550). Nothing needs decrypting.
+
+use serde::{Deserialize, Serialize};
+
+use crate::prefetch::Pass;
+use crate::{Instant, Kind, LIFETIME, Span};
+
+/// A stream is usable if it had no gap this long, lost at most 1% or 5 packets, and had at most 1% take `SLOW`.
+const AUDIBLE_GAP_MS: u32 = 200;
+const SLOW: Span = Span::from_millis(300);
+
+/// The usual time between two packets of a stream that is being sent. Any more is a pause of the sender's.
+pub const PACKET_MS: u32 = 20;
+
+/// A larger step in sequence numbers is a new stream, and not a loss: RFC 3550's `MAX_DROPOUT`.
+const MAX_DROPOUT: i32 = 3_000;
+
+/// A meter follows one stream, and changes to another only after this long without it.
+const ABANDONED: Span = Span::from_secs(1);
+
+/// What has arrived of one stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// The bytes of the packets received, as their sender encrypted them.
+    pub bytes: u64,
+    /// Packets that came in time, each counted once.
+    pub received: u32,
+    /// Packets that came late or never.
+    pub lost: u32,
+    /// Received packets that took 300 ms or more.
+    pub slow: u32,
+    /// The longest time between two arrivals, less any pause in sending.
+    pub worst_gap_ms: u32,
+}
+
+impl Tally {
+    /// The worst of its gap, loss and delay, each as a share of what makes a stream unusable.
+    fn harm(&self) -> f32 {
+        let tolerable_loss = (self.received.saturating_add(self.lost) / 100).max(5);
+        let share = |part: u32, limit: u32| part as f32 / limit as f32;
+        share(self.worst_gap_ms, AUDIBLE_GAP_MS)
+            .max(share(self.lost, tolerable_loss + 1))
+            .max(share(self.slow, self.received / 100 + 1))
+    }
+
+    /// Notes a gap that no meter saw both ends of.
+    pub fn note_gap(&mut self, gap: Span) {
+        self.worst_gap_ms = self.worst_gap_ms.max(millis(gap));
+    }
+
+    fn then(self, later: Self) -> Self {
+        Self {
+            bytes: self.bytes.saturating_add(later.bytes),
+            received: self.received.saturating_add(later.received),
+            lost: self.lost.saturating_add(later.lost),
+            slow: self.slow.saturating_add(later.slow),
+            worst_gap_ms: self.worst_gap_ms.max(later.worst_gap_ms),
+        }
+    }
+}
+
+/// What has arrived of one party's media.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reception {
+    /// Its audio.
+    pub audio: Tally,
+    /// Its video.
+    pub video: Tally,
+}
+
+impl Reception {
+    /// How near it is to being unusable, which it is from 1 on.
+    pub fn harm(&self) -> f32 {
+        self.audio.harm().max(self.video.harm())
+    }
+
+    /// The total of this period and a `later` one.
+    pub fn then(self, later: Self) -> Self {
+        Self { audio: self.audio.then(later.audio), video: self.video.then(later.video) }
+    }
+}
+
+/// A [`Reception`] as it crosses a last mile: a list of numbers, less the zeros at its end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<u64>", into = "Vec<u64>")]
+pub struct Packed(pub Reception);
+
+impl From<Packed> for Vec<u64> {
+    fn from(Packed(Reception { audio, video }): Packed) -> Self {
+        let pack = |it: Tally| {
+            [it.bytes, it.received.into(), it.worst_gap_ms.into(), it.lost.into(), it.slow.into()]
+        };
+        let mut numbers = [audio, video].map(pack).concat();
+        while numbers.pop_if(|last| *last == 0).is_some() {}
+        numbers
+    }
+}
+
+impl From<Vec<u64>> for Packed {
+    fn from(numbers: Vec<u64>) -> Self {
+        let [audio, video] = [0, 5].map(|first| {
+            let [bytes, rest @ ..] = [0, 1, 2, 3, 4].map(|at| numbers.get(first + at).copied().unwrap_or(0));
+            let [received, worst_gap_ms, lost, slow] = rest.map(|number| number as u32);
+            Tally { bytes, received, lost, slow, worst_gap_ms }
+        });
+        Self(Reception { audio, video })
+    }
+}
+
+/// What a meter needs to know of a packet.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    kind: Kind,
+    source: u32,
+    /// Only its low 14 bits are used.
+    sequence: u16,
+    /// When its sender made it, and the ticks of that clock in a millisecond.
+    clock: (u32, u32),
+    sent_at: Instant,
+    bytes: usize,
+}
+
+impl Sample {
+    /// Of media that the caller library has sealed. Its short form has the sequence number in its first two bytes.
+    pub fn sealed(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Self> {
+        let sample = Self::numbered(kind, sent_at, packet)?;
+        Some(match *packet {
+            [high @ ..0x40, low, ..] => Self { sequence: u16::from_be_bytes([high, low]), ..sample },
+            _ => sample,
+        })
+    }
+
+    /// Of media that begins with a sequence number of four bytes.
+    pub fn numbered(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Self> {
+        let &[_, _, high, low, ..] = packet else { return None };
+        let (sequence, clock) = (u16::from_be_bytes([high, low]), ((sent_at.0 / 1_000) as u32, 1));
+        kind.is_media().then_some(Self { kind, source: 0, sequence, clock, sent_at, bytes: packet.len() })
+    }
+
+    /// Of SRTP, but not of RTCP or DTLS. The clock rates are those of Opus, and of every video codec.
+    pub fn rtp(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Self> {
+        let &[128..=191, ..192 | 224.., high, low, t0, t1, t2, t3, s0, s1, s2, s3, ..] = packet else {
+            return None;
+        };
+        let (source, sequence) = (u32::from_be_bytes([s0, s1, s2, s3]), u16::from_be_bytes([high, low]));
+        let clock = (u32::from_be_bytes([t0, t1, t2, t3]), if kind == Kind::Audio { 48 } else { 90 });
+        Some(Self { kind, source, sequence, clock, sent_at, bytes: packet.len() })
+    }
+}
+
+/// Measures one party's audio and video as they pass. It takes no memory until some do.
+#[derive(Debug, Default)]
+pub struct Meter(Option<Box<[StreamMeter; 2]>>);
+
+impl Meter {
+    /// Notes an arrival. Returns whether it counted, which a duplicate or a late packet does not.
+    pub fn note(&mut self, now: Instant, sample: Sample) -> bool {
+        now - sample.sent_at <= LIFETIME && self.stream(sample.kind).note(now, sample)
+    }
+
+    /// Starts again from the next packet, so that nothing until then counts as a gap or a loss.
+    pub fn skip(&mut self) {
+        self.0.iter_mut().flat_map(|streams| streams.iter_mut()).for_each(|stream| stream.window = 0);
+    }
+
+    /// Notes a silence that lasted until the call ended.
+    pub fn note_silence(&mut self, silence: Span) {
+        self.stream(Kind::Audio).tally.note_gap(silence);
+    }
+
+    /// The totals so far.
+    pub fn reception(&self) -> Reception {
+        let totals = |[audio, video]: &[StreamMeter; 2]| Reception { audio: audio.tally, video: video.tally };
+        self.0.as_deref().map(totals).unwrap_or_default()
+    }
+
+    /// Prefetches what [`Self::note`] will need.
+    pub fn prefetch(&self, pass: Pass) {
+        self.0.as_deref().into_iter().for_each(|streams| pass.fetch(streams));
+    }
+
+    fn stream(&mut self, kind: Kind) -> &mut StreamMeter {
+        &mut self.0.get_or_insert_default()[usize::from(kind != Kind::Audio)]
+    }
+}
+
+#[derive(Debug, Default)]
+struct StreamMeter {
+    source: u32,
+    /// The highest sequence number seen, and that packet's clock.
+    highest: u16,
+    clock: u32,
+    /// Bit `n` is set if the packet `n` before the highest has been counted. None is, until a stream is followed.
+    window: u128,
+    last_arrival: Instant,
+    tally: Tally,
+}
+
+impl StreamMeter {
+    fn note(&mut self, now: Instant, sample: Sample) -> bool {
+        let (step, idle) =
+            ((sample.sequence.wrapping_sub(self.highest) << 2).cast_signed() >> 2, now - self.last_arrival);
+        let (step, (clock, ticks_per_ms), tally) = (i32::from(step), sample.clock, &mut self.tally);
+        let is_same_stream = sample.source == self.source && (-127..MAX_DROPOUT).contains(&step);
+        let (distance, mut gap_ms) = (step.unsigned_abs(), millis(idle));
+        if self.window == 0 || !is_same_stream && idle >= ABANDONED {
+            (self.source, self.highest, self.clock, self.window) =
+                (sample.source, sample.sequence, clock, !0);
+            gap_ms = 0;
+        } else if is_same_stream && step > 0 {
+            let sending_ms =
+                clock.wrapping_sub(self.clock).cast_signed().max(0).cast_unsigned() / ticks_per_ms;
+            gap_ms = gap_ms.saturating_sub(sending_ms.saturating_sub(distance * PACKET_MS));
+            (self.highest, self.clock) = (sample.sequence, clock);
+            self.window = self.window.unbounded_shl(distance) | 1;
+            tally.lost = tally.lost.saturating_add(distance - 1);
+        } else if is_same_stream && self.window >> distance & 1 == 0 {
+            self.window |= 1 << distance;
+            tally.lost -= 1;
+        } else {
+            return false;
+        }
+        let slow = u32::from(now - sample.sent_at >= SLOW);
+        *tally = tally.then(Tally {
+            bytes: sample.bytes as u64,
+            received: 1,
+            lost: 0,
+            slow,
+            worst_gap_ms: gap_ms,
+        });
+        self.last_arrival = now;
+        true
+    }
+}
+
+fn millis(span: Span) -> u32 {
+    u32::try_from(span.0 / 1_000).unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Instant {
+        Instant((10_000 + ms) * 1_000)
+    }
+
+    /// The packets received and lost, and the worst gap, given each packet's number and when it was sent and arrived.
+    fn audio(packets: &[(u16, u64, u64)]) -> [u32; 3] {
+        let mut meter = Meter::default();
+        for &(sequence, sent, arrived) in packets {
+            let packet = u32::from(sequence).to_be_bytes();
+            meter.note(at(arrived), Sample::numbered(Kind::Audio, at(sent), &packet).unwrap());
+        }
+        let Tally { received, lost, worst_gap_ms, .. } = meter.reception().audio;
+        [received, lost, worst_gap_ms]
+    }
+
+    #[test]
+    fn a_stall_and_a_loss_are_gaps_and_a_muted_microphone_is_not() {
+        assert_eq!(audio(&[(1, 0, 50), (2, 20, 300), (3, 40, 300)]), [3, 0, 250]);
+        assert_eq!(audio(&[(1, 0, 50), (16, 300, 350)]), [2, 14, 300]);
+        assert_eq!(audio(&[(1, 0, 50), (2, 5_000, 5_050)]), [2, 0, 20]);
+    }
+
+    #[test]
+    fn a_reordered_packet_counts_once_and_a_late_one_is_lost() {
+        assert_eq!(audio(&[(65_535, 0, 50), (1, 40, 90), (0, 20, 95), (0, 20, 99), (1, 40, 99)]), [3, 0, 40]);
+        assert_eq!(audio(&[(1, 0, 50), (2, 20, 421), (3, 40, 430)]), [2, 1, 380]);
+    }
+
+    #[test]
+    fn a_sender_that_restarts_has_lost_nothing() {
+        assert_eq!(audio(&[(900, 0, 50), (0, 2_000, 2_050), (1, 2_020, 2_070)]), [3, 0, 20]);
+    }
+
+    #[test]
+    fn rtp_is_timed_by_its_own_clock_and_rtcp_and_other_streams_are_left_out() {
+        let mut meter = Meter::default();
+        let mut note = |ms, kind: u8, sequence: u8, ticks: u32, ssrc| {
+            let packet = [&[0x80, kind, 0, sequence][..], &ticks.to_be_bytes(), &[0, 0, 0, ssrc]].concat();
+            Sample::rtp(Kind::Audio, at(ms), &packet).is_some_and(|sample| meter.note(at(ms), sample))
+        };
+        let counted =
+            [note(0, 111, 1, 0, 7), note(9, 200, 2, 0, 7), note(9, 111, 2, 0, 8), note(250, 111, 2, 960, 7)];
+        assert_eq!(counted, [true, false, false, true]);
+        assert_eq!(meter.reception().audio.worst_gap_ms, 250);
+    }
+
+    #[test]
+    fn packing_loses_nothing() {
+        let tally = Tally { bytes: 1, received: 2, lost: 3, slow: 0, worst_gap_ms: 5 };
+        for video in [Tally::default(), Tally { slow: 4, ..tally }] {
+            let packed = Packed(Reception { audio: tally, video });
+            assert_eq!(crate::decode(&crate::encode(&packed)), Ok(packed));
+        }
+    }
+
+    #[test]
+    fn the_limits_of_a_usable_stream_are_exact() {
+        let is_usable = |received, lost, slow, worst_gap_ms| {
+            Tally { bytes: 0, received, lost, slow, worst_gap_ms }.harm() < 1.0
+        };
+        assert!(is_usable(100, 5, 1, 199) && is_usable(990, 10, 9, 0));
+        assert!(!is_usable(100, 6, 0, 0) && !is_usable(100, 0, 2, 0) && !is_usable(100, 0, 0, 200));
+    }
+}

@@ -1,0 +1,82 @@
+//! The records of ended calls that this relay keeps, and the totals from which the fleet's main number is computed.
+
+use std::collections::{HashMap, VecDeque};
+
+use relay::{Blame, CallRecord, LegReport, Reports};
+use serde::Serialize;
+use wire::{CallId, Directory, Instant, Span};
+
+/// The most calls remembered, in about 1 kB each. The log has them all.
+const KEPT: usize = 16_384;
+
+/// How long the other party's report is waited for. A caller gives a call up after a minute of silence.
+const PATIENCE: Span = Span::from_secs(90);
+
+/// Counts of ended calls. Each is counted by one relay, so they can be summed over the fleet.
+#[derive(Clone, Debug, Default, Serialize)]
+pub(crate) struct Totals {
+    ended: u64,
+    usable: u64,
+    hit: u64,
+    hit_usable: u64,
+    bad_overlay: u64,
+    bad_last_mile: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Records {
+    calls: HashMap<CallId, Reports>,
+    /// Those calls, oldest first.
+    order: VecDeque<CallId>,
+    /// The newest of them, and until when each may wait for its second report.
+    waiting: VecDeque<(Instant, CallId)>,
+    pub totals: Totals,
+}
+
+impl Records {
+    /// Keeps a report. Returns the record to log, if this completes it.
+    pub fn add(&mut self, now: Instant, report: LegReport, directory: &Directory) -> Option<CallRecord> {
+        let call = report.call();
+        if !self.calls.contains_key(&call) {
+            if self.order.len() == KEPT {
+                let oldest = self.order.pop_front()?;
+                self.calls.remove(&oldest);
+                self.waiting.pop_front_if(|(_, call)| *call == oldest);
+            }
+            self.order.push_back(call);
+            self.waiting.push_back((now + PATIENCE, call));
+        }
+        let reports = self.calls.entry(call).or_default();
+        (reports.add(report) && reports.is_complete()).then(|| self.count(call, directory))?
+    }
+
+    /// Returns the next record to log without its other party's report, which is overdue.
+    pub fn give_up(&mut self, now: Instant, directory: &Directory) -> Option<CallRecord> {
+        loop {
+            let (_, call) = self.waiting.pop_front_if(|(until, _)| now >= *until)?;
+            if !self.calls[&call].is_complete()
+                && let Some(record) = self.count(call, directory)
+            {
+                return Some(record);
+            }
+        }
+    }
+
+    pub fn find(&self, call: CallId, directory: &Directory) -> Option<CallRecord> {
+        Some(self.calls.get(&call)?.record(call, directory))
+    }
+
+    fn count(&mut self, call: CallId, directory: &Directory) -> Option<CallRecord> {
+        let record = self.find(call, directory).filter(|_| self.calls[&call].is_to_be_counted())?;
+        let totals = &mut self.totals;
+        totals.ended += 1;
+        totals.hit += u64::from(record.is_hit);
+        totals.hit_usable += u64::from(record.is_hit && record.blame.is_none());
+        *match record.blame {
+            None => &mut totals.usable,
+            Some(Blame::Overlay) => &mut totals.bad_overlay,
+            Some(Blame::LastMile(_)) => &mut totals.bad_last_mile,
+        } += 1;
+        Some(record)
+    }
+}
