@@ -45,6 +45,7 @@ const PACKAGE: &[(&str, &str)] = files!["../../../../clients/js/src/" at "/meshl
     "control/format.js",
     "control/incoming.js",
     "control/outgoing.js",
+    "control/slot.js",
     "credential.js",
     "description.js",
     "failover.js",
