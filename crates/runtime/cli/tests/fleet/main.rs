@@ -7,6 +7,7 @@ mod changes;
 mod conversation;
 mod deployment;
 mod floods;
+mod grafana;
 mod joining;
 mod listeners;
 mod load;

@@ -39,7 +39,7 @@ pub struct TurnConfig {
     pub rules: Rules,
 }
 
-/// Longer than most calls. The service manager must wait as long: see `deploy/meshline-relay.service`.
+/// Longer than most calls. The service manager must wait as long: see `deploy/debian/meshline-relay.service`.
 fn default_drain_s() -> u64 {
     3_600
 }

@@ -37,7 +37,9 @@ pub fn rules(world: &World, hosts: &BTreeSet<(SiteId, IpAddr)>, from: SiteId, de
         let (link, class) = (world.link(from, to), format!("{:x}", to.index() + 2));
         // What is being delayed counts against netem's limit, as well as what is queueing.
         let limit = link.rate.bytes_in(link.delay + link.jitter + link.buffer.depth).div_ceil(SMALL_DATAGRAM);
-        let (delay, jitter, loss, rate) = (link.delay.0, link.jitter.0, link.loss * 100.0, link.rate.0);
+        // A scenario's jitter only adds delay, and netem's goes both ways.
+        let jitter = link.jitter.0 / 2;
+        let (delay, loss, rate) = (link.delay.0 + jitter, link.loss * 100.0, link.rate.0);
         rules.push(format!("# to {}", world.name(to)));
         rules.push(format!(
             "class add dev {device} parent 1: classid 1:{class} htb rate {UNLIMITED} quantum 60000"
