@@ -26,7 +26,7 @@ mod sender_clock;
 use std::net::SocketAddr;
 
 use trunk::{Endpoint, Payloads, Peer};
-use wire::prefetch::{Pass, Way};
+use wire::prefetch::Pass;
 use wire::reception::Sample;
 use wire::replay_window::Seen;
 use wire::{
@@ -423,10 +423,11 @@ impl Caller {
     pub fn prefetch(&self, pass: Pass) {
         self.attachment.prefetch(pass);
         self.seal.prefetch(pass);
-        if pass.way == Way::In {
+        if pass.receives() {
             self.payloads.prefetch(pass);
             pass.fetch_ends(&self.events, 1);
-        } else {
+        }
+        if pass.sends() {
             self.control.prefetch(pass);
         }
     }

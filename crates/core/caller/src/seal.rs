@@ -13,7 +13,7 @@
 //! The second form is *short*, for bound audio. The receiver works out the sequence number's high bits, as in SRTP.
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use wire::prefetch::{Pass, Way};
+use wire::prefetch::Pass;
 use wire::replay_window::{Seen, Window};
 use wire::{Kind, MAX_SEALED, Party, Secret, mix};
 
@@ -92,13 +92,12 @@ impl Seal {
     }
 
     pub fn prefetch(&self, pass: Pass) {
-        match (self.incarnations.first(), pass.way) {
-            (Some(incarnation), Way::In) => pass.fetch(incarnation),
-            (Some(incarnation), Way::Out) => {
-                pass.fetch(&incarnation.salt);
-                pass.fetch(&incarnation.knows_us);
-            }
-            (None, _) => {}
+        let Some(incarnation) = self.incarnations.first() else { return };
+        if pass.receives() {
+            pass.fetch(incarnation);
+        } else {
+            pass.fetch(&incarnation.salt);
+            pass.fetch(&incarnation.knows_us);
         }
     }
 

@@ -23,13 +23,14 @@ pub enum Way {
     In,
     /// It will be sent.
     Out,
+    /// One will be received, and one sent.
+    Both,
 }
 
 /// One pass over a batch. It prefetches what lies a given number of pointers away.
 #[derive(Clone, Copy, Debug)]
 pub struct Pass {
-    /// What the memory is wanted for.
-    pub way: Way,
+    way: Way,
     pointers: u8,
 }
 
@@ -37,6 +38,16 @@ impl Pass {
     /// The passes that reach so many `pointers` deep, in order.
     pub fn all(way: Way, pointers: u8) -> impl Iterator<Item = Self> {
         (0..pointers).map(move |pointers| Self { way, pointers })
+    }
+
+    /// Whether it is for a packet that will be received.
+    pub fn receives(self) -> bool {
+        self.way != Way::Out
+    }
+
+    /// Whether it is for a packet that will be sent.
+    pub fn sends(self) -> bool {
+        self.way != Way::In
     }
 
     /// Prefetches `value` if this pass ends here. Otherwise returns the pass for what `value` points to.

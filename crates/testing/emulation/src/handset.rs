@@ -66,6 +66,11 @@ impl Handset {
         }
     }
 
+    /// Whether it acts on a datagram only as the library does, and at the time that it is told the datagram arrived.
+    pub fn is_bare_library(&self) -> bool {
+        self.client == Client::Library && !self.script.plain && self.last_mile.is_none()
+    }
+
     /// Takes in a datagram. [`Self::advance`] must follow.
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
         match &mut self.last_mile {

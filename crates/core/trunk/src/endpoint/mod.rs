@@ -25,7 +25,7 @@ use rustc_hash::FxSeededState;
 use table::Table;
 use timers::Timers;
 use trunk::Trunk;
-use wire::prefetch::{Pass, Way};
+use wire::prefetch::Pass;
 use wire::{Directory, Identity, Instant, LaneId, Secret, Span};
 
 use self::random::SeededRng;
@@ -189,11 +189,12 @@ impl Endpoint {
     pub fn prefetch(&self, pass: Pass) {
         self.timers.prefetch(pass);
         self.shared.prefetch(pass);
-        match pass.way {
+        if pass.receives() && pass.is_here() {
             // A map does not expose its address, so read an entry. The CPU does not stall for an unused load.
-            Way::In if pass.is_here() => _ = std::hint::black_box(self.sessions.values().next().copied()),
-            Way::In => {}
-            Way::Out => pass.fetch_end(&self.ready, 1),
+            std::hint::black_box(self.sessions.values().next().copied());
+        }
+        if pass.sends() {
+            pass.fetch_end(&self.ready, 1);
         }
     }
 

@@ -24,7 +24,7 @@ use liveness::{Liveness, Observed};
 use loss_detection::{AckRequest, Flight};
 pub use receive::Rejected;
 pub use store::{Bundle, Store};
-use wire::prefetch::{Pass, Way};
+use wire::prefetch::Pass;
 use wire::{Instant, Purpose, Span};
 
 use crate::cipher::Cipher;
@@ -99,7 +99,7 @@ impl Shared {
     }
 
     pub fn prefetch(&self, pass: Pass) {
-        if pass.way == Way::Out {
+        if pass.sends() {
             pass.fetch_end(&self.ack, 1);
             pass.fetch_end(&self.scratch, 1);
         }
@@ -254,9 +254,11 @@ impl Session {
     }
 
     pub fn prefetch(&self, pass: Pass) {
-        match pass.way {
-            Way::In => self.opener.prefetch(pass),
-            Way::Out => self.sealer.prefetch(pass),
+        if pass.receives() {
+            self.opener.prefetch(pass);
+        }
+        if pass.sends() {
+            self.sealer.prefetch(pass);
         }
         self.receipts.prefetch(pass);
         self.flight.prefetch(pass);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use wire::prefetch::{Pass, USUAL_PACKET, Way};
+use wire::prefetch::{Pass, USUAL_PACKET};
 use wire::{Instant, TrafficClass};
 
 use crate::format::{MAX_BUNDLE, MAX_PAYLOAD_AGE, PAYLOAD_HEADER, payload_header, unbundle};
@@ -87,7 +87,7 @@ impl Store {
 
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch_ends(&self.bundles, 1);
-        if pass.way == Way::Out {
+        if pass.sends() {
             pass.fetch_ends(&self.bytes, USUAL_PACKET);
         }
     }

@@ -2,6 +2,7 @@
 
 mod access;
 mod placements;
+mod unread;
 
 use std::collections::VecDeque;
 use std::io;
@@ -236,9 +237,9 @@ impl<L: Legs> LoadGenerator<L> {
         for order in self.orders.try_iter() {
             match order {
                 Order::Place(call) => self.arriving.push_back(call),
-                Order::Offline(leg, offline) => self.placements.set_offline(leg, offline),
+                Order::Offline(leg, offline) => self.placements.set_offline(leg, offline, &mut self.log),
                 Order::Roam(leg) => self.placements.roam(leg),
-                Order::Access(leg, profile) => self.placements.set_profile(leg, profile),
+                Order::Access(leg, profile) => self.placements.set_profile(leg, profile, &mut self.log),
             }
         }
     }

@@ -5,10 +5,11 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use emulation::{Call, Handset, Log};
 use rustc_hash::FxHashMap;
 use scenario::ProfileId;
-use wire::prefetch::{BATCH, Pass, Way, in_batches};
+use wire::prefetch::{BATCH, Pass, Way};
 use wire::{Instant, Outbox, Party, SiteId, Span};
 
 use super::access::caller_ip;
+use super::unread::Unread;
 use super::{Delivery, Legs, tick};
 use crate::net::{Batch, Pace, Wheel};
 use crate::time;
@@ -40,8 +41,13 @@ pub struct Placements {
     /// When each is next due. Entries in the wheel that disagree with it have been overtaken.
     alarms: Vec<Instant>,
     wheel: Wheel<Vec<usize>>,
+    /// For each party, the address at which one datagram may now wait for it, and that datagram.
+    may_wait_at: Vec<Option<Ipv4Addr>>,
+    unread: Vec<Option<Unread>>,
     /// Those that have had input since they last ran.
     stirred: Vec<usize>,
+    /// The datagrams that must be handed over at once, by their place in the batch, each with its party.
+    pressing: Vec<(usize, usize)>,
     shared_addresses: bool,
     addresses_given: u16,
     outbox: Outbox,
@@ -60,7 +66,10 @@ impl Placements {
             by_address: FxHashMap::default(),
             alarms: Vec::new(),
             wheel: Wheel::new(time::now(), tick(shared_addresses)),
+            may_wait_at: Vec::new(),
+            unread: Vec::new(),
             stirred: Vec::new(),
+            pressing: Vec::new(),
             shared_addresses,
             addresses_given: 0,
             outbox: Outbox::default(),
@@ -79,6 +88,8 @@ impl Placements {
         let index = self.vacant.pop().unwrap_or_else(|| {
             self.placements.push(None);
             self.alarms.push(Instant::NEVER);
+            self.may_wait_at.push(None);
+            self.unread.push(None);
             self.placements.len() - 1
         });
         let (leg, home) = ((call.number, party), call.homes[party as usize]);
@@ -91,14 +102,18 @@ impl Placements {
         self.stir(index);
     }
 
-    pub fn set_offline(&mut self, leg: (u32, Party), offline: bool) {
-        if let Some(placement) = self.by_leg.get(&leg).and_then(|&index| self.placements[index].as_mut()) {
+    pub fn set_offline(&mut self, leg: (u32, Party), offline: bool, log: &mut Log) {
+        let Some(&index) = self.by_leg.get(&leg) else { return };
+        self.read_unread(index, log);
+        if let Some(placement) = &mut self.placements[index] {
             placement.handset.set_offline(time::now(), offline);
+            self.stir(index);
         }
     }
 
-    pub fn set_profile(&mut self, leg: (u32, Party), profile: ProfileId) {
+    pub fn set_profile(&mut self, leg: (u32, Party), profile: ProfileId, log: &mut Log) {
         let Some(&index) = self.by_leg.get(&leg) else { return };
+        self.read_unread(index, log);
         if let Some(placement) = &mut self.placements[index] {
             placement.handset.set_profile(time::now(), profile);
             self.stir(index);
@@ -113,25 +128,50 @@ impl Placements {
             if self.by_address.remove(&old).is_some() {
                 self.by_address.insert(placement.ip, index);
             }
-            self.placements[index] = Some(placement);
+            (self.placements[index], self.may_wait_at[index]) = (Some(placement), None);
         }
     }
 
     /// Hands each datagram to the party whose it is.
     pub fn deliver(&mut self, arrived: &mut Batch<Delivery>, log: &mut Log, pace: &mut Pace) {
-        in_batches(0..arrived.len(), |places| {
-            let mut owners = [None; BATCH];
-            owners
-                .iter_mut()
-                .zip(&*places)
-                .for_each(|(owner, &place)| *owner = self.owner(arrived.get(place)));
-            self.prefetch(Way::In, owners.iter().flatten());
-            for (&place, owner) in places.iter().zip(owners) {
+        let mut pressing = std::mem::take(&mut self.pressing);
+        let now = time::now();
+        for place in 0..arrived.len() {
+            let (delivery, datagram) = arrived.get(place);
+            let owner = self.owner((delivery, datagram));
+            match owner.filter(|&index| !self.leave_unread(now, index, delivery, datagram)) {
+                Some(index) => pressing.push((place, index)),
+                None => pace.note(1, now - delivery.due),
+            }
+        }
+        for batch in pressing.chunks(BATCH) {
+            self.prefetch(Way::In, batch.iter().map(|(_, index)| index));
+            for &(place, index) in batch {
                 let (now, (delivery, datagram)) = (time::now(), arrived.get_mut(place));
                 pace.note(1, now - delivery.due);
-                owner.into_iter().for_each(|index| self.hand_over(now, index, delivery, datagram, log));
+                self.hand_over(now, index, delivery, datagram, log);
             }
-        });
+        }
+        pressing.clear();
+        self.pressing = pressing;
+    }
+
+    /// Says whether the datagram can wait until its party runs. Only one can, so that their order is kept.
+    fn leave_unread(&mut self, now: Instant, index: usize, by: Delivery, datagram: &[u8]) -> bool {
+        if self.may_wait_at[index].take() != Some(by.ends.local) {
+            return false;
+        }
+        let unread = Unread::new(now, by.from, datagram);
+        unread.map(|unread| self.unread[index] = Some(unread)).is_some()
+    }
+
+    fn read_unread(&mut self, index: usize, log: &mut Log) {
+        self.may_wait_at[index] = None;
+        if let (Some(unread), Some(placement)) = (&mut self.unread[index], &mut self.placements[index]) {
+            placement.handset.handle_datagram(unread.arrived, unread.from, &mut unread.datagram);
+            placement.handset.listen(unread.arrived, log);
+            self.unread[index] = None;
+        }
     }
 
     fn owner(&self, (delivery, datagram): (Delivery, &[u8])) -> Option<usize> {
@@ -140,6 +180,7 @@ impl Placements {
     }
 
     fn hand_over(&mut self, now: Instant, index: usize, by: Delivery, datagram: &mut [u8], log: &mut Log) {
+        self.read_unread(index, log);
         let Some(placement) =
             self.placements[index].as_mut().filter(|placement| placement.ip == by.ends.local)
         else {
@@ -169,7 +210,7 @@ impl Placements {
                 is_due
             });
             for batch in sleepers.chunks(BATCH) {
-                self.prefetch(Way::Out, batch.iter());
+                self.prefetch(if self.shared_addresses { Way::Both } else { Way::Out }, batch.iter());
                 batch.iter().for_each(|&index| self.run(index, access, log));
             }
             pace.note(sleepers.len(), time::now() - due);
@@ -179,14 +220,15 @@ impl Placements {
 
     fn prefetch<'a>(&self, way: Way, batch: impl Iterator<Item = &'a usize> + Clone) {
         for pass in Pass::all(way, Handset::DEPTH) {
-            batch
-                .clone()
-                .flat_map(|&index| &self.placements[index])
-                .for_each(|placement| placement.handset.prefetch(pass));
+            for &index in batch.clone() {
+                pass.fetch(&self.unread[index]);
+                self.placements[index].iter().for_each(|placement| placement.handset.prefetch(pass));
+            }
         }
     }
 
-    pub fn finish(self, log: &mut Log) {
+    pub fn finish(mut self, log: &mut Log) {
+        (0..self.placements.len()).for_each(|index| self.read_unread(index, log));
         self.placements
             .into_iter()
             .flatten()
@@ -194,6 +236,7 @@ impl Placements {
     }
 
     fn run(&mut self, index: usize, access: &mut impl Legs, log: &mut Log) {
+        self.read_unread(index, log);
         let Some(placement) = &mut self.placements[index] else { return };
         let now = time::now();
         placement.handset.advance(now, &mut self.outbox, log);
@@ -215,6 +258,8 @@ impl Placements {
         } else {
             self.alarms[index] = placement.handset.deadline().clamp(now + Span(1), now + LONGEST_SLEEP);
             self.wheel.at(self.alarms[index]).push(index);
+            let is_talking = self.alarms[index] <= now + NEXT_PACKET && placement.handset.is_bare_library();
+            self.may_wait_at[index] = (self.shared_addresses && is_talking).then_some(placement.ip);
         }
     }
 
