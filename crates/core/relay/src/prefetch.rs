@@ -1,13 +1,11 @@
 //! Cache prefetching of the callers' state that the next few datagrams or packets will need. See [`wire::prefetch`].
 
+use trunk::Endpoint;
 use wire::prefetch::{BATCH, Pass, Way};
 use wire::{Header, Leg};
 
 use crate::edge::Edge;
 use crate::parts::Parts;
-
-/// How many pointers are followed: from a table to a trunk, its outflow, and the outflow's queues.
-const DEPTH: u8 = 4;
 
 /// The slots of a batch's callers.
 type Slots = [Option<usize>; BATCH];
@@ -23,7 +21,7 @@ impl Parts {
     pub fn prefetch_senders<'a>(&self, edge: &Edge, datagrams: impl Iterator<Item = &'a [u8]>) {
         let endpoint = &self.neighbours.endpoint;
         let senders = slots(datagrams, |datagram| endpoint.slot_of(datagram));
-        for pass in Pass::all(Way::In, DEPTH) {
+        for pass in Pass::all(Way::In, Endpoint::PREFETCH_DEPTH) {
             for &slot in senders.iter().flatten() {
                 endpoint.prefetch_trunk(pass, slot);
                 edge.prefetch(pass, slot);
@@ -43,7 +41,7 @@ impl Parts {
             Pass::all(Way::Out, 1).zip(&port.meter).for_each(|(pass, port)| port.meter.prefetch(pass));
             Some(port.id.slot())
         });
-        for pass in Pass::all(Way::Out, DEPTH) {
+        for pass in Pass::all(Way::Out, Endpoint::PREFETCH_DEPTH) {
             receivers.iter().flatten().for_each(|&slot| self.neighbours.endpoint.prefetch_trunk(pass, slot));
         }
     }

@@ -1,9 +1,13 @@
 //! The endpoint's event loop: runs the trunks that are ready or whose timers have expired.
 
+use wire::prefetch::{BATCH, Pass, Way};
 use wire::{Instant, Outbox, Span};
 
 use super::Endpoint;
 use crate::{Event, Peer};
+
+/// The most ready trunks that stay in a core's own cache from getting a payload until they run. More are fetched again.
+const STILL_CACHED: usize = 48;
 
 impl Endpoint {
     /// Runs expired timers, and writes the datagrams that are ready to `out`.
@@ -11,13 +15,7 @@ impl Endpoint {
         self.answer_hellos(now);
         self.responder.send_replies(out);
         self.serve_queues(now);
-        let mut ready = std::mem::take(&mut self.ready);
-        for slot in ready.drain(..) {
-            if self.trunks.get(slot).is_some_and(|trunk| trunk.ready) {
-                self.run_trunk(now, slot, out);
-            }
-        }
-        self.ready = ready;
+        self.run_ready(now, out);
         while let Some((_, slot)) = self.timers.first().filter(|&(at, _)| at <= now) {
             self.run_trunk(now, slot, out);
         }
@@ -46,6 +44,24 @@ impl Endpoint {
     pub(super) fn tick(&mut self, now: Instant) {
         self.now = now;
         self.shared.counters.stalls += u64::from(self.shared.stall.note(now, self.timers.deadline()));
+    }
+
+    fn run_ready(&mut self, now: Instant, out: &mut Outbox) {
+        let mut ready = std::mem::take(&mut self.ready);
+        for batch in ready.chunks(BATCH) {
+            if ready.len() > STILL_CACHED {
+                for pass in Pass::all(Way::Out, Self::PREFETCH_DEPTH) {
+                    batch.iter().for_each(|&slot| self.prefetch_trunk(pass, slot as usize));
+                }
+            }
+            for &slot in batch {
+                if self.trunks.get(slot).is_some_and(|trunk| trunk.ready) {
+                    self.run_trunk(now, slot, out);
+                }
+            }
+        }
+        ready.clear();
+        self.ready = ready;
     }
 
     fn run_trunk(&mut self, now: Instant, slot: u32, out: &mut Outbox) {

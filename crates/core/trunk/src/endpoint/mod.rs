@@ -66,6 +66,9 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    /// The passes that [`Self::prefetch_trunk`] takes: from a table to a trunk, its outflow, and the outflow's queues.
+    pub const PREFETCH_DEPTH: u8 = 4;
+
     /// The endpoint of one lane of a relay. The `seed` must be secret, and new at each start.
     pub fn for_relay(
         now: Instant,
