@@ -6,14 +6,14 @@
 use wire::{Instant, Span};
 
 /// The longest interval. A lightly loaded relay adds half of it to the mean latency.
-const SLOWEST: Span = Span::from_micros(900);
+const SLOWEST: Span = Span::from_micros(1_400);
 
 /// The shortest interval. Below it, wake-ups would cost a tenth of the core.
 const QUICKEST: Span = Span::from_micros(500);
 
 /// The interval shrinks to keep a turn to this many datagrams. A larger batch saves little CPU and adds latency, since
 /// each datagram waits until the whole batch is processed.
-const FULL_TURN: u64 = 48;
+const FULL_TURN: u64 = 40;
 
 #[derive(Default)]
 pub(crate) struct Beat {
@@ -48,7 +48,7 @@ mod tests {
         };
         assert_eq!(turn(20_000, 1), None);
         assert_eq!(turn(300, 1), Some(SLOWEST));
-        assert_eq!(turn(1_200, 72), Some(Span(800)));
+        assert_eq!(turn(1_200, 60), Some(Span(800)));
         assert_eq!(turn(800, 2_000), Some(QUICKEST));
         assert_eq!(turn(500, 0), None);
     }
