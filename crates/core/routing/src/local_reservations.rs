@@ -60,6 +60,17 @@ impl LocalReservations {
         self.adjust(held, -1);
     }
 
+    /// Changes what `leg` holds at one `site`, for a reservation that was requested only there.
+    pub fn replace_at(&mut self, site: SiteId, leg: Leg, old: Option<Reservation>, new: Option<Reservation>) {
+        let here = self.sites.entry(site).or_default();
+        for (held, sign) in old.map(|it| (it, -1)).into_iter().chain(new.map(|it| (it, 1))) {
+            for (resource, _, demand) in Demand::of(held).filter(|(resource, ..)| resource.owner() == site) {
+                here.demands.entry(resource).or_default().adjust(&demand, sign);
+            }
+        }
+        here.settled.extend(new.map(|_| leg));
+    }
+
     /// Tells the site leaders to keep a reservation just released, until the edge that `leg` may have moved to
     /// refreshes it.
     pub fn hand_over(&mut self, leg: Leg, held: Reservation) {

@@ -243,6 +243,14 @@ impl Actor {
         (!self.is_done()).then_some(&mut self.party_record)
     }
 
+    /// Records that its last mile held a `payload`. An uplink may do so until after the party record was closed.
+    pub(crate) fn note_held(&mut self, now: Instant, payload: &[u8], by: Span, log: &mut Log) {
+        self.party_record.held(now, payload, by);
+        if self.is_done() {
+            self.party_record.close(&mut log.recorder);
+        }
+    }
+
     /// The edge that it would rather use, if it has a view on that.
     pub(crate) fn first_choice(&self) -> Option<RelayId> {
         self.script.world.find_relay(self.caller.library()?.preferred_edge()?)

@@ -84,7 +84,7 @@ impl Handset {
         let Some(mut last_mile) = self.last_mile.take() else { return self.run_actor(now, out, log) };
         let mut is_due = self.actor.deadline() <= now;
         while let Some(mut crossing) = last_mile.poll_down(now, &self.script.world) {
-            self.note_held(now, &crossing);
+            self.note_held(now, &crossing, log);
             self.actor.handle_datagram(now, crossing.remote, &mut crossing.datagram);
             is_due = true;
         }
@@ -96,7 +96,7 @@ impl Handset {
             log.spare_outbox = sent;
         }
         while let Some(crossing) = last_mile.poll_up(now, &self.script.world) {
-            self.note_held(now, &crossing);
+            self.note_held(now, &crossing, log);
             out.push(crossing.remote, &crossing.datagram);
         }
         if let (bytes @ 1.., Some(party_record)) = (last_mile.take_lost_bytes(), self.actor.party_record()) {
@@ -154,13 +154,12 @@ impl Handset {
     }
 
     /// A WebRTC client can't tell a packet's age, so the judge needs to know what the last mile added to it.
-    fn note_held(&mut self, now: Instant, crossing: &Crossing) {
+    fn note_held(&mut self, now: Instant, crossing: &Crossing, log: &mut Log) {
         if self.client == Client::Webrtc
             && crossing.held > Span::ZERO
-            && let Some((payload, party_record)) =
-                srtp::payload(&crossing.datagram).zip(self.actor.party_record())
+            && let Some(payload) = srtp::payload(&crossing.datagram)
         {
-            party_record.held(now, payload, crossing.held);
+            self.actor.note_held(now, payload, crossing.held, log);
         }
     }
 

@@ -179,8 +179,9 @@ impl CallLeg {
         };
         let (leg, wanted) = (remote_access.request.leg, remote_access.request.reservation());
         let before = std::mem::replace(&mut remote_access.tenure, tenure);
-        before.held(wanted).inspect(|&held| cx.edge_state.local_reservations.release(held));
-        tenure.held(wanted).inspect(|&held| cx.edge_state.local_reservations.hold(leg, held));
+        // The media crosses the link to the home site, but none of its relays.
+        let (old, new) = (before.held(wanted), tenure.held(wanted));
+        cx.edge_state.local_reservations.replace_at(cx.view.me.site, leg, old, new);
         if let Some(port) = cx.ports.get_mut(&leg) {
             port.is_thinned = tenure == Tenure::Denied;
         }

@@ -1,4 +1,4 @@
-//! Late packets in calls between stock WebRTC clients.
+//! Late packets and wrong ledgers, in calls between stock WebRTC clients.
 
 use super::*;
 
@@ -24,4 +24,17 @@ fn a_packet_that_follows_a_silence_is_taken_to_have_waited() {
 #[test]
 fn a_party_that_is_away_gets_nothing_late_from_a_queue_that_is_growing() {
     delivers_nothing_late(include_str!("late-behind-a-replay.toml"));
+}
+
+/// The last packets of a party that had hung up were still in its uplink's queue, and that wait was not recorded.
+#[test]
+fn a_queue_on_the_last_mile_is_recorded_until_it_is_empty() {
+    delivers_nothing_late(include_str!("uplink-outlasts-the-call.toml"));
+}
+
+/// A party's home was full, so the next site admitted it. That edge then booked the call at the home's relays too.
+#[test]
+fn a_party_that_is_away_reserves_nothing_at_its_home() {
+    let failures = failures(include_str!("away-from-a-full-home.toml"));
+    assert!(!failures.iter().any(|failure| failure.starts_with("ledgers")), "{failures:?}");
 }
