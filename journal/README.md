@@ -13,7 +13,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 6. [One steward for each site](one-steward-for-each-site.md): who grants reservations
 7. [Moving without a stampede](moving-without-a-stampede.md): rerouting many calls without oscillation
 8. [Directly first, or always through the store?](direct-first-or-always-store.md): call control, exactly once
-9. [Lanes instead of shared state](lanes-instead-of-shared-state.md): using many cores
+9. [A lane count for each relay](a-lane-count-for-each-relay.md): using many cores
 10. [Each mechanism, switched off](each-mechanism-switched-off.md): what each one is worth
 
 ## Old words
@@ -95,6 +95,7 @@ The entries keep the words and file names of their day, and some describe mechan
 - [The baseline](the-baseline.md)
 - [Two runs of the benchmark](two-runs-of-the-benchmark.md)
 - [Lanes instead of shared state](lanes-instead-of-shared-state.md)
+- [A lane count for each relay](a-lane-count-for-each-relay.md)
 - [Letting input gather](letting-input-gather.md)
 - [What a packet costs](what-a-packet-costs.md)
 - [Waiting for memory](waiting-for-memory.md)

@@ -1,6 +1,6 @@
 # Lanes instead of shared state
 
-*Written at `c2d1ff9`, with figures from working copies of that time.*
+*Written at `c2d1ff9`, with figures from working copies of that time. [A later entry](a-lane-count-for-each-relay.md) replaces this design.*
 
 **The problem.** A relay must use all its cores with no lock on the packet path, even when nearly all traffic is on one link. But
 a trunk has one sequence of packet numbers, one window of acknowledgements and one verdict on silence.
