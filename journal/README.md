@@ -96,6 +96,7 @@ The entries keep the words and file names of their day, and some describe mechan
 - [Two runs of the benchmark](two-runs-of-the-benchmark.md)
 - [Lanes instead of shared state](lanes-instead-of-shared-state.md)
 - [A lane count for each relay](a-lane-count-for-each-relay.md)
+- [What modelled calls pay](what-modelled-calls-pay.md)
 - [Letting input gather](letting-input-gather.md)
 - [What a packet costs](what-a-packet-costs.md)
 - [Waiting for memory](waiting-for-memory.md)
