@@ -32,6 +32,10 @@ impl Rendezvous {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.notices.is_empty()
+    }
+
     pub fn tick(&mut self, now: Instant) {
         self.notices.retain(|_, (_, until)| now < *until);
     }
