@@ -96,7 +96,6 @@ The entries keep the words and file names of their day, and some describe mechan
 - [Two runs of the benchmark](two-runs-of-the-benchmark.md)
 - [Lanes instead of shared state](lanes-instead-of-shared-state.md)
 - [A lane count for each relay](a-lane-count-for-each-relay.md)
-- [What modelled calls pay](what-modelled-calls-pay.md)
 - [Letting input gather](letting-input-gather.md)
 - [What a packet costs](what-a-packet-costs.md)
 - [Waiting for memory](waiting-for-memory.md)
@@ -125,6 +124,7 @@ The entries keep the words and file names of their day, and some describe mechan
 - [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
 - [What only the full size showed](what-the-planet-found.md)
+- [What modelled calls pay](what-modelled-calls-pay.md)
 - [Load from hosts that do not confer](load-from-hosts-that-do-not-confer.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
 - [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)

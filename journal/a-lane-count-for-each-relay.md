@@ -31,13 +31,15 @@ Those are real processes on a busy machine, with one relay of each size among re
 a second with one lane each, and 256 with sixteen.
 
 `scenarios/mixed-sizes.toml` is `single-failures.toml` with one to eight lanes in a relay. In the simulator all six failures leave 100% usable, and the longest gap is 200 ms.
-LABRESULT
 
 ## What it costs
 
 The same fresh seeds, with one lane and with one to eight:
 
-SWEEPS
+| | seeds | failed, one lane | mixed | usable of those hit, one lane | mixed |
+|---|---|---|---|---|---|
+| the first sweep, before `cdea207` | 100 | 0 | 0 | 74.2% | 72.0% |
+| the second, the same | 300 | 4 | 7 | 82.1% | 79.1% |
 
 These worlds have a few dozen calls, so a lane has one or two. We looked at two of the worst seeds. In one, a trunk with a single audio stream took longer to be sure of a cut.
 In the other, a lane whose one video stream met a small MTU saw a third of its bytes lost, and cut the whole link's estimate. We added no rule for either: a relay with so few
