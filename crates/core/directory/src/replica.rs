@@ -121,9 +121,9 @@ impl Replica {
         self.counters
     }
 
-    /// Whether it has neighbours, and none has ever answered. Its directory may be too old to name any that exist.
+    /// Whether no neighbour has ever answered. Its directory may be too old to name any that exist.
     pub fn is_cut_off(&self) -> bool {
-        !self.peers.is_empty() && self.peers.values().all(|peer| peer.status.is_none())
+        self.peers.values().all(|peer| peer.status.is_none())
     }
 
     /// Sets the relays to which this one keeps trunks.

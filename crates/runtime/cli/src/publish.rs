@@ -1,11 +1,11 @@
 //! `meshline publish`
 
-use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use daemon::admin::{Client, Console};
+use daemon::admin::{Client, Console, Report};
 use daemon::publish;
+use directory::Version;
 
 use crate::operator::Whereabouts;
 use crate::{Exit, Outcome};
@@ -32,36 +32,40 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let signed = publish::sign(&self.whereabouts.directory(), self.serial)?;
-        let version = signed.version().to_string();
+        let version = signed.version();
         println!("{} is spreading directory {version}", publish::send(&signed, self.to)?);
-        Ok(Exit::passed(!self.wait || wait(&self.whereabouts.console()?, &version)))
+        Ok(Exit::passed(!self.wait || wait(&self.whereabouts.console()?, version)))
     }
 }
 
-/// Says whether every relay that answers took up the directory.
-fn wait(console: &Console, version: &str) -> bool {
-    let (began, directory) = (Instant::now(), &console.listing.directory);
+/// Says whether the relays that answer, of which there must be some, took up the directory or a later one.
+fn wait(console: &Console, version: Version) -> bool {
+    let (began, name) = (Instant::now(), version.to_string());
+    let has_it =
+        |report: &Report| report.directory.version == name || report.directory_serial > version.serial;
+    let has_refused =
+        |report: &Report| report.directory.problem.as_ref().is_some_and(|it| it.contains(&name));
     let mut reports = console.ask_all(&[], Client::status);
-    let behind = |reports: &BTreeMap<_, Result<daemon::admin::Report, _>>| -> BTreeMap<_, _> {
-        let answers = reports.iter().filter_map(|(&id, it)| Some((id, it.as_ref().ok()?.directory.clone())));
-        answers.filter(|(_, it)| it.version != version).collect()
-    };
-    while began.elapsed() < PATIENCE {
-        let has_refused = |problem: &String| problem.contains(version);
-        let mut awaited = behind(&reports);
-        awaited.retain(|_, it| !it.problem.as_ref().is_some_and(has_refused));
-        if awaited.is_empty() {
+    loop {
+        let is_awaited = |report: &Report| !has_it(report) && !has_refused(report);
+        let awaited = reports.iter().filter(|(_, report)| report.as_ref().is_ok_and(is_awaited));
+        let awaited: Vec<_> = awaited.map(|(&relay, _)| relay).collect();
+        if awaited.is_empty() || began.elapsed() >= PATIENCE {
             break;
         }
         sleep(POLL);
-        reports.extend(console.ask_each(awaited.into_keys().collect(), Client::status));
+        reports.extend(console.ask_each(awaited, Client::status));
     }
-    let (behind, silent) = (behind(&reports), reports.values().filter(|report| report.is_err()).count());
-    for (&relay, it) in &behind {
-        let problem = it.problem.as_deref().unwrap_or("nothing newer has reached it");
-        println!("{} has directory {}: {problem}", directory.relay_name(relay), it.version);
+    let (done, behind): (Vec<_>, Vec<_>) = reports.values().flatten().partition(|report| has_it(report));
+    for Report { status, directory, .. } in &behind {
+        let problem = directory.problem.as_deref().unwrap_or("nothing newer has reached it");
+        println!("{} has directory {}: {problem}", status.name, directory.version);
     }
-    let (done, seconds) = (reports.len() - behind.len() - silent, began.elapsed().as_secs_f64());
-    println!("in force at {done} of {} relays after {seconds:.1} s; {silent} did not answer", reports.len());
-    behind.is_empty()
+    let (silent, seconds) = (reports.len() - done.len() - behind.len(), began.elapsed().as_secs_f64());
+    println!(
+        "in force at {} of {} relays after {seconds:.1} s; {silent} did not answer",
+        done.len(),
+        reports.len()
+    );
+    behind.is_empty() && !done.is_empty()
 }

@@ -5,6 +5,7 @@ use std::net::Ipv6Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use directory::Signed;
 use wire::{Identity, RelayId, Secret};
 
@@ -21,6 +22,8 @@ pub struct Settings {
     pub config: Config,
     /// The directory in force, as it was signed.
     pub signed: Arc<Signed>,
+    /// Its file, which all who fetch it over HTTP share.
+    pub(crate) file: Bytes,
     /// What it says.
     pub listing: Arc<Listing>,
     /// This relay's id in the directory.
@@ -60,7 +63,7 @@ impl Settings {
     /// These settings with another directory.
     pub(crate) fn with_directory(&self, signed: Arc<Signed>, listing: Listing) -> Result<Self, Problem> {
         let id = find(&self.document, &self.config, &listing)?;
-        Self { signed, listing: Arc::new(listing), id, ..self.clone() }.checked()
+        Self { file: signed.file().into(), signed, listing: Arc::new(listing), id, ..self.clone() }.checked()
     }
 
     fn assemble(
@@ -83,6 +86,7 @@ impl Settings {
             tls: config.tcp.as_ref().map(|tcp| tcp.load(&document)).transpose()?,
             turn_keys: config.turn.as_ref().map(|turn| turn.load(&document)).transpose()?,
             id: find(&document, &config, &listing)?,
+            file: signed.file().into(),
             signed,
             listing,
             config,

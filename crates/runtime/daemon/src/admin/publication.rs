@@ -28,12 +28,12 @@ pub(super) fn tag(Version { serial, digest }: Version) -> String {
 }
 
 pub(super) async fn serve(State(node): State<Arc<Node>>, headers: HeaderMap) -> Response {
-    let signed = node.settings().signed.clone();
-    let tag = tag(signed.version());
+    let settings = node.settings();
+    let tag = tag(settings.signed.version());
     if headers.get(header::IF_NONE_MATCH).is_some_and(|known| *known == tag) {
         return StatusCode::NOT_MODIFIED.into_response();
     }
-    ([(header::ETAG, tag.as_str()), (header::CONTENT_TYPE, "application/toml")], signed.file())
+    ([(header::ETAG, tag.as_str()), (header::CONTENT_TYPE, "application/toml")], settings.file.clone())
         .into_response()
 }
 

@@ -8,7 +8,8 @@ use wire::{Directory, Instant, PublicKey, RelayId, Span};
 
 use super::thread::Thread;
 
-/// How long the daemon takes to check, parse and store the directory of 8,400 relays, on a thread of its own.
+/// How long the daemon may take to check, parse and store the directory of 8,400 relays, on a thread of its own. The
+/// first two were measured at 66 ms.
 const APPLYING: Span = Span::from_millis(300);
 
 /// The directories of a run, which all its machines share.
