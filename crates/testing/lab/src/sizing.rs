@@ -66,7 +66,7 @@ impl Sizing {
         let lanes = world.relays().filter_map(|relay| world.lanes(relay)).max().unwrap_or(lanes);
         let has_last_miles = world.profiles.len() > 1;
         let loadgens =
-            threads(total * if has_last_miles { LAST_MILE_COST } else { 1.0 }, PER_LOADGEN, cores * 5 / 8);
+            threads(total * if has_last_miles { LAST_MILE_COST } else { 1.0 }, PER_LOADGEN, cores * 9 / 16);
         // A switch sleeps while it has nothing to carry, and one that falls behind makes every link look slow.
         let most_switches = (cores / 8).max(cores.min(8) / 2);
         let calls: usize = scenario.groups.iter().map(|group| group.count as usize).sum();
