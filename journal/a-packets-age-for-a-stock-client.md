@@ -8,9 +8,19 @@ We had guessed that its age was not checked again when it really left. It was, a
 |---|---|---|
 | 9000040, 9000380 | it reached the receiver's host in time, and waited through a stall of up to 47 ms | the margin grows with the silences of that party, to at most 50 ms |
 | 9000443 | the sender's host held it for 24 ms, and then the receiver's did | a packet that follows a silence counts as having waited |
-| 9001921 | parties moved to the far end of a congested link. The replay to them all raised its delay from 57 to 200 ms within one round trip | challenges go every 40 ms, not 100; a queue counts twice; a replayed packet also counts the length of the replay |
+| 9001921 | parties moved to the far end of a congested link. The replay to them all raised its delay from 57 to 200 ms within one round trip | challenges go every 40 ms, not 100; a queue counts three times, and at 70 ms stops video; a replayed packet also counts the length of the replay |
 
-Counting the queue twice was not enough for 9001921: no challenge can show a queue that the packets behind it will make. That is why the replay counts.
+No challenge can show a queue that the packets behind it will make. That is why the replay counts. Our first mend for 9001921 passed that seed and 3,000 random ones,
+and failed again after unrelated changes. So we aimed its two faults at the same link in every run, and counted the seeds with a late packet:
+
+| the rule for a party that is away | seeds |
+|---|---|
+| the queue counts twice; a replay is measured from the newest packet seen | 8 of 30, and 8 or 9 of 60 |
+| and video stops at 70 ms | 6 of the same 30 |
+| and a replay is measured from the takeover, since it may come before any fresh packet | 5 of the same 60 |
+| **and the queue counts three times** | 4 of 120, half of them fresh |
+
+The longest gap and the loss did not change. **So this cause is rarer, and not gone.** Three is no bound: a link can be offered any multiple of its rate. It is what we measured, a queue of 2.8 times what the challenges showed.
 
 **Why at most 50 ms.** A margin is taken from every packet, so a path within it carries nothing. The edge can't tell a stall of the host from one of the last mile, or from
 a pause in speech, and those last 80 to 400 ms. With a limit of 60 ms, and the whole silence as the margin, 9000443 lost its Wi-Fi calls on a path of 345 ms.

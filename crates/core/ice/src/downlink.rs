@@ -1,6 +1,6 @@
 //! The edge's last checks on a packet for its party: drop duplicates, and put video back in order.
 
-use wire::{Instant, Kind};
+use wire::Instant;
 
 use crate::media::{Classifier, RecentPackets};
 use crate::resequencer::{LONGEST_HOLD, Resequencer};
@@ -9,7 +9,7 @@ use crate::resequencer::{LONGEST_HOLD, Resequencer};
 pub struct Downlink {
     pub recent: RecentPackets,
     pub resequencer: Resequencer,
-    classifier: Classifier,
+    pub classifier: Classifier,
 }
 
 impl Downlink {
@@ -19,6 +19,7 @@ impl Downlink {
         &mut self,
         now: Instant,
         packet: &[u8],
+        is_video: bool,
         expires: Instant,
         mut send: impl FnMut(&[u8], Instant),
     ) {
@@ -26,7 +27,7 @@ impl Downlink {
             return;
         }
         // Audio packets are too far apart to be reordered, so a gap in audio is a loss.
-        if self.classifier.classify(packet) == Some(Kind::Video) && now + LONGEST_HOLD < expires {
+        if is_video && now + LONGEST_HOLD < expires {
             self.resequencer.push(now, packet, expires, send);
         } else {
             send(packet, expires);

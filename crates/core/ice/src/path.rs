@@ -87,15 +87,21 @@ impl Path {
     }
 
     /// How long a packet that is sent now will take. A challenge shows the queue as it was when the challenge joined
-    /// it. A link that is offered twice its rate has doubled its queue by the time that the challenge comes out.
+    /// it. If a link is offered three times its rate, as when a whole site's parties move to it, the queue has tripled
+    /// by the time that the challenge comes out.
     pub fn downlink_delay(&self, now: Instant, crosses_a_link: bool) -> Span {
-        self.delay(now, crosses_a_link, 2)
+        self.delay(now, crosses_a_link, 3)
     }
 
     fn delay(&self, now: Instant, crosses_a_link: bool, growth: u64) -> Span {
         let Some(shortest) = self.shortest.filter(|_| crosses_a_link) else { return self.round_trip() / 2 };
+        shortest / 2 + self.queue(now) * growth
+    }
+
+    /// How much the RTT has grown, by the latest echo or by the wait for one that is overdue.
+    pub fn queue(&self, now: Instant) -> Span {
         let overdue = self.challenges.front().map_or(Span::ZERO, |&(_, sent)| now - sent);
-        shortest / 2 + (self.round_trips[0].unwrap_or_default().max(overdue) - shortest) * growth
+        self.round_trips[0].unwrap_or_default().max(overdue) - self.shortest.unwrap_or_default()
     }
 
     fn round_trip(&self) -> Span {

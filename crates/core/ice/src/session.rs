@@ -24,6 +24,10 @@ use crate::{Action, Counters, Delivery, Media, Message};
 /// A party that has not been heard for this long has gone. By then it has forgotten this candidate too.
 const FORGOTTEN: Span = Span::from_secs(20);
 
+/// A party that is away gets no video while its link has this much queue, as with the library. Video can fill a queue
+/// faster than challenges can follow it, and nothing else limits it if the relays at the party's home are down.
+const VIDEO_QUEUE: Span = Span::from_millis(70);
+
 /// The test for NAT rebinding: audio from a new address may be the party's if the old address has been silent this
 /// long, and at most this many packets are missing. Otherwise anyone could try SSRCs at random.
 const REBINDING: (Span, u16) = (Span::from_millis(40), 100);
@@ -93,8 +97,8 @@ pub struct Session {
     pub is_standing_by: bool,
     classifier: Classifier,
     stalls: Stalls,
-    /// When the newest packet for it was sent. One that is older is part of a replay of that length.
-    newest: Instant,
+    /// When this relay last became its edge. A packet that was sent before then is part of a replay of that length.
+    pub took_over: Instant,
     /// Only the edge has one.
     downlink: Option<Box<Downlink>>,
 }
@@ -119,7 +123,7 @@ impl Session {
             is_standing_by: false,
             classifier: Classifier::default(),
             stalls: Stalls::default(),
-            newest: Instant(0),
+            took_over: Instant(0),
             downlink: None,
         }
     }
@@ -273,20 +277,18 @@ impl Session {
     pub fn send(&mut self, now: Instant, shared: &mut Shared, sent: Instant, packet: &[u8]) -> bool {
         let is_away = self.is_away(shared);
         let Some(path) = self.paths.best(now) else { return false };
-        self.newest = self.newest.max(sent);
         // A failover replays to all parties at once. No challenge has met the queue that this makes on a full link.
-        let replay_queue = if is_away { self.newest - sent } else { Span::ZERO };
+        let took_over = if self.election.is_edge() { self.took_over } else { now };
+        let replay_queue = if is_away { took_over - sent } else { Span::ZERO };
         let last_mile = path.downlink_delay(now, is_away) + replay_queue + self.stalls.margin();
         let expires = if is_dtls(packet) { Instant::NEVER } else { sent + LIFETIME - last_mile };
-        if now < expires {
-            self.downlink.get_or_insert_default().push(
-                now,
-                packet,
-                expires,
-                shared.sender(now, path.address),
-            );
+        let downlink = self.downlink.get_or_insert_default();
+        let is_video = downlink.classifier.classify(packet) == Some(Kind::Video);
+        let is_sent = now < expires && !(is_video && is_away && path.queue(now) >= VIDEO_QUEUE);
+        if is_sent {
+            downlink.push(now, packet, is_video, expires, shared.sender(now, path.address));
         }
-        now < expires
+        is_sent
     }
 
     /// Whether the party is there, as far as its slow checks can tell.

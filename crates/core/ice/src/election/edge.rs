@@ -40,6 +40,7 @@ impl Session {
         let moves = (before.epoch.moves | (RANKS - 1)).saturating_add(RANKS - self.rank(shared));
         if !std::mem::replace(&mut self.election.is_edge, true) && before.edge != shared.me {
             shared.counters.takeovers += 1;
+            self.took_over = now;
             let inherited = before.successors.iter().filter(|&&relay| relay != shared.me);
             self.election.offers =
                 inherited.map(|&from| Offer { from, first: Instant::NEVER, latest: now }).collect();
