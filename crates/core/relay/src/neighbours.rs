@@ -27,6 +27,9 @@ const FAREWELL: Span = Span::from_secs(6);
 /// How long, beyond two RTTs, a neighbour that has only restarted may take to recognise this relay again.
 const SHUNNED_AFTER: Span = Span::from_millis(100);
 
+/// For each neighbour that does not recognise this relay, so many more are asked whether they do.
+const ASKED_FOR_EACH_STRANGER: usize = 8;
+
 /// The probes that each relay may send on idle trunks, each second. With the answers, 8,400 idle relays send 340,000
 /// probes a second, however many sites and relays there are.
 const PROBES_INSIDE_SITE: u64 = 8;
@@ -285,9 +288,14 @@ impl Neighbours {
         let farthest =
             strangers.clone().filter_map(|&relay| self.quality(relay)).map(|trunk| trunk.rtt).max();
         let count = strangers.count();
-        // An idle trunk would find out only at its next probe.
+        // An idle trunk would find out only at its next probe. Asking them all would do so for each neighbour's restart.
         if count > std::mem::replace(&mut self.strangers, count) {
-            all.clone().for_each(|&relay| self.endpoint.probe(now, Peer::Relay(relay)));
+            let asked: Vec<_> = all
+                .clone()
+                .filter(|relay| !is_stranger(relay))
+                .take(count * ASKED_FOR_EACH_STRANGER)
+                .collect();
+            asked.into_iter().for_each(|&relay| self.endpoint.probe(now, Peer::Relay(relay)));
         }
         let is_shunned = count > 1 && count * 2 > all.count();
         self.shunned_since = is_shunned.then(|| self.shunned_since.unwrap_or(now));

@@ -9,6 +9,7 @@ mod datagrams;
 mod liveness;
 mod loss_detection;
 mod pacing;
+mod probe_budget;
 mod receive;
 mod retransmit;
 mod store;
@@ -87,6 +88,7 @@ pub struct Shared {
     pub counters: Counters,
     pub stall: Stall,
     pub scheduler: Scheduler,
+    probe_budget: probe_budget::ProbeBudget,
     ack: Vec<u8>,
     scratch: Vec<u8>,
     halves: Vec<u8>,
@@ -135,6 +137,8 @@ pub struct Session {
     pub link: LinkId,
     /// The least time between probes that its link can afford.
     probe_spacing: Span,
+    /// When the relay can afford its next probe, if it is idle.
+    probe_turn: Instant,
     side: Side,
     sealer: Cipher,
     opener: Cipher,
@@ -191,6 +195,7 @@ impl Session {
             heard: now,
             link: LinkId::LOCAL,
             probe_spacing: Span::ZERO,
+            probe_turn: Instant(0),
             side,
             sealer: Cipher::new(keys.sending),
             opener: Cipher::new(keys.receiving),
@@ -210,7 +215,7 @@ impl Session {
             meter: Meter::default(),
             steady_meter: Meter::default(),
             worked: None,
-            spoke: now,
+            spoke: if side.is_relay() { Instant(0) } else { now },
             outflow: None,
             decoder: None,
             challenge: None,
@@ -222,7 +227,7 @@ impl Session {
     /// Accepts a payload. Returns whether the session's deadline may now be earlier.
     pub fn send(&mut self, now: Instant, to: Peer, payload: &Payload) -> bool {
         if payload.class.is_admitted() {
-            self.spoke = now;
+            (self.spoke, self.probe_turn) = (now, Instant(0));
         }
         !self.submit(now, to, payload) || self.store_payload(now, payload)
     }

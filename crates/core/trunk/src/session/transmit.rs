@@ -2,10 +2,10 @@
 
 use wire::{Instant, MAX_DATAGRAM, Outbox, Rate, Span, TrafficClass};
 
-use super::{Challenge, Outflow, REST_AFTER, Session, Shared, Side, observed};
-use crate::Repair;
+use super::{Challenge, DOWN_AFTER, Outflow, REST_AFTER, Session, Shared, Side, observed};
 use crate::format::{DATAGRAM_OVERHEAD, MAX_BUNDLE};
 use crate::repair::{Encoder, ParityNeed};
+use crate::{LinkId, Repair};
 
 /// The least time between piggybacked acknowledgements.
 const ACK_SPACING: Span = Span::from_millis(2);
@@ -109,7 +109,7 @@ impl Session {
         if self.side.is_relay() && self.flight.next_number() < PROVING_DATAGRAMS && !self.clock.is_proven() {
             wanted = wanted.min(self.liveness.probed_at + PROVING_SPACING);
         }
-        wanted.max(self.liveness.probed_at + self.probe_spacing)
+        wanted.max(self.liveness.probed_at + self.probe_spacing).max(self.probe_turn)
     }
 
     /// The one-way delay to the peer, assuming that any queue is in the outgoing direction.
@@ -241,6 +241,9 @@ impl Session {
             );
         }
         let ack_now = may_piggyback && now >= self.probe_at();
+        if ack_now && self.side.is_relay() && self.link != LinkId::LOCAL && now >= self.spoke + DOWN_AFTER {
+            self.probe_turn = shared.probe_budget.spend(now);
+        }
         if let Some(Challenge { credit, .. }) = self.challenge {
             if CHALLENGE + shared.ack.len() > credit {
                 shared.ack.clear();

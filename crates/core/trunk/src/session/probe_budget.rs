@@ -1,0 +1,48 @@
+//! A limit on the probes of all of a relay's idle trunks to other sites together.
+//!
+//! A trunk that is new, lossy or silent wants many probes. A relay has hundreds of trunks, and if its host is
+//! overloaded they are all in that state at once. Without a limit, their probes would keep it overloaded.
+
+use wire::{Instant, Span};
+
+/// 250 probes a second cost about 1% of a core, with their answers.
+const SPACING: Span = Span::from_millis(4);
+
+/// The burst is enough to find a few dozen trunks dead with no wait.
+const BURST: Span = Span::from_secs(2);
+
+/// A token bucket at which trunks queue. Each holds one place, so they share it equally.
+#[derive(Default)]
+pub struct ProbeBudget {
+    full_at: Instant,
+}
+
+impl ProbeBudget {
+    /// Pays for a probe, and returns when its trunk may send the next.
+    pub fn spend(&mut self, now: Instant) -> Instant {
+        self.full_at = self.full_at.max(now) + SPACING;
+        self.full_at - BURST
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many probes each of so many `trunks` sends in ten seconds, if it wants one every 50 ms.
+    fn probes(trunks: usize) -> Vec<u32> {
+        let (mut budget, mut trunks) = (ProbeBudget::default(), vec![(Instant(0), 0); trunks]);
+        for now in (10_000..20_000).map(|ms| Instant(ms * 1_000)) {
+            for (next, sent) in trunks.iter_mut().filter(|(next, _)| now >= *next) {
+                (*next, *sent) = (budget.spend(now).max(now + Span::from_millis(50)), *sent + 1);
+            }
+        }
+        trunks.into_iter().map(|(_, sent)| sent).collect()
+    }
+
+    #[test]
+    fn a_few_trunks_never_wait_and_hundreds_share_the_budget_equally() {
+        assert_eq!(probes(12), [200; 12]);
+        assert!(probes(260).iter().all(|sent| (12..=13).contains(sent)), "{:?}", probes(260));
+    }
+}
