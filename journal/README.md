@@ -50,6 +50,8 @@ The entries keep the words and file names of their day, and some describe mechan
 - [When a caller changes edge](when-a-caller-changes-edge.md)
 - [A witness for the edge](a-witness-for-the-edge.md)
 - [Audio first on the last mile](audio-first-on-the-last-mile.md)
+- [A last mile that stops](a-last-mile-that-stops.md)
+- [Short headers](short-headers.md)
 
 **One hop**
 - [Resend, parity, or both](resend-parity-or-both.md)

@@ -51,3 +51,7 @@ Calls with video did no worse than plain UDP on any of those 36 pairs.
 
 **Two bugs of our own making.** The policer charged an app's last large frame at the new minimum rate, and then dropped its small ones for 0.6 s.
 And the receiver's circuit breaker took each probe of a policer for a relapse, so video stayed at the minimum for up to 8 s after the link had healed.
+
+**Later: the cut in a key frame delayed everyone.** It applied on a perfect last mile too, and even with no audio to wait for. `bench relay` showed video's p99 rising from 3 to 22 ms,
+and the simulator a p99 of 39.4 ms beside a median of 24.2. Now a burst is cut only on a leg that has shown 4 ms of queue, and only while an audio packet is due: the p99 is 24.9 ms.
+In `narrow-uplink` all calls kept usable audio on four seeds, before and after. A leg that falls from over 50 Mbit/s to 1 just before a key frame is no longer protected.

@@ -69,7 +69,7 @@ impl Policy {
     /// The part that concerns a hop. Callers should be given the same.
     pub fn trunk_settings(&self) -> trunk::Settings {
         let margin = self.margin_ms.map_or(trunk::Settings::default().margin, Span::from_millis_f64);
-        trunk::Settings { repair: self.repair, margin, ..Default::default() }
+        trunk::Settings { repair: self.repair, margin }
     }
 
     pub(crate) fn makes_detours(&self) -> bool {

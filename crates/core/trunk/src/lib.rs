@@ -83,14 +83,12 @@ pub struct Settings {
     pub repair: Repair,
     /// The liveness margin: how late an acknowledgement must be, at least, to make a trunk [`Health::Silent`].
     pub margin: Span,
-    /// Whether a caller compresses the headers of its audio. Its edges then do too.
-    pub compresses: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         // See journal/detection-time-against-false-alarms.md.
-        Self { repair: Repair::default(), margin: Span::from_millis(25), compresses: true }
+        Self { repair: Repair::default(), margin: Span::from_millis(25) }
     }
 }
 
@@ -129,6 +127,8 @@ pub struct Quality {
     pub heard: Instant,
     /// When the newest acknowledged datagram was sent.
     pub confirmed: Instant,
+    /// When the oldest datagram that awaits an acknowledgement was sent, or `Instant::NEVER`.
+    pub awaited: Instant,
     /// The smoothed RTT above its recent minimum. A queue in either direction raises it, as does a longer path.
     pub queueing_delay: Span,
 }

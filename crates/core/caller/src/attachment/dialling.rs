@@ -61,7 +61,9 @@ impl Attachment {
             Fitness::Poor | Fitness::Dead => (it.distance + 1, 0),
         });
         let need = self.need(now, reach);
-        if need > self.need {
+        // When the caller's own network returns, the standby may need a moment longer than the edge to answer.
+        let has_returned = self.need == Need::Anything && need < Need::Successor;
+        if need > self.need || has_returned {
             let [least, most] = STANDBY_DELAY;
             let urgent = need >= Need::Successor;
             let first = if urgent { now } else { now + least + (most - least).scaled(self.jitter) };
@@ -181,7 +183,7 @@ impl Attachment {
     fn drop_if_useless(&mut self, now: Instant, index: usize, reach: Preference) {
         let has_role =
             [self.active, self.standby].contains(&Some(index)) || self.is_kept_as_fallback(now, index);
-        let unsettled = self.need == Need::Anything || !self.admission.is_attached();
+        let unsettled = self.need == Need::Anything || !self.is_online();
         let edge = &mut self.candidates[index];
         let (fitness, preference) = (edge.fitness(now), edge.preference());
         let Some(session) = &mut edge.session else { return };

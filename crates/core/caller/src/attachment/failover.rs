@@ -123,9 +123,11 @@ impl Attachment {
     }
 
     fn choose_standby(&self, now: Instant) -> Option<usize> {
+        // Its silence says nothing while the caller is cut off, so the grace runs from the edge's return.
+        let edge_since = self.active.map_or(Instant::default(), |index| self.session(index).since);
         let is_briefly_silent = |&index: &usize| {
-            let session = self.candidates[index].session.as_ref();
-            session.is_some_and(|it| it.health == Health::Silent && now - it.since < STANDBY_GRACE)
+            let silent = self.candidates[index].session.as_ref().filter(|it| it.health >= Health::Silent);
+            silent.is_some_and(|it| self.is_cut_off() || now - it.since.max(edge_since) < STANDBY_GRACE)
         };
         let is_willing = |&index: &usize| !self.candidates[index].has_rejected();
         self.standby.filter(is_briefly_silent).or_else(|| self.runner_up(now)).filter(is_willing)

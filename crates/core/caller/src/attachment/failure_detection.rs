@@ -10,6 +10,7 @@ use wire::access::{FAILING_FOR, Up};
 use wire::{Instant, Span};
 
 use super::Attachment;
+use super::edges::Fitness;
 
 /// The longest normal silence of an edge during a call: 20 ms between audio packets, a delayed ACK, and some jitter.
 const HEARD_EVERY: Span = Span::from_millis(50);
@@ -49,17 +50,28 @@ impl Attachment {
         }
     }
 
-    /// While the edge is silent, probes it and then each relay that is not.
+    /// While the edge is silent, probes it and then the witnesses: the best other relay, and the nearest at another site.
+    ///
+    /// The probes may be queueing in the caller's own network, so they back off, and wait for the last to be answered.
     pub(super) fn probe_witnesses(&mut self, now: Instant) {
         let Some(edge) = self.active.filter(|&index| self.session(index).health >= Health::Silent) else {
             return;
         };
-        let sessions = self.candidates.iter().filter_map(|edge| edge.session.as_ref());
-        let others: Vec<_> = sessions.filter(|it| it.health < Health::Silent).map(|it| it.id).collect();
-        if !others.is_empty() && now >= self.probed + HEARD_EVERY {
+        let (since, site) = (self.session(edge).since, self.candidates[edge].hint.id.site);
+        if now < self.probed + ((self.probed - since) / 2).clamp(HEARD_EVERY, LONGEST_STALL) {
+            return;
+        }
+        let others = self.candidates.iter().enumerate();
+        let abroad = others.filter(|(_, it)| it.hint.id.site != site && it.fitness(now) < Fitness::Dead);
+        let abroad = abroad.min_by_key(|(_, it)| it.distance).map(|(index, _)| index);
+        let is_free =
+            |&index: &usize| self.quality(index).is_some_and(|it| !(since..=now).contains(&it.awaited));
+        let witnesses = [self.runner_up(now).filter(|&index| Some(index) != abroad), abroad];
+        let witnesses = witnesses.map(|witness| witness.filter(is_free));
+        if witnesses != [None; 2] {
             self.probed = now;
-            for id in [self.session(edge).id].into_iter().chain(others) {
-                self.trunks.probe(now, Peer::Access(id));
+            for index in [edge].into_iter().chain(witnesses.into_iter().flatten()) {
+                self.trunks.probe(now, Peer::Access(self.session(index).id));
             }
         }
     }
@@ -75,12 +87,14 @@ impl Attachment {
         }
     }
 
-    /// Notes whether the best other relay has acknowledged a datagram sent an RTT later than any that the edge has.
+    /// Notes whether the best other relay has acknowledged a datagram sent an RTT later than any that the edge has,
+    /// and later than one that the edge has not.
     pub(super) fn weigh_answers(&mut self, now: Instant) {
         let edge = self.edge_quality().filter(|edge| edge.health >= Health::Silent);
         let is_ahead = edge.is_some_and(|edge| {
             let other = self.runner_up(now).and_then(|index| self.quality(index));
-            other.is_some_and(|other| other.confirmed >= edge.confirmed + edge.rtt + (edge.rtt - other.rtt))
+            let unanswered = edge.awaited.max(edge.confirmed + edge.rtt);
+            other.is_some_and(|other| other.confirmed >= unanswered + (edge.rtt - other.rtt))
         });
         self.overtaken = is_ahead.then(|| self.overtaken.unwrap_or(now));
     }
@@ -143,8 +157,9 @@ impl Attachment {
     pub(super) fn awaits_witness(&self, now: Instant, index: usize) -> bool {
         let Some(edge) = self.quality(index) else { return false };
         let is_brief = edge.health == Health::Silent && now < self.session(index).since + LONGEST_STALL;
+        let has_witness = self.is_cut_off() || self.runner_up(now).is_some();
         let is_uplink_stopped =
-            self.is_cut_off() && now < edge.heard + LONGEST_STALL && now < edge.confirmed + LONGEST_STOP;
+            has_witness && now < edge.heard + LONGEST_STALL && now < edge.confirmed + LONGEST_STOP;
         is_uplink_stopped || is_brief && (self.has_second_site() || self.runner_up(now).is_some())
     }
 

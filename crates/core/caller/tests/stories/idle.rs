@@ -1,4 +1,4 @@
-//! What a party with nothing to say costs its battery.
+//! What a party with nothing to say, or with nobody to hear it, costs its battery and its network.
 
 use crate::world::{A, B, World, ms};
 
@@ -37,4 +37,17 @@ fn when_both_are_muted_a_dead_site_is_still_left_within_half_a_second() {
     world.edges.retain(|id, _| id.site != home);
     world.run(ms(500));
     assert_ne!(world.edge().site, home);
+}
+
+#[test]
+fn a_party_that_hears_no_relay_sends_little_more_than_before() {
+    let mut world = World::talking(3);
+    let mut bytes_in_three_seconds = |offline| {
+        let before = world.bytes;
+        world.apps[A].offline = offline;
+        world.run(ms(3_000));
+        world.bytes - before
+    };
+    let [_, usual, cut_off] = [false, false, true].map(&mut bytes_in_three_seconds);
+    assert!(cut_off < usual * 5 / 4, "{cut_off} against {usual}");
 }

@@ -54,6 +54,8 @@ pub struct World {
     pub hellos: BTreeSet<u32>,
     /// How many datagrams party A has sent.
     pub datagrams: u64,
+    /// Their bytes, with IP and UDP headers.
+    pub bytes: usize,
     /// How many of them were pings.
     pub pings: usize,
     directory: Arc<Directory>,
@@ -103,6 +105,7 @@ impl World {
             options: Options::default(),
             hellos: BTreeSet::new(),
             datagrams: 0,
+            bytes: 0,
             pings: 0,
             directory: directory.clone(),
             fleet: Fleet::default(),
@@ -241,6 +244,7 @@ impl World {
         let site = |address: SocketAddr| address.ip().to_string().split('.').nth(1).map(String::from);
         for (to, bytes) in out.iter() {
             let ends = [from, to];
+            self.bytes += if from == self.apps[A].address { bytes.len() + wire::IP_UDP_OVERHEAD } else { 0 };
             match from == self.apps[A].address {
                 true if trunk::is_ping(bytes) => self.pings += 1,
                 true if Purpose::of(bytes) == Purpose::Handshake => {

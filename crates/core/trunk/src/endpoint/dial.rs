@@ -138,7 +138,7 @@ impl Endpoint {
         let (peer, side, began) = (trunk.peer, trunk.side, attempt.began);
         let mut session = Session::new(now, id, side, address, keys, self.margin(peer));
         self.seed_base_rtt(now, &mut session, peer, &theirs);
-        if let (Side::Caller, true, Ok(alias)) = (side, self.shared.settings.compresses, reply.try_into()) {
+        if let (Side::Caller, Ok(alias)) = (side, reply.try_into()) {
             self.set_alias(slot, u16::from_le_bytes(alias));
         }
         self.install(now, slot, session.welcomed(now, began));

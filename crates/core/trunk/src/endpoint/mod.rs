@@ -136,6 +136,7 @@ impl Endpoint {
             if let Some(last_mile) = trunk.session.as_mut().and_then(Session::last_mile_mut) {
                 last_mile.reclaim(now, into);
             }
+            trunk.session.iter_mut().for_each(|session| session.reclaim_held(into));
         }
     }
 

@@ -15,6 +15,8 @@ const ABANDON_AFTER: Span = Span::from_secs(30);
 const REDIAL_AFTER: Span = Span::from_secs(10);
 /// An edge stops sending to a caller that is down and has not been heard for this long.
 const OFFLINE_AFTER: Span = Span::from_secs(2);
+/// The same for an uplink that has shown a queue. A mobile one stops for many seconds, while its downlink works.
+const OFFLINE_AFTER_IF_UNSTEADY: Span = Span::from_secs(20);
 
 pub struct Trunk {
     pub peer: Peer,
@@ -90,7 +92,9 @@ impl Trunk {
     /// The session, if payloads may be sent in it.
     pub fn open_session(&mut self, now: Instant) -> Option<&mut Session> {
         let maybe_offline = self.side == Side::Edge && self.health == Health::Down;
-        self.session.as_mut().filter(|session| !maybe_offline || now - session.heard < OFFLINE_AFTER)
+        let patience =
+            |session: &Session| if session.is_unsteady { OFFLINE_AFTER_IF_UNSTEADY } else { OFFLINE_AFTER };
+        self.session.as_mut().filter(|session| !maybe_offline || now - session.heard < patience(session))
     }
 
     /// Tells the owner if the health has changed.

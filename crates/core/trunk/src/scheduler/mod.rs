@@ -69,12 +69,12 @@ pub struct Queued {
     link_state: bool,
     sent_at: Timestamp,
     deadline: Instant,
-    expires: Instant,
+    pub(crate) expires: Instant,
     payload: Box<[u8]>,
 }
 
 impl Queued {
-    fn new(to: Peer, payload: &Payload, expires: Instant) -> Self {
+    pub(crate) fn new(to: Peer, payload: &Payload, expires: Instant) -> Self {
         let &Payload { sent_at, deadline, class, flow, link_state, head, body } = payload;
         Self {
             to,

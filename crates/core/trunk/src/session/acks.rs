@@ -45,6 +45,7 @@ pub struct Receipts {
     news: bool,
     /// The deadline of the next acknowledgement, and the purpose to mark it with.
     owed: Option<(Instant, Purpose)>,
+    is_urgent: bool,
     acked_at: Instant,
     last_ack_len: usize,
     /// The last acknowledgement said that the next may wait longer.
@@ -66,6 +67,7 @@ impl Receipts {
             reordering: Peak::default(),
             news: false,
             owed: None,
+            is_urgent: false,
             acked_at: Instant(0),
             last_ack_len: 0,
             delays_acks: false,
@@ -118,6 +120,17 @@ impl Receipts {
         self.owed = Some((by.min(earlier_by), if keeps { earlier_purpose } else { purpose }));
     }
 
+    /// Whether the acknowledgement that is owed was asked for at once.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
+    /// Schedules an acknowledgement for `now`.
+    pub fn owe_at_once(&mut self, now: Instant, purpose: Purpose) {
+        self.owe(now, purpose);
+        self.is_urgent = true;
+    }
+
     pub fn deadline(&self) -> Instant {
         self.owed.map_or(Instant::NEVER, |(by, _)| by)
     }
@@ -154,7 +167,7 @@ impl Receipts {
             runs,
         }
         .write(out);
-        (self.delays_acks, self.acked) = (delays_acks, self.newest);
+        (self.delays_acks, self.acked, self.is_urgent) = (delays_acks, self.newest, false);
         (self.news, self.owed, self.acked_at, self.last_ack_len) = (false, None, now, out.len());
     }
 

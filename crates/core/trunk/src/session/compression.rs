@@ -20,7 +20,7 @@ const AGE_BITS: u32 = 11;
 pub struct Compression {
     /// The session's name in short headers. Without one there are none.
     pub alias: Option<u16>,
-    /// The newest datagram that arrived with one. An edge sends none before, since the caller may not want them.
+    /// The newest datagram that arrived with one. An edge sends none before, since the caller may have declined the alias.
     last_heard: Option<u64>,
     /// How many of our datagrams the peer had missed, at its last full acknowledgement.
     pub(super) missed: u16,

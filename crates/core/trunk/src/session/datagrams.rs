@@ -198,6 +198,7 @@ impl Session {
         };
         self.flight.record(now, size + IP_UDP_OVERHEAD, draft.bundle, answer);
         self.liveness.note_sent(now, answer);
+        self.last_sent = now;
         self.meter.add(now, size + IP_UDP_OVERHEAD);
         self.steady_meter.add(now, size + IP_UDP_OVERHEAD);
         if let Some(last_mile) = self.last_mile_mut() {

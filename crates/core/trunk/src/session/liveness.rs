@@ -39,9 +39,9 @@ const RUN_SPACING: Span = Span::from_millis(5);
 const SAMPLING_SPACING: Span = Span::from_millis(125);
 /// The first and the longest interval between the probes of a silent trunk, which back off.
 const SILENT_SPACING: (Span, Span) = (Span::from_millis(20), Span::from_millis(250));
-/// The least interval between a caller's probes on a silent trunk, since they may be filling its own queue. It is
-/// longer if the trunk's idle probes are rare.
-const CALLERS_SILENT_SPACING: Span = Span::from_millis(75);
+/// The bounds of that interval for a caller, whose probes may be filling its own queue. It stays short for the edge,
+/// and is longer for a trunk whose idle probes are rare.
+const CALLERS_SILENT_SPACING: (Span, Span) = (Span::from_millis(75), Span::from_secs(1));
 
 /// Tracks this machine's own stalls, so that they are not taken for failures of its peers.
 #[derive(Clone, Copy, Default)]
@@ -167,7 +167,15 @@ impl Liveness {
     }
 
     pub fn start_run(&mut self, now: Instant, observed: &Observed) {
-        self.run = (now, observed.detect_mult() as u8);
+        // A caller's own queue may be what holds up its earlier probes, and a whole run would lengthen it.
+        let is_repeat = self.silent_since.is_some() || self.run.0 > observed.flight.confirmed;
+        let is_one_enough = observed.side == Side::Caller && is_repeat;
+        self.run = (now, if is_one_enough { self.run.1.max(1) } else { observed.detect_mult() as u8 });
+    }
+
+    /// Whether a probe that the owner requested has yet to be sent.
+    pub fn is_running(&self) -> bool {
+        self.run.1 > 0
     }
 
     pub fn note_sent(&mut self, now: Instant, answer: AckRequest) {
@@ -291,13 +299,15 @@ impl Liveness {
                 let (least, most) = SILENT_SPACING;
                 let (least, most) = match side {
                     Side::Caller => {
-                        let every = (self.idle_probe / 40).clamp(CALLERS_SILENT_SPACING, most);
-                        (every, every)
+                        let (least, most) = CALLERS_SILENT_SPACING;
+                        let every = |part: u64| (self.idle_probe / part).clamp(least, most);
+                        (every(40), every(16))
                     }
                     _ if self.ack_requested_at - since > DOWN_AFTER => (least, most.max(self.idle_probe)),
                     _ => (least, most),
                 };
-                self.ack_requested_at + ((self.ack_requested_at - since) / 4).clamp(least, most)
+                let backoff = (self.ack_requested_at - since) / if side == Side::Caller { 2 } else { 4 };
+                self.ack_requested_at + backoff.clamp(least, most)
             }
             None if needs_samples => self.ack_requested_at + self.idle_probe.min(SAMPLING_SPACING),
             None => self.idle_since + self.idle_probe,

@@ -96,6 +96,11 @@ impl Flight {
         self.answered..self.next_number()
     }
 
+    /// The bytes that have been sent since then.
+    pub fn bytes_in_flight(&self) -> u32 {
+        self.bytes_sent.wrapping_sub(self.acknowledged.bytes_sent)
+    }
+
     pub fn record(&mut self, now: Instant, bytes: usize, bundle: Option<u32>, answer: AckRequest) {
         self.bytes_sent = self.bytes_sent.wrapping_add(bytes as u32);
         let sent =
@@ -139,6 +144,11 @@ impl Flight {
     pub fn ack_eliciting_since(&self, since: Instant) -> impl Iterator<Item = Sent> {
         let unanswered = self.sent.range(self.position(self.answered)..);
         unanswered.filter(move |sent| sent.answer != AckRequest::Never && sent.at >= since).copied()
+    }
+
+    /// When the first of those was sent. Unlike `awaited`, it moves on even with a stale acknowledgement.
+    pub fn oldest_awaited(&self) -> Instant {
+        self.ack_eliciting_since(Instant(0)).next().map_or(Instant::NEVER, |sent| sent.at)
     }
 
     /// The next lost bundle: a datagram sent well after it has been acknowledged, or its own acknowledgement has taken

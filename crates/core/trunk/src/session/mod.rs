@@ -12,6 +12,7 @@ mod pacing;
 mod probe_budget;
 mod receive;
 mod retransmit;
+mod stopped;
 mod store;
 mod transmit;
 
@@ -26,17 +27,17 @@ use loss_detection::{AckRequest, Flight};
 pub use receive::Rejected;
 pub use store::{Bundle, Store};
 use wire::prefetch::Pass;
-use wire::{Instant, Purpose, Span};
+use wire::{Instant, MAX_DATAGRAM, Purpose, Span};
 
 use crate::cipher::Cipher;
 use crate::estimator::Sampler;
-use crate::format::MAX_PAYLOAD_AGE;
+use crate::format::{MAX_BUNDLE, MAX_PAYLOAD_AGE};
 use crate::measure::{Clock, Hop, Loss, Meter, RoundTrip};
 use crate::noise::Keys;
 use crate::path::{Mtu, Ports, Reassembly};
 use crate::repair::{Budget, Decoder, Encoder};
 use crate::scheduler::{LastMile, Scheduler};
-use crate::{Counters, Health, LinkId, Payload, Peer, Quality, Settings};
+use crate::{Counters, Health, LinkId, Payload, Peer, Quality, Queued, Settings};
 
 /// With no payload either way for this long, a session gives up its buffers.
 const REST_AFTER: Span = Span::from_secs(3);
@@ -121,6 +122,8 @@ struct Outflow {
     encoder: Option<Box<Encoder>>,
     sampler: Sampler,
     last_mile: Option<Box<LastMile>>,
+    /// Audio that waits for a blocked last mile.
+    held: VecDeque<Queued>,
 }
 
 /// An edge's validation of a caller's new address, like QUIC's path validation (RFC 9000, section 8.2).
@@ -134,6 +137,11 @@ pub struct Session {
     pub id: u32,
     pub address: SocketAddr,
     pub heard: Instant,
+    /// When the peer's newest datagram would have been heard, had it met no queue.
+    heard_promptly: Instant,
+    /// Some datagram has met a notable queue.
+    pub is_unsteady: bool,
+    last_sent: Instant,
     pub link: LinkId,
     /// The least time between probes that its link can afford.
     probe_spacing: Span,
@@ -193,6 +201,9 @@ impl Session {
             id,
             address,
             heard: now,
+            heard_promptly: now,
+            is_unsteady: false,
+            last_sent: now,
             link: LinkId::LOCAL,
             probe_spacing: Span::ZERO,
             probe_turn: Instant(0),
@@ -233,9 +244,11 @@ impl Session {
     }
 
     fn store_payload(&mut self, now: Instant, payload: &Payload) -> bool {
+        // A bundle that was split would start MTU discovery, which a call without video does not need.
+        let most = MAX_BUNDLE - if self.side.is_relay() { 0 } else { MAX_DATAGRAM - self.mtu.size() };
         let outflow = self.open_outflow(now);
         let apart = outflow.encoder.as_ref().is_some_and(|encoder| encoder.favours_speech(now));
-        outflow.store.push(now, payload, apart) | self.hurry(now, payload.deadline)
+        outflow.store.push(now, payload, apart, most) | self.hurry(now, payload.deadline)
     }
 
     fn is_muted(&self, now: Instant) -> bool {
@@ -254,6 +267,7 @@ impl Session {
                 encoder: None,
                 sampler: Sampler::default(),
                 last_mile: None,
+                held: VecDeque::new(),
             })
         })
     }
@@ -298,7 +312,7 @@ impl Session {
         self.address = address;
         self.challenge = Some(Challenge { token, credit: 0 });
         self.credit(received);
-        self.receipts.owe(self.heard, Purpose::Probe);
+        self.receipts.owe_at_once(self.heard, Purpose::Probe);
     }
 
     /// Handles a notice that the peer did not know the session when datagram `number` arrived. Returns whether that is
@@ -353,6 +367,7 @@ impl Session {
             queueing_delay: self.rtt.queueing_delay(),
             heard: self.heard,
             confirmed: self.flight.confirmed,
+            awaited: self.flight.oldest_awaited(),
         }
     }
 

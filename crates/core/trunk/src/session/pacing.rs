@@ -2,17 +2,13 @@
 
 use wire::{Instant, Outbox, Span, TrafficClass};
 
+use super::stopped::INTERVAL_WHILE_STOPPED;
 use super::{Session, Shared};
 use crate::scheduler::LastMile;
 use crate::{Payload, Peer};
 
 /// Video and repair stop while the network's queue seems this long: more than radio jitter or one key frame causes.
 const WINDOW: Span = Span::from_millis(100);
-
-/// With an acknowledgement this late, the last mile has stopped. Audio is then bundled, as by Nagle's algorithm, which
-/// saves a quarter of its bytes. It is still sent, since only the return direction may have stopped.
-const STOPPED: Span = Span::from_millis(200);
-const BUNDLING_WHILE_STOPPED: Span = Span::from_millis(80);
 
 impl Session {
     pub fn last_mile(&self) -> Option<&LastMile> {
@@ -39,8 +35,10 @@ impl Session {
         if let Some(last_mile) = self.last_mile_mut().filter(|_| payload.class == TrafficClass::Audio) {
             last_mile.note_audio(now);
         }
-        if self.side.is_relay() || !must_wait {
+        if self.side.is_relay() {
             return true;
+        } else if !must_wait {
+            return payload.class != TrafficClass::Audio || !self.hold(now, to, payload);
         }
         let is_window_open = self.is_window_open(now);
         let last_mile = self.open_outflow(now).last_mile.get_or_insert_with(|| LastMile::new(now));
@@ -81,14 +79,9 @@ impl Session {
             || (self.is_window_open(now) && !self.last_mile().is_some_and(LastMile::is_limited))
     }
 
-    /// When the open bundle is sent. Audio never waits on a working last mile. On one that has stopped it is bundled,
-    /// to add as little as possible to the queue.
+    /// When the open bundle is sent. Audio never waits on a working last mile.
     pub(super) fn bundle_closes(&self, now: Instant, flushed: Instant) -> Instant {
-        match self.overdue(now) {
-            _ if self.side.is_relay() => flushed + self.side.bundling(),
-            Some(overdue) if overdue >= STOPPED => flushed + BUNDLING_WHILE_STOPPED,
-            _ => flushed,
-        }
+        flushed + if self.is_stopped(now) { INTERVAL_WHILE_STOPPED } else { self.side.bundling() }
     }
 
     fn is_window_open(&self, now: Instant) -> bool {
@@ -97,7 +90,7 @@ impl Session {
     }
 
     /// How late the next acknowledgement is, if one is awaited.
-    fn overdue(&self, now: Instant) -> Option<Span> {
+    pub(super) fn overdue(&self, now: Instant) -> Option<Span> {
         // Acknowledgements that keep arriving are not late, whatever the delay of the return path.
         let expected = (self.flight.awaited?.at + self.rtt.path).max(self.flight.answered_at);
         Some(now - (expected + self.flight.ack_delay))

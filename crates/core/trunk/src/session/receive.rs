@@ -96,6 +96,8 @@ impl Session {
         }
         let observed = observed(self.side, &self.flight, &self.rtt, &self.loss);
         let held_up = self.clock.held_up(now, stamp);
+        self.heard_promptly = self.heard_promptly.max(now - held_up);
+        self.is_unsteady |= held_up >= NOTABLE_QUEUE;
         self.liveness.note_held_up(now, held_up, &observed);
         let sent = self.clock.local(now, stamp);
         let deliver = |bundle: &[u8]| {
@@ -117,7 +119,7 @@ impl Session {
             self.echo = header.token;
         }
         if header.ack_now || self.echo.is_some() {
-            self.receipts.owe(now, header.purpose);
+            self.receipts.owe_at_once(now, header.purpose);
         } else if header.body_kind != BodyKind::Nothing {
             let may_wait = is_routine && self.receipts.delays_acks && self.is_muted(now);
             self.receipts

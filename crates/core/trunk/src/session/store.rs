@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use wire::prefetch::{Pass, USUAL_PACKET};
 use wire::{Instant, TrafficClass};
 
-use crate::format::{MAX_BUNDLE, MAX_PAYLOAD_AGE, PAYLOAD_HEADER, payload_header, unbundle};
+use crate::format::{MAX_PAYLOAD_AGE, PAYLOAD_HEADER, payload_header, unbundle};
 use crate::{Payload, Payloads};
 
 /// A packet of audio with its headers is no longer than this, and few of video are as short.
@@ -43,14 +43,15 @@ pub struct Store {
 }
 
 impl Store {
-    /// Adds a payload, and says whether it began a new bundle. Speech may be kept `apart` from the rest.
-    pub fn push(&mut self, now: Instant, payload: &Payload, apart: bool) -> bool {
+    /// Adds a payload, and says whether it began a new bundle. Speech may be kept `apart` from the rest. A payload
+    /// joins others only up to `most` bytes.
+    pub fn push(&mut self, now: Instant, payload: &Payload, apart: bool, most: usize) -> bool {
         let len = payload.head.len() + payload.body.len();
         let deadline = payload.deadline.min(now + MAX_PAYLOAD_AGE);
         let is_speech = len <= LONGEST_SPEECH;
         let fits = |open: &Bundle| {
             !open.settled
-                && usize::from(open.len) + PAYLOAD_HEADER + len <= MAX_BUNDLE
+                && usize::from(open.len) + PAYLOAD_HEADER + len <= most
                 && (!apart || open.only_speech == is_speech)
         };
         let begins = self.unsent == 0 || !self.bundles.back().is_some_and(fits);

@@ -61,12 +61,13 @@ impl Session {
                 outflow.store.shrink();
             }
             outflow.budget.top_up(now, self.meter.rate(now));
+            self.release(now);
             self.send_bundles(now, closing, out, shared);
             self.retransmit(now, out, shared);
             self.send_parity(now, out, shared);
             self.send_paced(now, out, shared);
         }
-        if now >= self.receipts.deadline().min(self.probe_at()) {
+        if now >= self.ack_or_probe_at(now) {
             self.emit(now, Load::Nothing, true, out, shared);
         }
         self.probe_mtu_early(now, out, shared);
@@ -79,7 +80,7 @@ impl Session {
     pub fn deadline(&self, now: Instant) -> Instant {
         let review = self.liveness.review_at(&observed(self.side, &self.flight, &self.rtt, &self.loss));
         let rest = self.worked.map_or(Instant::NEVER, |worked| worked + REST_AFTER);
-        let mut deadline = review.min(rest).min(self.receipts.deadline()).min(self.probe_at());
+        let mut deadline = review.min(rest).min(self.ack_or_probe_at(now));
         if let Some(outflow) = &self.outflow {
             if self.liveness.silent_since.is_none() {
                 deadline = deadline.min(self.flight.loss_deadline(self.loss_timeout()));
@@ -89,7 +90,7 @@ impl Session {
             }
             let parity = outflow.encoder.as_ref().map_or(Instant::NEVER, |encoder| encoder.deadline());
             deadline = deadline.min(parity.max(outflow.parity_from)).min(self.flush_at(now, outflow));
-            deadline = deadline.min(self.pacing_deadline(now));
+            deadline = deadline.min(if self.can_release(now) { now } else { self.pacing_deadline(now) });
         }
         deadline
     }
@@ -99,12 +100,17 @@ impl Session {
         shared.counters.silences += u64::from(self.liveness.review(now, &observed, shared.stall));
     }
 
+    fn ack_or_probe_at(&self, now: Instant) -> Instant {
+        self.bare_datagram_at(now, self.receipts.deadline().min(self.probe_at()))
+    }
+
     fn probe_at(&self) -> Instant {
         if self.is_new() && self.flight.awaited.is_none() && self.side != Side::Edge {
             return self.heard;
         }
-        let mut wanted =
-            self.liveness.probe_at(self.side, self.loss.needs_samples() || self.rtt.needs_samples());
+        // On a last mile a longer RTT is most likely a queue, which probes would lengthen.
+        let needs_samples = self.loss.needs_samples() || (self.side.is_relay() && self.rtt.needs_samples());
+        let mut wanted = self.liveness.probe_at(self.side, needs_samples);
         // A link may be idle until a failover needs it. An access trunk measures with its call's packets.
         if self.side.is_relay() && self.flight.next_number() < PROVING_DATAGRAMS && !self.clock.is_proven() {
             wanted = wanted.min(self.liveness.probed_at + PROVING_SPACING);
@@ -240,7 +246,7 @@ impl Session {
                 &mut shared.ack,
             );
         }
-        let ack_now = may_piggyback && now >= self.probe_at();
+        let ack_now = may_piggyback && (now >= self.probe_at() || self.is_blocked(now));
         if ack_now && self.side.is_relay() && self.link != LinkId::LOCAL && now >= self.spoke + DOWN_AFTER {
             self.probe_turn = shared.probe_budget.spend(now);
         }

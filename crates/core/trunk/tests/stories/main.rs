@@ -10,6 +10,7 @@ mod paths;
 mod repair;
 mod rig;
 mod silence;
+mod stops;
 
 /// Each story is told with these seeds, or with as many as `TRUNK_SEEDS` says.
 fn seeds() -> impl Iterator<Item = u64> {
