@@ -15,22 +15,23 @@ from pathlib import Path
 from judge import Verdicts
 from saboteur import sabotage
 from testbed import Testbed
-from stories import commands, details, disks, failures, limits, mayhem, messages, networks, overload
-from stories import power, rates, readers, runbook, shedding, starving, states, strangers, tls, turn
+from stories import commands, details, disks, failures, lanes, limits, mayhem, messages, networks, overload
+from stories import power, publishing, rates, readers, records, runbook, shedding, starving, states, strangers, tls, turn
 
 LONG = [messages.stores, failures.one_at_a_time, failures.late_or_twice, messages.parties, disks.damaged_disks, disks.another_history]
 MIDDLING = [
     mayhem.mayhem, failures.thin_and_far, overload.full_links, overload.full_relays, shedding.only_link, runbook.rotating_keys,
     states.not_let_in, details.details, runbook.changing_the_fleet, readers.slow_readers, starving.starved, turn.turn,
     failures.stopped_while_writing, strangers.strangers, states.state_files, failures.edge_gone, details.only_just,
-    networks.real_queues,
+    networks.real_queues, publishing.publishing, lanes.mixed_lanes,
 ]
 SHORT = [
     limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, limits.etcd_on_full_disks, limits.etcd_at_its_quota,
     limits.etcd_at_its_quota_with_short_leases, disks.restored, disks.silent_rot, tls.store_with_tls, readers.stuck_and_orphaned,
     turn.turn_video, strangers.roaming, shedding.way_round, shedding.one_gateway, shedding.no_backup, overload.ring_and_refuse,
     commands.commands, commands.tokens, commands.no_state, commands.simulator, rates.changing_rates,
-    networks.bad_routes, networks.shared_cable, sabotage,
+    networks.bad_routes, networks.shared_cable, publishing.denials, publishing.joining, publishing.admin_tokens,
+    publishing.near_cells, records.records, sabotage,
 ]
 SHORT += [power.power_cuts] * (os.geteuid() == 0)
 USUAL = [story.__name__ for story in LONG + MIDDLING + SHORT]

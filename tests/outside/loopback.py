@@ -18,6 +18,7 @@ class Loopback(World):
         """Only writes the fleet, so that a story can edit it before `start_all`."""
         self.folder.mkdir(parents=True)
         self.fleet, self.hosts, self.running = self.folder / "fleet", {}, {}
+        self.homes = {}  # The folders of hosts that joined, which are apart from the operator's.
         self.backend = self.fleet / "directory.toml"  # The copy from which calls are minted.
         self.tls = None  # With which to ask a store's start-up gate.
         self.network = f"127.{100 + os.getpid() // 256 % 100}.{os.getpid() % 256}"  # Apart from other checkers' and from labs'.
@@ -44,7 +45,7 @@ class Loopback(World):
         await self.run("fleet", self.folder / "hosts", "--out", self.fleet, *self.flags)
 
     def home(self, name):
-        return self.fleet / name.replace("/", "-")
+        return self.homes.get(name, self.fleet / name.replace("/", "-"))
 
     def processes(self):
         return {

@@ -13,16 +13,18 @@ from judge import AFTERMATH_S, harm
 from loopback import replace
 from stories.strangers import new_issuer, with_issuers
 
-RELOAD_S = 1.5  # A relay reads its files within a second of a change.
+RELOAD_S = 1.5  # A relay reads its files within a second of a change, and a small fleet spreads a directory as fast.
 
 
 def directory(fleet):
     return (fleet.fleet / "directory.toml").read_text()
 
 
-async def publish(fleet, text):
+async def publish(fleet, text, *flags):
+    """It does not `--wait`: the next step must find the change in force after a fixed time."""
     replace(fleet.fleet / "directory.toml", text)
-    await fleet.run("publish", "--directory", fleet.fleet / "directory.toml", "--wait")
+    await fleet.run("publish", "--directory", fleet.fleet / "directory.toml", *flags)
+    await asyncio.sleep(RELOAD_S)
 
 
 @contextlib.asynccontextmanager
@@ -153,13 +155,20 @@ async def changing_the_fleet(testbed):
             await fleet.stop(relay, signal.SIGTERM)
             await publish(fleet, text)
 
-        # As if its key were stolen: it is struck from the directory, and goes on running.
+        # As if its key were stolen: it is struck from the directory, but takes no new one, and goes on running.
         call = await loadgen.place("struck", "london", "paris")
         relay = call.b.route()["edge"]
         address = re.escape(fleet.hosts[relay][0])
         text = re.sub(rf'\[\[site.relay\]\]\nnumber = \d+\naddress = "{address}:.*?\n\n', "", text, flags=re.S)
-        await publish(fleet, text)
+        thief = tomllib.loads(await fleet.run("keygen", "--kind", "publisher", fleet.folder / "thief.key"))
+        fleet.configure([relay], publishers=json.dumps(thief["publishers"]))
+        await asyncio.sleep(RELOAD_S)
+        before = (await fleet.metrics(relay))["meshline_directory_serial"]
+        honest = next(other for other in fleet.relays() if other != relay)
+        await publish(fleet, text, "--to", fleet.processes()[honest]["admin"])
         left = await until(lambda: call.b.route()["edge"] != relay, 3)
         await asyncio.sleep(AFTERMATH_S)
-        trunks = (await fleet.metrics(relay))['meshline_trunks{health="good"}']
+        metrics = await fleet.metrics(relay)
+        assert metrics["meshline_directory_serial"] == before, "the stolen relay took the directory that omits it"
+        trunks = metrics['meshline_trunks{health="good"}']
         testbed.verdicts.expect("a relay that is struck off loses its callers and its trunks", left and not trunks, f"{relay}: {trunks}, {call.b.route()}")

@@ -3,9 +3,9 @@
 import asyncio
 import base64
 import json
-import re
 import multiprocessing
 import random
+import re
 import socket
 import time
 import tomllib
