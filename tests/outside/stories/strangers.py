@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import collections
 import json
 import multiprocessing
 import random
@@ -61,6 +62,14 @@ def forgeries(token, other):
     yield f"{encode({'typ': 'JWT', 'alg': 'none'})}.{body}."
 
 
+def apart_from_pings(nat):
+    """What went up and what came down, less each ping and its one exact echo. A ping has no token, and anyone may send one (docs/trunk.md)."""
+    pings = [data for data, _ in nat.up if data[5:] == b"ping"]
+    echoes = collections.Counter(ping[1:5] + b"pong" for ping in pings)
+    answers = collections.Counter(data[1:] for data in nat.down) - echoes
+    return [data for data, _ in nat.up if data not in pings], list(answers.elements())
+
+
 async def forge(testbed, fleet, loadgen):
     rogue = await loadgen.book("forged", *SITES)
     calls = [await loadgen.book("forged", *SITES) for _ in range(4)]
@@ -79,7 +88,8 @@ async def forge(testbed, fleet, loadgen):
         await call.a.kill()  # Unless `connect` has itself rejected the token.
         await loadgen.withdraw(call)
         nat.close()
-        testbed.verdicts.expect("a forged token gets no answer", not nat.down and (nat.up or call.a.exits == [2]), f"{call.name}: {len(nat.up)} sent, {len(nat.down)} answers")
+        hellos, answers = apart_from_pings(nat)
+        testbed.verdicts.expect("a forged token gets no answer", not answers and (hellos or call.a.exits == [2]), f"{call.name}: {len(hellos)} sent, {len(answers)} answers")
     testbed.verdicts.expect("forgeries are counted", await fleet.count("relay_bad_tokens") >= sum(bool(nat.up) for nat in nats), "bad_tokens")
 
 
