@@ -47,9 +47,13 @@ struct AtSite {
 }
 
 impl LocalReservations {
-    /// Adds `leg`'s reservation to future refreshes.
-    pub fn hold(&mut self, leg: Leg, held: Reservation) {
+    /// Adds a reservation to future refreshes.
+    pub fn hold(&mut self, held: Reservation) {
         self.adjust(held, 1);
+    }
+
+    /// Tells the site leaders that what they granted to `leg` is now [held](Self::hold), so that it counts only once.
+    pub fn settle(&mut self, leg: Leg, held: Reservation) {
         for site in held.route.sites() {
             self.sites.entry(site).or_default().settled.push(leg);
         }

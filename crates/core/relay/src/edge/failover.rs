@@ -91,9 +91,10 @@ impl CallLeg {
     /// The site leaders have granted a new route or rate to a leg that is under way.
     pub fn take_granted(&mut self, cx: &mut Context, Reservation { route, video }: Reservation) {
         let Some(route_state) = self.route_state else { return };
-        // Each route that is refreshed settles one grant, and the handover has left one too.
+        // Grants are settled oldest first, and a handover may have left one.
         self.refresh_from = cx.now;
         self.update_refresh(cx);
+        cx.edge_state.local_reservations.settle(self.pass.leg, Reservation { route, video });
         let home = route_state.home.filter(|_| route.primary == route_state.route.primary);
         self.follow(cx, RouteState { is_reserved: true, video, home, ..route_state }, route);
     }
@@ -125,12 +126,17 @@ impl CallLeg {
 
     /// Updates the reservation that this edge refreshes for the leg. There is none while its last edge may still do so.
     pub fn update_refresh(&mut self, cx: &mut Context) {
-        let held =
-            self.route_state.filter(|route_state| route_state.is_reserved && cx.now >= self.refresh_from);
-        let held = held.map(|route_state| route_state.reservation());
-        if held != self.refreshed {
-            self.refreshed.inspect(|&held| cx.edge_state.local_reservations.release(held));
-            self.refreshed = held.inspect(|&held| cx.edge_state.local_reservations.hold(self.pass.leg, held));
+        let held = self.route_state.filter(|_| !self.pass.is_stray && cx.now >= self.refresh_from);
+        let held = held.map(|route_state| route_state.held(cx.view.me.site));
+        if held == self.refreshed {
+            return;
+        }
+        let reservations = &mut cx.edge_state.local_reservations;
+        held.inspect(|&held| reservations.hold(held));
+        match std::mem::replace(&mut self.refreshed, held) {
+            Some(before) => reservations.release(before),
+            // The leg has a grant from its admission, or one that was kept for it while it changed edge.
+            None => held.into_iter().for_each(|held| reservations.settle(self.pass.leg, held)),
         }
     }
 
@@ -228,8 +234,7 @@ impl CallLeg {
     fn improve(&mut self, cx: &mut Context, route_state: RouteState, trip: Trip) {
         let Route { primary, backup } = route_state.route;
         let here = Route { primary, backup: None };
-        let nothing = Route { primary: Path::at(trip.from), backup: None };
-        let held = if route_state.is_reserved { route_state.route } else { nothing };
+        let held = route_state.held(trip.from).route;
         if !route_state.is_reserved && !self.is_full(cx, &primary) {
             return self.request(cx, here, held);
         }

@@ -41,6 +41,12 @@ impl RouteState {
         Reservation { route: self.route, video: self.video }
     }
 
+    /// What the leg holds at an edge in `site`. One that has lost its route's reservation still loads that site.
+    pub fn held(&self, site: SiteId) -> Reservation {
+        let route = if self.is_reserved { self.route } else { Route { primary: Path::at(site), backup: None } };
+        Reservation { route, video: self.video }
+    }
+
     pub fn leads_to(&self, site: SiteId) -> bool {
         self.route.primary.sites().last() == Some(&site)
     }

@@ -42,6 +42,12 @@ fn usual(route: Route) -> Reservation {
     Reservation { route, video: VideoRate::USUAL }
 }
 
+/// What an edge does with a grant.
+fn adopt(edge: &mut LocalReservations, leg: Leg, granted: Reservation) {
+    edge.hold(granted);
+    edge.settle(leg, granted);
+}
+
 /// An admitted leg's request to exchange what it `held` for `wanted`.
 fn exchange(call: u64, held: Reservation, wanted: Reservation) -> ReservationRequest {
     ReservationRequest {
@@ -88,7 +94,7 @@ fn a_call_is_counted_once_from_its_grant_until_its_edge_lets_go_or_vanishes() {
     };
     leader.admits(0..3, route);
     leader.admits(0..3, route);
-    (0..3).for_each(|call| edge.hold(request(call, route).leg, usual(route)));
+    (0..3).for_each(|call| adopt(&mut edge, request(call, route).leg, usual(route)));
     assert_eq!([leader.held(1), refresh_all(&mut leader, &mut edge)], [3, 3]);
 
     edge.release(usual(route));
@@ -108,12 +114,12 @@ fn a_call_that_changes_edge_is_counted_once_throughout() {
         }
         leader.held(1)
     };
-    old.hold(leg, usual(route));
+    adopt(&mut old, leg, usual(route));
     assert_eq!(refresh_all(&mut old, 0), 1);
     old.release(usual(route));
     old.hand_over(leg, usual(route));
     assert_eq!(refresh_all(&mut old, 0), 1);
-    new.hold(leg, usual(route));
+    adopt(&mut new, leg, usual(route));
     assert_eq!([refresh_all(&mut new, 1), refresh_all(&mut old, 0)], [1, 1]);
 }
 
@@ -121,7 +127,7 @@ fn a_call_that_changes_edge_is_counted_once_throughout() {
 fn calls_may_return_to_a_link_that_is_full_of_their_own_backups() {
     let (mut leader, mut edge) = (Leader::new(), LocalReservations::default());
     let (away, home) = (route(&[0, 2, 1], &[0, 1]), route(&[0, 1], &[0, 2, 1]));
-    (0..10).for_each(|call| edge.hold(request(call, away).leg, usual(away)));
+    (0..10).for_each(|call| adopt(&mut edge, request(call, away).leg, usual(away)));
     edge.refreshes(HERE)
         .into_iter()
         .for_each(|refresh| leader.0.apply_refresh(Instant(0), HERE, EDGE, refresh, &leader.1));
@@ -144,7 +150,7 @@ fn requesting_a_new_backup_before_the_first_refresh_keeps_the_primarys_bandwidth
     assert_eq!([leader.held(1), leader.held(3)], [1, 1]);
 
     let mut edge = LocalReservations::default();
-    edge.hold(change.leg, usual(first));
+    adopt(&mut edge, change.leg, usual(first));
     edge.refreshes(HERE)
         .into_iter()
         .for_each(|refresh| leader.0.apply_refresh(Instant(0), HERE, EDGE, refresh, &leader.1));
