@@ -14,11 +14,14 @@
 
 use wire::{Instant, Span, VideoRate};
 
-/// Video is broken when less than this share is delivered over `BAD_WINDOWS` windows, and in the last of them. A frame
+/// Video is broken when less than this share is delivered over `BAD_WINDOWS` windows or more, and in the last. A frame
 /// of five packets is then rarely complete, and a key frame has had time to cross a slow link.
 const LEAST_DELIVERED: f32 = 0.7;
 const WINDOW: Span = Span::from_millis(90);
 const BAD_WINDOWS: u32 = 3;
+
+/// The time for noticing broken video and for the round trip that cuts it, if a picture is to be back within a second.
+const RECOVERY: Span = Span::from_millis(700);
 
 /// A longer silence of audio is an outage, which a lower rate would not cure.
 const OUTAGE: Span = Span::from_millis(150);
@@ -78,6 +81,12 @@ fn is_broken(expected: u32, delivered: u32) -> bool {
     delivered == 0 || (delivered as f32) < LEAST_DELIVERED * expected as f32
 }
 
+/// For how long video must be broken on a path with this `round_trip`. A failover breaks it for up to a round trip,
+/// and then mends it, so the breaker waits that out if there is time.
+fn patience(round_trip: Span) -> Span {
+    (round_trip + WINDOW).min(RECOVERY - round_trip).max(WINDOW * u64::from(BAD_WINDOWS))
+}
+
 #[derive(Default)]
 pub struct Reception {
     /// When audio last arrived, and the low bits of the video packet count that it carried.
@@ -104,8 +113,8 @@ impl Reception {
         self.window.delivered += u32::from(is_in_time);
     }
 
-    /// Notes a packet of audio with this [`trailer`], in time or not.
-    pub fn note_audio(&mut self, now: Instant, trailer: u8) {
+    /// Notes a packet of audio with this [`trailer`], in time or not. `round_trip` is that of the call's path.
+    pub fn note_audio(&mut self, now: Instant, trailer: u8, round_trip: Span) {
         if trailer & ACCESS_LIMITED != 0 {
             self.hold = Span::ZERO;
         }
@@ -132,7 +141,8 @@ impl Reception {
         } else {
             Run::default()
         };
-        if self.bad_run.windows >= BAD_WINDOWS && is_broken(expected, delivered) {
+        if WINDOW * u64::from(self.bad_run.windows) >= patience(round_trip) && is_broken(expected, delivered)
+        {
             let is_relapse = self.hold > Span::ZERO && now < self.held_until + LONGEST_HOLD;
             self.hold = if is_relapse { LONGEST_HOLD.min(self.hold * 2) } else { FIRST_HOLD };
             (self.held_until, self.bad_run) = (now + self.hold, Run::default());
@@ -168,13 +178,17 @@ mod tests {
     /// Ten seconds of audio. `video` gives the packets sent and delivered beside each, or nothing if the audio is lost too.
     /// Returns the tenths of a second at which the limit came or went.
     fn changes(video: impl Fn(u64) -> Option<(u32, u32)>) -> Vec<u64> {
+        changes_on_path(Span::ZERO, video)
+    }
+
+    fn changes_on_path(round_trip: Span, video: impl Fn(u64) -> Option<(u32, u32)>) -> Vec<u64> {
         let (mut reception, mut total, mut was_limited) = (Reception::default(), 0_u32, false);
         let mut step = |ms: u64| {
             let now = Instant((1_000 + ms) * 1_000);
             total += video(ms).map_or(3, |(sent, _)| sent);
             if let Some((_, delivered)) = video(ms) {
                 (total - delivered..total).for_each(|sequence| reception.note_video(sequence, true));
-                reception.note_audio(now, trailer(total as u8, false));
+                reception.note_audio(now, trailer(total as u8, false), round_trip);
             }
             std::mem::replace(&mut was_limited, reception.limit(now).is_some()) != was_limited
         };
@@ -187,12 +201,22 @@ mod tests {
     }
 
     #[test]
+    fn a_long_paths_failover_is_waited_out_unless_the_cure_would_come_too_late() {
+        let first_limit = |round_trip, broken_for: u64| {
+            let video = |ms| Some((4, if (1_000..1_000 + broken_for).contains(&ms) { 2 } else { 4 }));
+            changes_on_path(Span::from_millis(round_trip), video).first().copied()
+        };
+        assert_eq!([100, 320].map(|round_trip| first_limit(round_trip, 350)), [Some(13), None]);
+        assert_eq!([320, 500].map(|round_trip| first_limit(round_trip, 9_000)), [Some(15), Some(13)]);
+    }
+
+    #[test]
     fn video_that_a_last_mile_limits_is_tried_again_as_soon_each_time() {
         let mut reception = Reception::default();
         let mut limited_ms = 0;
         for (step, now) in (0..1_000).map(|step| (step, Instant(1_000_000 + u64::from(step) * 20_000))) {
             reception.note_video(step * 4, true);
-            reception.note_audio(now, trailer((step * 4) as u8, true));
+            reception.note_audio(now, trailer((step * 4) as u8, true), Span::ZERO);
             limited_ms = if reception.limit(now).is_some() { limited_ms + 20 } else { 0 };
             assert!(limited_ms <= 1_000);
         }

@@ -198,7 +198,7 @@ impl Caller {
             && packet.form != Form::Short
             && let Some(trailer) = packet.plain.pop()
         {
-            self.reception.note_audio(now, trailer);
+            self.reception.note_audio(now, trailer, self.attachment.admission.round_trip_beyond_edge);
         }
         let (sequence, is_new, late_before) =
             (packet.sequence, packet.seen == Seen::Never, self.summary.late_dropped);
