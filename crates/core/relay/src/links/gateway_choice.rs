@@ -81,7 +81,9 @@ impl Link {
         let addressee = (self.far.whole_site && packet.header.path.sites().len() == 2)
             .then(|| addressee(&mut packet.header, sound))
             .flatten();
-        let second_strand = braid && *is_braided && is_media && packet.sent_at.at.0 / STRAND.0 % 2 == 1;
+        // If two hops in a row took equal turns, both strands of the first could fall on one strand of the second.
+        let turn = STRAND * (1 + packet.header.path.sites().len() as u64 % 2);
+        let second_strand = braid && *is_braided && is_media && packet.sent_at.at.0 / turn.0 % 2 == 1;
         if is_media
             && (addressee.is_none() || second_strand)
             && let Some(assigned) = round_robin.pick(packet.body.len(), addressee)
