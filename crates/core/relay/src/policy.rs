@@ -16,6 +16,8 @@ pub struct Policy {
     pub repair: Repair,
     /// How late an acknowledgement must be before a trunk is suspected, if not the trunk's own default.
     pub margin_ms: Option<f64>,
+    /// How much extra latency is worth taking to save a video call one link of price 1. At 0, price is ignored.
+    pub price_ms: f64,
     /// How much extra latency is worth taking to avoid a hop that is too long to repair without an audible gap.
     pub long_hop_cost_ms: f64,
     /// Whether a long hop sends each call to two far gateways by turns, so that losing one leaves no gap.
@@ -57,6 +59,7 @@ impl Default for Policy {
             protection: Protection::Mixed,
             repair: Repair::default(),
             margin_ms: None,
+            price_ms: 48.0,
             long_hop_cost_ms: 20.0,
             braid: true,
             most_busy: 0.9,

@@ -99,7 +99,7 @@ impl Relay {
         self.edge.describe_all(now, &self.parts)
     }
 
-    /// The route that a new call from this site would request first.
+    /// The route that a new call without video from this site would request first.
     pub fn route_to(&self, to: SiteId) -> Option<Route> {
         let trip = Trip {
             call: CallId(0),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use routing::{Planner, SiteBandwidthModel, Table, Topology, Tree};
-use wire::{CallId, CellId, Directory, Lane, LaneId, Path, Rate, RelayId, SiteId, Span};
+use wire::{CallId, CellId, Directory, Lane, LaneId, Path, Rate, RelayId, SiteId, Span, VideoRate};
 
 use crate::Policy;
 
@@ -83,8 +83,14 @@ impl View {
         self.lane.count().into()
     }
 
+    /// The planner for all but the choice of a primary path. It counts price as for a call without video.
     pub fn planner(&self) -> Planner<'_> {
         planner(&self.table, &self.topology, &self.policy)
+    }
+
+    /// The planner for a call with this much `video`.
+    pub fn planner_for(&self, video: VideoRate) -> Planner<'_> {
+        Planner { has_video: video.is_some(), ..self.planner() }
     }
 
     /// The paths that signals take from here.
@@ -110,5 +116,6 @@ impl View {
 }
 
 fn planner<'a>(table: &'a Table, topology: &'a Topology, policy: &Policy) -> Planner<'a> {
-    Planner { table, topology, long_hop_cost: Span::from_millis_f64(policy.long_hop_cost_ms) }
+    let [long_hop_cost, price_weight] = [policy.long_hop_cost_ms, policy.price_ms].map(Span::from_millis_f64);
+    Planner { table, topology, long_hop_cost, price_weight, has_video: false }
 }

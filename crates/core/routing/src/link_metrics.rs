@@ -87,6 +87,11 @@ impl LinkMetrics {
         self.loss() > HARMLESS_LOSS
     }
 
+    /// The share lost beyond what repair hides cheaply.
+    pub(crate) fn harmful_loss(self) -> f32 {
+        (self.loss() - HARMLESS_LOSS).max(0.0)
+    }
+
     /// The share of its capacity in use.
     pub fn load(self) -> f32 {
         f32::from(self.twenty_fifths) / 25.0

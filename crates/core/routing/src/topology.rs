@@ -4,9 +4,6 @@ use std::sync::Arc;
 
 use wire::{Directory, Path, Rate, SiteId, Span};
 
-/// The extra latency worth accepting to save one unit of price.
-const PRICE_UNIT: Span = Span::from_millis(8);
-
 /// The facts about links that do not change until the directory does.
 #[derive(Clone, Debug)]
 pub struct Topology {
@@ -42,12 +39,9 @@ impl Topology {
         Span(bits * 1_000_000 / self.directory.capacity(from, to).0.max(1))
     }
 
-    /// A link's price, as a latency. It is zero if the directory gives no prices.
-    pub(crate) fn price(&self, from: SiteId, to: SiteId) -> Span {
-        if self.directory.prices.is_empty() {
-            return Span::ZERO;
-        }
-        PRICE_UNIT.scaled(self.directory.price(from, to))
+    /// The price of a byte on a link, against 1 for an ordinary one.
+    pub(crate) fn price(&self, from: SiteId, to: SiteId) -> f64 {
+        self.directory.price(from, to)
     }
 
     /// Tells whether a link is in a shared-risk link group (RFC 4202) with some link of `path`.

@@ -144,7 +144,9 @@ impl CallLeg {
         let (video, far) = (self.video(), self.rates.far);
         let route = match cx.view.policy.steering {
             Steering::Reserved if self.requests.denials >= MOST_ROUTES => Err(Reason::Capacity),
-            Steering::Reserved => cx.view.planner().route(trip, cx.edge_state.shortages.of(video.max(far))),
+            Steering::Reserved => {
+                cx.view.planner_for(video.max(far)).route(trip, cx.edge_state.shortages.of(video.max(far)))
+            }
             Steering::Naive | Steering::Direct => {
                 return super::failover::unreserved_route(cx, trip)
                     .into_iter()

@@ -65,6 +65,7 @@ pub(super) struct CallLeg {
     pub recorder: Recorder,
     stage_since: Instant,
     packets: u64,
+    is_odd_audio: bool,
     policed: u64,
 }
 
@@ -115,6 +116,7 @@ impl CallLeg {
             recorder: Recorder::default(),
             stage_since: cx.now,
             packets: 0,
+            is_odd_audio: false,
             policed: 0,
         };
         if let Some(TicketContents { route_state, edge, history, .. }) = admission {
@@ -301,8 +303,10 @@ impl CallLeg {
         }
         cx.out.headers.push(header);
 
-        let is_doubled =
-            self.startup_copies.covers(cx.now, kind) || (kind == Kind::Audio && route_state.is_audio_doubled);
+        self.is_odd_audio ^= kind == Kind::Audio;
+        let is_its_turn = self.is_odd_audio || !route_state.skips_copies;
+        let is_doubled = self.startup_copies.covers(cx.now, kind)
+            || (kind == Kind::Audio && route_state.is_audio_doubled && is_its_turn);
         if let Some(path) = route_state.route.backup.filter(|_| is_doubled) {
             let header = Header { class: TrafficClass::BestEffort, ..Header::new(kind, to, path) };
             cx.out.headers.push(header);

@@ -27,7 +27,8 @@ pub(super) struct EdgeState {
     pub shortages: Shortages,
     /// The token buckets of legs that have just left, kept until they have refilled.
     pub debts: FxHashMap<Leg, Allowance>,
-    pub best_paths: Cached,
+    /// The best paths from here, for calls without video and for those with it.
+    pub best_paths: [Cached; 2],
     pub seal: TicketSealer,
     wall_clock: WallClock,
     random: u64,
@@ -46,7 +47,7 @@ impl EdgeState {
             load: EdgeLoad::default(),
             shortages: Shortages::default(),
             debts: FxHashMap::default(),
-            best_paths: Cached::default(),
+            best_paths: Default::default(),
             seal: TicketSealer::new(fleet_secrets),
             wall_clock,
             random,

@@ -5,7 +5,7 @@
 //! that grows with each failover.
 
 use routing::{Reservation, Resource, Trip};
-use wire::{Instant, Path, Route, Span};
+use wire::{Instant, LIFETIME, Path, Route, Span, VideoRate};
 
 use super::route_state::{RouteState, STAY};
 use super::{CallLeg, Context};
@@ -54,6 +54,7 @@ impl CallLeg {
             is_reserved: true,
             is_video_shed: false,
             is_audio_doubled: false,
+            skips_copies: false,
             is_late: false,
             is_fallback_site_narrow: false,
             costs: (self.cost(cx, Some(route.primary)), self.cost(cx, route.backup)),
@@ -103,6 +104,7 @@ impl CallLeg {
     pub fn set_route_state(&mut self, cx: &mut Context, mut route_state: Option<RouteState>) {
         if let Some(route_state) = &mut route_state {
             route_state.is_audio_doubled = doubles_audio(cx, &route_state.route);
+            route_state.skips_copies = may_skip_copies(cx, &route_state.route);
             route_state.is_fallback_site_narrow =
                 route_state.video.max(self.rates.far).is_some() && self.is_fallback_site_narrow(cx);
             let trip = self.contact.peer.map(|peer| self.trip(cx, peer.location.edge.site));
@@ -256,7 +258,9 @@ impl CallLeg {
     }
 
     fn better_route(&mut self, cx: &mut Context, route_state: RouteState, trip: Trip) -> Option<Route> {
-        let (planner, primary) = (cx.view.planner(), route_state.route.primary);
+        // What video costs on a long way round is no reason to cut the hold-down short.
+        let video = if cx.now < route_state.stay_until { VideoRate::NONE } else { self.call_video() };
+        let (planner, primary) = (cx.view.planner_for(video), route_state.route.primary);
         let staying = planner.cost_of_staying(&primary, trip.call).filter(|_| route_state.is_reserved);
         let staying = staying.filter(|_| !planner.is_needlessly_slow(trip, &primary));
         let pays = |cost: Span, is_home: bool| {
@@ -264,7 +268,8 @@ impl CallLeg {
             let worth = if cx.now < route_state.stay_until { CAN_NOT_WAIT } else { worth };
             staying.is_none_or(|staying| cost + worth <= staying)
         };
-        let best = cx.edge_state.best_paths.get(planner.table, || planner.best(trip.from));
+        let best = cx.edge_state.best_paths[usize::from(planner.has_video)]
+            .get(planner.table, || planner.best(trip.from));
         best.cost_to(trip.to).filter(|&cost| pays(cost, route_state.home.is_some()))?;
 
         // A resource that is full for a new call may not be for this one, if it already has a reservation there.
@@ -302,7 +307,7 @@ impl CallLeg {
             return None;
         };
         // The path being left makes a good backup, since it is already reserved.
-        let is_sound = staying.is_some_and(|cost| cost <= route_state.costs.0 + WORSENED);
+        let is_sound = staying.is_some() && self.cost(cx, Some(primary)) <= route_state.costs.0 + WORSENED;
         if is_sound && planner.are_disjoint(&route.primary, &primary) {
             route.backup = Some(primary);
         }
@@ -320,8 +325,7 @@ impl CallLeg {
 
 fn doubles_audio(cx: &Context, route: &Route) -> bool {
     let table = &cx.view.table;
-    let longest_hop =
-        route.primary.links().map(|(from, to)| table.said(from, to).delay()).max().unwrap_or_default();
+    let longest_hop = longest_hop(cx, &route.primary);
     let (primary, backup) = (table.delay(&route.primary), table.delay(&route.backup.unwrap_or_default()));
     match cx.view.policy.protection {
         Protection::Detour => false,
@@ -330,4 +334,19 @@ fn doubles_audio(cx: &Context, route: &Route) -> bool {
         // first to be dropped.
         Protection::Mixed => longest_hop * 2 + backup > primary + UNHEARD && primary < backup + UNHEARD,
     }
+}
+
+/// Whether every other copy is enough. That holds while the copies only bridge a failover: a speech codec conceals
+/// a single missing packet, and the replay brings the rest. On a troubled primary they are the call's audio.
+fn may_skip_copies(cx: &Context, route: &Route) -> bool {
+    let table = &cx.view.table;
+    let replay = longest_hop(cx, &route.primary) * 2 + table.delay(&route.backup.unwrap_or_default());
+    cx.view.policy.makes_detours()
+        && replay < LIFETIME
+        && cx.view.planner().welcomes(&route.primary)
+        && !route.primary.links().any(|(from, to)| table.said(from, to).is_lossy())
+}
+
+fn longest_hop(cx: &Context, path: &Path) -> Span {
+    path.links().map(|(from, to)| cx.view.table.said(from, to).delay()).max().unwrap_or_default()
 }

@@ -95,6 +95,11 @@ impl CallLeg {
         self.route_state.map(|route_state| route_state.video).or(wanted).unwrap_or_default()
     }
 
+    /// The greater of the two parties' rates.
+    pub fn call_video(&self) -> VideoRate {
+        self.video().max(self.rates.far)
+    }
+
     /// What the other party's edge must know of a joint increase.
     pub fn joint_request(&self, cx: &Context) -> Option<JointRequest> {
         let Increase { id, video, .. } = self.rates.increase.filter(|increase| increase.is_joint)?;
@@ -166,7 +171,7 @@ impl CallLeg {
     /// The present route, unless that is known to be full or has lost its backup. Otherwise a new call's route.
     fn route_for_increase(&self, cx: &Context, route_state: RouteState, video: VideoRate) -> Option<Route> {
         let to = self.contact.peer.filter(|_| self.requests.denials() < MOST_ROUTES)?.location.edge.site;
-        let (planner, is_full) = (cx.view.planner(), cx.edge_state.shortages.of(video));
+        let (planner, is_full) = (cx.view.planner_for(video), cx.edge_state.shortages.of(video));
         let Route { primary, backup } = route_state.route;
         let trip = Trip { admitted: false, ..self.trip_at(cx, to, video) };
         let fits = backup.is_some_and(|backup| {

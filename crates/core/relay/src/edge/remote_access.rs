@@ -112,7 +112,7 @@ impl CallLeg {
 
     /// Starts afresh if either party's rate has changed.
     fn resize_remote_access(&mut self, cx: &mut Context) {
-        let video = self.video().max(self.rates.far);
+        let video = self.call_video();
         if self.remote_access.as_ref().is_some_and(|remote_access| remote_access.request.video() != video) {
             self.reserve_remote_access(cx, Tenure::Awaited);
             self.remote_access

@@ -17,6 +17,9 @@ pub(super) struct RouteState {
     pub is_reserved: bool,
     pub is_video_shed: bool,
     pub is_audio_doubled: bool,
+    /// Only every other packet of the audio is doubled.
+    #[serde(skip)]
+    pub skips_copies: bool,
     /// Little or nothing that it sends arrives in time.
     #[serde(skip)]
     pub is_late: bool,
@@ -43,7 +46,8 @@ impl RouteState {
 
     /// What the leg holds at an edge in `site`. One that has lost its route's reservation still loads that site.
     pub fn held(&self, site: SiteId) -> Reservation {
-        let route = if self.is_reserved { self.route } else { Route { primary: Path::at(site), backup: None } };
+        let route =
+            if self.is_reserved { self.route } else { Route { primary: Path::at(site), backup: None } };
         Reservation { route, video: self.video }
     }
 

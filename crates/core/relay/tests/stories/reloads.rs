@@ -54,11 +54,13 @@ fn relays_that_are_removed_without_warning_hand_their_calls_on() {
 
 #[test]
 fn a_site_that_is_removed_is_left_by_old_calls_and_avoided_by_new_ones() {
-    let mut world = World::new(directory(&[2, 2, 2, 2], 100.0));
+    let mut whole = directory(&[2, 2, 2, 2], 100.0);
+    whole.prices.insert((SiteId(0), SiteId(2)), 2.0);
+    let mut world = World::new(whole.clone());
     let mut calls = calls(&mut world, [0, 2]);
     assert_eq!(path(&mut world, calls[0]), ["london", "paris", "madrid"]);
 
-    let mut smaller = directory(&[2, 2, 2, 2], 100.0);
+    let mut smaller = whole;
     smaller.sites.remove(&SiteId(1));
     smaller.sites.values_mut().for_each(|site| site.neighbours.clear());
     world.reload(smaller);

@@ -15,9 +15,16 @@ pub(super) const TRANSIT: Span = Span::from_micros(1_500);
 /// latency is under 200 ms. That becomes unlikely over this range.
 const LONG_HOP: [Span; 2] = [Span::from_millis(58), Span::from_millis(72)];
 
-/// The same range for a cut in both directions, which is detected in half an RTT. Such cuts are more common, so their
-/// penalty is 1.5 times as large.
-const VERY_LONG_HOP: [Span; 2] = [Span::from_millis(100), Span::from_millis(125)];
+/// Beyond this latency a cut in both directions freezes video too, and a replay after a gateway's death comes late.
+/// The longer the hop, the more is lost, so the penalty grows again by its full value with each `VERY_LONG_STEP`.
+const VERY_LONG_HOP: Span = Span::from_millis(110);
+const VERY_LONG_STEP: Span = Span::from_millis(20);
+
+/// What a call without video costs, as a share of one with it. It has a quarter of the packets.
+const AUDIO_SHARE: f64 = 0.25;
+
+/// So much harmful loss adds an ordinary link's price, so that saving a hop does not keep a call on a lossy link.
+const DOUBLES_PRICE: f32 = 0.05;
 
 /// The penalty for a link in hold-down. It exceeds any sensible detour, so that the link is the last resort.
 const UNSETTLED: Span = Span::from_millis(120);
@@ -56,10 +63,17 @@ impl Planner<'_> {
 
     pub(super) fn cost(&self, from: SiteId, to: SiteId) -> Span {
         let link = self.table.said(from, to);
-        let fading =
-            |[from, to]: [Span; 2]| self.long_hop_cost * (link.delay().min(to) - from).0 / (to - from).0;
-        let length = fading(LONG_HOP) + fading(VERY_LONG_HOP) * 3 / 2;
-        link.penalty() + TRANSIT + length + self.narrow_cost(from, to, 0) + self.topology.price(from, to)
+        let [start, end] = LONG_HOP;
+        let long = self.long_hop_cost * (link.delay().min(end) - start).0 / (end - start).0;
+        let length = long + self.long_hop_cost * (link.delay() - VERY_LONG_HOP).0 / VERY_LONG_STEP.0;
+        link.penalty() + TRANSIT + length + self.narrow_cost(from, to, 0) + self.price(from, to)
+    }
+
+    /// What the call's traffic costs on a link.
+    fn price(&self, from: SiteId, to: SiteId) -> Span {
+        let share = if self.has_video { 1.0 } else { AUDIO_SHARE };
+        let loss = f64::from(self.table.said(from, to).harmful_loss() / DOUBLES_PRICE);
+        self.price_weight.scaled(share * (self.topology.price(from, to) + loss))
     }
 
     /// The penalty for a link's low capacity. Each step of `caution` doubles its narrowness.

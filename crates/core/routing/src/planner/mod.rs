@@ -49,6 +49,10 @@ pub struct Planner<'a> {
     pub topology: &'a Topology,
     /// The extra latency worth accepting to avoid a hop that is too long to fail over without a gap.
     pub long_hop_cost: Span,
+    /// The extra latency worth accepting to save a video call one link of price 1.
+    pub price_weight: Span,
+    /// Whether the call that it plans for has video. One without takes detours more readily, since they cost less.
+    pub has_video: bool,
 }
 
 impl Planner<'_> {

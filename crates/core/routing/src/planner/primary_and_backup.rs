@@ -75,9 +75,11 @@ impl Planner<'_> {
         }
         let other_link = |from, to| !primary.links().any(|link| link == (from, to) || link == (to, from));
         let shares_risk = self.topology.shares_risk_with(primary);
-        match self.backup_over(trip, primary, &full, |a, b| other_link(a, b) && !shares_risk(a, b)) {
+        // Until a failure it carries no video, and then each extra millisecond lengthens the gap.
+        let planner = Planner { has_video: false, ..*self };
+        match planner.backup_over(trip, primary, &full, |a, b| other_link(a, b) && !shares_risk(a, b)) {
             Ok(None) if primary.links().any(|(a, b)| shares_risk(a, b)) => {
-                self.backup_over(trip, primary, &full, other_link)
+                planner.backup_over(trip, primary, &full, other_link)
             }
             found => found,
         }
@@ -152,17 +154,31 @@ mod tests {
         }
     }
 
+    /// A planner that minds neither long hops nor price.
+    fn planner<'a>(table: &'a Table, topology: &'a Topology) -> Planner<'a> {
+        Planner { table, topology, long_hop_cost: Span::ZERO, price_weight: Span::ZERO, has_video: false }
+    }
+
+    fn priced(planner: Planner, has_video: bool) -> Planner {
+        Planner {
+            long_hop_cost: Span::from_millis(20),
+            price_weight: Span::from_millis(40),
+            has_video,
+            ..planner
+        }
+    }
+
     fn plan(table: &Table, call: u64, full: &[(u8, u8)]) -> Result<Route, Reason> {
         let full = |resource, _: Option<&Path>| {
             full.iter().any(|&(a, b)| resource == Resource::Link(SiteId(a), SiteId(b)))
         };
         let topology = &Topology::of(8, |_| {});
-        Planner { table, topology, long_hop_cost: Span::from_millis(20) }.route(trip(call), full)
+        Planner { long_hop_cost: Span::from_millis(20), ..planner(table, topology) }.route(trip(call), full)
     }
 
     /// Calls `request` with a planner for the `ocean` table, after applying `change` to its directory.
     fn on_ocean<T>(change: impl FnOnce(&mut Directory), request: impl FnOnce(Planner) -> T) -> T {
-        request(Planner { table: &ocean(), topology: &Topology::of(5, change), long_hop_cost: Span::ZERO })
+        request(planner(&ocean(), &Topology::of(5, change)))
     }
 
     fn link(a: u8, b: u8) -> (SiteId, SiteId) {
@@ -187,9 +203,28 @@ mod tests {
     fn an_expensive_link_is_left_for_a_cheaper_way_that_is_little_longer() {
         let primary = |price| {
             let expensive = |it: &mut Directory| it.prices = [(link(0, 1), price)].into();
-            on_ocean(expensive, |it| it.route(trip(1), |_, _| false).unwrap().primary)
+            on_ocean(expensive, |it| priced(it, false).route(trip(1), |_, _| false).unwrap().primary)
         };
         assert_eq!([primary(2.0), primary(4.0)], [path(&[0, 1]), path(&[0, 2, 1])]);
+    }
+
+    #[test]
+    fn a_video_call_takes_a_second_hop_only_to_avoid_being_slow_lossy_or_unprotected() {
+        let hops = |has_video, direct, loss, [first, second]: [u64; 2]| {
+            let mut table = Table::of(3, &[(0, 1, direct), (0, 2, first), (2, 1, second)]);
+            table.set(0, 1, LinkMetrics::up(Span::from_millis(direct), loss, 0.0));
+            let topology = Topology::of(3, |_| {});
+            let route = priced(planner(&table, &topology), has_video).route(trip(1), |_, _| false);
+            route.unwrap().primary.links().count()
+        };
+        assert_eq!([false, true].map(|has_video| hops(has_video, 50, 0.0, [15, 15])), [2, 1]);
+        assert_eq!(hops(true, 80, 0.0, [20, 20]), 2, "slow");
+        assert_eq!([0.03, 0.07].map(|loss| hops(true, 30, loss, [15, 20])), [1, 2], "lossy");
+        assert_eq!(
+            [115, 165].map(|direct| hops(true, direct, 0.0, [50, direct - 50])),
+            [1, 2],
+            "unprotected"
+        );
     }
 
     #[test]
@@ -236,8 +271,8 @@ mod tests {
     #[test]
     fn video_is_refused_where_a_thin_link_would_make_its_key_frames_slow() {
         let table = Table::of(2, &[(0, 1, 200)]);
-        let planner =
-            Planner { table: &table, topology: &Topology::of(2, |_| {}), long_hop_cost: Span::ZERO };
+        let topology = Topology::of(2, |_| {});
+        let planner = planner(&table, &topology);
         let route =
             |millis: u64| planner.route(Trip { burst_bits: millis * 100_000, ..trip(1) }, |_, _| false);
         assert_eq!([60, 80].map(|burst| route(burst).err()), [None, Some(Reason::Capacity)]);

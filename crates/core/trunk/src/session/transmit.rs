@@ -185,6 +185,7 @@ impl Session {
         if matches!(repair, Repair::Fec | Repair::Mixed)
             && has_capacity
             && !bundle.only_link_state
+            && bundle.class != TrafficClass::BestEffort
             && self.liveness.silent_since.is_none()
             && let Some(need) = ParityNeed::of(loss, bursts, bundle.first_deadline - arrival, round)
         {
