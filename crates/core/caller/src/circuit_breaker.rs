@@ -23,6 +23,9 @@ const BAD_WINDOWS: u32 = 3;
 /// The time for noticing broken video and for the round trip that cuts it, if a picture is to be back within a second.
 const RECOVERY: Span = Span::from_millis(700);
 
+/// Video that arrives in stretches of this many packets, on average, is losing whole frames and not parts of each.
+const WHOLE_FRAME: u32 = 4;
+
 /// A longer silence of audio is an outage, which a lower rate would not cure.
 const OUTAGE: Span = Span::from_millis(150);
 
@@ -57,6 +60,8 @@ struct Window {
     /// Packets expected from the sequence numbers seen, so that video which is only delayed does not count as lost.
     expected: u32,
     delivered: u32,
+    /// How often sequence numbers were skipped.
+    holes: u32,
 }
 
 /// The sums of consecutive windows.
@@ -65,26 +70,31 @@ struct Run {
     windows: u32,
     expected: u32,
     delivered: u32,
+    holes: u32,
 }
 
 impl Run {
-    fn and(self, expected: u32, delivered: u32) -> Self {
+    /// Whether the run has lasted long enough to trip the breaker, on a path with this `round_trip`.
+    ///
+    /// A failover loses whole frames for up to a round trip, and then mends itself. That is waited out if there is time.
+    fn is_long_enough(self, round_trip: Span) -> bool {
+        let may_be_failover = self.delivered >= self.holes * WHOLE_FRAME;
+        let patience = (round_trip + WINDOW).min(RECOVERY - round_trip);
+        self.windows >= BAD_WINDOWS && (!may_be_failover || WINDOW * u64::from(self.windows) >= patience)
+    }
+
+    fn and(self, expected: u32, delivered: u32, holes: u32) -> Self {
         Self {
             windows: self.windows + 1,
             expected: self.expected + expected,
             delivered: self.delivered + delivered,
+            holes: self.holes + holes,
         }
     }
 }
 
 fn is_broken(expected: u32, delivered: u32) -> bool {
     delivered == 0 || (delivered as f32) < LEAST_DELIVERED * expected as f32
-}
-
-/// For how long video must be broken on a path with this `round_trip`. A failover breaks it for up to a round trip,
-/// and then mends it, so the breaker waits that out if there is time.
-fn patience(round_trip: Span) -> Span {
-    (round_trip + WINDOW).min(RECOVERY - round_trip).max(WINDOW * u64::from(BAD_WINDOWS))
 }
 
 #[derive(Default)]
@@ -108,6 +118,7 @@ impl Reception {
         // A number far below the highest is from a sender that has restarted.
         if sequence >= self.next_video || self.next_video - sequence > RESTARTED {
             self.window.expected += (sequence + 1).saturating_sub(self.next_video);
+            self.window.holes += u32::from(sequence > self.next_video);
             self.next_video = sequence + 1;
         }
         self.window.delivered += u32::from(is_in_time);
@@ -129,20 +140,19 @@ impl Reception {
         let more = video_sent.wrapping_sub(before).cast_signed().max(0).cast_unsigned();
         self.last_audio = Some((now, before.wrapping_add(more)));
         self.window.sent += u32::from(more >> 1);
-        let Window { began, sent, expected, delivered } = self.window;
+        let Window { began, sent, expected, delivered, holes } = self.window;
         if now < began + WINDOW || sent + delivered == 0 {
             return;
         }
         self.window = Window { began: now, ..Window::default() };
         // Retransmissions arrive in bursts, so one good window does not end a run that is bad on the whole.
-        let run = self.bad_run.and(expected, delivered);
+        let run = self.bad_run.and(expected, delivered, holes);
         self.bad_run = if is_broken(run.expected, run.delivered) && now >= self.held_until {
             run
         } else {
             Run::default()
         };
-        if WINDOW * u64::from(self.bad_run.windows) >= patience(round_trip) && is_broken(expected, delivered)
-        {
+        if self.bad_run.is_long_enough(round_trip) && is_broken(expected, delivered) {
             let is_relapse = self.hold > Span::ZERO && now < self.held_until + LONGEST_HOLD;
             self.hold = if is_relapse { LONGEST_HOLD.min(self.hold * 2) } else { FIRST_HOLD };
             (self.held_until, self.bad_run) = (now + self.hold, Run::default());
@@ -203,11 +213,14 @@ mod tests {
     #[test]
     fn a_long_paths_failover_is_waited_out_unless_the_cure_would_come_too_late() {
         let first_limit = |round_trip, broken_for: u64| {
-            let video = |ms| Some((4, if (1_000..1_000 + broken_for).contains(&ms) { 2 } else { 4 }));
+            let is_lost = |ms| (1_000..1_000 + broken_for).contains(&ms) && ms % 40 == 0;
+            let video = |ms| Some((5, if is_lost(ms) { 0 } else { 5 }));
             changes_on_path(Span::from_millis(round_trip), video).first().copied()
         };
         assert_eq!([100, 320].map(|round_trip| first_limit(round_trip, 350)), [Some(13), None]);
         assert_eq!([320, 500].map(|round_trip| first_limit(round_trip, 9_000)), [Some(15), Some(13)]);
+        let scattered = |ms| Some((4, if ms < 1_000 { 4 } else { 2 }));
+        assert_eq!(changes_on_path(Span::from_millis(320), scattered)[0], 13);
     }
 
     #[test]
