@@ -41,6 +41,9 @@ The second sweep overbooked a table in 2 seeds of 10,008, and with WebRTC partie
 **A wrong guess:** that the second rule was all of it. Mending it alone took 7007778 from 2.8% over to 0.2%.
 Seed 7005203 had stopped overbooking before these changes, so its cause is not known.
 
+**One is left,** of 3,000 WebRTC seeds from 9,000,000: in 9002509 a party moves to another site with no fault. That showed a fourth wrong rule, now mended: a leg that lost
+its route stopped counting at its own site. But the site that the party moves to can't refuse an admitted call, and its table goes 0.5% over, as it may after a failure.
+
 ## Refused in an empty fleet
 
 `tests/outside/endure.py` saw 7 calls of 3,864 refused for `capacity` just after congestion and a cut. A call is refused if a second
