@@ -51,7 +51,7 @@ impl Session {
 
     /// Holds back a packet of audio if the way is blocked, and says whether it did.
     pub(super) fn hold(&mut self, now: Instant, to: Peer, audio: &Payload) -> bool {
-        let must_wait = self.is_holding() || self.is_blocked(now);
+        let must_wait = self.has_held_audio() || self.is_blocked(now);
         if must_wait {
             let expires = audio.deadline.min(now + LONGEST_HOLD);
             self.open_outflow(now).held.push_back(Queued::new(to, audio, expires));
@@ -61,7 +61,7 @@ impl Session {
 
     /// Whether audio is held that [`Self::release`] would now send.
     pub(super) fn can_release(&self, now: Instant) -> bool {
-        self.is_holding() && !self.is_blocked(now)
+        self.has_held_audio() && !self.is_blocked(now)
     }
 
     /// Drops the held audio that has expired, and sends the rest once the way is clear.
@@ -83,7 +83,7 @@ impl Session {
         }
     }
 
-    fn is_holding(&self) -> bool {
+    fn has_held_audio(&self) -> bool {
         self.outflow.as_ref().is_some_and(|outflow| !outflow.held.is_empty())
     }
 }
