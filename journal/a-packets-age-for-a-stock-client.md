@@ -28,3 +28,9 @@ With 10 ms less than the silence, 9000380 still delivered three packets late. A 
 
 **The price.** On a path within a stall of 400 ms, promises 1 and 2 conflict, and the second wins: 9000040 and 9000443 now have gaps of over a second instead of late packets.
 A stall of over 50 ms can still make a packet late.
+
+## What the next 1,500 seeds found
+
+- Two more had late packets, which had waited 570 to 750 ms in their sender's own uplink. The scenario format excuses that, but the wait was no longer recorded once the sender had hung up.
+- One overbooked a table. A party's home was full, so the next site admitted it, and that edge then booked the home's relays as well as the link to them. It now books only its own site.
+- The model of the client never sent the video of a camera that came on late. With that mended, the share of seeds that failed fell from 30% to 19%.
