@@ -12,7 +12,7 @@ use crate::{Hash, Head, Signed};
 const PER_REQUEST: usize = 32;
 
 /// How many pieces may be awaited in all, and from one relay. One that withholds them can't fill the window.
-const WINDOW: usize = 4 * PER_REQUEST;
+const WINDOW: usize = 16 * PER_REQUEST;
 const WINDOW_OF_ONE: usize = WINDOW / 2;
 
 /// How long a piece is awaited: a little longer than a hop goes on repairing it.
