@@ -30,6 +30,8 @@ refused calls that it had the capacity for.
 Those are real processes on a busy machine, with one relay of each size among relays of one lane. In the simulator, nine idle relays with one call send 210 probes
 a second with one lane each, and 256 with sixteen.
 
+On a quiet machine, in one run at `c0d29e7`, eight lanes carried 6.99 times what one does in transit, and 6.82 times as an edge.
+
 `scenarios/mixed-sizes.toml` is `single-failures.toml` with one to eight lanes in a relay. In the simulator all six failures leave 100% usable, and the longest gap is 200 ms.
 
 ## What it costs
@@ -40,8 +42,10 @@ The same fresh seeds, with one lane and with one to eight:
 |---|---|---|---|---|---|
 | the first sweep, before `cdea207` | 100 | 0 | 0 | 74.2% | 72.0% |
 | the second, the same | 300 | 4 | 7 | 82.1% | 79.1% |
+| the first, at `c8b628f` | 300 | 0 | 2 | 85.6% | 83.0% |
+| the second, the same | 300 | 8 | 9 | 67.2% | 67.6% |
 
-These worlds have a few dozen calls, so a lane has one or two. We looked at two of the worst seeds. In one, a trunk with a single audio stream took longer to be sure of a cut.
+None broke promise 2 or 3. These worlds have a few dozen calls, so a lane has one or two. We looked at two of the worst seeds. In one, a trunk with a single audio stream took longer to be sure of a cut.
 In the other, a lane whose one video stream met a small MTU saw a third of its bytes lost, and cut the whole link's estimate. We added no rule for either: a relay with so few
 calls should have one lane.
 

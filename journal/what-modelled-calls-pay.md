@@ -27,3 +27,21 @@ every datagram that the relay receives. The shipped code then reacts by itself: 
 
 Scenarios did not say how many cores a relay has. We chose one for each Gbit/s before running any, because at the benchmark's prices an edge's core sends about that much of mixed calls.
 [Scale](../docs/scale.md) has what changed.
+
+## The big edge
+
+With the prices, `sim-big-relays` kept only 74% of the calls of a dead edge, against 98% before. To find out why, we cut the world down to ten sites and 150,000 calls, and killed the same one of Tokyo's four relays.
+Each row is one run of one seed, with about 37,600 calls hit.
+
+| | usable | survivors taken for silent |
+|---|---|---|
+| `7197bbf`, where media is free | 100% | |
+| at the prices, with 100 cores in each relay, which end up 72% busy | 91.1% | yes |
+| the same with 255 cores, 28% busy | 100% | |
+| 100 cores, and replays are free | 86.3% | yes |
+| 100 cores, and an edge's signals are spread over all of them | 94.3% | no |
+
+So replays are not the cause. The false alarms are the model's: it gives all of a relay's signals one core for each 25 Gbit/s, less what media takes, where a real edge would resume 15,000 callers on a hundred lanes.
+But without them 5.7% were still unusable. The two that the report names are video calls within Tokyo, some of whose frames took over 300 ms, and it counts 32,000 needless changes of edge. A busy edge tells party B to follow party A, which may be why; we did not confirm it.
+
+We left the model as it is. The change in the last row makes it more lenient, and would have been made only because a run had failed.
