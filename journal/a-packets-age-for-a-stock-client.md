@@ -26,6 +26,9 @@ The longest gap and the loss did not change. **So this cause is rarer, and not g
 a pause in speech, and those last 80 to 400 ms. With a limit of 60 ms, and the whole silence as the margin, 9000443 lost its Wi-Fi calls on a path of 345 ms.
 With 10 ms less than the silence, 9000380 still delivered three packets late. A fixed 50 ms would be simpler, but would also cost punctual hosts the paths of 350 to 370 ms.
 
+**The sender's part.** Taking 20 ms off a silence assumes that the stall began just as the next packet was due. With video it can begin at once. When routes later changed,
+9000380 delivered a packet at 402 ms, and so did 7 of 48 other seeds of its world. For a host that has been seen to stall, the whole silence now counts, and none of those 48 does.
+
 **The price.** On a path within a stall of 400 ms, promises 1 and 2 conflict, and the second wins: 9000040 and 9000443 now have gaps of over a second instead of late packets.
 A stall of over 50 ms can still make a packet late.
 

@@ -31,8 +31,10 @@ impl Stalls {
     /// which follows a silence.
     pub fn on_packet(&mut self, now: Instant) -> Span {
         let silence = self.last_packet.replace(now).map_or(Span::ZERO, |last| now - last);
-        self.latest = (silence - AUDIO_INTERVAL).min(LONGEST).max(self.latest - silence);
-        self.longest = self.latest.max(self.longest - silence / FORGETTING);
+        let seen = (silence - AUDIO_INTERVAL).min(LONGEST);
+        // A host that is known to stall may have done so for the whole silence, if its packet was due at the start.
+        self.latest = (seen + self.longest).min(silence).min(LONGEST).max(self.latest - silence);
+        self.longest = seen.max(self.longest - silence / FORGETTING);
         self.latest
     }
 
@@ -51,8 +53,8 @@ mod tests {
     }
 
     #[test]
-    fn the_burst_after_a_silence_has_waited_and_what_follows_has_not() {
-        assert_eq!(waits(&mut Stalls::default(), [0, 20, 65, 66, 80, 100]), [0, 0, 25, 24, 10, 0]);
+    fn the_burst_after_a_silence_has_waited_and_from_then_on_any_silence_may_be_a_stall() {
+        assert_eq!(waits(&mut Stalls::default(), [0, 20, 65, 66, 80, 100]), [0, 0, 25, 24, 14, 20]);
     }
 
     #[test]
