@@ -25,12 +25,15 @@ fn figure(report: &Report, key: &str) -> f64 {
 
 #[test]
 fn a_stall_costs_its_own_delay_and_neither_a_packet_nor_a_move() {
-    for (seed, of) in (1..).zip(["relay", "callers", "network", "everything"]) {
+    // The least gap only shows that a long stall was felt. Seed 4's longest is 55 ms, and frames are 33 ms apart.
+    let cases =
+        [("relay", 90.0), ("callers", 90.0), ("network", 90.0), ("everything", 85.0), ("everything", 90.0)];
+    for (seed, (of, least)) in (1..).zip(cases) {
         let report = run(seed, &format!("[[stall]]\nof = '{of}'\nevery_s = 2\nlongest_ms = 100"));
         for key in ["media.lost", "links.queue_drops", "reroutes.total"] {
             assert_eq!(figure(&report, key), 0.0, "{of}: {key}: {report}");
         }
-        assert!((90.0..200.0).contains(&figure(&report, "gap_ms.max")), "{of}: {report}");
+        assert!((least..200.0).contains(&figure(&report, "gap_ms.max")), "{of}: {report}");
     }
 }
 
