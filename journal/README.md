@@ -141,3 +141,4 @@ The entries keep the words and file names of their day, and some describe mechan
 - [A packet's age, for a client that can't tell it](a-packets-age-for-a-stock-client.md)
 - [TURN without a caller](turn-without-a-caller.md)
 - [Spreading the directory](spreading-the-directory.md)
+- [A thousand relays](a-thousand-relays.md)

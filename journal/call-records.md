@@ -39,3 +39,6 @@ Five earlier runs, made all at once, overloaded the machine, and four were inval
 
 - A stalled edge saw a gap in what its caller sent, and blamed the last mile. It now measures nothing there until it has caught up.
 - Three calls of 200 were counted twice, since their edges ranked the keepers differently. Party A's edge now decides.
+
+On separate machines, with [72 relays](a-thousand-relays.md), the judge found 20 unusable calls of 1,648, and the records 8 of 1,547. All 20 were WebRTC calls at or to a dark site, where records are
+known to see less. With 270 relays they found 10 of 4,116, and 7 of 3,820.
