@@ -44,6 +44,7 @@ The entries keep the words and file names of their day, and some describe mechan
 - [A detour, or audio on both paths](a-detour-or-audio-on-both-paths.md)
 - [Braiding long hops](braiding-long-hops.md)
 - [Short hops against stretch](short-hops-against-stretch.md)
+- [Bytes between sites](bytes-between-sites.md)
 - [Detection time against false alarms](detection-time-against-false-alarms.md)
 - [What a false alarm costs](what-a-false-alarm-costs.md)
 - [Hubs, hot regions and dark sites](hubs-and-dark-sites.md)

@@ -3,6 +3,8 @@
 **The problem.** A hop repairs a cut in about its own round trip, so a path of short hops survives what the quickest
 path may not. But it is slower all the time, for the sake of a failure that is rare.
 
+The second step has since become a slope, and links have [a price](bytes-between-sites.md).
+
 **The rule.** A link costs its delay, plus a penalty that rises in two steps: from 58 to 72 ms one way, where a one-way
 cut becomes audible, and half as much again from 100 to 125 ms, where a two-way cut does. `long_hop_cost_ms` is the
 first step's height. `scenarios/many-failures.toml` on measured round trips, three seeds, simulated at `e03f685`:
