@@ -37,7 +37,7 @@ The weight makes no difference there beyond chance, so the default is 48, the le
 Longer hops showed two faults that had been there before:
 
 - **The circuit breaker tripped on a failover.** A far gateway's death loses half of the frames for a round trip. Past 270 ms the receiver cut video for a second,
-  after the failure was over: about 150 packets where the failure lost 10 or 20. It now waits out a loss of whole frames. Waiting for any loss broke promise 1 in a sweep seed.
+  after the failure was over: about 150 packets in all, several times what the failure itself lost. It now waits out a loss of whole frames. Waiting for any loss broke promise 1 in a sweep seed.
 - **Two braids in a row could fall into step,** so that all of a call's audio reached one gateway. Consecutive hops now take turns of different lengths.
 
 ## What failed
@@ -49,6 +49,8 @@ Longer hops showed two faults that had been there before:
 - **Not built:** shorter packet headers (0.01, computed) and lazy acknowledgements of audio on long hops (0.03).
 
 ## What is left
+
+On 500 seeds of the first sweep, 2 fail (4 before) and 82.9% of the calls hit stay usable (83.1%). On 500 of the second, just before the breaker's last change, 7 failed (6) and 76.5% stayed usable (78.4%).
 
 Of 61 unusable calls on the ten seeds, 46 met a cut in one direction. The sender can't learn of one in less than a round trip, so video on a hop of over 70 ms freezes for 200 ms.
 Twelve more are two calls on very long hops, counted at each of six crashes, whose replays took over 300 ms.
