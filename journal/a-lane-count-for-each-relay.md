@@ -33,6 +33,8 @@ a second with one lane each, and 256 with sixteen.
 On a quiet machine, in one run at `c0d29e7`, eight lanes carried 6.99 times what one does in transit, and 6.82 times as an edge.
 
 `scenarios/mixed-sizes.toml` is `single-failures.toml` with one to eight lanes in a relay. In the simulator all six failures leave 100% usable, and the longest gap is 200 ms.
+Its one run on real processes was invalid: the machine's load was 34 to 70, the emulated network fell behind, and almost no call was usable. A short test on real processes does change
+the lanes of a site's two relays in turn, under a call that loses nothing.
 
 ## What it costs
 
