@@ -337,14 +337,17 @@ fn doubles_audio(cx: &Context, route: &Route) -> bool {
 }
 
 /// Whether every other copy is enough. That holds while the copies only bridge a failover: a speech codec conceals
-/// a single missing packet, and the replay brings the rest. On a troubled primary they are the call's audio.
+/// a single missing packet, and the replay brings the rest. On a troubled primary they are the call's audio, and on one
+/// that loses packets they are its repair, since so long a hop has no time to retransmit.
 fn may_skip_copies(cx: &Context, route: &Route) -> bool {
+    /// The least loss that link state can show, which a clean link shows now and then.
+    const CLEAN: f32 = 0.005;
     let table = &cx.view.table;
     let replay = longest_hop(cx, &route.primary) * 2 + table.delay(&route.backup.unwrap_or_default());
     cx.view.policy.makes_detours()
         && replay < LIFETIME
         && cx.view.planner().welcomes(&route.primary)
-        && !route.primary.links().any(|(from, to)| table.said(from, to).is_lossy())
+        && !route.primary.links().any(|(from, to)| table.said(from, to).loss() > CLEAN)
 }
 
 fn longest_hop(cx: &Context, path: &Path) -> Span {
