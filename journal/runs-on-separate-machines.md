@@ -4,7 +4,29 @@
 
 ## Fifteen machines
 
-[The documents](../docs/machines.md#five-faults-on-fifteen-machines) have the scenario and the shares of calls that stayed usable. The one-core
+[The documents](../docs/machines.md#five-faults-on-fifteen-machines) have the scenario and the latest runs. These are the earlier ones: the shares of the calls hit that stayed usable, run by run.
+
+| relays' cores | four | one, later | one | one, before the fix | four, old code | one, old code |
+|---|---|---|---|---|---|---|
+| commit | `9937519` | `9160971` | `817a960` and a draft of `de6200a` | `2c0278f` | `7a31842` | `7a31842` |
+| a relay is killed | 100, 100, 100% | 98, **80**, **53**% | **61**, 99, 98% | 41, 50, 61% | 100% | 100% |
+| paused | 100, 100, 100% | **8**, **2**, **82**% | 95, 94, 100% | 0, 43, 23% | 100% | 86% |
+| cut off | 100, 100, 100% | 94, **81**, 94% | 100, 100, 100% | 35, 50, 58% | 100% | 100% |
+| the link is congested | 100, 100, 100% | 97, **62**, 99% | 99, 98, 99% | 29, 55, 45% | 100% | 100% |
+| and then cut | 100, 100, 100% | 92, **74**, 96% | 98, 98, 99% | 6, 12, 15% | 100% | 100% |
+| longest gap | 152 ms | 913 ms | 465 ms | 1,114 ms | 136 ms | 239 ms |
+| promises | held | held | held | the first was broken in every run, the second in one | held | held |
+
+- **On one core the aim was missed in four runs of six.** In the later three the busiest relay was 95% busy and was held up over 800 times, against 114 to 697 in the
+  three before, so worse hosts can't be told from a regression. When its sibling paused, it took over 100 callers and fell 200 ms behind. A killed edge's median gap was 162 to 190 ms,
+  against 125 with the old code. Probably that is the time for which a caller waits for an edge that has been late before.
+- **Before the fix, false alarms fed on themselves.** Neighbours and callers took a late relay for a dead one, and the replays made it later still.
+- **This congestion does not tell old from new**, since `7a31842` passes it too. An earlier run of that code on fifteen other machines kept 43%, but its rate and layout were not recorded.
+- `7a31842` was judged by its own checker, which does not ask for complete video frames.
+- The load generators always had four cores. With one they fell behind, and three such runs were invalid.
+- The machines were virtual, and their traffic went through tunnels on their own cores, with an MTU of 60,000 bytes. Processors differed.
+
+The one-core
 runs of `2c0278f` and `7a31842` used the same ten machines, within ten minutes. These are the relays' counters, summed over the fleet, for about 3.2 million packets sent:
 
 | | four cores, `9937519`, second run | one core, `2c0278f`, three runs | one core, `7a31842` |

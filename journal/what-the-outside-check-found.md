@@ -18,6 +18,36 @@
 | `6e62f65` | 776673 | **failed**: `slow_readers`, `stuck_and_orphaned`, `way_round`, and `only_link` twice. No message was lost or repeated |
 | `d888579` | 267796 | **failed**: `only_link` and `one_gateway`, for uneven audio. With two loosened checks restored, `etcd_at_its_quota` and `way_round` failed too, when run alone |
 
+Later runs:
+
+| where | commit | seed | load | verdict |
+|---|---|---|---|---|
+| one machine, very busy with other work | `c057ff0` | 2 | 56 stories | **failed**, in eight stories |
+| one machine of eight cores | `2c7d6c6` | 267796 | 49 stories | **failed**, in `full_relays` and `strangers` |
+| the same | `9160971` | 267796 | 49 stories | **failed**, in `starved`, `real_queues` and `full_links` |
+| one quiet machine of eight cores | `2c0278f` | 267796 | 793 calls, 1,359,903 packets, 119,866 messages | all held |
+| one machine, busy with other work | `9937519` | 267796 | the same stories | **failed**, in three stories |
+
+At `c057ff0` the checker itself stalled 1,742 times, for up to 453 ms. Nine of 2,331 returning parties were not heard within 1 s; one of them, which the checker had stopped, died of a stray SIGHUP and left its messages uncollected.
+A party had no standby to kill, the brake of `starved` did not hold, and `full_links` had a gap of 206 ms. None of that recurred on quiet machines.
+
+One failure in that run was the check's own. Callers now ping their sites when they join, relays have long answered any ping, and `strangers` took the echoes for answers to a forged token.
+Each ping now excuses its own echo, and nothing else. Someone else reviewed that change.
+
+The first three promises held in every story at `2c7d6c6` and `9160971`. Their failures:
+
+- `full_relays`, which held in both runs at `7ca91f2`, after `579a154`: after a crash, one call's video was held to the minimum for 9.5 s, although the dead edge was back in 1.3 s. Its sender ignored the rate, and it had a gap of 541 ms.
+- `starved`: a relay admitted a call just after an overload, while shed video still hid its load. Mended in `2c7d6c6`.
+- `real_queues`: behind a 2 s queue, calls kept 97.5% of their audio. [Partly mended](one-estimator-and-one-scheduler.md#the-drain-that-lasts-after-all) in `464b8e3`.
+- `strangers` and `full_links`: one gap each, of 222 and 209 ms, while the checker or a relay was held up by its host. That is the likely cause, but it is not proved.
+
+Of the three failures at `9937519`, one was a defect:
+
+- `one_gateway`: calls got from 43 to 67% of their audio. A stream lost its turn when its oldest packet had expired. Three more runs of that commit were as uneven,
+  and in three of `2c0278f`, on the same machine at the same time, the calls were within a point of each other.
+- `full_links`: nine calls had a gap of 203 to 214 ms at one moment, for 158 to 171 ms of which the checker itself was stalled and sent nothing.
+- `starved`: the brake did not hold. It reached its last step while all video still flowed, so the relay was never starved for long.
+
 ## On twenty machines
 
 All had seed 2701.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks Meshline's promises from outside, in about six minutes. Exits with 1 if any was broken."""
+"""Checks Meshline's promises from outside, in about seven minutes. Exits with 1 if any was broken."""
 
 import argparse
 import asyncio
