@@ -101,6 +101,7 @@ The entries keep the words and file names of their day, and some describe mechan
 - [A lane count for each relay](a-lane-count-for-each-relay.md)
 - [Letting input gather](letting-input-gather.md)
 - [What a packet costs](what-a-packet-costs.md)
+- [Looking for work that need not be done](looking-for-work-that-need-not-be-done.md)
 - [Waiting for memory](waiting-for-memory.md)
 - [Huge pages and stalls](huge-pages-and-stalls.md)
 - [Stalls and storms](stalls-and-storms.md)

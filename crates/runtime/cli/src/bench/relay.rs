@@ -17,7 +17,7 @@ const HOLD: Span = Span::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// What to measure [default: all, which takes about ten minutes and wants 32 quiet cores]
+    /// What to measure [default: all, which takes about a quarter of an hour and wants 32 quiet cores]
     trials: Vec<Trial>,
     /// Compare with coturn for this kind of media only
     #[arg(long)]

@@ -1,4 +1,4 @@
-//! The processor time that modelled media takes, at the prices in `docs/performance.md`.
+//! The processor time that modelled media takes, at the prices in `docs/scale.md`.
 
 use wire::{Span, VideoRate};
 
