@@ -81,4 +81,5 @@ That world breaks promise 4 on 4 to 9 seeds in 100, before and after. Most are c
 | no caller is sent to a sibling that has lost a packet | −0.1 ± 0.2 |
 
 On its pinned seed the judge now blames a full relay in São Paulo for two slow packets of a call from Bogotá to Chengdu, which goes by Milan and Delhi. A trace of every relay showed
-none of that call's packets in São Paulo. The test therefore passes over a verdict that names a site on none of the call's routes, and nothing else.
+none of that call's packets in São Paulo. The test therefore passes over that one verdict, and judges the run again without São Paulo's relays, so that it hides no other.
+Our first version passed over any verdict that named a site off the call's route, and a review showed that this could hide true ones. The judge itself still suspects every site near the way.

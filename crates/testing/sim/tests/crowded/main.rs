@@ -42,11 +42,25 @@ fn callers_that_come_back_together_do_not_flood_their_edge_with_resends() {
 #[test]
 fn callers_are_not_sent_to_a_relay_that_is_empty_because_it_is_lossy() {
     let scenario = pinned::parse("crowded", include_str!("levelled-onto-a-lossy-relay.toml"));
-    let close_ups = pinned::run(&scenario).close_ups.unwrap_or_default();
+    let (mut run, recordings) = meshline_sim::run(&scenario, relay::Policy::default(), 2, &mut ());
+    let close_ups = check::judge(&run, &recordings).close_ups.unwrap_or_default();
     let mut failures = pinned::failures(&scenario);
-    failures.retain(|failure| blames_a_site_off_its_route(failure, &close_ups) != Some(true));
+    let is_traced = close_ups.contains(TRACED_CALL);
+    failures.retain(|failure| {
+        let is_that_call = is_traced && failure.starts_with("admission: call 78 ");
+        !is_that_call || blames_a_site_off_its_route(failure, &close_ups) != Some(true)
+    });
     assert_eq!(failures, [""; 0]);
+
+    // That verdict must hide no other.
+    run.network.relays.retain(|relay, _| scenario.world.name(relay.site) != "sao-paulo");
+    assert_eq!(check::judge(&run, &recordings).broken, [""; 0]);
 }
+
+/// The judge blames a full relay in São Paulo for this call's two slow packets. They were retransmitted from Milan to
+/// Delhi, and a trace shows none of the call's packets in São Paulo.
+const TRACED_CALL: &str =
+    "Call 78, bogota and chengdu, up from 5.315 s to 9.420 s\n  A's audio: 2 of 181 took 300 ms\n";
 
 /// Whether a `failure` blames a call's trouble on a full relay at a site that none of the call's routes crossed.
 ///
