@@ -88,4 +88,6 @@ the rule took 9 failures to 7, and the world of eight calls above from 6 seeds o
 Using the round trip for everything, as BBR does, also helped (10 of the first 41 worlds became 7, and 96% stayed usable with a way round). It takes a queue in the other
 direction for its own, and the emulated `congest` always narrows both, so the gain may be the emulator's. It was left out.
 
+The second sweep does not show the gain: 93 of 10,002 seeds broke promise 1 on a congested link, where 91 had. Routing and much else changed in between.
+
 What is left are long links that fall to a third, and links with too little for the audio alone. One round trip of 230 ms at three times the rate already queues 0.5 s.
