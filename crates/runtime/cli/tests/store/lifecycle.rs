@@ -182,6 +182,12 @@ fn what_is_damaged_on_the_nearest_disk_is_read_from_another() {
         let bytes = std::fs::read(&database).unwrap();
         targets.iter().all(|target| !ends(&bytes, target).is_empty())
     });
+    // Pages are written before their transaction commits, and a crash in between would have etcd replay its log over
+    // the damage. Transactions are serial, so a later one's pages show that these were committed.
+    store(&rig.proxy(0, 1), &[(4, 1)].into());
+    wait_until("etcd to commit", || {
+        !ends(&std::fs::read(&database).unwrap(), &fragment(4, 1).body).is_empty()
+    });
     rig.crash(0, Disk::Kept);
     let mut bytes = std::fs::read(&database).unwrap();
     let places: Vec<_> = targets.iter().flat_map(|target| ends(&bytes, target)).collect();
