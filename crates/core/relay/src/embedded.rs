@@ -22,8 +22,12 @@ impl EmbeddedParties {
 
     /// The `payload` is what a party with a trunk would be sent: a packet behind its kind.
     pub fn deliver(&mut self, id: AccessId, payload: Payload) {
+        // What was queued for a WebRTC party that has left also comes here. It has no kind, and may be empty.
         let mut body = [payload.head, payload.body].concat();
-        if let Some(kind) = Kind::from_byte(body.remove(0)) {
+        if self.sessions.contains_key(&id)
+            && let Some(kind) = body.first().copied().and_then(Kind::from_byte)
+        {
+            body.remove(0);
             let packet = Packet { kind, sent_at: payload.sent_at.earliest(), body };
             self.tell(id, FromEdge::Packet(packet));
         }

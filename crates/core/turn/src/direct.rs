@@ -51,7 +51,8 @@ impl DirectLimit {
     }
 
     fn note_active(&mut self, now: Instant, share: &mut Share) {
-        let period = now.0 / PERIOD.0;
+        // Each worker reads the clock before it takes the lock, so `now` may be earlier than the last.
+        let period = (now.0 / PERIOD.0).max(self.period);
         if period != self.period {
             self.active = [if period == self.period + 1 { self.active[1] } else { 0 }, 0];
             self.period = period;

@@ -94,6 +94,7 @@ impl Args {
         thread::spawn(move || for_signals.obey_signals(signals));
         let Session { call, bridge } = &*session;
         thread::scope(|scope| {
+            let _closing = Closing(bridge);
             scope.spawn(|| bridge.carry_input(call));
             scope.spawn(|| bridge.carry_output(call).unwrap_or_else(|error| give_up(&error.to_string())));
             session.report_events(printer);
@@ -104,6 +105,15 @@ impl Args {
         ended["stale_input"] = bridge.stale_input().into();
         print(&ended)?;
         Ok(Exit::passed(matches!(summary.reason, EndReason::HungUp | EndReason::PeerHungUp)))
+    }
+}
+
+/// Closes the bridge when it is dropped, even by a panic, so that its threads end and the process can exit.
+struct Closing<'a>(&'a Bridge);
+
+impl Drop for Closing<'_> {
+    fn drop(&mut self) {
+        self.0.close();
     }
 }
 
@@ -161,7 +171,6 @@ impl Session {
                 give_up(&format!("cannot write to standard output ({error}); keep reading it until `ended`"));
             }
         }
-        self.bridge.close();
     }
 
     /// Waits for the next event, and prints the call's quality whenever that is due.
@@ -233,12 +242,12 @@ fn tagged(name: &str, mut fields: Value) -> Value {
 
 /// Errors go to standard error for people, and are events for programs.
 fn complaint(message: &str) -> Value {
-    eprintln!("meshline: {message}");
+    writeln!(io::stderr(), "meshline: {message}").ok();
     json!({"event": "error", "message": message})
 }
 
 fn give_up(message: &str) -> ! {
-    eprintln!("meshline: {message}");
+    writeln!(io::stderr(), "meshline: {message}").ok();
     std::process::exit(2)
 }
 

@@ -1,6 +1,6 @@
 //! A command's exit status, and its logs and errors on standard error.
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
 
 use daemon::Problem;
@@ -67,10 +67,8 @@ pub fn conclude(outcome: Outcome) -> ExitCode {
         Err(Failure(report)) => {
             // Wrapping would break paths and commands that people copy out of the message.
             let style = miette::MietteHandlerOpts::new().wrap_lines(false).build();
-            eprintln!(
-                "{:?}",
-                std::fmt::from_fn(|f| miette::ReportHandler::debug(&style, report.as_ref(), f))
-            );
+            let text = std::fmt::from_fn(|f| miette::ReportHandler::debug(&style, report.as_ref(), f));
+            writeln!(std::io::stderr(), "{text:?}").ok();
             ExitCode::from(2)
         }
     }

@@ -24,6 +24,8 @@ pub struct Browser {
     pub longest_gap: Span,
     /// Whether it was refused.
     pub is_refused: bool,
+    /// Whether what it hears is checked. An attacker can replay its own call's packets.
+    pub is_judged: bool,
     call: String,
     last_heard: Option<Instant>,
     next_frame: Instant,
@@ -40,6 +42,7 @@ impl Browser {
             longest_delay: Span::ZERO,
             longest_gap: Span::ZERO,
             is_refused: false,
+            is_judged: true,
             call: credential.call.clone(),
             last_heard: None,
             next_frame: Instant::NEVER,
@@ -62,7 +65,7 @@ impl Browser {
             match event {
                 Event::Admitted(_) => self.next_frame = now + FRAME,
                 Event::Refused(_) => self.is_refused = true,
-                Event::Media { stream, payload, .. } => self.hear(now, stream, &payload),
+                Event::Media { stream, payload, .. } if self.is_judged => self.hear(now, stream, &payload),
                 _ => {}
             }
         }

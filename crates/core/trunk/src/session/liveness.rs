@@ -260,6 +260,8 @@ impl Liveness {
             return false;
         };
         if now < self.overdue(&awaited, observed) {
+            // It may have been overdue before. The times that were set then would be due for ever.
+            self.suspicion = None;
             return false;
         }
         let detect_time = observed.detect_time(stall.woke);

@@ -255,3 +255,39 @@ fn an_edge_spends_nothing_on_an_offline_caller_and_takes_it_back() {
     rig.run(ms(1_000));
     assert_eq!(rig.finish(since).lost, 0.0);
 }
+
+/// An acknowledgement is overdue, and then turns out to be held up in a queue. Waiting for it must take no work.
+#[test]
+fn a_trunk_sleeps_while_an_answer_is_held_up_in_a_queue() {
+    for (seed, longer) in seeds().flat_map(|seed| [20, 40, 80, 160].map(|longer| (seed, longer))) {
+        let mut rig = Rig::relays(path(40), seed);
+        rig.start_calls(1, 0);
+        rig.run(ms(3_000 + seed * 7));
+        let turns = std::cell::Cell::new(0);
+        for _ in 0..5 {
+            rig.ends.iter_mut().for_each(|end| end.wire.conditions.delay += ms(longer));
+            let until = rig.now + ms(400);
+            rig.run_until(|rig| turns.replace(turns.get() + 1) > 0 && rig.now >= until);
+        }
+        assert!(turns.get() < 3_000, "{} turns in 2 s, with steps of {longer} ms", turns.get());
+    }
+}
+
+/// The same, for an end that has little to send, on a path that has become too narrow for what it is sent.
+#[test]
+fn a_trunk_sends_few_probes_while_an_answer_is_held_up_in_a_queue() {
+    let mut worst = [0; 2];
+    for (seed, kbps) in seeds().flat_map(|seed| [100, 500, 1_000, 1_400].map(|kbps| (seed, kbps))) {
+        for (is_access, audio) in [(false, 0), (true, 0), (true, 1)] {
+            let mut rig = if is_access { Rig::access(path(20), seed) } else { Rig::relays(path(20), seed) };
+            rig.start_streams(FAR, 1, 1);
+            rig.start_streams(NEAR, audio, 0);
+            rig.run(ms(3_000 + seed * 7));
+            rig.ends[FAR].wire.conditions.rate = Some(Rate::from_kbps(kbps));
+            rig.run(ms(5_000));
+            let worst = &mut worst[usize::from(is_access)];
+            *worst = rig.ends[NEAR].endpoint.counters().probes.max(*worst);
+        }
+    }
+    assert!(worst.iter().all(|&probes| probes < 2_000), "most probes from a relay and a caller: {worst:?}");
+}

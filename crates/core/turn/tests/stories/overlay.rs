@@ -257,3 +257,28 @@ fn a_call_loses_nothing_while_the_servers_own_relay_drains() {
     assert!(world.host(LONDON).relay.is_drained());
     assert_eq!(call.fates(&mut world, [AUDIO, VIDEO]).map(|fate| fate.lost), [0, 0]);
 }
+
+/// A worker that finds a backlog stamps what it reads next with an earlier time than what it has just read.
+#[test]
+fn packets_that_wait_for_a_call_expire_whatever_the_order_of_their_stamps() {
+    let story = std::thread::spawn(|| {
+        let mut world = World::new(100.0, Rules::default());
+        let [a, mut b] = Conversation::open(&mut world, [LONDON, LONDON], 1).unwrap().parties;
+        b.refresh(&mut world, 0).unwrap();
+        world.run(Span::from_millis(50));
+
+        let (now, host) = (world.now, world.host(LONDON));
+        for sent_at in [now, now - Span::from_millis(5)] {
+            let message = [&CHANNEL.to_be_bytes()[..], &[0, 4], b"data"].concat();
+            host.server.handle_client(now, sent_at, a.client, &message, &mut host.wires);
+        }
+        world.run(Span::from_secs(1));
+        assert_eq!(world.host(LONDON).server.counters().unadmitted, 2);
+    });
+    let began = std::time::Instant::now();
+    while !story.is_finished() {
+        assert!(began.elapsed().as_secs() < 20, "the server is in an endless loop");
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    story.join().unwrap();
+}

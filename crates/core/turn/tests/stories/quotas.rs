@@ -141,3 +141,21 @@ fn a_user_who_is_denied_loses_every_allocation_and_gets_no_other() {
     assert_eq!(users.each_mut().map(|user| user.refresh(&mut world, 600)), [Err(401), Err(401), Ok(600)]);
     assert_eq!(allocate(&mut world, "eve", LONDON, 4).err(), Some(401));
 }
+
+/// Each worker reads the clock before it takes the lock that they share, so the times under that lock are not in order.
+#[test]
+fn a_worker_whose_clock_reading_is_a_moment_behind_the_others_does_no_harm() {
+    let mut world = World::lone(Rules::default());
+    let users = [("ada", 1), ("bob", 2)].map(|(name, number)| {
+        let mut user = allocate(&mut world, name, LONDON, number).unwrap();
+        user.bind(&mut world, CHANNEL, peer(9)).unwrap();
+        user
+    });
+    let second = wire::Instant((world.now.0 / 1_000_000 + 1) * 1_000_000);
+    let (before, host) = (second - Span(1), world.host(LONDON));
+    for (user, now) in [(&users[0], before), (&users[1], second), (&users[0], before)] {
+        let message = [&CHANNEL.to_be_bytes()[..], &[0, 4], b"data"].concat();
+        host.server.handle_client(now, now, user.client, &message, &mut host.wires);
+    }
+    assert_eq!(host.server.counters().sent_direct, 3);
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Lab, Party, Running, eventually, signal, take_turn};
+use crate::harness::{Lab, Party, Running, eventually, meshline, signal, take_turn};
 
 fn admitted(lab: &Lab) -> [Party; 2] {
     let parties = lab.call("london", "new-york");
@@ -64,6 +64,21 @@ fn an_app_turns_its_camera_on_and_is_told_how_the_call_is_going() {
     assert_eq!(a.event("interrupted")["reason"], "peer");
     signal("CONT", b.process.0.id().into());
     a.event("restored");
+}
+
+/// As in `meshline connect … 2>&1 | app`, when the app dies.
+#[test]
+fn connect_exits_when_its_output_and_its_errors_go_to_a_closed_pipe() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let [for_a, for_b] = lab.credentials("london", "paris");
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut command = meshline();
+    command.arg("connect").arg(for_a).args(["--audio-in", "0", "--audio-out", "9"]).stdin(Stdio::piped());
+    let mut a = Running(command.stdout(writer.try_clone().unwrap()).stderr(writer).spawn().unwrap());
+    let mut b = Party::connect(&for_b, &[]);
+    say(&mut b, "hello");
+    assert_eq!(eventually("connect exits", || a.0.try_wait().unwrap()).code(), Some(2));
 }
 
 /// A party with a state file, and all that it printed in all its incarnations.

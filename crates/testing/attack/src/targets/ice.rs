@@ -22,6 +22,7 @@ pub fn ice(input: &[u8]) {
     let mut world = World::new(directory(&[2, 2], 8.0));
     let credentials = world.mint_ice(VideoRate::USUAL, [1, 0]);
     let own = credentials.each_ref().map(|it| world.browse(it));
+    own.iter().for_each(|&party| world.browser(party).is_judged = false);
     let bystanders = world.mint_ice(VideoRate::NONE, [1, 0]).map(|it| world.browse(&it));
     world.tap = Some(Vec::new());
     world.run(Span::from_secs(2));
