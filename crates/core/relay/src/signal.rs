@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
-use routing::{Delta, Lsa, Reading, Refresh, ReservationRequest, Resource, Shortage};
+use routing::{Delta, Lsa, Reading, Refresh, Requester, ReservationRequest, Resource, Shortage};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Lane, LaneId, Leg, RelayId, SiteId, TrafficClass, mail};
 
@@ -162,20 +162,21 @@ impl Signal {
     }
 
     /// Its traffic class. Mailbox traffic, pages' notes, the directory and call records have no reservation, so they are
-    /// best effort.
+    /// best effort. So is all that a call causes before it is admitted, since any number of calls may be placed.
     pub fn class(&self) -> TrafficClass {
-        if matches!(
-            self,
+        let is_assured = match self {
             Self::Mail { .. }
-                | Self::MailReply { .. }
-                | Self::Note { .. }
-                | Self::Directory(_)
-                | Self::LegEnded(_)
-        ) {
-            TrafficClass::BestEffort
-        } else {
-            TrafficClass::Control
-        }
+            | Self::MailReply { .. }
+            | Self::Note { .. }
+            | Self::Directory(_)
+            | Self::LegEnded(_) => false,
+            Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
+            Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {
+                request.requester != Requester::New
+            }
+            _ => true,
+        };
+        if is_assured { TrafficClass::Control } else { TrafficClass::BestEffort }
     }
 
     pub fn is_link_state(&self) -> bool {

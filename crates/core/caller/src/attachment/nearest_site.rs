@@ -1,6 +1,6 @@
 //! Site selection: measures which of the credential's sites is nearest, since the backend can only guess.
 //!
-//! Every edge is pinged, beside the first hellos. If the guessed home answers about as soon as any, that is all, and
+//! Every edge at the guessed home, and one at each other site, is pinged beside the first hellos. If the guessed home answers about as soon as any, that is all, and
 //! nothing has waited. If another site is nearer in every round, it becomes the caller's home for the whole call.
 
 use std::net::SocketAddr;
@@ -41,7 +41,9 @@ impl NearestSite {
     pub fn new(now: Instant, edges: &[EdgeHint], nonce: u32) -> Self {
         let target = |edge: &EdgeHint| Target { site: edge.id.site, address: edge.address, least_rtt: None };
         let has_choice = edges.iter().any(|edge| edge.id.site != edges[0].id.site);
-        let targets = edges.iter().filter(|_| has_choice).map(target).collect();
+        let mut targets: Vec<_> = edges.iter().filter(|_| has_choice).map(target).collect();
+        // Pings to another site cross a link where nothing can rank them below admitted calls, so one each must do.
+        targets.dedup_by(|next, kept| next.site == kept.site && next.site != edges[0].id.site);
         Self { targets, rounds: 0, began: now, is_sent: false, nonce, ends: now + LONGEST_SEARCH }
     }
 

@@ -130,7 +130,7 @@ fn a_caller_that_nobody_answers_dials_ever_more_slowly_but_tries_every_relay() {
     world.join(B);
     world.run(ms(15_000));
     assert!(world.hellos.len() <= 25, "{} key exchanges", world.hellos.len());
-    assert_eq!(world.pings, world.apps[A].credential.edges.len());
+    assert_eq!(world.pings, 4 + 1, "one for each edge at home, and one for the other site");
     world.start_relay(last);
     world.run(ms(9_000));
     assert_eq!(world.edge(), last);

@@ -270,8 +270,9 @@ impl CallLeg {
             return cx.out.counters.unadmitted += u64::from(kind.is_media());
         };
         let to = Address::Caller(self.pass.leg.other(), peer.location);
-        let is_assured =
-            !self.pass.is_stray && (kind != Kind::Control || allowance.prioritises_control(cx.now, bytes));
+        let is_assured = !self.pass.is_stray
+            && self.was_admitted()
+            && (kind != Kind::Control || allowance.prioritises_control(cx.now, bytes));
         let class = if is_assured { kind.class() } else { TrafficClass::BestEffort };
         let Some(route_state) =
             self.route_state.filter(|route_state| route_state.leads_to(peer.location.edge.site))

@@ -94,6 +94,11 @@ impl Recorder {
 }
 
 impl CallLeg {
+    /// Whether the leg is admitted, or was until it hung up.
+    pub fn was_admitted(&self) -> bool {
+        !self.recorder.history.moves.is_empty()
+    }
+
     /// Takes up the history from the ticket that the edge `before` wrote.
     pub fn inherit_history(&mut self, cx: &Context, mut history: History, before: RelayId, path: Path) {
         let here = cx.view.me.site;

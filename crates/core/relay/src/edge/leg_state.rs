@@ -31,6 +31,12 @@ pub(crate) struct LegState {
     pub(super) wants_answer: bool,
 }
 
+impl LegState {
+    pub fn is_admitted(&self) -> bool {
+        matches!(self.stage, Stage::Admitted(_))
+    }
+}
+
 /// A leg's admission state, as its edge reports it to the other party's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Stage {

@@ -144,6 +144,10 @@ impl Switch<'_> {
             return Fate::Sent;
         }
         let (Header { to, class, .. }, bytes) = (packet.header, packet.body.len());
+        // A link has no shaper until it is first reviewed, and the signals of new calls come before any media.
+        if class == TrafficClass::BestEffort && self.links[next].bandwidth.is_none() {
+            self.links.review(now, next, self.view, self.neighbours, self.out);
+        }
         let Address::Caller(leg, _) = to else { return self.across_or_round(now, packet, next) };
         let link = &mut self.links[next];
         let is_new = link.bandwidth.is_none();

@@ -18,7 +18,7 @@ mod webrtc;
 use routing::LinkStatus;
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Payload, Peer};
-use wire::access::Down;
+use wire::access::{Down, State};
 use wire::embedded::FromEdge;
 use wire::reception::{Meter, Sample};
 use wire::{Address, Header, Instant, Kind, Leg, Path, SiteId, Span, Timestamp, TrafficClass};
@@ -124,8 +124,12 @@ impl Switch<'_> {
         } else if self.out.embedded.sessions.contains_key(&id) {
             return self.out.embedded.tell(id, FromEdge::Signal(message.clone()));
         }
-        let class =
-            if matches!(message, Down::Mail(_)) { TrafficClass::BestEffort } else { TrafficClass::Control };
+        let class = match message {
+            Down::Mail(_) | Down::Status { state: State::Waiting | State::Refused(_), .. } => {
+                TrafficClass::BestEffort
+            }
+            _ => TrafficClass::Control,
+        };
         let (head, body) = (&[Kind::Signal as u8], &wire::encode(message));
         let payload = Payload {
             sent_at: now.into(),

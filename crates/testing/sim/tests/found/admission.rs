@@ -123,3 +123,28 @@ fn no_call_is_admitted_to_a_link_that_is_under_suspicion() {
     let report = run(include_str!("admitted-behind-a-queue.toml"));
     assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
 }
+
+/// Runs a world in which `fit` calls are admitted, and then all the calls of a surge must be answered and refused.
+fn refuses_a_surge(text: &str, fit: u64) {
+    let report = run(text);
+    assert_eq!(report.promises.admission, Verdict::Held, "{report}");
+    assert_eq!(report.get("calls.admitted").unwrap(), fit, "{report}");
+    assert_eq!(report.get("calls.unanswered").unwrap(), 0, "{report}");
+}
+
+/// The signals of new calls ranked above admitted video.
+#[test]
+fn refused_calls_take_nothing_from_admitted_ones() {
+    refuses_a_surge(include_str!("refused-calls-fill-a-wide-link.toml"), 50);
+    for (seed, count) in [(1, 100), (1, 300), (2, 300), (3, 300)] {
+        let text = include_str!("refused-calls-fill-a-thin-link.toml");
+        let text = text.replace("seed = 1", &format!("seed = {seed}"));
+        refuses_a_surge(&text.replace("count = 100", &format!("count = {count}")), 3);
+    }
+}
+
+/// A link had no shaper until its first media, so the signals of 37 calls overran it. That was taken for congestion.
+#[test]
+fn the_first_signals_on_a_link_are_shaped() {
+    assert_eq!(failures(include_str!("signals-before-any-media.toml")), [""; 0]);
+}
