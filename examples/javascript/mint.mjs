@@ -134,14 +134,16 @@ async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, va
   const sites = new Map(directory.site.map((site) => [site.name, site]));
   const [call, secret] = [randomBytes(12).toString("hex"), randomBytes(32).toString("base64url")];
   const callId = createHash("sha256").update(call).digest().readBigUInt64BE();
-  const cell = cellNear(sites, siteA, directory.cell ?? [], callId);
-  const exp = Math.floor(Date.now() / 1000) + validS;
+  const cell = cellNear(sites, siteA, (directory.cell ?? []).filter((it) => !it.retiring), callId);
+  const since = Math.floor(Date.now() / 1000);
+  const exp = since + validS;
 
   async function credential(party, home, peerHome) {
     const claims = { call, party, video_kbps: videoKbps, exp, home: sites.get(home).id, peer_home: sites.get(peerHome).id, cell };
     const [aud, sub] = [directory.audience, users[Number(party === "b")]];
-    const token = await new SignJWT({ ...claims, aud, sub }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
     const edges = edgesNear(sites, home, callId);
+    const others = [...new Set(edges.map((edge) => edge.id.site))].filter((site) => site !== claims.home);
+    const token = await new SignJWT({ ...claims, aud, sub, since, sites: others }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
     return { call, party, token, secret, edges, ice: icePart(iceKey, claims, callId, edges) };
   }
 

@@ -70,7 +70,7 @@ def distance_km(a, b):
 
 def cell_near(sites, home, cells, call_id):
     """Where the call's messages are stored. Both tokens must name the same cell, for the call's whole life."""
-    km = {cell["id"]: distance_km(sites[home], sites[cell["proxies"][0].rsplit("/", 1)[0]]) for cell in cells}
+    km = {cell["id"]: distance_km(sites[home], sites[cell["proxies"][0].rsplit("/", 1)[0]]) for cell in cells if not cell.get("retiring")}
     near = [id for id in km if km[id] <= min(km.values()) + REGION_KM]
     return max(near, key=lambda id: mix(call_id, id), default=None)
 
@@ -143,13 +143,17 @@ def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600, users=(N
     call, secret = secrets.token_hex(12), secrets.token_urlsafe(32)
     call_id = int.from_bytes(hashlib.sha256(call.encode()).digest()[:8], "big")
     cell = cell_near(sites, homes[0], directory.get("cell", []), call_id)
+    since = int(time.time())
 
     def credential(party, home, peer_home):
+        edges = list(edges_near(sites, home, call_id))
         claims = {
             "call": call,
             "party": party,
             "video_kbps": video_kbps,
-            "exp": int(time.time()) + valid_s,
+            "exp": since + valid_s,
+            "since": since,
+            "sites": list(dict.fromkeys(edge["id"]["site"] for edge in edges if edge["id"]["site"] != sites[home]["id"])),
             "home": sites[home]["id"],
             "peer_home": sites[peer_home]["id"],
             "cell": cell,
@@ -157,7 +161,6 @@ def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600, users=(N
             "sub": users[party == "b"],
         }
         token = jwt.encode({key: value for key, value in claims.items() if value is not None}, issuer, algorithm="EdDSA")
-        edges = list(edges_near(sites, home, call_id))
         ice = ice_part(ice_key, claims, call_id, edges)
         return {"call": call, "party": party, "token": token, "secret": secret, "edges": edges, "ice": ice}
 

@@ -186,6 +186,10 @@ pub enum ControlError {
         /// Its number.
         seq: u64,
     },
+    /// The mailbox was emptied, replaced or restored during this call. Messages still go both ways, but only receipts
+    /// acknowledge them, and the call can't end `settled`.
+    #[error("the mailbox may have lost messages of this call")]
+    Forgotten,
     /// This party restarted without its latest state. Delivery goes on after the messages that it forgot.
     #[error("the other party's messages up to {seq} were delivered before this party restarted")]
     AlreadyDelivered {

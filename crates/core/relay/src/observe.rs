@@ -33,6 +33,8 @@ pub struct MailJob {
     pub leg: Leg,
     /// The request.
     pub request: mail::Request,
+    /// What the requester's token says. An edge of an earlier version leaves it out.
+    pub validity: Option<mail::Validity>,
     /// Where the replies go.
     pub reply_to: ReplyTo,
 }

@@ -15,7 +15,10 @@ impl Relay {
         if let Some(cell) = page.cell
             && let Some(proxy) = self.parts.view.store_proxy(cell, page.leg().call, attempt)
         {
-            self.parts.out.tell(proxy, Signal::Mail { cell, leg: page.leg(), request });
+            self.parts.out.tell(
+                proxy,
+                Signal::Mail { cell, leg: page.leg(), request, validity: Some(page.validity()) },
+            );
             self.handle_signals(now);
         }
     }

@@ -54,7 +54,13 @@ pub(crate) enum Signal {
     Introduce(LegState),
 
     /// Edge to store proxy.
-    Mail { cell: CellId, leg: Leg, request: mail::Request },
+    Mail {
+        cell: CellId,
+        leg: Leg,
+        request: mail::Request,
+        #[serde(default)]
+        validity: Option<mail::Validity>,
+    },
     /// Store proxy to edge.
     MailReply { leg: Leg, reply: mail::Reply },
 

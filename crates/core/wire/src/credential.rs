@@ -46,6 +46,8 @@ pub struct Invitation {
     pub video: [VideoRate; 2],
     /// The home sites of parties A and B.
     pub homes: [SiteId; 2],
+    /// The present time, in seconds since 1970. If a call's tokens are minted again, the time of the first.
+    pub since: u64,
     /// Until when the parties may join, in seconds since 1970.
     pub expires: u64,
     /// Its secret, freshly drawn.
@@ -90,7 +92,7 @@ impl Issuer {
         invitation: &Invitation,
         users: [Option<&str>; 2],
     ) -> [Credential; 2] {
-        let Invitation { ref call, video, homes, expires, secret } = *invitation;
+        let Invitation { ref call, video, homes, since, expires, secret } = *invitation;
         let id = CallId::named(call);
         let cell = directory.cell_for(homes[0], id);
         [Party::A, Party::B].map(|party| {
@@ -107,6 +109,12 @@ impl Issuer {
                 cell,
                 aud,
                 sub,
+                since: Some(since),
+                sites: directory
+                    .edge_sites(home, id)
+                    .skip(1)
+                    .filter(|&site| directory.relays_at(site).next().is_some())
+                    .collect(),
             };
             let edges =
                 directory.edges_for(home, id).filter_map(|edge| EdgeHint::new(directory, edge, id)).collect();
@@ -156,6 +164,8 @@ mod tests {
             cell: None,
             aud: Some("ours".into()),
             sub: None,
+            since: None,
+            sites: Vec::new(),
         };
         let token = ours.sign(&claims);
         let verify = |token: &str| Claims::verify(token.as_bytes(), &[ours.public_key()], Some("ours"));

@@ -63,6 +63,11 @@ impl MessageFragment {
     pub fn stored(&self) -> Reply {
         Reply::Stored(self.number, Some(self.stamp()))
     }
+
+    /// The answer when it has been written to a store that can't acknowledge it.
+    pub fn carried(&self) -> Reply {
+        Reply::Carried(self.number, self.stamp())
+    }
 }
 
 /// What the mailbox answers. A store that is down answers nothing.
@@ -86,7 +91,49 @@ pub enum Reply {
         own_highest: u64,
         /// The fragment `from` is part of this answer, so if it has not come it was lost on the way.
         found: bool,
+        /// How far this answer can be relied on.
+        #[serde(default)]
+        assurance: Assurance,
     },
+    /// As `Stored`, from a store whose [`Assurance`] is not `Replicated`. The other party can fetch the fragment, but
+    /// only its receipt acknowledges it.
+    Carried(u64, u32),
+}
+
+/// What a store can promise about one call's mail.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Assurance {
+    /// All that was ever stored for the call is on a quorum of disks.
+    #[default]
+    Replicated,
+    /// The store has one disk, which can't tell that it is old. It has acknowledged nothing, and never will.
+    OneCopy,
+    /// The store was emptied, replaced or restored after the call began. What it lacks may have been acknowledged.
+    Unknown,
+}
+
+impl Assurance {
+    /// Marks a store's `replies` with this assurance.
+    pub fn qualify(self, mut replies: Vec<Reply>) -> Vec<Reply> {
+        for reply in replies.iter_mut().filter(|_| self != Self::Replicated) {
+            match reply {
+                Reply::Stored(number, stamp) => *reply = Reply::Carried(*number, stamp.unwrap_or_default()),
+                Reply::Fetched { assurance, .. } => *assurance = self,
+                _ => {}
+            }
+        }
+        replies
+    }
+}
+
+/// What a store needs to know of a requester's token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Validity {
+    /// The call had no mail before this time, in seconds since 1970.
+    pub since: u64,
+    /// For how many seconds from then its parties may join.
+    pub lasts_s: u32,
 }
 
 /// Why a fragment was not stored.

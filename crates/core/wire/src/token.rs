@@ -3,6 +3,7 @@
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::{Deserialize, Serialize};
 
+use crate::mail::Validity;
 use crate::{CallId, CellId, Leg, Party, PublicKey, SiteId, UserId, VideoRate};
 
 /// The longest token, so that a caller's hello with its cookie fits [`crate::BASE_DATAGRAM`]. A hello is never
@@ -32,6 +33,12 @@ pub struct Claims {
     /// The app's name for the holder, by which the operator can deny them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sub: Option<String>,
+    /// When the call's first token was minted, in seconds since 1970. Unlike `iat`, a token that is minted again keeps it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since: Option<u64>,
+    /// The sites besides `home` whose edges the credential names. They take the call, whatever is added to the fleet later.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<SiteId>,
 }
 
 impl Claims {
@@ -56,6 +63,13 @@ impl Claims {
     /// The holder, if the token names them.
     pub fn user(&self) -> Option<UserId> {
         self.sub.as_deref().map(UserId::named)
+    }
+
+    /// When the call's mail can have been stored, and for how long it is wanted. A token that does not say when its
+    /// call began is taken to have lasted a day.
+    pub fn validity(&self) -> Validity {
+        let since = self.since.unwrap_or(self.exp.saturating_sub(86_400));
+        Validity { since, lasts_s: self.exp.saturating_sub(since).try_into().unwrap_or(u32::MAX) }
     }
 
     /// The leg that the holder may join.

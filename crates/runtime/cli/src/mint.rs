@@ -44,11 +44,13 @@ impl Args {
                 format!("add \"{}\" to the directory's `issuers`", String::from(issuer.public_key()));
             return Err(Problem::new(what, remedy).into());
         }
+        let since = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
         let invitation = Invitation {
             call: self.call.unwrap_or_else(random_name),
             video: [self.new_call.video(); 2],
             homes: [listing.site(&self.new_call.from)?, listing.site(&self.new_call.to)?],
-            expires: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() + u64::from(self.valid_s),
+            since,
+            expires: since + u64::from(self.valid_s),
             secret: secrets::random(),
         };
         let users = [0, 1].map(|party| self.users.get(party).map(String::as_str));

@@ -40,7 +40,7 @@ impl Job {
         let Some(then) = self.then.take() else { return };
         let counter = match replies.last() {
             None => &self.tally.unanswered,
-            Some(Reply::Stored(..)) => &self.tally.stored,
+            Some(Reply::Stored(..) | Reply::Carried(..)) => &self.tally.stored,
             Some(Reply::Rejected(..)) => &self.tally.rejected,
             Some(Reply::MessageFragment(_) | Reply::Fetched { .. }) => &self.tally.fetches,
         };

@@ -1,7 +1,7 @@
 //! The mailbox's rules, shared by all backends: which puts are accepted, and how a fetch is answered.
 
 use serde::{Deserialize, Serialize};
-use wire::mail::{Claim, MAX_FRAGMENT, MessageFragment, Rejection, Reply};
+use wire::mail::{Assurance, Claim, MAX_FRAGMENT, MessageFragment, Rejection, Reply};
 
 /// Most ranges in a ledger, which keeps it under 10 KiB even for a hostile sender. Beyond this the oldest gap is
 /// closed: a thousand fragments later, the missing fragment was delivered directly and is no longer in flight.
@@ -73,8 +73,14 @@ impl Ledger {
     /// all read together with this one.
     pub fn answer(&self, from: u64, fragments: Vec<MessageFragment>, own: &Self) -> Vec<Reply> {
         let (found, expired) = (begins_at(&fragments, from), self.misses(from, &fragments));
-        let fetched =
-            Reply::Fetched { from, highest: self.highest(), expired, own_highest: own.highest(), found };
+        let fetched = Reply::Fetched {
+            from,
+            highest: self.highest(),
+            expired,
+            own_highest: own.highest(),
+            found,
+            assurance: Assurance::Replicated,
+        };
         fragments.into_iter().map(Reply::MessageFragment).chain([fetched]).collect()
     }
 }

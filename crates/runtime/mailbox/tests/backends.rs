@@ -103,7 +103,14 @@ async fn each_party_fetches_only_the_others_fragments(store: &Subject, a: Leg) {
     assert_eq!(store.put(a.other(), fragment(1, "from b")).await, Ok(()));
     assert_eq!(store.fetch(a, 0).await, (vec![fragment(u64::MAX, "from a")], u64::MAX, false));
     assert_eq!(store.fetch(a.other(), 1).await, (vec![fragment(1, "from b")], 1, false));
-    let both = Reply::Fetched { from: 2, highest: 1, expired: false, own_highest: u64::MAX, found: false };
+    let both = Reply::Fetched {
+        from: 2,
+        highest: 1,
+        expired: false,
+        own_highest: u64::MAX,
+        found: false,
+        assurance: Default::default(),
+    };
     assert_eq!(store.ask(a, Request::fetch(2)).await, [both]);
 }
 

@@ -133,8 +133,10 @@ impl World {
     pub fn mint(&mut self, video: VideoRate, homes: [u8; 2]) -> [Credential; 2] {
         let (secret, expires) = (Secret(self.seed()), self.unix_time() + TOKEN_LIFETIME_S);
         let (call, homes) = (format!("call-{}", self.serial), homes.map(SiteId));
-        Issuer::new(&APP_KEY)
-            .mint(&self.directory, &Invitation { call, video: [video; 2], homes, expires, secret })
+        Issuer::new(&APP_KEY).mint(
+            &self.directory,
+            &Invitation { call, video: [video; 2], homes, since: self.unix_time(), expires, secret },
+        )
     }
 
     /// An honest party starts to join.

@@ -57,8 +57,14 @@ fn exchange<P: 'static>(fleet: &Fleet, media: Media, phone: fn(Credential) -> P)
     let homes = [SiteId(0), SiteId(directory.sites.len() as u8 - 1)];
     Box::new(move |_| {
         let call = String::from(secrets::random());
-        let invitation =
-            Invitation { call, video: [video; 2], homes, expires: EXPIRY, secret: secrets::random() };
+        let invitation = Invitation {
+            call,
+            video: [video; 2],
+            homes,
+            since: EXPIRY,
+            expires: EXPIRY,
+            secret: secrets::random(),
+        };
         Ok(issuer.mint(&directory, &invitation).map(|credential| phone(credential.with_ice(&ice_key))))
     })
 }

@@ -92,18 +92,31 @@ impl Fleet {
         self.root.derive(b"publisher")
     }
 
-    /// The credentials of parties A and B, good until `expires` seconds after 1970.
-    pub fn mint(&self, call: &str, video: VideoRate, homes: [SiteId; 2], expires: u64) -> [Credential; 2] {
+    /// The credentials of parties A and B, minted `since` and good until `expires` seconds after 1970.
+    pub fn mint(
+        &self,
+        call: &str,
+        video: VideoRate,
+        homes: [SiteId; 2],
+        [since, expires]: [u64; 2],
+    ) -> [Credential; 2] {
         let secret = self.root.derive(format!("call {call}").as_bytes());
         self.issuer.mint(
             &self.directory,
-            &Invitation { call: call.into(), video: [video; 2], homes, expires, secret },
+            &Invitation { call: call.into(), video: [video; 2], homes, since, expires, secret },
         )
     }
 
+    /// `credential`, from a backend that leaves out the optional claims `since` and `sites`.
+    pub fn without_optional_claims(&self, credential: Credential) -> Credential {
+        let claims = wire::Claims::peek(&credential.token).expect("it was minted here");
+        let token = self.issuer.sign(&wire::Claims { since: None, sites: Vec::new(), ..claims });
+        Credential { token, ..credential }
+    }
+
     /// Those of a `call` of the workload. Only a WebRTC party's has the `ice` part, which takes time to mint.
-    pub fn mint_for(&self, call: &Call, expires: u64) -> [Credential; 2] {
-        let credentials = self.mint(&call.name(), call.video, call.guessed_homes, expires);
+    pub fn mint_for(&self, call: &Call, valid: [u64; 2]) -> [Credential; 2] {
+        let credentials = self.mint(&call.name(), call.video, call.guessed_homes, valid);
         credentials.map(|it| if call.client == Client::Webrtc { it.with_ice(&self.ice_key()) } else { it })
     }
 }

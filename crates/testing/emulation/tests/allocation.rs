@@ -83,7 +83,8 @@ impl World {
             (fleet.directory.relays().map(start).collect(), Default::default());
         let mut world = Self { now, relays, callers, in_flight, outbox, allocations: 0, heard: 0 };
         world.run(5_000, 0);
-        let mint = |call: usize| fleet.mint(&call.to_string(), VideoRate::USUAL, [SiteId(0), SiteId(1)], 100);
+        let mint =
+            |call: usize| fleet.mint(&call.to_string(), VideoRate::USUAL, [SiteId(0), SiteId(1)], [0, 100]);
         for (credential, seed) in (0..CALLS).flat_map(mint).zip(100..) {
             world.callers.push(Caller::new(world.now, &credential, Options::default(), [seed; 32]));
         }

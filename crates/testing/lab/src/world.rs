@@ -81,12 +81,12 @@ impl World {
 
     /// The credentials of parties A and B. They name the addresses that relays advertise.
     pub fn mint(&self, call: &str, video: VideoRate, homes: [SiteId; 2]) -> [Credential; 2] {
-        self.fleet.mint(call, video, homes, Self::expiry())
+        self.fleet.mint(call, video, homes, Self::validity())
     }
 
-    /// The expiry time of a credential that is minted now, in seconds since 1970.
-    pub fn expiry() -> u64 {
-        Duration::from(time::wall() + CREDENTIAL_LIFETIME).as_secs()
+    /// The present time, and the expiry time of a credential that is minted now, in seconds since 1970.
+    pub fn validity() -> [u64; 2] {
+        [time::wall(), time::wall() + CREDENTIAL_LIFETIME].map(|at| Duration::from(at).as_secs())
     }
 
     pub fn admin(&self, relay: RelayId) -> Client {

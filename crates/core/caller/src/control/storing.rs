@@ -95,10 +95,10 @@ pub fn put(now: Instant, stream: &mut Outgoing, post: &mut Post) -> Instant {
 }
 
 /// Marks a fragment as stored, unless the store's reply was for an earlier incarnation.
-pub fn handle_stored(stream: &mut Outgoing, slot: u64, stamp: Option<u32>) {
+pub fn handle_stored(stream: &mut Outgoing, slot: u64, stamp: Option<u32>, is_replicated: bool) {
     let is_ours = |pending: &&mut Pending| stamp.is_some() && pending.stamp == stamp;
     if let Some(pending) = stream.in_slot(slot).filter(is_ours) {
-        pending.stored = true;
+        (pending.stored, pending.is_replicated) = (true, is_replicated);
         stream.is_base_fixed = true;
     }
 }

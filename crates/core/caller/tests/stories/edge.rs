@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use trunk::{AccessId, Endpoint, Health, Payload, Payloads, Peer};
 use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up, VideoStatus};
-use wire::mail::{Claim, MessageFragment, Rejection, Reply, Request};
+use wire::mail::{Assurance, Claim, MessageFragment, Rejection, Reply, Request};
 use wire::{Claims, Directory, Identity, Instant, Kind, LIFETIME, Party, RelayId, Secret, Span, Timestamp};
 
 pub fn identity(id: RelayId) -> Identity {
@@ -41,6 +41,7 @@ pub struct Store {
     /// Only the ends of its answers get through.
     pub drops_fragments: bool,
     pub down: bool,
+    pub assurance: Assurance,
     pub rejects: Option<Rejection>,
     pub requests: usize,
 }
@@ -62,7 +63,7 @@ impl Store {
 
     pub fn answer(&mut self, party: Party, request: Request) -> Vec<Reply> {
         self.requests += 1;
-        match request {
+        let replies = match request {
             _ if self.down => Vec::new(),
             Request::Put(fragment, claim) => {
                 let verdict = self.put(party, &fragment, claim.expect("callers make claims"));
@@ -74,7 +75,8 @@ impl Store {
                     .map(|it| self.fragments[it as usize].keys().last().copied().unwrap_or(0));
                 let expired = fragments.get(&from).is_some_and(Vec::is_empty);
                 let found = fragments.contains_key(&from) && !expired;
-                let end = Reply::Fetched { from, highest, expired, own_highest, found };
+                let end =
+                    Reply::Fetched { from, highest, expired, own_highest, found, assurance: self.assurance };
                 let found = fragments
                     .range(from..)
                     .filter(|(_, body)| !body.is_empty() && !self.drops_fragments)
@@ -86,7 +88,8 @@ impl Store {
                 };
                 found.map(fragment).chain([end]).collect()
             }
-        }
+        };
+        self.assurance.qualify(replies)
     }
 }
 

@@ -88,8 +88,14 @@ impl World {
     pub fn new(relays_per_site: u8, has_mailbox: bool, seed: u64) -> Self {
         let directory = Arc::new(directory(relays_per_site, has_mailbox));
         let (homes, secret) = ([SiteId(0), SiteId(1)], Secret([5; 32]));
-        let invitation =
-            Invitation { call: "story".into(), video: [VideoRate::USUAL; 2], homes, expires: 1, secret };
+        let invitation = Invitation {
+            call: "story".into(),
+            video: [VideoRate::USUAL; 2],
+            homes,
+            since: 0,
+            expires: 1,
+            secret,
+        };
         let app = |it: wire::Credential| {
             let address = ([20, it.party as u8, 0, 1], 5_000).into();
             App::new(it, address)

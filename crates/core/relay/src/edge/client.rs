@@ -54,7 +54,9 @@ impl ClientSession {
         let claims = claims.filter(|claims| !claims.call.starts_with(Claims::FLEET_CALLS));
         parts.out.counters.bad_tokens += u64::from(claims.is_none());
         let Claims { video_kbps, home, peer_home, cell, exp: expires, .. } = *claims.as_ref()?;
-        let (leg, user, guessed_home) = (claims.as_ref()?.leg(), claims?.user(), home);
+        let claims = claims?;
+        let (leg, user, guessed_home) = (claims.leg(), claims.user(), home);
+        let cell = cell.map(|cell| (cell, claims.validity()));
         let is_offered = |site: &_| parts.view.directory.edge_sites(home, leg.call).any(|it| it == *site);
         let homes = [measured.filter(is_offered).unwrap_or(home), peer_home];
         // The credential is from before this relay changed its number of lanes. No media would reach the caller here.
@@ -348,10 +350,10 @@ impl ClientSession {
     }
 
     fn post(&self, cx: &mut Context, attempt: u8, request: mail::Request) {
-        if let Some(cell) = self.pass.cell.filter(|_| !self.is_void(cx))
+        if let Some((cell, validity)) = self.pass.cell.filter(|_| !self.is_void(cx))
             && let Some(proxy) = cx.view.store_proxy(cell, self.pass.leg.call, attempt)
         {
-            cx.out.tell(proxy, Signal::Mail { cell, leg: self.pass.leg, request });
+            cx.out.tell(proxy, Signal::Mail { cell, leg: self.pass.leg, request, validity: Some(validity) });
         }
     }
 

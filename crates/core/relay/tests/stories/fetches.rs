@@ -21,8 +21,14 @@ fn answer(world: &mut World, count: u64) {
     for (_, job) in std::mem::take(&mut world.mail) {
         let fragments = (1..=count)
             .map(|number| Reply::MessageFragment(MessageFragment { number, body: vec![0; MAX_FRAGMENT] }));
-        let end =
-            Reply::Fetched { from: 1, highest: count, expired: false, own_highest: 0, found: count > 0 };
+        let end = Reply::Fetched {
+            from: 1,
+            highest: count,
+            expired: false,
+            own_highest: 0,
+            found: count > 0,
+            assurance: Default::default(),
+        };
         let now = world.now;
         fragments.chain([end]).for_each(|reply| world.relay(PROXY).handle_mail(now, job.reply_to, reply));
     }

@@ -88,8 +88,14 @@ fn no_token_is_good_for_a_call_between_allocations() {
     let is_honoured = |issuer: &Issuer, call: &str| {
         let mut world = World::lone(Rules::default());
         let (homes, expires) = ([LONDON.site; 2], UNIX_START + 60);
-        let invitation =
-            Invitation { call: call.into(), video: [VideoRate::NONE; 2], homes, expires, secret: APP_KEY };
+        let invitation = Invitation {
+            call: call.into(),
+            video: [VideoRate::NONE; 2],
+            homes,
+            since: 0,
+            expires,
+            secret: APP_KEY,
+        };
         let [credential, _] = issuer.mint(&world.host(LONDON).settings.directory, &invitation);
         let mut hellos = Outbox::default();
         Caller::new(world.now, &credential, Default::default(), [1; 32]).advance(world.now, &mut hellos);

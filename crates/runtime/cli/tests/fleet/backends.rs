@@ -38,10 +38,16 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
 
     let (theirs, directory) = (fleet.credentials(), fleet.listing().directory);
     let claims = |token: &str| directory.verify(token.as_bytes()).unwrap();
-    let Claims { call, exp, .. } = claims(&theirs[0].token);
+    let Claims { call, exp, since, .. } = claims(&theirs[0].token);
     let homes = ["paris", "london"].map(|site| directory.site_named(site).unwrap());
-    let invitation =
-        Invitation { call, video: [VideoRate(900); 2], homes, expires: exp, secret: theirs[0].secret };
+    let invitation = Invitation {
+        call,
+        video: [VideoRate(900); 2],
+        homes,
+        since: since.unwrap(),
+        expires: exp,
+        secret: theirs[0].secret,
+    };
     let ours = Issuer::new(&daemon::secrets::read(&fleet.shared("issuer.key")).unwrap())
         .mint(&directory, &invitation);
     let ice_key = IceKey::of_fleet(&daemon::secrets::read(&fleet.shared("fleet.key")).unwrap());

@@ -202,8 +202,14 @@ fn what_is_damaged_on_the_nearest_disk_is_read_from_another() {
         ask_all(&proxy, [(sender(call).other(), Request::Fetch { from, copy })]).concat()
     };
     for ((call, number), copy) in [(in_body, 1), (in_key, 0), (in_ledger, 0)] {
-        let end =
-            Reply::Fetched { from: number, highest: number, expired: false, own_highest: 0, found: true };
+        let end = Reply::Fetched {
+            from: number,
+            highest: number,
+            expired: false,
+            own_highest: 0,
+            found: true,
+            assurance: Default::default(),
+        };
         assert_eq!(ask((call, number), copy), [Reply::MessageFragment(fragment(call, number)), end]);
     }
 }

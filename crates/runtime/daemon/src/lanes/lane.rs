@@ -157,7 +157,7 @@ impl Lane {
 
     /// Passes a request to its cell's mailbox. If there is no store or a queue is full, it is dropped and the caller
     /// retries.
-    fn post(&self, MailJob { cell, leg, request, reply_to }: MailJob) {
+    fn post(&self, MailJob { cell, leg, request, reply_to, .. }: MailJob) {
         let Some(mailbox) = self.services.mailboxes.get(&cell) else { return };
         let lane_handle = self.lane_handles[usize::from(self.me.index())].clone();
         mailbox.ask(leg, request, move |replies| {

@@ -5,7 +5,7 @@ use relay::{ForPage, PageRoute, PageStatus};
 use serde::{Deserialize, Serialize};
 use wire::RelayId;
 use wire::access::Reason;
-use wire::mail::{MAX_FRAGMENT, MessageFragment, Reply};
+use wire::mail::{Assurance, MAX_FRAGMENT, MessageFragment, Reply};
 
 /// A message from a page. Any may be lost in the overlay, so a page retransmits until it is answered.
 #[derive(Deserialize)]
@@ -21,7 +21,7 @@ pub(super) enum Up {
     Fetch { attempt: u8, from: u64, copy: u8 },
 }
 
-/// A message to a page. The last four are the mailbox's [`Reply`].
+/// A message to a page. The last five are the mailbox's [`Reply`].
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum Down {
@@ -40,6 +40,10 @@ pub(super) enum Down {
         number: u64,
         stamp: Option<u32>,
     },
+    Carried {
+        number: u64,
+        stamp: u32,
+    },
     Rejected {
         number: u64,
         reason: String,
@@ -55,6 +59,7 @@ pub(super) enum Down {
         own_highest: u64,
         found: bool,
         expired: bool,
+        assurance: Assurance,
     },
 }
 
@@ -80,12 +85,13 @@ impl From<ForPage> for Down {
         match message {
             ForPage::Note(from, body) => Self::Note { from, body: Sealed(body) },
             ForPage::Mail(Reply::Stored(number, stamp)) => Self::Stored { number, stamp },
+            ForPage::Mail(Reply::Carried(number, stamp)) => Self::Carried { number, stamp },
             ForPage::Mail(Reply::Rejected(number, why)) => Self::Rejected { number, reason: why.to_string() },
             ForPage::Mail(Reply::MessageFragment(MessageFragment { number, body })) => {
                 Self::MessageFragment { number, body: Sealed(body) }
             }
-            ForPage::Mail(Reply::Fetched { from, highest, expired, own_highest, found }) => {
-                Self::Fetched { from, highest, own_highest, found, expired }
+            ForPage::Mail(Reply::Fetched { from, highest, expired, own_highest, found, assurance }) => {
+                Self::Fetched { from, highest, own_highest, found, expired, assurance }
             }
         }
     }

@@ -42,8 +42,14 @@ impl Fleet {
 
     pub fn call(&self, name: &str) -> [Credential; 2] {
         let (homes, secret) = ([SiteId(0); 2], Secret([5; 32]));
-        let invitation =
-            Invitation { call: name.into(), video: [VideoRate::USUAL; 2], homes, expires: 3_600, secret };
+        let invitation = Invitation {
+            call: name.into(),
+            video: [VideoRate::USUAL; 2],
+            homes,
+            since: 0,
+            expires: 3_600,
+            secret,
+        };
         self.issuer.mint(&self.directory, &invitation)
     }
 }

@@ -119,11 +119,13 @@ impl Load {
     fn casting(&self, sites: Vec<SiteId>) -> Casting {
         let (key, issuer, shard) = (self.issuer, Issuer::new(&self.issuer), self.shard.clone());
         let (directory, ice_key) = (self.console.listing.directory.clone(), self.ice_key);
+        let since = Duration::from(self.start).as_secs();
         let expires = Duration::from(self.start + self.scenario.duration + TOKEN_MARGIN).as_secs();
         Arc::new(move |call| {
             let (homes, secret) =
                 (call.guessed_homes.map(|home| sites[home.index()]), key.derive(call.name().as_bytes()));
-            let invitation = Invitation { call: call.name(), video: [call.video; 2], homes, expires, secret };
+            let invitation =
+                Invitation { call: call.name(), video: [call.video; 2], homes, since, expires, secret };
             let is_here = |party: Party| shard.has(call.homes[party as usize], call.number);
             let here =
                 issuer.mint(&directory, &invitation).into_iter().filter(|minted| is_here(minted.party));

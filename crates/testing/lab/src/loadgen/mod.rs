@@ -111,7 +111,7 @@ impl LoadGenerators {
         let Sizing { loadgens, lanes, shared_addresses, .. } = world.sizing;
         let loadgens = if world.scenario.groups.is_empty() { 0 } else { loadgens };
         let minter = world.clone();
-        let casting = Arc::new(move |call: &Call| minter.fleet.mint_for(call, World::expiry()).into());
+        let casting = Arc::new(move |call: &Call| minter.fleet.mint_for(call, World::validity()).into());
         let muster = Muster { loadgens, lanes, shared_addresses, casting };
         Self::gather(&muster, script, audience, || Access::bind(world.network.clone(), shared_addresses))
     }

@@ -1,0 +1,64 @@
+//! Stores that have one copy, or that have lost their disks.
+
+use meshline_caller::{ControlError, Event};
+use wire::mail::Assurance;
+
+use crate::edge::Store;
+use crate::world::{A, B, World, ms};
+
+const FORGOTTEN: Event = Event::ControlFailed(ControlError::Forgotten);
+
+#[test]
+fn one_copy_carries_a_message_but_only_a_receipt_acknowledges_it() {
+    let mut world = World::new(2, true, 1);
+    world.store.assurance = Assurance::OneCopy;
+    world.join(A);
+    world.send(A, b"ring");
+    world.run(ms(5_000));
+    assert_eq!(world.apps[A].acked(), 0);
+
+    world.join(B);
+    world.run(ms(2_000));
+    assert_eq!(world.apps[A].acked(), 1);
+
+    world.apps[B].offline = true;
+    world.send(A, b"bye");
+    world.hang_up(A);
+    world.run(ms(8_000));
+    assert!(world.apps[A].ended().is_some() && world.apps[A].acked() == 1);
+    world.apps[B].offline = false;
+    world.run(ms(15_000));
+    assert_eq!(world.apps[B].messages(), [&b"ring"[..], b"bye"]);
+    assert!(world.apps[B].ended().is_some_and(|summary| summary.settled));
+}
+
+/// A message is acknowledged, its sender leaves, and the store loses every disk. Then its receiver comes and goes.
+fn lost_with_every_disk() -> World {
+    let mut world = World::new(2, true, 1);
+    world.join(A);
+    world.send(A, b"ring");
+    world.hang_up(A);
+    world.run(ms(5_000));
+    assert!(world.apps[A].ended().is_some() && world.apps[A].acked() == 1);
+    world.store = Store::default();
+    world.store.assurance = Assurance::Unknown;
+    world.join(B);
+    world.run(ms(3_000));
+    world.send(B, b"hello?");
+    world.hang_up(B);
+    world.run(ms(40_000));
+    world
+}
+
+#[test]
+fn a_store_that_may_have_lost_mail_is_reported_and_neither_acknowledges_nor_settles() {
+    let world = lost_with_every_disk();
+    assert!(world.apps[B].saw(&FORGOTTEN) && world.apps[B].acked() == 0);
+    assert!(world.apps[B].ended().is_some_and(|summary| !summary.settled));
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged message is delivered")]
+fn known_issue_mail_that_was_only_on_lost_disks_is_not_delivered() {
+    assert_eq!(lost_with_every_disk().apps[B].messages(), [b"ring"], "an acknowledged message is delivered");
+}
