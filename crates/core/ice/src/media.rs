@@ -71,6 +71,13 @@ impl Classifier {
         }
     }
 
+    /// Whether `packet` is RTP of a stream that has been seen, or RTCP from its sender.
+    pub fn knows(&self, packet: &[u8]) -> bool {
+        let sender = packet.get(4..).and_then(<[u8]>::first_chunk).filter(|_| is_rtcp(packet));
+        let ssrc = rtp_position(packet).map(|(ssrc, _)| ssrc).or(sender.copied().map(u32::from_be_bytes));
+        self.streams.iter().any(|&(known, _)| Some(known) == ssrc)
+    }
+
     fn score(&mut self, ssrc: u32) -> &mut u8 {
         let index = self.streams.iter().position(|&(known, _)| known == ssrc).unwrap_or_else(|| {
             self.streams.truncate(MOST_STREAMS - 1);

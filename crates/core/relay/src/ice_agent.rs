@@ -15,11 +15,11 @@ pub(crate) struct WebRtc {
 impl WebRtc {
     /// Writes out the agent's datagrams.
     pub fn transmit(&mut self, now: Instant, endpoint: &mut Endpoint, out: &mut Outbox) {
-        for (to, datagram) in self.agent.outbox().iter() {
+        for (_, to, datagram, expires) in self.agent.outbox().with_expiry() {
             // The scheduler has been charged for the bytes of each packet, and for nothing else.
             let unpaid = if ice::is_stun(datagram) { datagram.len() } else { 0 };
             endpoint.charge(now, unpaid + IP_UDP_OVERHEAD);
-            out.push(to, datagram);
+            out.push_until(to, datagram, expires);
         }
         self.agent.outbox().clear();
     }

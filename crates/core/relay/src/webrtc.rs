@@ -5,59 +5,21 @@ use std::net::SocketAddr;
 
 use ice::{Action, Message, Watched};
 use trunk::{Health, Peer};
-use wire::{Instant, RelayId, SiteId, Span};
+use wire::{Instant, RelayId, SiteId};
 
 use crate::parts::Parts;
 use crate::signal::Signal;
 use crate::view::View;
 use crate::{Ending, Relay};
 
-/// A shell that is this late for its deadline has stalled. Timers are never so late on a machine that keeps up.
-const STALLED: Span = Span::from_millis(8);
-
-/// How long it takes to read what a stall left at the socket. A backlog that lasts longer is of later input.
-const CATCHING_UP: Span = Span::from_millis(100);
-
-/// Bounds how long a datagram has waited at the socket. A trunk's datagrams carry their time of sending, but SRTP does
-/// not, and a packet that waited through a pause must not be taken for fresh.
-#[derive(Default)]
-pub(crate) struct SocketWait {
-    /// When the socket was last seen empty, and when the shell was due back.
-    emptied: Instant,
-    deadline: Instant,
-    /// When it came back from a stall that it has not caught up with.
-    woke: Option<Instant>,
-    has_backlog: bool,
-}
-
-impl SocketWait {
-    pub fn note_backlog(&mut self) {
-        self.has_backlog = true;
-    }
-
-    pub fn note_advance(&mut self, now: Instant, deadline: Instant) {
-        // A stall may have begun after the socket was read, and then nothing has been read since.
-        let is_unread = self.woke.is_none() && now >= self.deadline + STALLED;
-        self.earliest_arrival(now);
-        let is_behind = std::mem::take(&mut self.has_backlog) || is_unread;
-        self.woke = self.woke.filter(|&woke| is_behind && now < woke + CATCHING_UP);
-        if self.woke.is_none() {
-            self.emptied = now;
-        }
-        self.deadline = deadline.max(now);
-    }
-
-    fn earliest_arrival(&mut self, now: Instant) -> Instant {
-        if now >= self.deadline + STALLED {
-            self.woke = Some(now);
-        }
-        if self.woke.is_some() { self.emptied } else { now }
-    }
-}
-
 impl Relay {
-    pub(super) fn handle_webrtc_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
-        let arrived = self.socket_wait.earliest_arrival(now);
+    pub(super) fn handle_webrtc_datagram(
+        &mut self,
+        now: Instant,
+        arrived: Instant,
+        from: SocketAddr,
+        datagram: &[u8],
+    ) {
         let media = self.parts.webrtc.agent.handle_datagram(now, arrived, from, datagram);
         self.handle_signals(now);
         if let Some(media) = media {

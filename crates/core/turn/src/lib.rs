@@ -42,7 +42,7 @@ pub use crate::authenticator::password;
 pub use crate::commons::Commons;
 pub use crate::counters::{Counters, Population};
 pub use crate::message::{MAX_PAYLOAD, framed_length};
-use crate::overlay::{News, Overlay};
+use crate::overlay::{News, Overlay, Packet};
 use crate::peers::Peers;
 pub use crate::settings::{Rules, Settings};
 
@@ -63,6 +63,8 @@ pub trait Sockets {
     fn close(&mut self, port: u16);
     /// Sends one whole message to a client.
     fn send_to_client(&mut self, client: Client, message: &[u8]);
+    /// The same for a peer's packet, which must not leave the host once it `expires`.
+    fn relay_to_client(&mut self, client: Client, message: &[u8], expires: Instant);
     /// Sends a datagram from a relayed port.
     fn send_to_peer(&mut self, port: u16, peer: SocketAddr, datagram: &[u8]);
     /// Gives a datagram for one of the relay's ports to [`Server::handle_peer`] of the other workers.
@@ -159,10 +161,10 @@ impl Server {
 
     /// Takes a message from the edge, for the party of `leg`.
     pub fn handle_edge(&mut self, now: Instant, leg: Leg, message: FromEdge, sockets: &mut dyn Sockets) {
-        if let Some((port, peer, payload)) =
+        if let Some((port, peer, (sent_at, payload))) =
             self.overlay.handle_message(now, leg, message, &mut self.counters)
         {
-            self.deliver(now, port, peer, &payload, sockets);
+            self.deliver(now, port, peer, Packet { sent_at, payload: &payload }, sockets);
         }
     }
 

@@ -6,7 +6,7 @@ use rand::Rng;
 use stun_types::message::Message;
 use turn_types::attribute::Data;
 use turn_types::channel::ChannelData;
-use wire::{IP_UDP_OVERHEAD, Instant, Rate};
+use wire::{IP_UDP_OVERHEAD, Instant, MAX_AGE, Rate};
 
 use crate::direct::BURST;
 use crate::message::{self, MAX_PAYLOAD};
@@ -65,7 +65,7 @@ impl Server {
         match way {
             Way::Forbidden => self.counters.forbidden += 1,
             Way::Overlay(_) if peer == (self.peers.own, port).into() => {
-                self.deliver(now, port, peer, payload, sockets)
+                self.deliver(now, port, peer, packet, sockets)
             }
             Way::Overlay(site) => {
                 let Some(allocation) = self.allocations.at(port) else { return };
@@ -99,7 +99,7 @@ impl Server {
             Way::Direct if !allocation.permits(now, peer) => self.counters.unpermitted += 1,
             Way::Direct => {
                 if self.police(now, port, Way::Direct, datagram) {
-                    self.deliver(now, port, peer, datagram, sockets);
+                    self.deliver(now, port, peer, Packet { sent_at: now, payload: datagram }, sockets);
                 }
             }
         }
@@ -111,7 +111,7 @@ impl Server {
         now: Instant,
         port: u16,
         peer: SocketAddr,
-        payload: &[u8],
+        Packet { sent_at, payload }: Packet,
         sockets: &mut dyn Sockets,
     ) {
         let Some(allocation) = self.allocations.at(port).filter(|it| it.permits(now, peer)) else {
@@ -124,7 +124,7 @@ impl Server {
             None => message::write_data_indication(out, self.random.random::<u128>().into(), peer, payload),
         }
         self.counters.delivered += 1;
-        sockets.send_to_client(client, out);
+        sockets.relay_to_client(client, out, sent_at + MAX_AGE);
     }
 
     /// Sends a hello. A local one is delivered internally, since a host behind a NAT may not reach its own public

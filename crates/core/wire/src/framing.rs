@@ -61,7 +61,7 @@ impl Deframer {
 /// and late ones are dropped. Datagrams are encrypted, so their length is the only sign of their class.
 #[derive(Default)]
 pub struct SendQueue {
-    /// Short frames, then long ones, each with when it was queued.
+    /// Short frames, then long ones, each with when it expires.
     frames: [VecDeque<(Instant, Vec<u8>)>; 2],
     bytes: usize,
 }
@@ -69,9 +69,14 @@ pub struct SendQueue {
 impl SendQueue {
     /// Queues a datagram that was `sent` at this time. If the queue is full, the oldest are dropped, long ones first.
     pub fn push(&mut self, sent: Instant, datagram: &[u8]) {
+        self.push_until(sent, datagram, Instant::NEVER);
+    }
+
+    /// The same for one that `expires`, perhaps before it has waited for long.
+    pub fn push_until(&mut self, sent: Instant, datagram: &[u8], expires: Instant) {
         let frame = [&(datagram.len() as u16).to_be_bytes(), datagram].concat();
         self.bytes += frame.len();
-        self.frames[usize::from(datagram.len() > SHORT)].push_back((sent, frame));
+        self.frames[usize::from(datagram.len() > SHORT)].push_back((expires.min(sent + LONGEST_WAIT), frame));
         while self.bytes > MOST_WAITING_BYTES {
             let dropped = self.frames.iter_mut().rev().find_map(VecDeque::pop_front);
             self.bytes -= dropped.map_or(0, |(_, frame)| frame.len());
@@ -81,9 +86,9 @@ impl SendQueue {
     /// The next frame to write.
     pub fn pop(&mut self, now: Instant) -> Option<Vec<u8>> {
         loop {
-            let (sent, frame) = self.frames.iter_mut().find_map(VecDeque::pop_front)?;
+            let (expires, frame) = self.frames.iter_mut().find_map(VecDeque::pop_front)?;
             self.bytes -= frame.len();
-            if now - sent < LONGEST_WAIT {
+            if now < expires {
                 return Some(frame);
             }
         }
@@ -118,6 +123,14 @@ mod tests {
         let mut deframer = Deframer::default();
         deframer.push(&[0xff, 0xff]);
         assert_eq!(deframer.pop(), Err(Malformed));
+    }
+
+    #[test]
+    fn a_datagram_is_not_written_once_it_has_expired() {
+        let (mut queue, soon) = (SendQueue::default(), START + Span::from_millis(5));
+        queue.push_until(START, &[1], soon);
+        queue.push_until(START, &[2], soon + Span(1));
+        assert_eq!(queue.pop(soon).unwrap()[PREFIX], 2);
     }
 
     #[test]

@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use crate::Batch;
 use crate::prefetch::Pass;
+use crate::{Batch, Instant};
 
 /// The UDP source port of a relay's datagram: its listening port, or an alternate one.
 ///
@@ -20,9 +20,9 @@ impl SourcePort {
     pub const SPARES: u8 = 7;
 }
 
-/// Datagrams waiting for a socket, each with where it is to go.
+/// Datagrams waiting for a socket, each with where it is to go and when it expires.
 #[derive(Clone, Debug, Default)]
-pub struct Outbox(Batch<(SourcePort, SocketAddr)>);
+pub struct Outbox(Batch<(SourcePort, SocketAddr, Instant)>);
 
 impl Outbox {
     /// Adds one, to leave from the listening port.
@@ -32,7 +32,12 @@ impl Outbox {
 
     /// Adds one, to leave from `port`.
     pub fn push_from(&mut self, port: SourcePort, to: SocketAddr, datagram: &[u8]) {
-        self.0.push((port, to), datagram);
+        self.0.push((port, to, Instant::NEVER), datagram);
+    }
+
+    /// Adds one that must not leave the host once it `expires`, since its receiver can't tell its age.
+    pub fn push_until(&mut self, to: SocketAddr, datagram: &[u8], expires: Instant) {
+        self.0.push((SourcePort::LISTENING, to, expires), datagram);
     }
 
     /// Adds whatever `append` puts at the end of the buffer, to leave from the listening port.
@@ -42,7 +47,7 @@ impl Outbox {
 
     /// The same, to leave from `port`.
     pub fn write_from(&mut self, port: SourcePort, to: SocketAddr, append: impl FnOnce(&mut Vec<u8>)) {
-        self.0.write((port, to), append);
+        self.0.write((port, to, Instant::NEVER), append);
     }
 
     /// All of them, in the order added.
@@ -52,12 +57,17 @@ impl Outbox {
 
     /// The same, each with the port that it leaves from.
     pub fn with_ports(&self) -> impl Iterator<Item = (SourcePort, SocketAddr, &[u8])> {
-        self.0.iter().map(|((port, to), datagram)| (port, to, datagram))
+        self.0.iter().map(|((port, to, _), datagram)| (port, to, datagram))
+    }
+
+    /// The same, each also with when it expires. Most never do.
+    pub fn with_expiry(&self) -> impl Iterator<Item = (SourcePort, SocketAddr, &[u8], Instant)> {
+        self.0.iter().map(|((port, to, expires), datagram)| (port, to, datagram, expires))
     }
 
     /// Those added since there were `count`.
     pub fn since(&self, count: usize) -> impl Iterator<Item = (SocketAddr, &[u8])> {
-        self.0.since(count).map(|((_, to), datagram)| (to, datagram))
+        self.0.since(count).map(|((_, to, _), datagram)| (to, datagram))
     }
 
     /// How many there are.

@@ -24,6 +24,16 @@ impl Clock {
         FIRST_READING + self.uptime().into()
     }
 
+    /// Its reading at a time that is given as by [`since_boot`].
+    pub fn at(&self, time: Duration) -> Instant {
+        FIRST_READING + time.saturating_sub(self.started).into()
+    }
+
+    /// The inverse of [`Self::at`].
+    pub fn since_boot_at(&self, reading: Instant) -> Duration {
+        self.started + Duration::from(reading - FIRST_READING)
+    }
+
     pub fn uptime(&self) -> Duration {
         since_boot() - self.started
     }
@@ -35,6 +45,6 @@ impl Clock {
 }
 
 /// Reads `CLOCK_BOOTTIME`. Unlike the standard library's clock it counts time in suspend, during which packets age too.
-fn since_boot() -> Duration {
+pub(crate) fn since_boot() -> Duration {
     ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2011").into()
 }

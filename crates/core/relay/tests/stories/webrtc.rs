@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use attack::{FLEET_SECRET, Handle, World, address, directory};
 use emulation::Signer;
 use wire::{
-    CallId, Credential, IP_UDP_OVERHEAD, IceClaims, IceCredential, IceKey, Party, RelayId, Secret, Span,
-    VideoRate,
+    CallId, Credential, IP_UDP_OVERHEAD, IceClaims, IceCredential, IceKey, LIFETIME, Outbox, Party, RelayId,
+    Secret, Span, VideoRate,
 };
 
 use crate::{ms, streams_held, three_sites};
@@ -258,4 +258,79 @@ fn a_party_moves_although_the_other_is_silent() {
     world.kill(credentials[0].edges[0].address);
     world.run(Span::from_secs(1));
     assert!(world.browser(parties[1]).longest_gap < ms(120), "{:?}", world.browser(parties[1]).longest_gap);
+}
+
+/// A packet of audio as the party at `from` would send it next, after it has fallen silent.
+fn next_audio(world: &mut World, from: Handle) -> Vec<u8> {
+    world.tap = Some(Vec::new());
+    world.run(ms(20));
+    world.browser(from).is_muted = true;
+    let is_audio = |(source, _, datagram): &(_, _, Vec<u8>)| *source == from && datagram[0] >> 6 == 2;
+    let mut packet = world.tap.take().unwrap().into_iter().find(is_audio).unwrap().2;
+    packet[2] ^= 0x40;
+    packet
+}
+
+/// The relay may be paused before it reads a packet, and again before it sends it.
+#[test]
+fn a_packet_is_dated_by_its_arrival_and_goes_to_the_socket_with_its_expiry() {
+    for (waited, is_sent) in [(100, true), (400, false)] {
+        let mut world = World::new(directory(&[1, 1], 100.0));
+        let parties = world.mint_ice(VideoRate::NONE, [0, 0]).map(|it| world.browse(&it));
+        world.run(Span::from_secs(3));
+        let (mut packet, edge) = (next_audio(&mut world, parties[0]), edge_of(&mut world, parties[0]));
+        let (now, mut out) = (world.now, Outbox::default());
+        world.relay(edge).handle_waited(now, now - ms(waited), parties[0], &mut packet);
+        world.relay(edge).advance(now, &mut out);
+        let expires = out.with_expiry().find(|it| (it.1, it.2) == (parties[1], &packet)).map(|it| it.3);
+        assert_eq!(expires.is_some(), is_sent);
+        assert!(expires.is_none_or(|expires| expires < now - ms(waited) + LIFETIME));
+    }
+}
+
+fn media_sent_to(world: &mut World, to: Handle) -> usize {
+    sent_to(world, to, |_| {}).iter().filter(|datagram| datagram[0] >> 6 == 2).count()
+}
+
+/// A NAT may give the address to a party of another call, whose checks go to other relays.
+#[test]
+fn media_stops_going_to_an_address_that_has_fallen_silent_until_the_party_is_back() {
+    let mut world = three_sites(100.0);
+    let (_, parties) = call(&mut world, VideoRate::NONE);
+    world.pause(parties[0]);
+    world.run(ms(900));
+    assert_eq!(media_sent_to(&mut world, parties[0]), 0, "media went to an address that may be another's");
+    world.wake(parties[0]);
+    assert!(media_sent_to(&mut world, parties[0]) > 20);
+}
+
+/// The newcomer answers challenges, as any party does, so the address never falls silent.
+#[test]
+fn media_stops_going_to_an_address_that_another_call_has_taken() {
+    let mut world = three_sites(100.0);
+    let (credentials, parties) = call(&mut world, VideoRate::NONE);
+    let [newcomer, _] = world.mint_ice(VideoRate::NONE, [1, 0]);
+    let check = Signer::new(&ice(&newcomer), 1).check(1, false);
+    let mut audio = next_audio(&mut world, parties[0]);
+    audio[8] ^= 1;
+    world.kill(parties[0]);
+    for round in 0..6 {
+        for edge in &credentials[0].edges {
+            audio[9] = audio[9].wrapping_add(1);
+            [&check, &audio].iter().for_each(|it| world.inject(parties[0], edge.address, it));
+        }
+        let sent = media_sent_to(&mut world, parties[0]);
+        assert!(round == 0 || sent == 0, "{sent} packets went to another call's party");
+    }
+}
+
+#[test]
+#[should_panic(expected = "packets went to an address that may be another call's")]
+fn known_issue_media_goes_on_for_a_moment_to_an_address_that_its_party_has_left() {
+    let mut world = three_sites(100.0);
+    let (_, parties) = call(&mut world, VideoRate::NONE);
+    world.kill(parties[0]);
+    world.run(ms(100));
+    let sent = media_sent_to(&mut world, parties[0]);
+    assert!(sent == 0, "{sent} packets went to an address that may be another call's");
 }

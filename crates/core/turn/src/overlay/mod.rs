@@ -53,6 +53,9 @@ pub struct Far {
     pub site: SiteId,
 }
 
+/// When a payload was sent, at the earliest, and the payload.
+type Dated = (Instant, Vec<u8>);
+
 /// A pair, by its port here and its address there.
 type PairId = (u16, SocketAddr);
 
@@ -186,7 +189,7 @@ impl Overlay {
         leg: Leg,
         message: FromEdge,
         counters: &mut Counters,
-    ) -> Option<(u16, SocketAddr, Vec<u8>)> {
+    ) -> Option<(u16, SocketAddr, Dated)> {
         let id @ (port, peer) = *self.shared.calls.get(&leg)?;
         Some((port, peer, self.with(now, id, counters, |pair, cx| pair.on_message(cx, message))??))
     }

@@ -52,6 +52,10 @@ impl Sockets for Wires {
         self.to_clients.push((client, message.into()));
     }
 
+    fn relay_to_client(&mut self, client: Client, message: &[u8], _: Instant) {
+        self.send_to_client(client, message);
+    }
+
     fn send_to_peer(&mut self, port: u16, peer: SocketAddr, datagram: &[u8]) {
         assert!(self.open.contains(&port));
         self.to_peers.push((port, peer, datagram.into()));

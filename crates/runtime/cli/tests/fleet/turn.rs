@@ -141,6 +141,23 @@ fn what_waited_in_the_socket_of_a_paused_server_is_dropped_as_late() {
 }
 
 #[test]
+fn what_waited_in_a_connection_to_a_paused_server_is_dropped_as_late() {
+    for transport in ["-t", "-t -S"] {
+        let site = Site::start(&[]);
+        std::thread::scope(|scope| {
+            scope.spawn(|| site.uclient("first", &format!("-y -c -z 100 {transport}")));
+            eventually("the call has begun", || site.metric("meshline_turn_sent_overlay_total") > 0);
+            site.fleet.signal(RELAY, SIGSTOP);
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            site.fleet.signal(RELAY, SIGCONT);
+        });
+        // Two clients sent five packets each in the first half of the pause.
+        assert!(site.metric("meshline_turn_late_dropped_total") > 4, "{transport}");
+        assert!(site.metric("meshline_turn_sent_overlay_total") > 20, "{transport}");
+    }
+}
+
+#[test]
 fn a_draining_relay_serves_its_allocations_until_they_end() {
     let mut site = Site::start(&[]);
     std::thread::scope(|scope| {

@@ -16,8 +16,7 @@ use crate::udp::{Inbox, Sender, Socket};
 /// would make peers look silent while their packets wait in the socket buffer.
 const STALE_AFTER: Span = Span::from_millis(2);
 
-/// Output that a pause delayed by this long is dropped. A WebRTC client could not tell that it is late, and the trunks'
-/// peers have failed over by now.
+/// Output that a pause delayed by this long is dropped, since the trunks' peers have failed over by now.
 const PAUSED: Span = Span::from_millis(200);
 
 /// I/O buffers, shared by the lanes of one thread.
@@ -112,22 +111,23 @@ impl Lane {
         let clock = self.services.clock;
         let began = clock.now();
         let (mut now, mut received) = (began, 0);
-        self.tunnel.receive(|from, datagram| {
+        self.tunnel.receive(|arrived, from, datagram| {
             received += 1;
             self.traffic.received_over_tcp += 1;
             self.traffic.received_bytes += datagram.len() as u64;
-            self.relay.handle_datagram(clock.now(), from, datagram);
+            self.relay.handle_waited(clock.now(), arrived, from, datagram);
         });
         loop {
             let asked = now;
             self.socket.receive(inbox);
-            // Read the clock after the socket, so that no arrival time is too early.
-            let arrived = clock.now();
-            let datagrams = inbox.datagrams().inspect(|(_, datagram)| {
+            // Read the clock after the socket, so that no trunk's round trip seems too short.
+            let read = clock.now();
+            let datagrams = inbox.with_arrivals().map(|(arrived, from, datagram)| {
                 received += 1;
                 self.traffic.received_bytes += datagram.len() as u64;
+                (clock.at(arrived), from, datagram)
             });
-            self.relay.handle_datagrams(arrived, datagrams);
+            self.relay.handle_datagrams(read, datagrams);
             now = clock.now();
             let caught_up = !inbox.is_full() && now - asked < STALE_AFTER;
             if caught_up {
@@ -143,11 +143,18 @@ impl Lane {
     }
 
     fn send(&mut self, now: Instant, Buffers { outbox, sender, .. }: &mut Buffers) {
-        let refused = if self.services.clock.now() - now >= PAUSED {
+        let clock = self.services.clock;
+        let refused = if clock.now() - now >= PAUSED {
             outbox.len()
         } else {
-            let lost = outbox.iter().filter(|&(to, it)| is_tunnelled(to) && !self.tunnel.send(now, to, it));
-            lost.count() + self.spares.send(&self.socket, outbox, sender)
+            let tunnelled = outbox.with_expiry().filter(|&(_, to, ..)| is_tunnelled(to));
+            let lost = tunnelled.filter(|&(_, to, it, expires)| !self.tunnel.send(now, to, it, expires));
+            let expiring =
+                outbox.with_expiry().filter(|&(_, to, _, at)| at != Instant::NEVER && !is_tunnelled(to));
+            let expiring = expiring.map(|(_, to, it, expires)| (to, it, clock.since_boot_at(expires)));
+            lost.count()
+                + self.spares.send(&self.socket, outbox, sender)
+                + sender.send_in_time(&self.socket, expiring)
         };
         self.traffic.sent_bytes += outbox.iter().map(|(_, datagram)| datagram.len() as u64).sum::<u64>();
         self.traffic.sent += outbox.len() as u64;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use wire::{Outbox, SourcePort};
+use wire::{Instant, Outbox, SourcePort};
 
 use crate::tunnel::is_tunnelled;
 use crate::udp::{Sender, Socket};
@@ -21,15 +21,17 @@ impl Spares {
         ports.iter().take(SourcePort::SPARES.into()).map(open).collect::<Result<_, _>>().map(Self)
     }
 
-    /// Sends each UDP datagram from its source port, or from `listening` if that port has no socket. Returns how many
-    /// the kernel refused.
+    /// Sends each UDP datagram that never expires from its source port, or from `listening` if that port has no socket.
+    /// Returns how many the kernel refused.
     pub fn send(&self, listening: &Socket, outbox: &Outbox, sender: &mut Sender) -> usize {
         let place = |port: SourcePort| if usize::from(port.0) <= self.0.len() { port.0.into() } else { 0 };
         let used = outbox.with_ports().fold(0_u8, |used, (port, ..)| used | 1 << place(port));
         let sockets = [listening].into_iter().chain(&self.0).enumerate();
         let send = |(index, socket): (usize, &Socket)| {
-            let own = outbox.with_ports().filter(|&(port, to, _)| place(port) == index && !is_tunnelled(to));
-            sender.send(socket, own.map(|(_, to, datagram)| (to, datagram)))
+            let own = outbox.with_expiry().filter(|&(port, to, _, expires)| {
+                place(port) == index && !is_tunnelled(to) && expires == Instant::NEVER
+            });
+            sender.send(socket, own.map(|(_, to, datagram, _)| (to, datagram)))
         };
         sockets.filter(|(index, _)| used & 1 << index != 0).map(send).sum()
     }

@@ -17,6 +17,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::server::TlsStream;
 
+use super::arrival::{Arrival, Dating, Heartbeat};
 use super::rate_limit::RateLimit;
 use super::socket::Socket;
 use super::{BoundedTasks, accept};
@@ -73,6 +74,8 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 pub(crate) struct Accepted {
     pub from: SocketAddr,
     pub stream: Box<dyn Stream>,
+    /// The date of what the stream last gave. HTTP is not dated.
+    pub arrival: Arrival,
 }
 
 /// The listener's end of a service: where [`listen`] sends the connections of one protocol.
@@ -85,19 +88,20 @@ pub(crate) struct Service {
 /// The service's end: where its thread receives those connections.
 pub(crate) struct Acceptor {
     ready: mpsc::Receiver<Ready>,
+    heartbeat: Heartbeat,
 }
 
 impl Acceptor {
     pub fn new(protocol: Protocol) -> (Self, Service) {
         // Waiting connections stay in their handshake tasks, where they count against the limit.
         let (hand_over, ready) = mpsc::channel(1);
-        (Self { ready }, Service { protocol, hand_over })
+        (Self { ready, heartbeat: Heartbeat::default() }, Service { protocol, hand_over })
     }
 
     /// The next connection, registered with the runtime that awaits it. `None` once no listener is left.
     pub async fn next(&mut self) -> Option<Accepted> {
         loop {
-            if let Ok(accepted) = self.ready.recv().await?.move_here() {
+            if let Ok(accepted) = self.ready.recv().await?.move_here(&mut self.heartbeat) {
                 return Some(accepted);
             }
         }
@@ -149,8 +153,8 @@ async fn handshake(stream: TcpStream, from: SocketAddr, tls: Tls) -> io::Result<
     let (mut first, mut head) = ([0], Head::default());
     stream.peek(&mut first).await?;
     let mut transport = match tls.filter(|_| first == [TLS_HELLO]) {
-        Some(tls) => Transport::Tls(TlsAcceptor::from(tls).accept(Socket(stream)).await?.into()),
-        None => Transport::Plain(Socket(stream)),
+        Some(tls) => Transport::Tls(TlsAcceptor::from(tls).accept(Socket::new(stream)).await?.into()),
+        None => Transport::Plain(Socket::new(stream)),
     };
     match &mut transport {
         Transport::Plain(stream) => stream.read_exact(&mut head).await?,
@@ -172,15 +176,22 @@ enum Transport {
 
 impl Ready {
     /// Moves the socket to the current runtime, and puts the first bytes back.
-    fn move_here(self) -> io::Result<Accepted> {
+    fn move_here(self, heartbeat: &mut Heartbeat) -> io::Result<Accepted> {
+        let arrival = Arrival::default();
+        let dating =
+            (Protocol::of(self.head) != Protocol::Http).then(|| Dating::new(heartbeat, arrival.clone()));
         let is_framed = Protocol::of(self.head) == Protocol::Framed;
         let unsent_bytes = if is_framed { wire::framing::UNSENT_BYTES } else { UNSENT_BYTES };
         let stream: Box<dyn Stream> = match self.transport {
-            Transport::Plain(mut socket) => socket.move_here(unsent_bytes).map(|()| Box::new(socket))?,
-            Transport::Tls(mut stream) => stream.get_mut().0.move_here(unsent_bytes).map(|()| stream)?,
+            Transport::Plain(mut socket) => {
+                socket.move_here(unsent_bytes, dating).map(|()| Box::new(socket))?
+            }
+            Transport::Tls(mut stream) => {
+                stream.get_mut().0.move_here(unsent_bytes, dating).map(|()| stream)?
+            }
         };
         let (reader, writer) = tokio::io::split(stream);
         let stream = Box::new(tokio::io::join(io::Cursor::new(self.head).chain(reader), writer));
-        Ok(Accepted { from: self.from, stream })
+        Ok(Accepted { from: self.from, stream, arrival })
     }
 }

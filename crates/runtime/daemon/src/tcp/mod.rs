@@ -1,12 +1,14 @@
 //! Public TCP listeners, with limits against floods.
 //!
 //! - `acceptor` accepts connections, does their TLS handshakes, and tells their protocols apart
+//! - `arrival` dates what is read from a connection
 //! - `config` is the `[tcp]` table
 //! - `rate_limit` bounds how often one address may connect
 //! - `socket` bounds what the kernel holds unsent
 //! - `tasks` bounds how many connections are held for unauthenticated clients
 
 mod acceptor;
+mod arrival;
 mod config;
 mod rate_limit;
 mod socket;
@@ -19,6 +21,7 @@ use socket2::{Domain, Type};
 use tokio::net::{TcpListener, TcpStream};
 
 pub(crate) use self::acceptor::{Accepted, Acceptor, Protocol, Service, Stream, Tls, listen};
+pub(crate) use self::arrival::Arrival;
 pub use self::config::{Certificate, TcpConfig};
 pub(crate) use self::tasks::BoundedTasks;
 use crate::Problem;

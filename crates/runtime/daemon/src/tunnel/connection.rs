@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -19,7 +18,7 @@ use wire::framing::{Deframer, SendQueue, read_preface};
 
 use super::port::Output;
 use super::{Entrance, Shared};
-use crate::tcp::Stream;
+use crate::tcp::{Arrival, Stream};
 
 /// Authentication timeout. Authentication takes two RTTs, and the hello may wait in the accept queue.
 const LONGEST_PROOF: Duration = Duration::from_secs(10);
@@ -34,14 +33,15 @@ const IDLE: Duration = Duration::from_secs(30);
 pub(super) struct Connection {
     /// The address by which the lane knows this connection.
     address: SocketAddr,
+    arrival: Arrival,
     shared: Arc<Shared>,
     is_proven: watch::Sender<bool>,
     was_used: AtomicBool,
 }
 
 impl Connection {
-    pub fn new(address: SocketAddr, shared: Arc<Shared>) -> Self {
-        Self { address, shared, is_proven: watch::Sender::new(false), was_used: false.into() }
+    pub fn new(address: SocketAddr, arrival: Arrival, shared: Arc<Shared>) -> Self {
+        Self { address, arrival, shared, is_proven: watch::Sender::new(false), was_used: false.into() }
     }
 
     /// Runs the connection until it is authenticated, and then moves it to a task in the set of clients.
@@ -66,7 +66,7 @@ impl Connection {
         let output = lane.open(self.address).await;
         match preface {
             Some(_) => queue.push(self.shared.clock.now(), &first),
-            None => lane.deliver(self.address, first).await,
+            None => lane.deliver(self.shared.clock.now(), self.address, first).await,
         }
         tokio::select! {
             ended = self.read(reader, lane) => ended,
@@ -76,16 +76,10 @@ impl Connection {
     }
 
     async fn read(&self, mut reader: Reader<impl AsyncRead + Unpin>, lane: &Entrance) -> io::Result<()> {
-        let (mut flushed, mut proof) = (None, self.is_proven.subscribe());
+        let mut proof = self.is_proven.subscribe();
         loop {
             let datagram = reader.next().await?;
-            if let Some(stall) = self.shared.stalls.recent()
-                && flushed.replace(stall) != Some(stall)
-            {
-                while reader.next().now_or_never().transpose()?.is_some() {}
-                continue;
-            }
-            lane.deliver(self.address, datagram).await;
+            lane.deliver(self.shared.clock.at(self.arrival.get()), self.address, datagram).await;
             if !*proof.borrow_and_update() {
                 timeout(NEWCOMER_PACE, proof.changed()).await.ok();
             }
@@ -111,12 +105,12 @@ impl Connection {
         }
     }
 
-    fn enqueue(&self, queue: &mut SendQueue, (sent, datagram): Output) {
+    fn enqueue(&self, queue: &mut SendQueue, (sent, datagram, expires): Output) {
         // The answer to an ICE check also counts: its first byte does not read as a handshake.
         if Purpose::of(&datagram) != Purpose::Handshake && !self.was_used.swap(true, Relaxed) {
             self.is_proven.send_replace(true);
         }
-        queue.push(sent, &datagram);
+        queue.push_until(sent, &datagram, expires);
     }
 
     async fn fall_idle(&self) {

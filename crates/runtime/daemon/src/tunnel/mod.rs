@@ -5,17 +5,14 @@
 //!
 //! - `connection` carries one client's datagrams, until it is idle
 //! - `port` is a lane's end of all its connections
-//! - `stalls` detects stalls, after which buffered input is too old
 
 mod connection;
 mod port;
-mod stalls;
 
 use std::sync::{Arc, Mutex};
 
 use self::connection::Connection;
 pub(crate) use self::port::{Entrance, Port, is_tunnelled};
-use self::stalls::Stalls;
 use crate::Problem;
 use crate::clock::Clock;
 use crate::tcp::{Accepted, Acceptor, BoundedTasks, Protocol, Service};
@@ -31,7 +28,6 @@ struct Shared {
     /// The input queue of each lane, in order.
     lanes: Vec<Entrance>,
     clients: Mutex<BoundedTasks>,
-    stalls: Stalls,
     clock: Clock,
 }
 
@@ -41,11 +37,10 @@ pub(crate) fn start(lanes: Vec<Entrance>, clock: Clock) -> Result<Service, Probl
     crate::udp::open_more_files().ok();
     let (acceptor, service) = Acceptor::new(Protocol::Framed);
     let clients = Mutex::new(BoundedTasks::new(MOST_CLIENTS));
-    let shared = Arc::new(Shared { lanes, clients, stalls: Stalls::new(clock), clock });
+    let shared = Arc::new(Shared { lanes, clients, clock });
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
-    let run =
-        move || runtime.block_on(async { tokio::join!(serve(acceptor, &shared), shared.stalls.watch()) });
+    let run = move || runtime.block_on(serve(acceptor, &shared));
     std::thread::Builder::new().name("tunnel".into()).spawn(run).map_err(Problem::exhausted)?;
     Ok(service)
 }
@@ -53,8 +48,8 @@ pub(crate) fn start(lanes: Vec<Entrance>, clock: Clock) -> Result<Service, Probl
 async fn serve(mut acceptor: Acceptor, shared: &Arc<Shared>) {
     let mut newcomers = BoundedTasks::new(MOST_NEWCOMERS);
     for number in (1..=u32::MAX).cycle() {
-        let Some(Accepted { from, stream }) = acceptor.next().await else { return };
-        let connection = Connection::new(port::address_of(from, number), shared.clone());
+        let Some(Accepted { from, stream, arrival }) = acceptor.next().await else { return };
+        let connection = Connection::new(port::address_of(from, number), arrival, shared.clone());
         newcomers.spawn(from.ip(), connection.serve(from.ip(), stream));
     }
 }

@@ -15,8 +15,8 @@ const WAITING_INPUT: usize = 256;
 /// Length of the queue from a lane to one connection's task: about one key frame.
 const WAITING_OUTPUT: usize = 128;
 
-/// A datagram for a client, and when the lane sent it.
-pub(super) type Output = (Instant, Vec<u8>);
+/// A datagram for a client, between when the lane sent it and when it expires.
+pub(super) type Output = (Instant, Vec<u8>, Instant);
 
 /// The address by which a lane knows connection `number`, which is not zero. It is the client's own address, so that
 /// per-network limits apply, with the number as its IPv6 flow label. A UDP peer's address never has a flow label.
@@ -35,7 +35,8 @@ pub(crate) fn is_tunnelled(address: SocketAddr) -> bool {
 
 enum Input {
     Opened(mpsc::Sender<Output>),
-    Datagram(Vec<u8>),
+    /// With the earliest that it can have arrived.
+    Datagram(Instant, Vec<u8>),
 }
 
 /// The queue through which connections send input to one lane.
@@ -53,8 +54,8 @@ impl Entrance {
         to_write
     }
 
-    pub(super) async fn deliver(&self, from: SocketAddr, datagram: Vec<u8>) {
-        self.enter(from, Input::Datagram(datagram)).await;
+    pub(super) async fn deliver(&self, arrived: Instant, from: SocketAddr, datagram: Vec<u8>) {
+        self.enter(from, Input::Datagram(arrived, datagram)).await;
     }
 
     async fn enter(&self, from: SocketAddr, input: Input) {
@@ -75,11 +76,11 @@ impl Port {
         (Self { input, connections: FxHashMap::default() }, Entrance { input: entrance, bell })
     }
 
-    /// Gives `take` each datagram that is waiting.
-    pub fn receive(&mut self, mut take: impl FnMut(SocketAddr, &mut [u8])) {
+    /// Gives `take` each datagram that is waiting, with when it arrived.
+    pub fn receive(&mut self, mut take: impl FnMut(Instant, SocketAddr, &mut [u8])) {
         for _ in 0..WAITING_INPUT {
             match self.input.try_recv() {
-                Ok((from, Input::Datagram(mut datagram))) => take(from, &mut datagram),
+                Ok((from, Input::Datagram(arrived, mut datagram))) => take(arrived, from, &mut datagram),
                 Ok((from, Input::Opened(output))) => self.add(from, output),
                 Err(_) => return,
             }
@@ -87,8 +88,10 @@ impl Port {
     }
 
     /// Queues a datagram for a connection. Returns false if the connection is gone or its queue is full.
-    pub fn send(&self, now: Instant, to: SocketAddr, datagram: &[u8]) -> bool {
-        self.connections.get(&to).is_some_and(|output| output.try_send((now, datagram.to_vec())).is_ok())
+    pub fn send(&self, now: Instant, to: SocketAddr, datagram: &[u8], expires: Instant) -> bool {
+        self.connections
+            .get(&to)
+            .is_some_and(|output| output.try_send((now, datagram.to_vec(), expires)).is_ok())
     }
 
     /// Adds a connection. Closed ones are removed whenever the table is full.

@@ -87,7 +87,7 @@ impl Turn {
         let workers: Arc<[_]> = workers.into();
         // TCP first: a second relay on this address must fail there, before it takes a share of the first one's UDP.
         let (tls, certificates) = watch::channel(keys.tls.clone());
-        let service = streams::start(config, workers.clone(), certificates)?;
+        let service = streams::start(config, workers.clone(), certificates, clock)?;
 
         let of_workers: Vec<_> = workers.iter().map(|worker| Queue::new(worker.bell.clone())).collect();
         let mut of_lanes = Vec::new();

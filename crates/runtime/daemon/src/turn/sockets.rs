@@ -7,7 +7,7 @@ use std::sync::Arc;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use turn::Client;
 use wire::embedded::{Envelope, FromEdge, ToEdge};
-use wire::{Leg, Outbox};
+use wire::{Instant, Leg, Outbox};
 
 use super::WorkerHandle;
 use super::queues::Queues;
@@ -82,10 +82,14 @@ impl turn::Sockets for Sockets {
     }
 
     fn send_to_client(&mut self, client: Client, message: &[u8]) {
+        self.relay_to_client(client, message, Instant::NEVER);
+    }
+
+    fn relay_to_client(&mut self, client: Client, message: &[u8], expires: Instant) {
         if client.connection.is_none() {
-            self.to_clients.push(client.address, message);
+            self.to_clients.push_until(client.address, message, expires);
         } else if let Some(connection) = self.connections.get(&client) {
-            connection.send(message);
+            connection.send(message, expires);
         }
     }
 

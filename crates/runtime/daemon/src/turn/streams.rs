@@ -6,26 +6,28 @@ use std::sync::Arc;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::{mpsc, oneshot, watch};
 use turn::Client;
+use wire::Instant;
 
 use super::{TurnConfig, WorkerHandle};
 use crate::Problem;
-use crate::tcp::{self, Accepted, Acceptor, Protocol, Service, Tls};
+use crate::clock::Clock;
+use crate::tcp::{self, Accepted, Acceptor, Arrival, Protocol, Service, Tls};
 
 /// Length of a client's send queue: a key frame, or 300 ms of video. When it is full, new messages are dropped.
 const WAITING_MESSAGES: usize = 64;
 
 /// The worker's handle to a connection. Dropping it closes the connection.
 pub(super) struct Connection {
-    messages: mpsc::Sender<Vec<u8>>,
+    messages: mpsc::Sender<(Vec<u8>, Instant)>,
     _hold: oneshot::Sender<()>,
     /// It had no allocation at the last sweep.
     pub was_idle: bool,
 }
 
 impl Connection {
-    pub fn send(&self, message: &[u8]) {
+    pub fn send(&self, message: &[u8], expires: Instant) {
         if let Ok(place) = self.messages.try_reserve() {
-            place.send(message.to_vec());
+            place.send((message.to_vec(), expires));
         }
     }
 }
@@ -35,6 +37,7 @@ pub(super) fn start(
     config: &TurnConfig,
     workers: Arc<[WorkerHandle]>,
     tls: watch::Receiver<Tls>,
+    clock: Clock,
 ) -> Result<Service, Problem> {
     let others = config.also_listen.iter().map(|&address| tcp::bind("turn.also_listen", address));
     let listeners = [tcp::bind("turn.listen", config.listen)].into_iter().chain(others);
@@ -44,14 +47,14 @@ pub(super) fn start(
         tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
     let thread = std::thread::Builder::new().name("turn-streams".into());
     thread
-        .spawn(move || runtime.block_on(serve(acceptor, workers)))
+        .spawn(move || runtime.block_on(serve(acceptor, workers, clock)))
         .map(|_| service)
         .map_err(Problem::exhausted)
 }
 
-async fn serve(mut acceptor: Acceptor, workers: Arc<[WorkerHandle]>) {
+async fn serve(mut acceptor: Acceptor, workers: Arc<[WorkerHandle]>, clock: Clock) {
     for (number, worker_handle) in (0..).zip(workers.iter().cycle()) {
-        let Some(Accepted { from, stream }) = acceptor.next().await else { return };
+        let Some(Accepted { from, stream, arrival }) = acceptor.next().await else { return };
         let client = Client { address: from, connection: Some(number) };
         let ((messages, to_write), (hold, let_go)) = (mpsc::channel(WAITING_MESSAGES), oneshot::channel());
         let connection = Connection { messages, _hold: hold, was_idle: false };
@@ -59,7 +62,7 @@ async fn serve(mut acceptor: Acceptor, workers: Arc<[WorkerHandle]>) {
         let worker_handle = worker_handle.clone();
         tokio::spawn(async move {
             tokio::select! {
-                _ = converse(stream, client, &worker_handle, to_write) => {}
+                _ = converse(stream, (clock, arrival), client, &worker_handle, to_write) => {}
                 _ = let_go => {}
             }
             worker_handle.tell(move |worker, now| worker.disconnect(now, client)).await;
@@ -69,26 +72,30 @@ async fn serve(mut acceptor: Acceptor, workers: Arc<[WorkerHandle]>) {
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite,
+    (clock, arrival): (Clock, Arrival),
     client: Client,
     worker_handle: &WorkerHandle,
-    mut to_write: mpsc::Receiver<Vec<u8>>,
+    mut to_write: mpsc::Receiver<(Vec<u8>, Instant)>,
 ) -> io::Result<()> {
     let (reader, mut writer) = tokio::io::split(stream);
     let write = async {
-        while let Some(message) = to_write.recv().await {
-            writer.write_all(&message).await?;
-            writer.flush().await?;
+        while let Some((message, expires)) = to_write.recv().await {
+            if clock.now() < expires {
+                writer.write_all(&message).await?;
+                writer.flush().await?;
+            }
         }
         Ok(())
     };
     tokio::select! {
-        ended = read(BufReader::new(reader), client, worker_handle) => ended,
+        ended = read(BufReader::new(reader), || clock.at(arrival.get()), client, worker_handle) => ended,
         ended = write => ended,
     }
 }
 
 async fn read(
     mut reader: impl AsyncRead + Unpin,
+    arrived: impl Fn() -> Instant,
     client: Client,
     worker_handle: &WorkerHandle,
 ) -> io::Result<()> {
@@ -98,9 +105,10 @@ async fn read(
         let mut message = head.to_vec();
         message.resize(turn::framed_length(head).ok_or(io::ErrorKind::InvalidData)?, 0);
         reader.read_exact(&mut message[head.len()..]).await?;
+        let arrived = arrived();
         worker_handle
             .tell(move |worker, now| {
-                worker.server.handle_client(now, now, client, &message, &mut worker.sockets)
+                worker.server.handle_client(now, arrived, client, &message, &mut worker.sockets)
             })
             .await;
     }

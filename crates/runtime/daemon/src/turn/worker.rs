@@ -23,12 +23,6 @@ const PORTS_IN_A_TURN: usize = 64;
 const DATAGRAMS_PER_PORT: usize = 16;
 const BATCHES_IN_A_TURN: usize = 16;
 
-/// A wake-up this late counts as a stall. It is half of the error that a receiver allows in a packet's age.
-const STALL: Span = Span::from_millis(4);
-
-/// A worker that has calls wakes at least this often, so that a stall shows as a missed deadline.
-const LONGEST_SLEEP: Span = Span::from_millis(20);
-
 /// A connection without an allocation is closed after one or two such periods. A client needs three RTTs to allocate.
 const GRACE: Span = Span::from_secs(15);
 
@@ -41,9 +35,6 @@ pub(super) struct Worker {
     pub sockets: Sockets,
     newcomers: VecDeque<Client>,
     next_sweep: Instant,
-    /// When the listener was last known to be empty, and whether the last turn left something in it.
-    caught_up: Instant,
-    is_behind: bool,
     clock: Clock,
 }
 
@@ -64,8 +55,7 @@ impl Worker {
         orders: mpsc::Receiver<Order>,
     ) -> Result<(), Problem> {
         let (newcomers, now) = (VecDeque::new(), clock.now());
-        let worker =
-            Self { server, sockets, newcomers, next_sweep: now, caught_up: now, is_behind: false, clock };
+        let worker = Self { server, sockets, newcomers, next_sweep: now, clock };
         let thread = std::thread::Builder::new().name("turn".into());
         thread.spawn(move || worker.run(&bell, orders)).map(drop).map_err(Problem::exhausted)
     }
@@ -75,23 +65,21 @@ impl Worker {
         let mut waiter = Waiter::new([bell.as_fd(), listener.as_fd(), epoll.0.as_fd()]);
         // One byte more than the largest payload, so that an oversized datagram can be detected.
         let mut buffers = Buffers { datagram: vec![0; MAX_PAYLOAD + 1], ..Buffers::default() };
-        let (mut beat, mut next_beat, mut began) = (Beat::default(), None, self.clock.now());
+        let (mut beat, mut next_beat) = (Beat::default(), None);
         loop {
             let dozed = self.clock.now();
-            let due = next_beat.unwrap_or_else(|| self.deadline(began));
+            let due = next_beat.unwrap_or_else(|| self.deadline());
             if next_beat.is_some() {
                 std::thread::sleep((due - dozed).into());
             }
             waiter.wait((due - self.clock.now()).into());
-            began = self.clock.now();
+            let began = self.clock.now();
             let mut received = 0;
             if waiter.has_input(0) {
                 received += self.obey(bell, &mut orders) + self.read_lanes();
             }
             if waiter.has_input(1) {
-                received += self.read_clients(&listener, &mut buffers.inbox, due);
-            } else {
-                (self.caught_up, self.is_behind) = (dozed, false);
+                received += self.read_clients(&listener, &mut buffers.inbox);
             }
             if waiter.has_input(2) {
                 received += self.read_peers(&mut buffers.datagram);
@@ -101,9 +89,8 @@ impl Worker {
         }
     }
 
-    fn deadline(&self, last_turn: Instant) -> Instant {
-        let has_calls = self.server.population().calls > 0;
-        self.server.deadline().min(if has_calls { last_turn + LONGEST_SLEEP } else { self.next_sweep })
+    fn deadline(&self) -> Instant {
+        self.server.deadline().min(self.next_sweep)
     }
 
     /// Like each of the readers below, it returns how many inputs it took.
@@ -124,25 +111,20 @@ impl Worker {
         received
     }
 
-    /// After a stall, datagrams may have waited through all of it, which counts against their lifetime.
-    fn read_clients(&mut self, listener: &Socket, inbox: &mut Inbox, due: Instant) -> usize {
-        let (began, mut received) = (self.clock.now(), 0);
+    /// The time that a datagram has waited at the socket counts against their lifetime.
+    fn read_clients(&mut self, listener: &Socket, inbox: &mut Inbox) -> usize {
+        let mut received = 0;
         for _ in 0..BATCHES_IN_A_TURN {
             listener.receive(inbox);
             let now = self.clock.now();
-            let sent_at = if self.is_behind || now > due + STALL { self.caught_up } else { now };
-            for (address, datagram) in inbox.datagrams() {
+            for (arrived, address, datagram) in inbox.with_arrivals() {
                 let client = Client { address, connection: None };
-                self.server.handle_client(now, sent_at, client, datagram, &mut self.sockets);
+                self.server.handle_client(now, self.clock.at(arrived), client, datagram, &mut self.sockets);
                 received += 1;
             }
             if !inbox.is_full() {
                 break;
             }
-        }
-        self.is_behind = inbox.is_full();
-        if !self.is_behind {
-            self.caught_up = began;
         }
         received
     }
@@ -165,7 +147,11 @@ impl Worker {
         let now = self.clock.now();
         self.server.advance(now, &mut self.sockets);
         self.sockets.lanes.flush();
-        sender.send(&self.sockets.listener, self.sockets.to_clients.iter());
+        let Sockets { listener, to_clients, .. } = &self.sockets;
+        let answers = to_clients.with_expiry().filter(|&(.., expires)| expires == Instant::NEVER);
+        sender.send(listener, answers.map(|(_, to, it, _)| (to, it)));
+        let packets = to_clients.with_expiry().filter(|&(.., expires)| expires != Instant::NEVER);
+        sender.send_in_time(listener, packets.map(|(_, to, it, at)| (to, it, self.clock.since_boot_at(at))));
         self.sockets.to_clients.clear();
         if now >= self.next_sweep {
             self.next_sweep = now + GRACE;

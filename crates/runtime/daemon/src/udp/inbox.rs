@@ -2,9 +2,11 @@
 
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::time::Duration;
 
+use super::Plain;
 use super::address::RawAddress;
-use super::{Control, Plain};
+use super::arrival::{self, Readings};
 
 /// Buffers filled by one system call. More would save nothing that can be measured.
 const SLOTS: usize = 32;
@@ -24,8 +26,12 @@ pub struct Inbox {
 #[derive(Clone, Copy)]
 struct Slot {
     from: RawAddress,
-    control: Control<libc::c_int>,
+    /// Space for two control messages: the timestamp, and the size of a run's datagrams.
+    control: [u64; 8],
     buffer: libc::iovec,
+    /// What those said.
+    arrived: Duration,
+    size: usize,
 }
 
 // SAFETY: the raw pointers are set afresh by each `fill`, and only the kernel follows them, during it.
@@ -33,7 +39,13 @@ unsafe impl Send for Inbox {}
 
 impl Default for Inbox {
     fn default() -> Self {
-        let slot = Slot { from: Plain::zeroed(), control: Plain::zeroed(), buffer: Plain::zeroed() };
+        let slot = Slot {
+            from: Plain::zeroed(),
+            control: [0; _],
+            buffer: Plain::zeroed(),
+            arrived: Duration::ZERO,
+            size: SLOT_BYTES,
+        };
         let (bytes, headers) = (vec![0; SLOTS * SLOT_BYTES], vec![Plain::zeroed(); SLOTS]);
         Self { bytes, slots: vec![slot; SLOTS], headers, filled: 0 }
     }
@@ -47,17 +59,20 @@ impl Inbox {
 
     /// The last batch, in order of arrival. Empty datagrams are left out.
     pub fn datagrams(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
+        self.with_arrivals().map(|(_, from, datagram)| (from, datagram))
+    }
+
+    /// The same, each with the earliest that it can have reached the host, counted from boot.
+    pub fn with_arrivals(&mut self) -> impl Iterator<Item = (Duration, SocketAddr, &mut [u8])> {
         let filled = self.headers[..self.filled].iter().zip(&self.slots);
         filled.zip(self.bytes.chunks_exact_mut(SLOT_BYTES)).flat_map(|((header, slot), bytes)| {
-            let (from, Control { header: control, size }) = (slot.from.get(), slot.control);
-            let is_run = header.msg_hdr.msg_controllen > 0
-                && (control.cmsg_level, control.cmsg_type) == (libc::SOL_UDP, libc::UDP_GRO);
-            let size = if is_run && size > 0 { size as usize } else { SLOT_BYTES };
-            bytes[..header.msg_len as usize].chunks_mut(size).map(move |datagram| (from, datagram))
+            let (arrived, from) = (slot.arrived, slot.from.get());
+            bytes[..header.msg_len as usize].chunks_mut(slot.size).map(move |it| (arrived, from, it))
         })
     }
 
-    pub(super) fn fill(&mut self, socket: BorrowedFd) -> usize {
+    pub(super) fn fill(&mut self, socket: BorrowedFd, emptied: &mut Readings) -> usize {
+        let asked = Readings::now();
         let buffers = self.bytes.chunks_exact_mut(SLOT_BYTES);
         for ((header, slot), bytes) in self.headers.iter_mut().zip(&mut self.slots).zip(buffers) {
             slot.buffer = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
@@ -72,6 +87,39 @@ impl Inbox {
         let filled = unsafe { libc::recvmmsg(socket, headers, SLOTS as _, 0, std::ptr::null_mut()) };
         // Errors are ignored: a trunk's liveness detection finds a dead peer by itself.
         self.filled = filled.max(0) as usize;
+        let read = if self.filled > 0 { Readings::now() } else { asked };
+        for (header, slot) in self.headers[..self.filled].iter().zip(&mut self.slots) {
+            // SAFETY: the kernel has just filled this header.
+            let (stamp, size) = unsafe { read_control(&header.msg_hdr) };
+            (slot.arrived, slot.size) = (arrival::earliest(stamp, *emptied, read), size);
+        }
+        if !self.is_full() {
+            *emptied = asked;
+        }
         self.filled
     }
+}
+
+/// The timestamp of a message that was received, and the size of its datagrams.
+unsafe fn read_control(message: &libc::msghdr) -> (Option<Duration>, usize) {
+    let (mut stamp, mut size) = (None, SLOT_BYTES);
+    // SAFETY: the macros stay within the control buffer, and the type of each control message says what it holds.
+    unsafe {
+        let mut next = libc::CMSG_FIRSTHDR(message);
+        while let Some(control) = next.as_ref() {
+            match (control.cmsg_level, control.cmsg_type) {
+                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
+                    let time = libc::CMSG_DATA(next).cast::<libc::timespec>().read_unaligned();
+                    stamp = u64::try_from(time.tv_sec).ok().map(|it| Duration::new(it, time.tv_nsec as u32));
+                }
+                (libc::SOL_UDP, libc::UDP_GRO) => {
+                    let given = libc::CMSG_DATA(next).cast::<libc::c_int>().read_unaligned();
+                    size = if given > 0 { given as usize } else { size };
+                }
+                _ => {}
+            }
+            next = libc::CMSG_NXTHDR(message, next);
+        }
+    }
+    (stamp, size)
 }

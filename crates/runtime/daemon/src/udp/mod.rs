@@ -1,6 +1,8 @@
 //! UDP in batches: one system call moves many datagrams, and nothing is allocated on the way.
 
 mod address;
+mod arrival;
+pub(crate) mod expiry;
 mod inbox;
 mod sender;
 #[cfg(test)]
@@ -10,6 +12,7 @@ mod wait;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 
 pub use inbox::Inbox;
@@ -18,6 +21,8 @@ use nix::sys::socket::{setsockopt, sockopt};
 pub use sender::Sender;
 use socket2::{Domain, Type};
 pub use wait::{Bell, Waiter};
+
+use self::arrival::Readings;
 
 /// Requested size of each socket buffer: 64 ms at 1 Gbit/s, which outlasts a short scheduling delay.
 pub const BUFFER_BYTES: usize = 8 << 20;
@@ -28,6 +33,8 @@ pub struct Socket {
     socket: UdpSocket,
     /// Whether the kernel and the card can cut one buffer into datagrams (GSO).
     segments: AtomicBool,
+    /// When it was last known to be empty.
+    emptied: Mutex<Readings>,
 }
 
 impl Socket {
@@ -49,11 +56,13 @@ impl Socket {
         }
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         socket.set_send_buffer_size(BUFFER_BYTES)?;
+        setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
+        let emptied = Mutex::new(Readings::now());
         socket.bind(&address.into())?;
         // A kernel without GRO delivers one datagram at a time, which is only slower.
         setsockopt(&socket, sockopt::UdpGroSegment, &true).ok();
         let segments = setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok().into();
-        Ok(Self { socket: socket.into(), segments })
+        Ok(Self { socket: socket.into(), segments, emptied })
     }
 
     /// Sets "don't fragment", for a sender that discovers the path MTU itself. The kernel then also ignores ICMP's
@@ -87,7 +96,7 @@ impl Socket {
 
     /// Reads one batch into `inbox`, replacing the last, and returns how many buffers were filled.
     pub fn receive(&self, inbox: &mut Inbox) -> usize {
-        inbox.fill(self.as_fd())
+        inbox.fill(self.as_fd(), &mut self.emptied.lock().expect("no thread panics while it holds this"))
     }
 
     /// How much of [`BUFFER_BYTES`] the kernel granted for receiving (`net.core.rmem_max`).
@@ -120,7 +129,7 @@ pub fn open_more_files() -> nix::Result<()> {
     setrlimit(Resource::RLIMIT_NOFILE, most, most)
 }
 
-/// A control message (`cmsg`) that holds the segment size for GSO or GRO.
+/// A control message (`cmsg`) that holds the segment size for GSO.
 #[derive(Clone, Copy)]
 #[repr(C)]
 struct Control<T> {
@@ -145,5 +154,3 @@ unsafe impl Plain for libc::mmsghdr {}
 unsafe impl Plain for libc::iovec {}
 // SAFETY: integers only.
 unsafe impl Plain for Control<u16> {}
-// SAFETY: integers only.
-unsafe impl Plain for Control<libc::c_int> {}

@@ -6,11 +6,13 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 
 use super::address::RawAddress;
-use super::{Control, Plain, Socket};
+use super::{Control, Plain, Socket, expiry};
+use crate::clock::since_boot;
 
 /// Datagrams handed over by one call. Their list lives on the stack, at 16 bytes each.
 const BATCH: usize = 256;
@@ -26,7 +28,8 @@ const RUN_BYTES: usize = 65_000;
 pub struct Sender {
     /// A sort key for each datagram: a hash of its peer in the high bits, and its index in the batch in the low bits.
     order: Vec<u32>,
-    peers: Vec<SocketAddr>,
+    /// For each datagram, its peer and when it expires.
+    peers: Vec<(SocketAddr, Duration)>,
     runs: Vec<Run>,
     headers: Vec<libc::mmsghdr>,
 }
@@ -40,24 +43,27 @@ struct Run {
     datagrams: Range<usize>,
     size: usize,
     bytes: usize,
+    /// When the first of them expires.
+    expires: Duration,
     address: RawAddress,
     control: Control<u16>,
 }
 
 impl Run {
-    fn starting(at: usize, to: SocketAddr, size: usize) -> Self {
+    fn starting(at: usize, to: SocketAddr, size: usize, expires: Duration) -> Self {
         Self {
             to,
             datagrams: at..at + 1,
             size,
             bytes: size,
+            expires,
             address: Plain::zeroed(),
             control: Plain::zeroed(),
         }
     }
 
     /// Adds the next datagram, if it can be part of this run.
-    fn extend(&mut self, to: SocketAddr, size: usize) -> bool {
+    fn extend(&mut self, to: SocketAddr, size: usize, expires: Duration) -> bool {
         let fits = to == self.to
             && (1..=self.size).contains(&size)
             && self.bytes == self.size * self.datagrams.len()
@@ -66,6 +72,7 @@ impl Run {
         if fits {
             self.datagrams.end += 1;
             self.bytes += size;
+            self.expires = self.expires.min(expires);
         }
         fits
     }
@@ -96,17 +103,42 @@ impl Sender {
         socket: &Socket,
         datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
     ) -> usize {
-        let mut datagrams = datagrams.into_iter().peekable();
+        self.send_batches(socket, datagrams.into_iter().map(|(to, it)| (to, it, Duration::MAX)), Self::flush)
+    }
+
+    /// The same for datagrams that each expire at a time, counted from boot. Those that have are counted as refused.
+    ///
+    /// Each run has a system call of its own, since a thread can be preempted between the messages of one call.
+    pub fn send_in_time<'a>(
+        &mut self,
+        socket: &Socket,
+        datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8], Duration)>,
+    ) -> usize {
+        let (now, mut expired) = (since_boot(), 0);
+        let timely = datagrams.into_iter().filter(|&(.., expires)| {
+            expired += usize::from(now >= expires);
+            now < expires
+        });
+        self.send_batches(socket, timely, Self::flush_in_time) + expired
+    }
+
+    fn send_batches<'a>(
+        &mut self,
+        socket: &Socket,
+        datagrams: impl Iterator<Item = (SocketAddr, &'a [u8], Duration)>,
+        flush: fn(&mut Self, &Socket, &[IoSlice]) -> usize,
+    ) -> usize {
+        let mut datagrams = datagrams.peekable();
         let mut refused = 0;
         while datagrams.peek().is_some() {
             let mut given = [IoSlice::new(&[]); BATCH];
             self.peers.clear();
-            for (place, (to, datagram)) in given.iter_mut().zip(&mut datagrams) {
+            for (place, (to, datagram, expires)) in given.iter_mut().zip(&mut datagrams) {
                 *place = IoSlice::new(datagram);
-                self.peers.push(to);
+                self.peers.push((to, expires));
             }
             let batch = self.form_runs(&given, socket.segments.load(Relaxed));
-            refused += self.flush(socket, &batch);
+            refused += flush(self, socket, &batch);
         }
         refused
     }
@@ -115,16 +147,16 @@ impl Sender {
     fn form_runs<'a>(&mut self, given: &[IoSlice<'a>; BATCH], segments: bool) -> [IoSlice<'a>; BATCH] {
         let key = |(to, place)| FxBuildHasher.hash_one(to) as u32 / BATCH as u32 * BATCH as u32 + place;
         self.order.clear();
-        self.order.extend(self.peers.iter().zip(0..).map(key));
+        self.order.extend(self.peers.iter().map(|(to, _)| to).zip(0..).map(key));
         self.order.sort_unstable();
 
         let mut batch = [IoSlice::new(&[]); BATCH];
         self.runs.clear();
         for (at, place) in self.order.iter().map(|&key| key as usize % BATCH).enumerate() {
-            let (to, size) = (self.peers[place], given[place].len());
+            let ((to, expires), size) = (self.peers[place], given[place].len());
             batch[at] = given[place];
-            if !(segments && self.runs.last_mut().is_some_and(|run| run.extend(to, size))) {
-                self.runs.push(Run::starting(at, to, size));
+            if !(segments && self.runs.last_mut().is_some_and(|run| run.extend(to, size, expires))) {
+                self.runs.push(Run::starting(at, to, size, expires));
             }
         }
         batch
@@ -143,16 +175,33 @@ impl Sender {
             if sent > 0 {
                 next += sent as usize;
             } else {
-                refused += salvage(socket, &self.runs[next], batch, &io::Error::last_os_error());
+                let (run, error) = (&self.runs[next], io::Error::last_os_error());
+                refused +=
+                    salvage(socket, run, &error, |at| socket.socket.send_to(&batch[at], run.to).is_ok());
                 next += 1;
             }
         }
         refused
     }
+
+    fn flush_in_time(&mut self, socket: &Socket, batch: &[IoSlice]) -> usize {
+        // SAFETY: the header points into `run` and `batch`, as in `flush`.
+        let send = |run: &mut Run| unsafe {
+            expiry::send(socket.socket.as_raw_fd(), &run.header(batch).msg_hdr, 0, run.expires)
+        };
+        let refused = |run: &mut Run| match send(run) {
+            None => run.datagrams.len(),
+            Some(Ok(_)) => 0,
+            Some(Err(error)) => salvage(socket, run, &error, |at| {
+                matches!(send(&mut Run::starting(at, run.to, batch[at].len(), run.expires)), Some(Ok(_)))
+            }),
+        };
+        self.runs.iter_mut().map(refused).sum()
+    }
 }
 
 /// Resends a refused run one datagram at a time, if GSO may have caused the error. Returns how many are lost.
-fn salvage(socket: &Socket, run: &Run, batch: &[IoSlice], error: &io::Error) -> usize {
+fn salvage(socket: &Socket, run: &Run, error: &io::Error, send: impl Fn(usize) -> bool) -> usize {
     match error.raw_os_error() {
         _ if run.datagrams.len() == 1 => return 1,
         // The network card has no checksum offload, so turn GSO off.
@@ -161,8 +210,5 @@ fn salvage(socket: &Socket, run: &Run, batch: &[IoSlice], error: &io::Error) -> 
         Some(libc::EINVAL | libc::EMSGSIZE) => {}
         _ => return run.datagrams.len(),
     }
-    batch[run.datagrams.clone()]
-        .iter()
-        .filter(|datagram| socket.socket.send_to(datagram, run.to).is_err())
-        .count()
+    run.datagrams.clone().filter(|&at| !send(at)).count()
 }

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::*;
+use crate::clock::since_boot;
 
 fn bound(address: &str) -> (Socket, SocketAddr) {
     let socket = Socket::bind(address.parse().unwrap()).unwrap();
@@ -100,4 +101,29 @@ fn input_that_overflows_is_counted() {
     assert_eq!(to.overflows(), 0);
     Sender::default().send(&from, (1..100).map(|size| (address, &[0; 100][..size])));
     assert!(to.overflows() > 0);
+}
+
+#[test]
+fn a_datagram_is_dated_by_its_arrival_however_late_it_is_read() {
+    let ((from, _), (to, address), mut inbox) =
+        (bound("127.0.0.1:0"), bound("127.0.0.1:0"), Inbox::default());
+    // The kernel takes a moment to begin stamping.
+    std::thread::sleep(Duration::from_millis(200));
+    let before = since_boot();
+    Sender::default().send(&from, [(address, &b"x"[..])]);
+    Waiter::new([to.as_fd()]).wait(Duration::from_secs(5));
+    let after = since_boot();
+    std::thread::sleep(Duration::from_millis(200));
+    to.receive(&mut inbox);
+    let (arrived, ..) = inbox.with_arrivals().next().unwrap();
+    assert!(before - Duration::from_millis(150) < arrived && arrived <= after);
+}
+
+#[test]
+fn only_datagrams_that_have_not_expired_are_sent() {
+    let ((from, _), (to, address)) = (bound("127.0.0.1:0"), bound("127.0.0.1:0"));
+    let (past, future) = (since_boot(), since_boot() + Duration::from_secs(60));
+    let datagrams = [(b"a", past), (b"b", future), (b"c", past), (b"d", future)];
+    assert_eq!(Sender::default().send_in_time(&from, datagrams.map(|(it, at)| (address, &it[..], at))), 2);
+    assert_eq!(collect(&to, 2).into_iter().flat_map(|(_, it)| it).collect::<Vec<_>>(), b"bd");
 }

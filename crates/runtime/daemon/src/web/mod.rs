@@ -29,7 +29,7 @@ pub(crate) fn start(node: Arc<Node>) -> Result<Service, Problem> {
 
 async fn serve(mut acceptor: Acceptor, node: Arc<Node>) {
     let mut strangers = BoundedTasks::new(MOST_STRANGERS);
-    while let Some(Accepted { from, stream }) = acceptor.next().await {
+    while let Some(Accepted { from, stream, .. }) = acceptor.next().await {
         let node = node.clone();
         strangers.spawn(from.ip(), async move {
             // An authenticated page gets a task outside the bounded set, so that a flood can't evict it.

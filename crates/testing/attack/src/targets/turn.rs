@@ -41,6 +41,10 @@ impl Sockets for Wires {
         self.nonce = nonce.map(|nonce| nonce.nonce().to_owned());
     }
 
+    fn relay_to_client(&mut self, client: Client, message: &[u8], _: wire::Instant) {
+        self.send_to_client(client, message);
+    }
+
     fn send_to_peer(&mut self, _: u16, peer: SocketAddr, _: &[u8]) {
         let is_private =
             |ip| matches!(ip, IpAddr::V4(ip) if ip.is_private() || ip.is_loopback() || ip.is_link_local());

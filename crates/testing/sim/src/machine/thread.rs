@@ -166,7 +166,8 @@ impl Thread {
         let reading = self.clock.read(now);
         let Address::Cell(_) = envelope.from.into() else {
             let before = self.relay.signals_handled();
-            self.relay.handle_datagram(reading, envelope.from.into(), datagram);
+            let arrived = self.clock.read(envelope.at.time()).min(reading);
+            self.relay.handle_waited(reading, arrived, envelope.from.into(), datagram);
             let signals = self.relay.signals_handled() - before;
             return self.spend(now, self.costs.datagram + self.costs.signal * signals);
         };

@@ -38,3 +38,11 @@ fn a_party_that_is_away_reserves_nothing_at_its_home() {
     let failures = failures(include_str!("away-from-a-full-home.toml"));
     assert!(!failures.iter().any(|failure| failure.starts_with("ledgers")), "{failures:?}");
 }
+
+/// The link to parties that are away falls behind a deep queue, just after their edge has sent packets down it.
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_a_packet_that_is_held_up_after_the_last_edge_is_delivered_late() {
+    let report = run(include_str!("held-up-after-the-last-edge.toml"));
+    assert!(report.promises.at_most_once == Verdict::Held, "a packet was delivered late: {report}");
+}

@@ -1,0 +1,121 @@
+//! The earliest that the bytes which are read from a connection can have been due at this host.
+//!
+//! SRTP carries no send time, so what waited through a pause must not look fresh. The kernel's timestamps don't serve:
+//! TCP merges buffers and keeps the later stamp, and what a full window held back at the client arrives only after the
+//! pause. So input is dated by when its connection last had nothing waiting at either end.
+
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use crate::clock::since_boot;
+
+/// How often a thread that has connections looks at them all. Ages are too high by up to two of these.
+const HEARTBEAT: Duration = Duration::from_millis(4);
+
+/// So many bytes that have waited for so long may have had others behind them, which the client could not send.
+const BACKLOG: (usize, Duration) = (4_096, Duration::from_millis(100));
+
+/// A client that has a backlog sends whole segments, which are at least this long. A shorter one shows that it has none.
+const SEGMENT: usize = 1_100;
+
+/// A client that sends nothing so short is taken to have caught up after this long.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(2);
+
+/// A time that the connections of one thread share.
+type Shared = Mutex<Duration>;
+
+/// Finds the time before which no input has come to any of this thread's connections without waking its task.
+#[derive(Default)]
+pub(super) struct Heartbeat(Weak<Shared>);
+
+impl Heartbeat {
+    /// Its time, which advances for as long as anyone holds it.
+    fn hold(&mut self) -> Arc<Shared> {
+        self.0.upgrade().unwrap_or_else(|| {
+            let polled = Arc::new(Mutex::new(since_boot()));
+            self.0 = Arc::downgrade(&polled);
+            tokio::spawn(beat(self.0.clone()));
+            polled
+        })
+    }
+}
+
+async fn beat(polled: Weak<Shared>) {
+    loop {
+        // The runtime polls the sockets before it fires a timer, and runs its tasks in the order that they woke.
+        let before = since_boot();
+        tokio::time::sleep(HEARTBEAT).await;
+        let Some(polled) = polled.upgrade() else { return };
+        *polled.lock().expect("one thread uses it") = before;
+    }
+}
+
+/// The date of what was last read from a connection, counted from boot.
+#[derive(Clone, Default)]
+pub(crate) struct Arrival(Arc<Shared>);
+
+impl Arrival {
+    pub fn get(&self) -> Duration {
+        *self.0.lock().expect("one thread uses it")
+    }
+}
+
+/// Keeps one connection's [`Arrival`].
+pub(super) struct Dating {
+    polled: Arc<Shared>,
+    arrival: Arrival,
+    /// The bytes read since the socket was last empty.
+    run: usize,
+    /// The client may have a backlog until then.
+    behind_until: Duration,
+}
+
+impl Dating {
+    pub fn new(heartbeat: &mut Heartbeat, arrival: Arrival) -> Self {
+        Self { polled: heartbeat.hold(), arrival, run: 0, behind_until: Duration::ZERO }
+    }
+
+    /// Notes that so many `bytes` were read.
+    pub fn on_read(&mut self, bytes: usize) {
+        let polled = *self.polled.lock().expect("one thread uses it");
+        if self.run == 0 && polled >= self.behind_until {
+            *self.arrival.0.lock().expect("one thread uses it") = polled;
+            self.behind_until = Duration::ZERO;
+        }
+        self.run += bytes;
+    }
+
+    /// Notes that there was nothing to read.
+    pub fn on_empty(&mut self) {
+        let (run, now) = (std::mem::take(&mut self.run), since_boot());
+        if (1..SEGMENT).contains(&run) {
+            self.behind_until = Duration::ZERO;
+        } else if run >= BACKLOG.0 && self.behind_until.is_zero() && now > self.arrival.get() + BACKLOG.1 {
+            self.behind_until = now + LONGEST_BACKLOG;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_follows_a_backlog_is_as_old_until_the_client_sends_less_than_a_segment() {
+        let paused = since_boot() - Duration::from_secs(1);
+        let polled = Arc::new(Mutex::new(paused));
+        let mut dating = Dating {
+            polled: polled.clone(),
+            arrival: Arrival::default(),
+            run: 0,
+            behind_until: Duration::ZERO,
+        };
+        let is_old = [60_000, 1_448, 2_896, 120, 1_448, 2_896].map(|bytes| {
+            dating.on_read(bytes);
+            dating.on_empty();
+            *polled.lock().unwrap() = since_boot();
+            dating.arrival.get() == paused
+        });
+        assert_eq!(is_old, [true, true, true, true, false, false]);
+    }
+}

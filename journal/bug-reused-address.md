@@ -1,0 +1,21 @@
+# A reused address got another call's packets
+
+Status: partly mended. For the first 0.7 s no fix is possible.
+
+**How it showed.** A WebRTC party closed its tab, and a second later a party of another call had its address and port, as behind a busy NAT.
+The newcomer got 951 packets of the first call. SRTP rejected them.
+
+**Cause.** An address kept its consent for as long as its session lasted: 20 s after the party was last heard.
+
+**Fix** (`ice/src/path.rs`). An address that is sent media, and has been silent for 200 ms, is challenged every 50 ms. It is in doubt once eight of those
+go unanswered, or when a valid check of another call comes from it. Such an address gets no media unless its party has proved itself there in the last 500 ms:
+by a check, or by a packet of a stream that it has sent before. An echo is no proof, since the newcomer answers challenges too.
+
+**What it cost.** A party whose uplink is dead for over 0.7 s hears nothing either, until its next packet gets through. A muted party answers up to five challenges a second.
+Whoever can forge a party's source address can interrupt its media, if that party sends nothing for 500 ms.
+
+**What is left.** An edge can't tell a party that has left from one whose packets are delayed. So media goes on for up to 0.7 s and a round trip, and an address
+that is reused sooner gets it. If it stopped at once, every hiccup of a last mile would be a gap.
+
+**Tests** (relay stories). `media_stops_going_to_an_address_that_has_fallen_silent_until_the_party_is_back`, `media_stops_going_to_an_address_that_another_call_has_taken`,
+and `known_issue_media_goes_on_for_a_moment_to_an_address_that_its_party_has_left`.
