@@ -22,6 +22,20 @@ pub struct Version {
     pub digest: Hash,
 }
 
+impl Version {
+    /// All of it, as in a head.
+    pub fn in_full(&self) -> String {
+        format!("serial={} sha256={}", self.serial, base64(&self.digest))
+    }
+
+    /// Reads what [`Self::in_full`] wrote.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (serial, digest) = text.strip_prefix("serial=")?.split_once(" sha256=")?;
+        let digest = BASE64_URL_SAFE_NO_PAD.decode(digest).ok()?.try_into().ok()?;
+        Some(Self { serial: serial.parse().ok()?, digest })
+    }
+}
+
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} ({})", self.serial, &base64(&self.digest)[..8])
@@ -71,8 +85,7 @@ impl Head {
 
     /// What the signature covers.
     pub(crate) fn statement(&self) -> String {
-        let Self { version: Version { serial, digest }, root, depth, .. } = self;
-        format!("{PREFIX}serial={serial} sha256={} root={} depth={depth}", base64(digest), base64(root))
+        format!("{PREFIX}{} root={} depth={}", self.version.in_full(), base64(&self.root), self.depth)
     }
 
     fn parse(line: &str) -> Option<Self> {

@@ -8,6 +8,7 @@
 //! - `signed`, `pieces`: the hash tree, and the file
 //! - `replica`, `peer`, `message`: announcements, and catching up after a start
 //! - `fetch`: one download, from several neighbours at once
+//! - `vote`: how a change is confirmed
 
 mod fetch;
 mod head;
@@ -16,9 +17,11 @@ mod peer;
 mod pieces;
 mod replica;
 mod signed;
+mod vote;
 
 pub use head::{Head, Refusal, Version};
 pub use message::{Message, Stage, Status};
 pub use pieces::Hash;
 pub use replica::{Counters, Event, Replica};
 pub use signed::Signed;
+pub use vote::{Ballot, Vote, is_quorum};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Head};
+use crate::{Ballot, Hash, Head, Vote};
 
 /// A message between two replicas.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,6 +15,10 @@ pub enum Message {
     Want(Vec<Hash>),
     /// One of them. Its hash says which.
     Piece(Vec<u8>),
+    /// A ballot that is passed on for a publisher who can reach only the sender, and a number for the answer to repeat.
+    Ballot(u64, Ballot),
+    /// The answer to that.
+    Vote(u64, Vote),
 }
 
 /// Where a replica stands.
@@ -33,6 +37,6 @@ pub enum Stage {
     Starting,
     /// It has heard of a newer one. It says so, lest the rest of a site that restarted with it begin to serve.
     Behind,
-    /// It has caught up, or has stopped waiting.
+    /// It has caught up.
     Serving,
 }

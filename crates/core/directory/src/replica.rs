@@ -5,7 +5,7 @@
 //! while all agree, and whoever missed a change is told when it can be reached again.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use wire::{Bucket, Instant, PublicKey, Rate, RelayId, Span};
 use crate::fetch::Fetch;
 use crate::peer::Peer;
 use crate::pieces::MAX_PIECE;
-use crate::{Message, Signed, Stage, Status};
+use crate::{Ballot, Message, Signed, Stage, Status, Version, Vote, is_quorum};
 
 /// The rate at which a replica asks for pieces, and its burst. The largest directories take under a second.
 const FETCH_RATE: Rate = Rate::from_kbps(32_000);
@@ -34,11 +34,12 @@ const SPREAD_RATE: Rate = Rate::from_kbps(100_000);
 /// How many serving neighbours must have nothing newer. One might be stolen.
 const WITNESSES: usize = 2;
 
-/// How long a relay that has started waits for them. A fleet that restarts has none, and nor has a relay that is cut
-/// off. It covers a handshake and two announcements on the longest link, and ends before a relay could be ready.
+/// How long a relay that has started waits for them, before a quorum of answers will do. A fleet that restarts has no
+/// witnesses. It covers a handshake and two announcements on the longest link, and ends before a relay could be ready.
 const WAIT_FOR_WITNESSES: Span = Span::from_secs(2);
 
-/// How long it waits for a newer directory that it has heard of. Whoever has it may have died, or may withhold it.
+/// How long it waits for a newer directory that it has heard of, if witnesses serve without it. Whoever has it may have
+/// died, or may withhold it.
 const WAIT_FOR_DIRECTORY: Span = Span::from_secs(10);
 
 /// Something for the shell to act on.
@@ -53,6 +54,8 @@ pub enum Event {
     CaughtUp,
     /// This relay announced a directory that no publisher signed. It is said once for each.
     Forged(RelayId),
+    /// A neighbour's answer to [`Replica::pass_on`], with the number of that request.
+    Voted(u64, Vote),
 }
 
 /// Running totals.
@@ -80,6 +83,10 @@ pub struct Replica {
     status: Status,
     started: Instant,
     peers: BTreeMap<RelayId, Peer>,
+    /// The relays whose disks count. Until they are set, this one and its neighbours.
+    voters: Option<BTreeSet<RelayId>>,
+    kept: Version,
+    promised: Ballot,
     fetch: Option<Fetch>,
     fetch_pace: Bucket,
     /// The bytes in which the directory differs from the one before, which is what a neighbour is likely to fetch.
@@ -102,6 +109,9 @@ impl Replica {
             status,
             started,
             peers,
+            voters: None,
+            kept: Version::default(),
+            promised: Ballot::default(),
             fetch,
             fetch_pace,
             change,
@@ -121,9 +131,44 @@ impl Replica {
         self.counters
     }
 
-    /// Whether no neighbour has ever answered. Its directory may be too old to name any that exist.
-    pub fn is_cut_off(&self) -> bool {
-        self.peers.values().all(|peer| peer.status.is_none())
+    /// Sets the relays whose disks count, which leaves out those that are not known to have run.
+    pub fn set_voters(&mut self, voters: BTreeSet<RelayId>) {
+        self.voters = Some(voters);
+    }
+
+    /// Notes the directory that is both in force and on disk.
+    pub fn set_kept(&mut self, version: Version) {
+        self.kept = version;
+    }
+
+    /// The newest ballot that it has seen. The shell stores that, and gives it to [`Self::vote`] after a restart.
+    pub fn promised(&self) -> &Ballot {
+        &self.promised
+    }
+
+    /// Answers a ballot, unless that is forged.
+    pub fn vote(&mut self, ballot: &Ballot) -> Option<Vote> {
+        if !ballot.is_signed_by(&self.publishers) {
+            return None;
+        }
+        if ballot.version > self.promised.version {
+            self.promised = ballot.clone();
+        }
+        Some(Vote {
+            relay: self.me,
+            has_caught_up: self.status.stage == Stage::Serving,
+            held: self.held.version(),
+            kept: self.kept,
+            promised: self.promised.clone(),
+        })
+    }
+
+    /// Sends a ballot to each neighbour that has not `voted`, and returns how many those are.
+    pub fn pass_on(&mut self, number: u64, ballot: &Ballot, voted: impl Fn(RelayId) -> bool) -> usize {
+        let awaited = self.peers.iter().filter(|&(&id, peer)| peer.is_neighbour && !voted(id));
+        let awaited: Vec<_> = awaited.map(|(&id, _)| id).collect();
+        awaited.iter().for_each(|&id| self.send(id, &Message::Ballot(number, ballot.clone())));
+        awaited.len()
     }
 
     /// Sets the relays to which this one keeps trunks.
@@ -137,6 +182,9 @@ impl Replica {
 
     /// Sets the keys whose signatures are believed from now on.
     pub fn set_publishers(&mut self, publishers: Vec<PublicKey>) {
+        if !self.promised.is_signed_by(&publishers) {
+            self.promised = Ballot::default();
+        }
         self.publishers = publishers;
     }
 
@@ -156,7 +204,7 @@ impl Replica {
     pub fn handle_message(&mut self, now: Instant, from: RelayId, bytes: &[u8]) {
         let Ok(message) = wire::decode(bytes) else { return self.counters.unwanted += 1 };
         let cost = match &message {
-            Message::Announce(_) | Message::Reply(_) => STATUS_COST,
+            Message::Announce(_) | Message::Reply(_) | Message::Ballot(..) | Message::Vote(..) => STATUS_COST,
             Message::Want(names) => names.len() * MAX_PIECE,
             Message::Piece(_) => 0,
         };
@@ -179,6 +227,13 @@ impl Replica {
                 true => self.counters.fetched += 1,
                 false => self.counters.unwanted += 1,
             },
+            Message::Ballot(number, ballot) => match self.vote(&ballot) {
+                Some(vote) => self.send(from, &Message::Vote(number, vote)),
+                None => self.counters.unwanted += 1,
+            },
+            Message::Vote(number, vote) => {
+                self.events.push_back(Event::Voted(number, Vote { relay: from, ..vote }))
+            }
         }
     }
 
@@ -245,15 +300,15 @@ impl Replica {
         let held = &self.held.head;
         let newer =
             self.peers.values().filter_map(|it| it.newer_than(held.version)).max_by_key(|it| it.version);
-        let count = |is: &dyn Fn(&Peer) -> bool| self.peers.values().filter(|peer| is(peer)).count();
-        let is_witnessed =
-            count(&|peer| peer.serves(held.version)) >= WITNESSES.min(count(&|peer| peer.is_neighbour));
         let limit = self.started + if newer.is_some() { WAIT_FOR_DIRECTORY } else { WAIT_FOR_WITNESSES };
         let was_serving = self.status.stage == Stage::Serving;
         let (head, stage) = match newer {
-            _ if was_serving || now >= limit => (held, Stage::Serving),
+            _ if was_serving => (held, Stage::Serving),
+            Some(_) if now >= limit && (self.is_witnessed() || self.is_newer_lost()) => {
+                (held, Stage::Serving)
+            }
             Some(newer) => (newer, Stage::Behind),
-            None if is_witnessed => (held, Stage::Serving),
+            None if self.is_witnessed() || now >= limit && self.has_quorum() => (held, Stage::Serving),
             None => (held, Stage::Starting),
         };
         if (head, stage) != (&self.status.head, self.status.stage) {
@@ -263,7 +318,48 @@ impl Replica {
         if stage == Stage::Serving && !was_serving {
             self.events.push_back(Event::CaughtUp);
         }
-        if stage == Stage::Serving { Instant::NEVER } else { limit }
+        if stage == Stage::Serving || now >= limit { Instant::NEVER } else { limit }
+    }
+
+    /// How many relays serve with exactly the directory that is held here.
+    fn witnesses(&self) -> usize {
+        let held = self.held.version();
+        self.peers.values().filter(|peer| peer.serves(held) && peer.newer_than(held).is_none()).count()
+    }
+
+    fn is_witnessed(&self) -> bool {
+        self.witnesses() >= WITNESSES.min(self.peers.values().filter(|peer| peer.is_neighbour).count())
+    }
+
+    /// The voters among this relay and its neighbours, each with whether it has answered; and whether those are all.
+    fn near_voters(&self) -> (Vec<(RelayId, bool)>, bool) {
+        let neighbours = self.peers.iter().filter(|(_, peer)| peer.is_neighbour);
+        let near = neighbours.map(|(&id, peer)| (id, peer.status.is_some())).chain([(self.me, true)]);
+        let near: Vec<_> =
+            near.filter(|(id, _)| self.voters.as_ref().is_none_or(|it| it.contains(id))).collect();
+        let are_all = self.voters.as_ref().is_none_or(|it| it.len() == near.len());
+        (near, are_all)
+    }
+
+    /// Whether enough relays have answered, though they may be starting too. Silence is never an answer.
+    ///
+    /// In a large fleet a relay hears only some voters, most of them its siblings. It then needs half of those at other
+    /// sites too, or a witness, so that a site that is cut off does not take its own word.
+    fn has_quorum(&self) -> bool {
+        let ((near, are_all), has_witness) = (self.near_voters(), self.witnesses() > 0);
+        let answers = |of: &[(RelayId, bool)]| of.iter().filter(|(_, has_answered)| *has_answered).count();
+        let far: Vec<_> = near.iter().copied().filter(|(id, _)| id.site != self.me.site).collect();
+        self.peers.values().any(|peer| peer.status.is_some())
+            && is_quorum(answers(&near), near.len(), has_witness)
+            && (are_all || has_witness || answers(&far) * 2 >= far.len().max(1))
+    }
+
+    /// Whether every voter has answered, and none has the newer directory. It died with the only relay that had it.
+    fn is_newer_lost(&self) -> bool {
+        let (near, are_all) = self.near_voters();
+        are_all
+            && near.iter().all(|&(_, has_answered)| has_answered)
+            && self.peers.values().all(|peer| peer.offer(self.held.version()).is_none())
     }
 
     /// Sends the announcements that are due. Each replica takes its neighbours in an order of its own.

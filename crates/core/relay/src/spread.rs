@@ -2,6 +2,7 @@
 //!
 //! The shell runs the protocol (`meshline-directory`), so that no signature, hash or parse holds up a lane.
 
+use trunk::Health;
 use wire::{Instant, RelayId};
 
 use crate::Relay;
@@ -11,6 +12,11 @@ impl Relay {
     /// The relays to which this one keeps trunks.
     pub fn neighbours(&self) -> Vec<RelayId> {
         [&self.parts.neighbours.siblings[..], &self.parts.neighbours.far_gateways].concat()
+    }
+
+    /// Whether the trunk to any of them works.
+    pub fn hears_a_neighbour(&self) -> bool {
+        self.neighbours().into_iter().any(|relay| self.parts.neighbours.health(relay) < Health::Silent)
     }
 
     /// Sends `message` on the trunk to a relay, as best effort. There it becomes an [`crate::Event::Directory`].

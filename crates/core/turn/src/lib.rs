@@ -84,6 +84,7 @@ pub struct Server {
     wall_clock: WallClock,
     random: ChaCha20Rng,
     is_draining: bool,
+    is_catching_up: bool,
     counters: Counters,
     scratch: Vec<u8>,
 }
@@ -109,6 +110,7 @@ impl Server {
             wall_clock: WallClock::read(now, unix_time),
             random,
             is_draining: false,
+            is_catching_up: false,
             counters: Counters::default(),
             scratch: Vec::new(),
         }
@@ -140,6 +142,7 @@ impl Server {
         let whole = bytes.first_chunk().and_then(|&head| framed_length(head)) == Some(bytes.len());
         match whole.then(|| Message::from_bytes(bytes)) {
             Some(Ok(message)) => match message.class() {
+                MessageClass::Request if self.is_catching_up => {}
                 MessageClass::Request => self.handle_request(now, client, &message, sockets),
                 MessageClass::Indication if message.has_method(SEND) => {
                     self.handle_send(now, sent_at, client, &message, sockets);
@@ -186,6 +189,11 @@ impl Server {
     /// When [`Self::advance`] is next needed.
     pub fn deadline(&self) -> Instant {
         self.allocations.deadline().min(self.overlay.deadline())
+    }
+
+    /// Sets whether its directory may be out of date. Meanwhile it answers no request, and clients ask again.
+    pub fn set_catching_up(&mut self, is_catching_up: bool) {
+        self.is_catching_up = is_catching_up;
     }
 
     /// Makes no more allocations, so that new clients go to their next server.

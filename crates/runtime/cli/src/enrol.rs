@@ -35,7 +35,10 @@ impl Args {
             list: self.fleet.hosts,
             out: self.fleet.out,
             token,
-            publish: |signed| publish::send(signed, None).is_ok(),
+            publish: |path| {
+                let outcome = publish::publish(path, &Default::default())?;
+                Ok(outcome.inspect_err(|problem| eprintln!("{}", problem.in_full())).is_ok())
+            },
             log: |line| eprintln!("{line}"),
         };
         registrar.serve(listener)?;

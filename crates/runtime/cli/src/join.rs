@@ -36,9 +36,9 @@ impl Args {
         eprintln!("Start it with `meshline relay --config {}`.", self.out.join("relay.toml").display());
         if !is_published {
             eprintln!(
-                "No running relay has heard of it. If it is not the first, run `meshline publish` once one runs."
+                "The fleet has NOT confirmed the directory that lists it. Run `meshline publish` until that succeeds."
             );
         }
-        Ok(Exit::OK)
+        Ok(Exit::passed(is_published))
     }
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use wire::Secret;
 
-use crate::Problem;
+use crate::{Problem, document};
 
 /// 32 bytes from the operating system.
 pub fn random() -> Secret {
@@ -25,14 +25,19 @@ pub fn read(path: &Path) -> Result<Secret, Problem> {
 /// Writes a new key file that only its owner can read.
 pub fn write(path: &Path, secret: &Secret) -> Result<(), Problem> {
     let file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| writeln!(file, "{}", String::from(*secret))).map_err(|error| {
-        match error.kind() {
-            ErrorKind::AlreadyExists => Problem::new(
-                format!("{} exists already", path.display()),
-                "choose another name: a key is never replaced, since it could not be got back",
-            ),
-            _ => Problem::io("write", path, &error),
-        }
+    let fill = |mut file: fs::File| {
+        let written =
+            file.write_all(format!("{}\n", String::from(*secret)).as_bytes()).and_then(|()| file.sync_all());
+        // Half a key would stand in the way of the next attempt.
+        written.inspect_err(|_| drop(fs::remove_file(path)))?;
+        document::sync_name(path)
+    };
+    file.and_then(fill).map_err(|error| match error.kind() {
+        ErrorKind::AlreadyExists => Problem::new(
+            format!("{} exists already", path.display()),
+            "choose another name: a key is never replaced, since it could not be got back",
+        ),
+        _ => Problem::io("write", path, &error),
     })
 }
 
@@ -51,4 +56,9 @@ pub fn read_or_create(path: &Path) -> Result<Secret, Problem> {
 pub fn write_private(path: &Path, text: &str) -> Result<(), Problem> {
     let file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path);
     file.and_then(|mut file| writeln!(file, "{text}")).map_err(|error| Problem::io("write", path, &error))
+}
+
+/// The same, for a file that could not be made again. It is written whole, and synced.
+pub(crate) fn write_durably(path: &Path, text: &str) -> Result<(), Problem> {
+    document::replace(path, &format!("{text}\n"), 0o600).map_err(|error| Problem::io("write", path, &error))
 }

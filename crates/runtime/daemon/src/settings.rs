@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use directory::Signed;
-use wire::{Identity, RelayId, Secret};
+use wire::{Directory, Identity, RelayId, Secret};
 
 use crate::document::Document;
 use crate::spread::disk;
@@ -24,6 +24,8 @@ pub struct Settings {
     pub signed: Arc<Signed>,
     /// Its file, which all who fetch it over HTTP share.
     pub(crate) file: Bytes,
+    /// Whether the directory that the relay started with was on its disk, and did not come from a seed.
+    pub(crate) is_from_disk: bool,
     /// What it says.
     pub listing: Arc<Listing>,
     /// This relay's id in the directory.
@@ -46,18 +48,61 @@ pub struct Settings {
 impl Settings {
     /// Reads the configuration at `path` and all that it names.
     pub fn load(path: &Path) -> Result<Self, Problem> {
-        let document = Document::read(path)?;
-        let config = Config::parse(&document)?.anchored(path);
-        let signed = disk::read(&document, &config)?;
-        let listing = Listing::parse(&config.directory, signed.file())?;
-        Self::assemble(document, config, Arc::new(signed), Arc::new(listing))
+        Self::load_with(path, None)
     }
 
-    /// Reads the files again, except for the directory.
+    /// The same, with the directory that was `fetched` from a seed, if there is one.
+    pub(crate) fn load_with(path: &Path, fetched: Option<Signed>) -> Result<Self, Problem> {
+        let document = Document::read(path)?;
+        let config = Config::parse(&document)?.anchored(path);
+        let is_from_disk = fetched.is_none();
+        let signed = fetched.map_or_else(|| disk::read(&document, &config), Ok)?;
+        let listing = Listing::parse(&config.directory, signed.file())?;
+        Ok(Self { is_from_disk, ..Self::assemble(document, config, Arc::new(signed), Arc::new(listing))? })
+    }
+
+    /// Reads the files again, except for the directory. They must not stop fitting that.
     pub(crate) fn reread(&self) -> Result<Self, Problem> {
         let document = Document::read(&self.document.path)?;
         let config = Config::parse(&document)?.anchored(&document.path);
-        Self::assemble(document, config, self.signed.clone(), self.listing.clone())
+        let next = Self::assemble(document, config, self.signed.clone(), self.listing.clone())?;
+        self.check_fit().map_or(Ok(()), |()| next.check_fit())?;
+        Ok(next)
+    }
+
+    /// These settings with the directory of `other`, which may have changed while they were read.
+    pub(crate) fn with_directory_of(self, other: &Self) -> Self {
+        Self {
+            signed: other.signed.clone(),
+            file: other.file.clone(),
+            listing: other.listing.clone(),
+            ..self
+        }
+    }
+
+    /// These settings with all that they can take of a directory whose entry for this relay they can't: its denials and
+    /// issuers, and the other relays' entries if this one still has its place among them.
+    pub(crate) fn with_the_rest_of(&self, mut next: Listing) -> Self {
+        let directory = &mut next.directory;
+        if directory.relay_named(&self.config.name) == Some(self.id) {
+            let site = directory.sites.get_mut(&self.id.site).expect("the relay was found by name");
+            site.relays.insert(self.id.index, self.member().clone());
+        } else {
+            let Directory { denied, issuers, audience, .. } = next.directory;
+            next = Listing::clone(&self.listing);
+            next.directory = Directory { denied, issuers, audience, ..next.directory };
+        }
+        Self { listing: Arc::new(next), ..self.clone() }
+    }
+
+    /// What the directory expects of this relay that its configuration does not provide. The relay runs all the same.
+    pub(crate) fn misfit(&self) -> Option<String> {
+        let problem = self.check_fit().err()?;
+        Some(format!(
+            "directory {} is in force, but does not fit: {}",
+            self.signed.version(),
+            problem.in_full()
+        ))
     }
 
     /// These settings with another directory.
@@ -87,6 +132,7 @@ impl Settings {
             turn_keys: config.turn.as_ref().map(|turn| turn.load(&document)).transpose()?,
             id: find(&document, &config, &listing)?,
             file: signed.file().into(),
+            is_from_disk: true,
             signed,
             listing,
             config,
@@ -132,6 +178,30 @@ impl Settings {
             let remedy = "give a fixed port, with room above it for each lane";
             return Err(document.problem("listen", "the lanes can't listen here", remedy));
         }
+        if !admin.listen.ip().is_loopback() && self.admin_token.is_none() {
+            let remedy = "add a token_file (`meshline keygen --kind shared`), or listen on 127.0.0.1";
+            return Err(document.problem("admin.listen", "anyone could use the admin API here", remedy));
+        }
+        Ok(())
+    }
+
+    fn check_proxies(&self, document: &Document) -> Result<(), Problem> {
+        let mut served = BTreeSet::new();
+        if let Some(twice) = self.config.mailbox.iter().position(|proxy| !served.insert(proxy.cell)) {
+            let key = format!("mailbox.{twice}.cell");
+            return Err(document.problem(
+                &key,
+                "this cell has two stores",
+                "keep one [[mailbox]] for each cell",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Checks that the relay listens wherever the directory says, and has a store for each cell of which it is a proxy. A
+    /// store that the directory does not list yet is allowed: that is how a new cell is brought up.
+    fn check_fit(&self) -> Result<(), Problem> {
+        let (document, listen) = (&self.document, self.config.listen);
         if self.member().private.is_some_and(|ip| ip != listen.ip() && !listen.ip().is_unspecified()) {
             let what = "the directory gives this relay a `private` address, at which it would not listen";
             return Err(document.problem(
@@ -148,25 +218,7 @@ impl Settings {
             let what = "the directory gives this relay a `tcp_port`, at which it would not listen";
             return Err(document.problem("name", what, "add a [tcp] table with `listen = [\"[::]:443\"]`"));
         }
-        if !admin.listen.ip().is_loopback() && self.admin_token.is_none() {
-            let remedy = "add a token_file (`meshline keygen --kind shared`), or listen on 127.0.0.1";
-            return Err(document.problem("admin.listen", "anyone could use the admin API here", remedy));
-        }
-        Ok(())
-    }
-
-    /// Checks that the relay has exactly one store for each cell of which it is a proxy. A store that the directory
-    /// does not list yet is allowed: that is how a new cell is brought up.
-    fn check_proxies(&self, document: &Document) -> Result<(), Problem> {
-        let mut served = BTreeSet::new();
-        if let Some(twice) = self.config.mailbox.iter().position(|proxy| !served.insert(proxy.cell)) {
-            let key = format!("mailbox.{twice}.cell");
-            return Err(document.problem(
-                &key,
-                "this cell has two stores",
-                "keep one [[mailbox]] for each cell",
-            ));
-        }
+        let served: BTreeSet<_> = self.config.mailbox.iter().map(|proxy| proxy.cell).collect();
         let mut cells = self.listing.directory.cells.iter();
         match cells.find(|(id, cell)| cell.proxies.contains(&self.id) && !served.contains(id)) {
             None => Ok(()),

@@ -100,7 +100,7 @@ impl Replicas {
                     Event::Send(to, message) => self.world.relay(id).send_directory_message(now, to, message),
                     Event::CaughtUp => self.caught_up.push(id),
                     Event::Forged(by) => self.accusations.push((id, by)),
-                    Event::Fetched(_) => {}
+                    Event::Fetched(_) | Event::Voted(..) => {}
                 }
             }
         }

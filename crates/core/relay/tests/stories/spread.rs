@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use attack::{Handle, Replicas, World, directory, identity, publisher, relay, signed};
-use directory::{Head, Message, Signed, Stage, Status};
+use directory::{Ballot, Head, Message, Replica, Signed, Stage, Status};
 use wire::{RelayId, Span, VideoRate};
 
 use crate::ms;
@@ -160,4 +160,35 @@ fn two_directories_with_one_serial_end_as_one_wherever_they_start() {
         fleet.run(Span::from_secs(3));
         assert!(fleet.all_hold(rivals.iter().max_by_key(|it| it.version()).unwrap()));
     }
+}
+
+#[test]
+fn a_site_that_restarts_and_hears_only_itself_waits_however_long_that_lasts() {
+    let mut fleet = Replicas::new(World::new(directory(&[7, 2], 20.0)), &version(2), relay(1, 1));
+    let site: Vec<_> = (0..7).map(|index| relay(0, index)).collect();
+    let voters = (0..7).flat_map(|index| [0, 1, 2].map(|site| relay(site, index)));
+    let far = fleet.honest.remove(&relay(1, 0)).unwrap();
+    for &id in &site {
+        fleet.restart(id, &version(1));
+        fleet.honest.get_mut(&id).unwrap().set_voters(voters.clone().collect());
+    }
+    fleet.run(Span::from_secs(15));
+    assert_eq!(fleet.caught_up, [relay(1, 0)]);
+
+    fleet.honest.insert(relay(1, 0), far);
+    fleet.run(Span::from_secs(7));
+    assert!(fleet.all_hold(&version(2)) && fleet.caught_up.len() == 8);
+}
+
+#[test]
+fn a_directory_is_not_confirmed_by_a_relay_that_has_promised_a_newer_one_or_has_not_stored_it() {
+    let mut replica = Replica::new(attack::START, FAR, version(2), vec![publisher().signing_key()]);
+    let [second, third] = [2, 3].map(|serial| Ballot::new(version(serial).version(), &publisher()));
+    let confirms = |replica: &mut Replica| replica.vote(&second).unwrap().confirms(second.version);
+    assert!(!confirms(&mut replica));
+    replica.set_kept(second.version);
+    assert_eq!(replica.vote(&Ballot::new(third.version, &identity(THIEF))), None);
+    assert!(confirms(&mut replica));
+    assert_eq!(replica.vote(&third).unwrap().held, second.version);
+    assert!(!confirms(&mut replica));
 }

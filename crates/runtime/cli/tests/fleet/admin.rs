@@ -95,6 +95,13 @@ fn the_openapi_description_matches_the_answers() {
     let keys = |object: &Value| object.as_object().unwrap().keys().cloned().collect::<BTreeSet<_>>();
     for (path, operations) in description["paths"].as_object().unwrap() {
         let (method, operation) = operations.as_object().unwrap().iter().next().unwrap();
+        if path == "/v1/directory/vote" {
+            let publisher =
+                wire::Identity::new(&daemon::secrets::read(&fleet.shared("publisher.key")).unwrap());
+            let ballot = directory::Ballot::new(Default::default(), &publisher);
+            assert_eq!(Client::new(&url, None).vote(&ballot, true).unwrap().len(), 2);
+            continue;
+        }
         let answer =
             fetch(&method.to_uppercase(), &format!("{url}{}?to=paris", path.replace("{call}", &call.call)));
         let schema = &operation["responses"]["200"]["content"]["application/json"]["schema"];

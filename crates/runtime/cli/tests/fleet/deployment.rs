@@ -23,6 +23,8 @@ pub struct Deployment {
     relays: BTreeMap<String, Child>,
     /// The folders of the relays that do not run from those that `meshline fleet` wrote.
     homes: BTreeMap<String, PathBuf>,
+    /// A library that its commands and relays load first.
+    preload: Option<PathBuf>,
 }
 
 /// An address that no other test has: loopback has 16 million.
@@ -47,12 +49,57 @@ pub fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
 
 impl Deployment {
     pub fn empty() -> Self {
-        Self { folder: TempDir::new().unwrap(), relays: BTreeMap::new(), homes: BTreeMap::new() }
+        Self {
+            folder: TempDir::new().unwrap(),
+            relays: BTreeMap::new(),
+            homes: BTreeMap::new(),
+            preload: None,
+        }
     }
 
     /// Gives a relay a folder of its own, apart from the operator's.
     pub fn move_home(&mut self, relay: &str) -> PathBuf {
         self.homes.entry(relay.into()).or_insert(self.folder.path().join("homes").join(relay)).clone()
+    }
+
+    /// Has every process that starts from now on use the functions in this C `source`, in place of the C library's.
+    pub fn preload(&mut self, source: &str) {
+        let [file, library] = ["preload.c", "preload.so"].map(|name| self.folder.path().join(name));
+        fs::write(&file, source).unwrap();
+        succeed(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &file]));
+        self.preload = Some(library);
+    }
+
+    /// Copies each relay's folder to a home of its own, where the operator's commands can't reach.
+    pub fn leave_home(&mut self) {
+        for name in self.names() {
+            let (from, to) = (self.file(&name, ""), self.move_home(&name));
+            fs::create_dir_all(&to).unwrap();
+            if from != to {
+                succeed(Command::new("cp").arg("-rT").args([from, to]));
+            }
+        }
+    }
+
+    /// The credentials of a new call within `relay`'s site, in which party A is `user` and knows only that edge.
+    pub fn mint_at(&self, relay: &str, user: &str) -> [Credential; 2] {
+        let site = relay.split_once('/').unwrap().0;
+        self.run(&format!("mint --from {site} --to {site} --users {user} bob a.json b.json"));
+        let mut credentials = self.credentials();
+        credentials[0].edges.retain(|edge| edge.name == relay);
+        credentials
+    }
+
+    /// Whether `relay` admits a call of `user`, rather than refusing it as denied.
+    pub fn admits(&self, relay: &str, user: &str) -> bool {
+        let [a, _b] =
+            self.mint_at(relay, user).map(|it| sdk::Call::join(&it, sdk::Config::default()).unwrap());
+        let verdict = |event| match event {
+            sdk::Event::Admitted(_) => Some(true),
+            sdk::Event::Refused(refusal) if refusal.reason == sdk::Reason::Denied => Some(false),
+            _ => None,
+        };
+        std::iter::from_fn(|| a.next_event(Some(PATIENCE))).find_map(verdict).expect("the relay answers")
     }
 
     /// Writes the files for a relay at each of `sites`, and starts nothing.
@@ -187,6 +234,7 @@ impl Deployment {
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_meshline"));
         command.args(arguments.split_whitespace()).current_dir(&self.folder).env_remove("MESHLINE_LOG");
+        command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
         command
     }
 }

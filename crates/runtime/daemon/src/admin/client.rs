@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use directory::Version;
+use directory::{Ballot, Version, Vote};
 use relay::{CallRecord, CallStatus, Hop, Sighting};
 use serde::de::DeserializeOwned;
 use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body, RequestBuilder};
 
-use super::{Bulletin, Report, RouteReport, census, publication};
+use super::{Bulletin, Report, RouteReport, census, publication, voting};
 use crate::Problem;
 
 /// Default request timeout: a few RTTs to the far side of the world.
@@ -103,6 +103,19 @@ impl Client {
                 body.read_to_string().map(Some).map_err(|error| self.unanswered(&error))
             }
         }
+    }
+
+    /// The file of the newest directory that the relay has, even if that is not in force.
+    pub(crate) fn newest_directory(&self) -> Result<String, Problem> {
+        let body = self.accepted(self.get("/v1/directory/newest").call())?.into_with_config();
+        body.limit(publication::MOST_BYTES as u64).read_to_string().map_err(|error| self.unanswered(&error))
+    }
+
+    /// The relay's answer to a `ballot`, and its neighbours' if it is to `gather` them.
+    pub fn vote(&self, ballot: &Ballot, gather: bool) -> Result<Vec<Vote>, Problem> {
+        let url = format!("{}/v1/directory/vote?{}", self.url, if gather { voting::GATHER } else { "" });
+        let body = serde_json::to_string(ballot).expect("it is plain data");
+        self.read(self.dress(self.agent.post(url)).content_type("application/json").send(body))
     }
 
     /// Gives the relay a directory to spread. The outer error is that it gave no verdict, and the inner its refusal.

@@ -63,17 +63,10 @@ impl Console {
         relays: Vec<RelayId>,
         question: impl Fn(&Client) -> T + Sync,
     ) -> BTreeMap<RelayId, T> {
-        let (threads, waiting) = (relays.len().min(AT_ONCE), Mutex::new(relays));
-        let next = || waiting.lock().ok()?.pop();
-        let work = || -> Vec<_> {
-            std::iter::from_fn(next)
-                .filter_map(|relay| Some((relay, question(&self.client(relay)?))))
-                .collect()
-        };
-        thread::scope(|scope| {
-            let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-            threads.into_iter().flat_map(|thread| thread.join().expect("questions don't panic")).collect()
-        })
+        in_parallel(relays, |relay| Some((relay, question(&self.client(relay)?))))
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// The fullest record of an ended call that any relay at `sites` keeps, or at any site if `sites` is empty.
@@ -94,4 +87,15 @@ impl Console {
         let clients = directory.relays_at(site).filter_map(|relay| self.client(relay));
         clients.fold(unlisted, |answer, client| answer.or_else(|_| question(&client)))
     }
+}
+
+/// Makes a `request` for each of `targets`, many at once. The answers are in no order.
+pub(crate) fn in_parallel<T: Send, A: Send>(targets: Vec<T>, request: impl Fn(T) -> A + Sync) -> Vec<A> {
+    let (threads, waiting) = (targets.len().min(AT_ONCE), Mutex::new(targets));
+    let next = || waiting.lock().ok()?.pop();
+    let work = || -> Vec<_> { std::iter::from_fn(next).map(&request).collect() };
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("requests don't panic")).collect()
+    })
 }

@@ -9,9 +9,11 @@ mod metrics;
 mod publication;
 mod report;
 mod server;
+mod voting;
 
 pub use client::Client;
 pub use console::Console;
+pub(crate) use console::in_parallel;
 pub use guard::{is_loopback, token_of};
 pub(crate) use listener::serve;
 pub use report::*;

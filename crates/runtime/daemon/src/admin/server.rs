@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use axum::extract::{Path, Query, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::middleware;
 use axum::response::IntoResponse;
@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use wire::{CallId, SiteId};
 
 use super::guard::guard;
-use super::{Bulletin, Report, RouteReport, census, metrics, publication, report};
+use super::{Bulletin, Report, RouteReport, census, metrics, publication, report, voting};
 use crate::node::Node;
 
 /// Timeout for a query to a lane. Peers have already declared a lane down if it is this slow.
@@ -51,6 +51,8 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .layer(middleware::from_fn_with_state(node.clone(), guard))
         // The directory is signed and holds no secret, and a backend that fetches it should not hold a token.
         .route("/v1/directory", get(publication::serve).put(publication::accept))
+        .route("/v1/directory/newest", get(voting::newest))
+        .route("/v1/directory/vote", post(voting::vote).layer(DefaultBodyLimit::max(voting::MOST_BYTES)))
         // These two need no token: they reveal nothing, and load balancers send none.
         .route("/healthz", get(health))
         .route("/readyz", get(readiness))

@@ -1,7 +1,6 @@
 //! Generates mailbox cells. Three hosts that are marked `store=CELL` make one etcd cell.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -95,7 +94,7 @@ impl NewCell<'_> {
             config.tls = self.authority.as_ref().map(certify).transpose()?;
             let (path, text) =
                 (folder.join("store.toml"), toml::to_string(&config).expect("it is plain data"));
-            fs::write(&path, text).map_err(|error| Problem::io("write", &path, &error))?;
+            crate::document::write_text(&path, &text)?;
             Ok(Placed { name, address, folder, is_new: true })
         };
         self.authority.iter().try_for_each(|authority| authority.save(out))?;

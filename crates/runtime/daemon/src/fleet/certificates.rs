@@ -30,8 +30,8 @@ impl Authority {
     /// Saves the authority's key in `out`, so that the operator can certify more hosts. No host needs this key.
     pub fn save(&self, out: &Path) -> Result<(), Problem> {
         let path = out.join(self.files().ca);
-        secrets::write_private(&path.with_extension("key"), &self.issuer.key().serialize_pem())?;
-        secrets::write_private(&path, &self.issuer.pem())
+        secrets::write_durably(&path.with_extension("key"), &self.issuer.key().serialize_pem())?;
+        secrets::write_durably(&path, &self.issuer.pem())
     }
 
     /// Certifies the store node at `ip`. Loopback is named too, since etcd and local tools connect there.
@@ -54,9 +54,9 @@ impl Authority {
     fn issue(&self, params: &CertificateParams, folder: &Path) -> Result<Tls, Problem> {
         let (key, files) = (KeyPair::generate().map_err(failed)?, self.files());
         let certificate = params.signed_by(&key, &self.issuer).map_err(failed)?;
-        secrets::write_private(&folder.join(&files.ca), &self.issuer.pem())?;
-        secrets::write_private(&folder.join(&files.cert), &certificate.pem())?;
-        secrets::write_private(&folder.join(&files.key), &key.serialize_pem())?;
+        secrets::write_durably(&folder.join(&files.ca), &self.issuer.pem())?;
+        secrets::write_durably(&folder.join(&files.cert), &certificate.pem())?;
+        secrets::write_durably(&folder.join(&files.key), &key.serialize_pem())?;
         Ok(files)
     }
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use directory::Signed;
+use directory::{Ballot, Signed};
 
 use crate::config::DIRECTORY_FILE;
 use crate::document::{self, Document};
@@ -34,4 +34,15 @@ pub fn read(document: &Document, config: &Config) -> Result<Signed, Problem> {
 /// Replaces the copy that the relay keeps.
 pub fn write(config: &Config, file: &str) -> Result<(), Problem> {
     document::write_text(&config.directory, file)
+}
+
+/// The last ballot that the relay promised. Its signature is yet to be checked.
+pub fn read_promise(config: &Config) -> Option<Ballot> {
+    serde_json::from_slice(&fs::read(config.directory.with_added_extension("promise")).ok()?).ok()
+}
+
+/// Replaces it.
+pub fn write_promise(config: &Config, ballot: &Ballot) -> Result<(), Problem> {
+    let text = serde_json::to_string(ballot).expect("it is plain data");
+    document::write_text(&config.directory.with_added_extension("promise"), &text)
 }

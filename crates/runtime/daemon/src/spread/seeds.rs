@@ -17,28 +17,36 @@ use crate::{Config, Listing};
 /// How long a seed has to send the whole directory.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// How often a relay that no neighbour has answered asks its seeds.
+/// How often a relay that may be out of date asks its seeds.
 const ASK_EVERY: Duration = Duration::from_secs(2);
 
-/// For a relay that can't start: stores a newer directory from its seeds, and says whether there was one.
-pub fn restore(path: &Path) -> bool {
-    let Ok(document) = Document::read(path) else { return false };
-    let Ok(config) = Config::parse(&document).map(|config| config.anchored(path)) else { return false };
-    let known = disk::read(&document, &config).map(|signed| signed.version()).unwrap_or_default();
-    newest(&config, known).map(|signed| signed.file()).is_some_and(|file| {
-        Listing::parse("directory", file.clone()).is_ok() && disk::write(&config, &file).is_ok()
-    })
+/// For a relay that can't start: a newer directory from its seeds. It is not stored yet, since the disk may be full.
+pub fn restore(path: &Path) -> Option<Signed> {
+    let document = Document::read(path).ok()?;
+    let config = Config::parse(&document).ok()?.anchored(path);
+    newest(&config, disk::read(&document, &config).map(|signed| signed.version()).unwrap_or_default())
 }
 
-/// Asks the seeds for as long as no neighbour has answered.
+/// Asks the seeds until the relay has caught up, and whenever no neighbour could tell it of a newer directory.
 pub(crate) async fn consult(node: Arc<Node>) {
-    sleep(ASK_EVERY).await;
-    while node.spread.state().replica.is_cut_off() {
+    loop {
+        sleep(ASK_EVERY).await;
+        let hears_one = node.lanes.first().ask(|lane, _| lane.relay.hears_a_neighbour());
+        if node.spread.is_serving() && hears_one.await == Some(true) {
+            continue;
+        }
         let (settings, known) = (node.settings(), node.spread.held().version());
-        if let Ok(Some(signed)) = off_thread(move || Ok(newest(&settings.config, known))).await {
+        // A new relay, whose own directory is yet to be published, waits for one that lists it.
+        let is_wanted = move |signed: &Signed, name: &str| {
+            known.serial > 0
+                || Listing::parse("directory", signed.file())
+                    .is_ok_and(|it| it.directory.relay_named(name).is_some())
+        };
+        let ask =
+            move || Ok(newest(&settings.config, known).filter(|it| is_wanted(it, &settings.config.name)));
+        if let Ok(Some(signed)) = off_thread(ask).await {
             node.spread.hold(signed);
         }
-        sleep(ASK_EVERY).await;
     }
 }
 

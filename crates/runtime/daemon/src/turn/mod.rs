@@ -100,7 +100,9 @@ impl Turn {
             let (advertised, queues) = (settings.member().address.ip(), Queues::new(queue, &of_lanes));
             let sockets = Sockets::bind(config.listen, advertised, queues, workers.clone(), number)?;
             let plan = plan(settings, config, keys);
-            let server = Server::new(clock.now(), clock.unix().as_secs(), plan, commons.clone(), random());
+            let mut server =
+                Server::new(clock.now(), clock.unix().as_secs(), plan, commons.clone(), random());
+            server.set_catching_up(true);
             Worker::start(server, sockets, clock, workers[usize::from(number)].bell.clone(), orders)?;
         }
         Ok(Some(Self { workers, tls, service }))
@@ -115,6 +117,12 @@ impl Turn {
             let plan = plan.clone();
             worker.tell(|worker, _| worker.server.follow(plan)).await;
         }
+    }
+
+    /// Begins to answer clients, once the relay's directory is known to be current.
+    pub async fn open(&self) {
+        join_all(self.workers.iter().map(|it| it.tell(|worker, _| worker.server.set_catching_up(false))))
+            .await;
     }
 
     /// Refuses new allocations, and returns when the existing ones have ended.

@@ -86,7 +86,7 @@ pub fn join(input: &[u8]) {
     let keys = [identity(relay(0, 0)).exchange_key(); 2].map(String::from).join(",");
     std::fs::write(&list, format!("192.0.2.1 london keys={keys} # the first\n")).expect("it has room");
     let options = fleet::Options::default();
-    let registrar = Registrar { list, out, options, token, publish: |_| true, log: |_| {} };
+    let registrar = Registrar { list, out, options, token, publish: |_| Ok(true), log: |_| {} };
     assert_eq!(registrar.answer(input), None);
     if registrar.answer(&seal(&token, &[], input.to_vec())).is_some() {
         let placed =

@@ -80,7 +80,7 @@ impl Spread {
                     self.applied_at = now + APPLYING;
                 }
                 Event::CaughtUp => self.has_caught_up = true,
-                Event::Forged(_) => unreachable!("nobody forges"),
+                Event::Forged(_) | Event::Voted(..) => unreachable!("nobody forges, or asks for votes"),
             }
         }
         if self.has_caught_up && self.applied_at == Instant::NEVER {

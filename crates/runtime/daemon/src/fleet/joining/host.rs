@@ -8,7 +8,7 @@ use wire::{Identity, Secret};
 
 use super::message::{Answer, Application, open, seal};
 use crate::fleet::{hosts, make_folder};
-use crate::{Problem, secrets};
+use crate::{Problem, document, secrets};
 
 /// The registrar takes one host at a time, so a host may wait for many others.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -17,7 +17,7 @@ const TIMEOUT: Duration = Duration::from_secs(300);
 const MOST_BYTES: u64 = 64 << 20;
 
 /// Joins the fleet of the registrar at `url`, as the host that `line` describes, and writes the relay's files to `out`.
-/// Returns its name, and whether a running relay took the directory that lists it.
+/// Returns its name, and whether the fleet has confirmed the directory that lists it.
 ///
 /// A key that is in `out` already is kept, so a join that failed can be repeated.
 pub fn join(
@@ -49,7 +49,8 @@ pub fn join(
             for (file, text) in
                 files.iter().filter_map(|(file, text)| Some((Path::new(file).file_name()?, text)))
             {
-                secrets::write_private(&out.join(file), text.strip_suffix('\n').unwrap_or(text))?;
+                let path = out.join(file);
+                document::replace(&path, text, 0o600).map_err(|error| Problem::io("write", &path, &error))?;
             }
             Ok((name, is_published))
         }

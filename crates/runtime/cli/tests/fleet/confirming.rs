@@ -1,0 +1,210 @@
+//! A change to the directory that a command has confirmed is in force, and is never lost.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::{Command, Stdio};
+
+use daemon::Listing;
+use daemon::admin::Client;
+use nix::sys::signal::Signal::SIGKILL;
+use wire::UserId;
+
+use crate::deployment::{Deployment, eventually, ipv4, succeed};
+
+fn start(sites: &[&str]) -> Deployment {
+    let mut fleet = Deployment::plan(sites, ipv4, "");
+    fleet.leave_home();
+    fleet.start();
+    fleet
+}
+
+fn in_force(fleet: &Deployment, relay: &str) -> String {
+    fleet.admin(relay).directory(Default::default()).unwrap().unwrap()
+}
+
+fn denies(file: String, user: &str) -> bool {
+    Listing::parse("directory", file).unwrap().directory.denied.users.contains(&UserId::named(user))
+}
+
+fn copy_the_folder(fleet: &Deployment, to: &str) {
+    succeed(Command::new("cp").args(["-rT", "fleet", to]).current_dir(&fleet.folder));
+}
+
+fn edit_hosts(fleet: &Deployment, edit: impl FnOnce(String) -> String) {
+    let hosts = fleet.folder.path().join("hosts");
+    fs::write(&hosts, edit(fs::read_to_string(&hosts).unwrap())).unwrap();
+}
+
+fn shows(fleet: &Deployment, problem: &str) {
+    eventually(problem, || String::from_utf8(fleet.attempt("status").stdout).unwrap().contains(problem));
+}
+
+#[test]
+fn an_old_folder_undoes_no_denial_and_lists_no_stolen_relay_again() {
+    let fleet = start(&["london", "paris", "rome"]);
+    copy_the_folder(&fleet, "old");
+    let all = fs::read_to_string(fleet.folder.path().join("hosts")).unwrap();
+    edit_hosts(&fleet, |hosts| hosts.lines().take(2).map(|line| format!("{line}\n")).collect());
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+    fleet.run("deny --user eve --wait");
+
+    // However often the old folder is used, it does not catch up.
+    for more in ["madrid", "dublin", "oslo"] {
+        edit_hosts(&fleet, |_| format!("{all}{} {more}\n", ipv4()));
+        fleet.run("fleet hosts --out old");
+        assert!(!fleet.attempt("publish --directory old/directory.toml").status.success());
+    }
+    // A denial needs nothing from it but the key.
+    fleet.run("deny --user mallory --directory old/directory.toml");
+    assert!(!fleet.attempt("publish --directory old/directory.toml").status.success());
+    for relay in ["london/0", "paris/0"] {
+        assert!(!in_force(&fleet, relay).contains("name = \"rome\""));
+        assert_eq!(["eve", "mallory", "ada"].map(|user| fleet.admits(relay, user)), [false, false, true]);
+    }
+}
+
+#[test]
+fn of_denials_made_together_each_that_is_confirmed_takes_effect() {
+    let fleet = start(&["london", "london", "paris", "paris"]);
+    let mut confirmed = BTreeSet::new();
+    for round in 0..4 {
+        fs::write(fleet.shared("directory.toml"), in_force(&fleet, "london/0")).unwrap();
+        copy_the_folder(&fleet, "other");
+        let operators = [("fleet", "london/0"), ("fleet", "london/0"), ("other", "paris/1")].iter().zip(0..);
+        let deny = |(&(folder, relay), number)| {
+            let (user, url) = (format!("eve-{round}-{number}"), fleet.url(relay));
+            let arguments = format!("deny --user {user} --directory {folder}/directory.toml --to {url}");
+            (user, fleet.command(&arguments).stdout(Stdio::null()).spawn().unwrap())
+        };
+        let (running, before): (Vec<_>, _) = (operators.map(deny).collect(), confirmed.len());
+        confirmed.extend(
+            running.into_iter().filter_map(|(user, mut it)| it.wait().unwrap().success().then_some(user)),
+        );
+        assert!(confirmed.len() > before, "all three were refused");
+        eventually("the relays agree", || {
+            fleet.names().iter().all(|it| in_force(&fleet, it) == in_force(&fleet, "paris/0"))
+        });
+        for user in &confirmed {
+            assert!(denies(in_force(&fleet, "paris/0"), user), "the confirmed denial of {user} is lost");
+        }
+    }
+}
+
+#[test]
+fn a_denial_is_in_force_whatever_the_disks_do_but_is_confirmed_only_from_most_of_them() {
+    let mut fleet = start(&["london", "paris", "rome"]);
+    let draft = |fleet: &Deployment, relay| fleet.file(relay, "directory.toml.new");
+    // One disk hangs, and one refuses.
+    succeed(Command::new("mkfifo").arg(draft(&fleet, "paris/0")));
+    fs::create_dir(draft(&fleet, "rome/0")).unwrap();
+    assert!(!fleet.attempt("deny --user eve").status.success(), "one disk confirmed it");
+    assert!(fleet.names().iter().all(|relay| !fleet.admits(relay, "eve")));
+    shows(&fleet, "the disk does not answer");
+    shows(&fleet, "not on disk: cannot write");
+
+    fs::remove_dir(draft(&fleet, "rome/0")).unwrap();
+    fleet.run("deny --user mallory");
+    fleet.stop("london/0", SIGKILL);
+    assert!(denies(fs::read_to_string(fleet.file("rome/0", "directory.toml")).unwrap(), "mallory"));
+    eventually("it is in force", || denies(in_force(&fleet, "paris/0"), "mallory"));
+    assert_eq!(["mallory", "ada"].map(|user| fleet.admits("paris/0", user)), [false, true]);
+}
+
+#[test]
+fn a_relay_that_is_alone_confirms_nothing_until_the_operator_overrules_the_rest() {
+    let mut fleet = start(&["london", "paris", "rome"]);
+    fleet.stop("paris/0", SIGKILL);
+    fleet.stop("rome/0", SIGKILL);
+    assert!(!fleet.attempt("deny --user eve").status.success(), "one of three confirmed it");
+    fleet.run("deny --user eve --serial 7");
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
+}
+
+#[test]
+fn one_tunnel_is_enough_to_hear_from_the_other_disks() {
+    let mut fleet = start(&["london", "paris", "rome"]);
+    let (mut listing, rome) = (fleet.listing(), fleet.file("rome/0", "directory.toml"));
+    let tunnel = std::mem::take(&mut listing.admin).into_values().next().unwrap();
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    fleet.run(&format!("publish --to {tunnel}"));
+    fleet.stop("paris/0", SIGKILL);
+
+    fleet.run(&format!("deny --user eve --to {tunnel}"));
+    assert!(denies(fs::read_to_string(rome).unwrap(), "eve"));
+    fleet.stop("rome/0", SIGKILL);
+    assert!(!fleet.attempt(&format!("deny --user mallory --to {tunnel}")).status.success());
+    assert!(Client::new(&tunnel, None).is_ready());
+}
+
+#[test]
+fn relays_that_have_never_run_hold_up_neither_a_change_nor_a_restart_of_the_fleet() {
+    let mut fleet = start(&["london", "paris"]);
+    edit_hosts(&fleet, |hosts| (0..3).fold(hosts, |hosts, _| format!("{hosts}{} rome\n", ipv4())));
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+    fleet.run("deny --user eve");
+
+    let running = ["london/0", "paris/0"];
+    running.iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
+    running.iter().for_each(|relay| fleet.spawn(relay));
+    eventually("they are ready", || running.iter().all(|relay| fleet.admin(relay).is_ready()));
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("paris/0", user)), [false, true]);
+}
+
+#[test]
+fn a_setting_that_does_not_fit_stops_neither_a_denial_nor_a_restart() {
+    let mut fleet = start(&["london", "paris", "rome"]);
+    edit_hosts(&fleet, |hosts| hosts.replace("paris", "paris tcp=7443"));
+    fleet.run("fleet hosts");
+    fleet.run("deny --user eve --wait");
+    assert!(!in_force(&fleet, "paris/0").contains("tcp_port"), "a denial published an edit that was to wait");
+
+    // Paris has no [tcp] table, and Rome needs a restart.
+    edit_hosts(&fleet, |hosts| hosts.replace("rome", "rome lanes=2"));
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+    fleet.run("deny --user mallory");
+    assert!(!fleet.admits("paris/0", "mallory"));
+    shows(&fleet, "`tcp_port`");
+    shows(&fleet, "`lanes` can't change");
+
+    fleet.stop("paris/0", SIGKILL);
+    fleet.stop("rome/0", SIGKILL);
+    fleet.start();
+    assert_eq!(["eve", "mallory", "ada"].map(|user| fleet.admits("paris/0", user)), [false, false, true]);
+}
+
+/// Notes the name of each file that is synced.
+const NOTE_SYNCS: &str = r#"
+#include <limits.h>
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+    char link[32], path[PATH_MAX] = {0};
+    sprintf(link, "/proc/self/fd/%d", file);
+    FILE *notes = fopen("synced", "a");
+    if (readlink(link, path, PATH_MAX - 1) > 0) fprintf(notes, "%s\n", path);
+    fclose(notes);
+    return syscall(SYS_fsync, file);
+}
+"#;
+
+#[test]
+fn keys_and_directories_are_synced_with_their_folders() {
+    let mut fleet = Deployment::empty();
+    fleet.preload(NOTE_SYNCS);
+    let (root, hosts) = (fleet.folder.path().to_owned(), format!("{} london\n", ipv4()));
+    let were_synced = |files: &[&str]| {
+        let synced = fs::read_to_string(root.join("synced")).unwrap_or_default();
+        files.iter().for_each(|it| assert!(synced.lines().any(|line| line.ends_with(it)), "{it}:\n{synced}"));
+        fs::remove_file(root.join("synced")).unwrap();
+    };
+    fs::write(root.join("hosts"), hosts).unwrap();
+    fleet.run("fleet hosts");
+    were_synced(&["/publisher.key", "/issuer.key", "/fleet", "/london-0/relay.key", "/london-0"]);
+    fleet.start();
+    fleet.run("deny --user eve");
+    were_synced(&["/fleet/directory.toml.new", "/fleet", "/london-0/directory.toml.new", "/london-0"]);
+}

@@ -1,0 +1,98 @@
+//! A relay that starts serves nobody, on any port, until it knows that its directory is current.
+
+use std::fs;
+use std::net::{TcpStream, UdpSocket};
+use std::thread::sleep;
+use std::time::Duration;
+
+use daemon::secrets;
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
+use tungstenite::Message;
+use wire::{Credential, Identity};
+
+use crate::deployment::{Deployment, PATIENCE, eventually, ipv4};
+
+/// Twice the time after which a relay is content with a quorum.
+const LONG_ENOUGH: Duration = Duration::from_secs(4);
+
+/// Whether the TURN server of the credential's edge answers an Allocate request at all.
+fn turn_answers(credential: &Credential) -> bool {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
+    let allocate = [&[0, 3, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[7; 12]].concat();
+    socket.send_to(&allocate, (credential.edges[0].address.ip(), 3478)).unwrap();
+    socket.recv(&mut [0; 512]).is_ok()
+}
+
+fn page_is_served(credential: &Credential) -> bool {
+    let tcp = TcpStream::connect((credential.edges[0].address.ip(), 7443)).unwrap();
+    tcp.set_read_timeout(Some(PATIENCE)).unwrap();
+    let (mut socket, _) = tungstenite::client("ws://relay.example", tcp).unwrap();
+    socket.send(Message::text(&credential.token)).unwrap();
+    socket.send(Message::text(r#"{"type": "status", "stand_by": false}"#)).ok();
+    socket.read().is_ok_and(|answer| answer.is_text())
+}
+
+#[test]
+fn a_site_that_returns_to_silence_serves_nobody_on_any_port_until_it_is_answered() {
+    let mut fleet =
+        Deployment::plan(&["london tcp=7443", "london", "paris", "paris", "paris"], ipv4, "--turn");
+    let (london, paris) = (["london/0", "london/1"], ["paris/0", "paris/1", "paris/2"]);
+    fleet.start();
+    london.iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
+    fleet.run("deny --user eve");
+    paris.iter().for_each(|relay| fleet.signal(relay, SIGSTOP));
+    london.iter().for_each(|relay| fleet.spawn(relay));
+    eventually("it runs", || fleet.admin("london/0").status().is_ok());
+
+    let [eve, _] = fleet.mint_at("london/0", "eve");
+    let _caller = sdk::Call::join(&eve, sdk::Config::default()).unwrap();
+    sleep(LONG_ENOUGH);
+    let status = fleet.report("london/0").status;
+    let served = (status.callers + status.standbys, status.ready, turn_answers(&eve), page_is_served(&eve));
+    assert_eq!(served, (0, false, false, false));
+
+    paris.iter().for_each(|relay| fleet.signal(relay, SIGCONT));
+    fleet.wait_until_ready();
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
+    let [ada, _] = fleet.mint_at("london/0", "ada");
+    assert!(page_is_served(&ada) && !page_is_served(&eve));
+    eventually("TURN answers", || turn_answers(&ada));
+}
+
+#[test]
+fn a_relay_that_missed_a_new_publishers_key_serves_nobody_until_it_is_given_it() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
+    let (key, others) = (fleet.shared("publisher.key"), ["london/0", "paris/0"]);
+    fs::remove_file(&key).unwrap();
+    let next = Identity::new(&secrets::create(&key).unwrap()).signing_key();
+    for relay in others {
+        fleet.configure(relay, |config| config.publishers.push(next));
+        fleet.spawn(relay);
+    }
+    eventually("two of three come up", || others.iter().all(|relay| fleet.admin(relay).is_ready()));
+    fleet.run("deny --user eve");
+
+    fleet.spawn("rome/0");
+    eventually("it runs", || fleet.admin("rome/0").status().is_ok());
+    let _caller = sdk::Call::join(&fleet.mint_at("rome/0", "eve")[0], sdk::Config::default()).unwrap();
+    sleep(LONG_ENOUGH);
+    let status = fleet.report("rome/0").status;
+    assert_eq!((status.callers + status.standbys, status.ready), (0, false));
+
+    fleet.configure("rome/0", |config| config.publishers.push(next));
+    fleet.wait_until_ready();
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("rome/0", user)), [false, true]);
+}
+
+#[test]
+fn a_relay_that_has_no_copy_and_can_store_none_runs_with_that_of_its_seeds() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+    fleet.start();
+    fleet.stop("paris/0", SIGKILL);
+    fs::remove_file(fleet.file("paris/0", "directory.toml")).unwrap();
+    fs::create_dir(fleet.file("paris/0", "directory.toml.new")).unwrap();
+    fleet.start();
+    assert!(fleet.admits("paris/0", "ada"));
+    assert!(fleet.report("paris/0").directory.problem.unwrap().contains("not on disk"));
+}

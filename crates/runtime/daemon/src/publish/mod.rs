@@ -1,0 +1,103 @@
+//! The operator's side of the signed directory: signing the file, and having the fleet confirm it.
+//!
+//! The head of the operator's file names the last directory that was published from it, whatever has been edited since.
+//! So a fleet that has a newer one has a change that this file lacks.
+//!
+//! - `proposal`: one attempt to replace the fleet's directory
+//! - `voting`: asking the relays
+//! - `preamble`: what a directory says of the one before it, and of who votes
+
+pub(crate) mod preamble;
+mod proposal;
+mod voting;
+
+use std::fs::File;
+use std::path::Path;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use directory::{Head, Signed, Version};
+use wire::{Directory, Identity};
+
+use self::proposal::{Attempt, Proposal};
+use crate::document::{self, Document};
+use crate::{Listing, Problem, secrets};
+
+/// The publisher's key, beside the directory.
+pub const KEY_FILE: &str = "publisher.key";
+
+/// How long it goes on trying, and how long it then waits for confirmation.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// What to publish, and how.
+#[derive(Default)]
+pub struct Change<'a> {
+    /// An edit to make in the fleet's directory. Without one, the operator's file replaces that.
+    pub amendment: Option<&'a dyn Fn(&mut Directory)>,
+    /// The admin URLs of the relays to give it to. By default, the first in the directory that answers.
+    pub to: Vec<String>,
+    /// A serial with which to overrule a newer directory, and voters that do not answer.
+    pub serial: Option<u64>,
+}
+
+/// A directory that the fleet has confirmed.
+pub struct Confirmed {
+    /// Its version.
+    pub version: Version,
+    /// The relay that was given it.
+    pub url: String,
+    /// How many voters had it in force and on disk.
+    pub disks: usize,
+    /// How many voters there are.
+    pub voters: usize,
+}
+
+/// Keeps other commands out of the folder of the directory at `path`, until the result is dropped.
+pub fn lock(path: &Path) -> Result<File, Problem> {
+    let folder = document::folder_of(path);
+    File::open(folder)
+        .and_then(|it| it.lock().map(|()| it))
+        .map_err(|error| Problem::io("lock", folder, &error))
+}
+
+/// Publishes a `change` from the directory at `path`, whose [`lock`] must be held.
+///
+/// The outer error is a refusal, which trying again would not change. The inner one is that too few relays confirmed it;
+/// it may be in force all the same.
+pub fn publish(path: &Path, change: &Change) -> Result<Result<Confirmed, Problem>, Problem> {
+    let began = Instant::now();
+    loop {
+        match Proposal::new(path, change, began.elapsed())?.attempt()? {
+            Attempt::Confirmed(confirmed) => return Ok(Ok(confirmed)),
+            Attempt::Again(_) if began.elapsed() < PATIENCE => {}
+            Attempt::Again(problem) | Attempt::Failed(problem) => return Ok(Err(problem)),
+        }
+        // Two publishers that were in each other's way must not try again together.
+        sleep(Duration::from_millis(50 + u64::from(secrets::random().0[0])));
+    }
+}
+
+/// Checks the directory at `path`, and signs it in place without asking any relay, which is safe only while none has
+/// another. It gets this `serial`, or else the next one if it has changed.
+pub fn sign(path: &Path, serial: Option<u64>) -> Result<Signed, Problem> {
+    let (file, publisher) = (Document::read(path)?.text, publisher(path)?);
+    Listing::parse(path, file.clone())?;
+    let (head, text) = Head::split(&file);
+    let is_changed = Signed::open(&file, &[publisher.signing_key()]).is_err();
+    let next = head.map_or(0, |head| head.version.serial).saturating_add(is_changed.into());
+    let signed = Signed::new(text, serial.unwrap_or(next), &publisher);
+    document::write_text(path, &signed.file())?;
+    Ok(signed)
+}
+
+/// The directory at `path`, for a new relay to start with. If it is yet to be published it gets serial 0, so that it can
+/// replace none that was.
+pub(crate) fn provisional(path: &Path) -> Result<Signed, Problem> {
+    let (file, publisher) = (Document::read(path)?.text, publisher(path)?);
+    let unpublished = |_| Signed::new(Head::split(&file).1, 0, &publisher);
+    Ok(Signed::open(&file, &[publisher.signing_key()]).unwrap_or_else(unpublished))
+}
+
+fn publisher(path: &Path) -> Result<Identity, Problem> {
+    secrets::read(&path.with_file_name(KEY_FILE)).map(|secret| Identity::new(&secret))
+}

@@ -1,0 +1,70 @@
+//! Writes the newest directory, and the newest promise, to disk. It is a task of its own, so that a disk that hangs holds
+//! up nothing else.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use tracing::error;
+
+use super::disk;
+use crate::node::Node;
+use crate::problem::off_thread;
+use crate::{Config, Problem};
+
+/// A write that takes this long is reported.
+const SLOW: Duration = Duration::from_secs(2);
+
+/// How long after a failure it tries again.
+const RETRY: Duration = Duration::from_millis(500);
+
+pub(crate) async fn run(node: Arc<Node>) {
+    let (spread, mut stored_promise) = (&node.spread, node.spread.state().replica.promised().version);
+    loop {
+        let (promised, (version, file), stored) = {
+            let state = spread.state();
+            (state.replica.promised().clone(), state.valid.clone(), state.stored)
+        };
+        let outcome = if version != stored {
+            write(&node, move |config| disk::write(config, &String::from_utf8_lossy(&file))).await.map(|()| {
+                let mut state = spread.state();
+                state.stored = version;
+                state.note_kept(&node.settings());
+            })
+        } else if promised.version > stored_promise.max(stored) {
+            let version = promised.version;
+            write(&node, move |config| disk::write_promise(config, &promised))
+                .await
+                .map(|()| stored_promise = version)
+        } else {
+            spread.state().disk_problem = None;
+            spread.has_unstored.notified().await;
+            continue;
+        };
+        if let Err(problem) = outcome {
+            report(&node, &problem.in_full());
+            sleep(RETRY).await;
+        }
+    }
+}
+
+async fn write(
+    node: &Node,
+    work: impl FnOnce(&Config) -> Result<(), Problem> + Send + 'static,
+) -> Result<(), Problem> {
+    let settings = node.settings();
+    let mut writing = pin!(off_thread(move || work(&settings.config)));
+    if let Ok(outcome) = timeout(SLOW, &mut writing).await {
+        return outcome;
+    }
+    report(node, "the disk does not answer");
+    writing.await
+}
+
+fn report(node: &Node, why: &str) {
+    let problem = format!("the directory is not on disk: {why}");
+    if node.spread.state().disk_problem.replace(problem.clone()).as_ref() != Some(&problem) {
+        error!("{problem}");
+    }
+}
