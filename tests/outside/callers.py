@@ -97,7 +97,7 @@ async def surge(testbed, loadgen, plan, _):
     await asyncio.gather(*(call.end() for call in calls))
     await plan.wait_for(SURGE_ENDS_AT + 8)  # A reservation lapses in 4.5 s.
     again = await loadgen.place("again", *plan.sites[:2], video=True)
-    testbed.verdicts.expect("4 room comes back when calls end", again.since, again.name)
+    testbed.verdicts.expect("P41: room comes back when calls end", again.since, again.name)
     await asyncio.sleep(3)
 
 
@@ -113,7 +113,7 @@ async def tell(plan, index, program, folder, story):
     except Exception:
         errors.append(f"{folder}: {traceback.format_exc()}")
     await asyncio.gather(*(finish(loadgen, call, record) for call in list(loadgen.calls)))
-    testbed.verdicts.hold("each story ran to its end", errors)
+    testbed.verdicts.hold("own: each story ran to its end", errors)
     return record, loadgen.stalls, testbed.verdicts
 
 

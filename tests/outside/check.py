@@ -45,7 +45,7 @@ def tell(name, args):
         asyncio.run(STORIES[name](testbed))
     except Exception:
         errors.append(f"{name}: {traceback.format_exc()}")
-    testbed.verdicts.hold("each story ran to its end", errors)
+    testbed.verdicts.hold("own: each story ran to its end", errors)
     print(f"{name}: {testbed.verdicts.failures()} failures, in {time.time() - start:.0f} s", flush=True)
     return testbed.verdicts
 

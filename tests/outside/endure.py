@@ -123,8 +123,8 @@ def judge_levels(relay, rows, idle, verdicts):
     for key, slack in (("kib", 2048), ("descriptors", 2)):
         early, late = (statistics.median(row[key] for row in part) for part in (rows[quarter : 2 * quarter], rows[-quarter:]))
         print(f"{relay:14}{key:12}{early:8.0f} ->{late:8.0f}", "(never restarted)" * immortal(relay))
-        verdicts.expect(f"level: {key}", late <= early + slack, f"{relay}: {early} -> {late}")
-    verdicts.expect("level: nothing is held at the end", idle and not idle["reserved"] and not idle["callers"], f"{relay}: {idle}")
+        verdicts.expect(f"P75: level: {key}", late <= early + slack, f"{relay}: {early} -> {late}")
+    verdicts.expect("P41: level: nothing is held at the end", idle and not idle["reserved"] and not idle["callers"], f"{relay}: {idle}")
 
 
 async def endure(args):

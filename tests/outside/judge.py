@@ -104,11 +104,11 @@ def judge(call, stalls, verdicts):
         ends = [end for end in party.saw("ended") if end["life"] == len(party.exits) - 1]
         fair = ("hung_up", "peer_hung_up") + ("refused",) * (not call.since)
         clean = ends and all(end["reason"] in fair and end["at"] >= (call.since and call.until or 0) for end in ends)
-        verdicts.expect("1 a call ends only by a hang-up, and then does end", clean, f"{party.name}: {ends}, exits {party.exits[-3:]}")
-        verdicts.expect("connect accepts our credentials, ports and state files", 2 not in party.exits, party.name)
+        verdicts.expect("P25: a call ends only by a hang-up, and then does end", clean, f"{party.name}: {ends}, exits {party.exits[-3:]}")
+        verdicts.expect("P62: connect accepts our credentials, ports and state files", 2 not in party.exits, party.name)
         status = [int(end["reason"] in ("refused", "lost")) for end in ends]
-        verdicts.hold("connect's exit status matches `ended`", [party.name] * (status not in ([], party.exits[-1:])))
-    verdicts.expect("4 a call is either admitted or refused", bool(call.since) != call.refused() or not call.media_due,
+        verdicts.hold("P62: connect's exit status matches `ended`", [party.name] * (status not in ([], party.exits[-1:])))
+    verdicts.expect("P6: a call is either admitted or refused", bool(call.since) != call.refused() or not call.media_due,
                     f"{call.name}: {[party.saw('admitted', 'refused') for party in call.parties]}")
     if call.since:
         judge_recovery(call, stalls, verdicts)
@@ -134,9 +134,9 @@ def judge_media(party, stream, verdicts):
     twice = [number for number, times in collections.Counter(stream.numbers).items() if times > 1]
     ages = [(at - stream.sent[number], number, at) for number, at in zip(stream.numbers, stream.arrived)]
     late = [f"{name} #{number} took {age * 1e3:.1f} ms, at {clock(at)}" for age, number, at in ages if age > LATE_S]
-    verdicts.hold("2 at most once", [f"{name} #{number}" for number in twice], heard)
-    verdicts.hold("2 never from another call, and unchanged", [f"{name} {x}" for x in stream.strange], heard)
-    verdicts.hold("2 never after 400 ms", late, heard)
+    verdicts.hold("P2: at most once", [f"{name} #{number}" for number in twice], heard)
+    verdicts.hold("P2: never from another call, and unchanged", [f"{name} {x}" for x in stream.strange], heard)
+    verdicts.hold("P3: never after 400 ms", late, heard)
     if ages:
         verdicts.figures["oldest packet of a stream, ms"].append(max(ages)[0] * 1e3)
 
@@ -152,9 +152,9 @@ def judge_recovery(call, stalls, verdicts):
             near = [fault.what for fault in faults if fault.start < gap[1] and gap[0] < fault.end + AFTERMATH_S]
             returning = overlap((gap[0] - LATE_S, gap[1]), call.away)  # What it sent last may arrive after it has gone.
             (returns if returning else failures).append(f"{call.name}: {describe(gap, stalls)} near {near}")
-    verdicts.hold("1 media flows again within 1 s", failures[:1])
+    verdicts.hold("P1: media flows again within 1 s", failures[:1])
     if call.away:
-        verdicts.hold("a party that was paused or restarted is heard again within 1 s", returns[:1], len(call.away))
+        verdicts.hold("P32: a party that was paused or restarted is heard again within 1 s", returns[:1], len(call.away))
     verdicts.figures["longest gap of a call, ms"].append(longest * 1e3)
 
 
@@ -164,12 +164,12 @@ def judge_control(sender, receiver, verdicts):
         if event["seq"] != taken + 1 or [event["body"]] != sender.said[taken : taken + 1]:
             disorder.append(f"{receiver.name} got {event['seq']} {event['body'][:30]!r} after {taken}")
         taken = event["seq"]
-    verdicts.hold("3 control is in order, unchanged and never repeated", disorder, taken)
+    verdicts.hold("P5: control is in order, unchanged and never repeated", disorder, taken)
     last_words = [e.get("message") or f"{e['reason']}, settled={e['settled']}" for e in receiver.saw("ended", "error")]
     lost = [f"{sender.name}: {sender.acked()} acknowledged, {taken} delivered; the receiver said {last_words}"]
-    verdicts.hold("3 every acknowledged message is delivered", lost * (sender.acked() > taken), sender.acked())
+    verdicts.hold("P5: every acknowledged message is delivered", lost * (sender.acked() > taken), sender.acked())
     if receiver.saw("peer_hung_up"):
         last = receiver.saw("control", "peer_hung_up")[-1]
-        verdicts.expect("3 no message comes after `peer_hung_up`", last["event"] != "control", receiver.name)
+        verdicts.expect("P53: no message comes after `peer_hung_up`", last["event"] != "control", receiver.name)
     receipts = max((event["seq"] for event in sender.saw("delivered")), default=0)
-    verdicts.hold("3 `delivered` means that the other party has it", [sender.name] * (receipts > taken), receipts)
+    verdicts.hold("P53: `delivered` means that the other party has it", [sender.name] * (receipts > taken), receipts)

@@ -47,7 +47,7 @@ def faults_done(plan, host_records, verdicts):
             notes = [note for host in players for note in entries(host_records[host], "step") if note["number"] == number]
             done = len(notes) == len(players) and all(note["start"] < start + PUNCTUAL_S for note in notes)
             done = done and any(note.get("dropped", 1) for note in notes)
-        verdicts.expect("every step of the timetable was carried out", done, f"{step} at {step.at:.0f} s")
+        verdicts.expect("own: every step of the timetable was carried out", done, f"{step} at {step.at:.0f} s")
         if step.kind != "copy":
             yield step, Fault(str(step), start, end, step.single)
 
@@ -60,17 +60,17 @@ def judge_seat(host, changes, verdicts):
         elif left:
             verdicts.figures["time that a store node was without a vote or a leader, ms"].append((change["at"] - left) * 1e3)
             left = None
-    verdicts.expect("every store node has its vote again at the end", not left, f"{host.name}: {changes[-1]}")
+    verdicts.expect("P67: every store node has its vote again at the end", not left, f"{host.name}: {changes[-1]}")
 
 
 def judge_hosts(host_records, verdicts):
     for host, host_record in host_records.items():
         alive = not entries(host_record, "found dead") and [end["running"] for end in entries(host_record, "end")] == [True]
-        verdicts.expect("no relay or store ends by itself", alive, host.name)
+        verdicts.expect("P101: no relay or store ends by itself", alive, host.name)
         if host.role == "store":
             judge_seat(host, entries(host_record, "seat"), verdicts)
         for drained in entries(host_record, "drained"):
-            verdicts.expect("SIGTERM ends a relay within 5 s", drained["in_time"], host.name)
+            verdicts.expect("P88: SIGTERM ends a relay within 5 s", drained["in_time"], host.name)
         verdicts.figures[f"stalls of {host.role} machines, ms"] += [(s["at"] - s["since"]) * 1e3 for s in entries(host_record, "stall")]
 
 
@@ -100,11 +100,11 @@ def judge_steady(calls, faults, verdicts):
         if step.kind == "kill" and roles == ["store"] * 3:
             heard = [event["at"] for call in calls for party in call.parties for event in party.saw("control")]
             passed = sum(fault.start + 1 < at < fault.end for at in heard)
-            verdicts.expect("3 a call keeps its control channel while the store is down", passed >= len(calls), passed)
+            verdicts.expect("P60: a call keeps its control channel while the store is down", passed >= len(calls), passed)
         if step.at == MAYHEM_AT:
             for call in calls:
                 heard = all(any(fault.start + 3 < at < fault.end for at in stream.arrived) for stream in call.streams())
-                verdicts.expect("the callers of a dark site carry on at another", heard, call.name)
+                verdicts.expect("P29: the callers of a dark site carry on at another", heard, call.name)
 
 
 def note_silences(calls, verdicts):
@@ -130,7 +130,7 @@ def judge_record(path, plan, faults):
         calm = plan.start + SURGE_AT, plan.start + SURGE_STRUCK_AT - PUNCTUAL_S
         if call.since < calm[1] and calm[0] < call.until:
             why = harm(call, *calm, stalls)
-            verdicts.expect("4 admitted calls stay usable beside a surge", not why, why)
+            verdicts.expect("P6: admitted calls stay usable beside a surge", not why, why)
         for number, (step, fault) in enumerate(faults):
             if step.single and is_hit(call, step, fault.start - PUNCTUAL_S):
                 window = fault.start - PUNCTUAL_S, fault.end + AFTERMATH_S
@@ -144,12 +144,12 @@ def judge_record(path, plan, faults):
 
 def judge_surge(load, verdicts):
     overbooked = [f"{hop}: {mbps:.1f} Mbit/s" for hop, mbps in load.items() if mbps > LINK_MBPS]
-    verdicts.hold("4 the calls admitted to a link fit it", overbooked, len(load))
+    verdicts.hold("P6 P43: the calls admitted to a link fit it", overbooked, len(load))
     verdicts.figures["load of a link in the surge, Mbit/s"] += load.values()
     turned_away = [line for line in verdicts.refusals if " surge-" in line]
-    verdicts.expect("4 calls that do not fit are refused", turned_away, "all were admitted")
+    verdicts.expect("P6: calls that do not fit are refused", turned_away, "all were admitted")
     vague = [line for line in turned_away if ": capacity" not in line]
-    verdicts.hold("4 a refusal in a surge says `capacity`", vague, len(turned_away))
+    verdicts.hold("P40: a refusal in a surge says `capacity`", vague, len(turned_away))
 
 
 def tabulate(plan, faults, felt, verdicts):
@@ -162,7 +162,7 @@ def tabulate(plan, faults, felt, verdicts):
         print(f"{fault.start - plan.start:5.0f}  {fault.what:40}{len(harms):5}{harms.count(None):8}"
               f"{gaps[len(gaps) // 2]:12.0f}{gaps[-1]:9.0f}  {next(filter(None, harms), '')}")
         if step.kind == "drain":
-            verdicts.hold("SIGTERM harms no call", filter(None, harms), len(harms))
+            verdicts.hold("P88: SIGTERM harms no call", filter(None, harms), len(harms))
     print(f"{sum(why is None for *_, why in felt)} of {len(felt)} calls hit stayed usable")
 
 
@@ -175,7 +175,7 @@ def merge(plan, folder):
     faults = list(faults_done(plan, host_records, verdicts))
     judge_hosts(host_records, verdicts)
     records = [written[host] / f"{story.__name__}.record" for story in STORIES for host in plan.having("callers")]
-    verdicts.hold("every story left its record", [path for path in records if not path.exists()], len(records))
+    verdicts.hold("own: every story left its record", [path for path in records if not path.exists()], len(records))
     with ProcessPoolExecutor(8) as pool:
         found = [path for path in records if path.exists()]
         for told, its_felt, its_load in pool.map(judge_record, found, repeat(plan), repeat(faults)):

@@ -12,14 +12,14 @@ import threading
 from judge import Verdicts, harm
 
 MUST_NOTICE = [
-    "1 media flows again within 1 s",
-    "1 a call ends only by a hang-up, and then does end",
-    "2 at most once",
-    "2 never from another call, and unchanged",
-    "2 never after 400 ms",
-    "3 control is in order, unchanged and never repeated",
-    "3 every acknowledged message is delivered",
-    "3 `delivered` means that the other party has it",
+    "P1: media flows again within 1 s",
+    "P25: a call ends only by a hang-up, and then does end",
+    "P2: at most once",
+    "P2: never from another call, and unchanged",
+    "P3: never after 400 ms",
+    "P5: control is in order, unchanged and never repeated",
+    "P5: every acknowledged message is delivered",
+    "P53: `delivered` means that the other party has it",
 ]
 
 
@@ -35,9 +35,9 @@ async def sabotage(testbed):
         await asyncio.sleep(5)
     for claim in MUST_NOTICE:
         blamed = {failure.split("-")[0] for failure in testbed.verdicts.broken[claim]}
-        verdicts.expect("the checker notices sabotage", blamed == {"broken"}, f"{claim}: it blamed {blamed}")
+        verdicts.expect("own: the checker notices sabotage", blamed == {"broken"}, f"{claim}: it blamed {blamed}")
     harmed = [bool(harm(call, call.since, call.until, loadgen.stalls)) for call in (sound, broken)]
-    verdicts.expect("the checker notices sabotage", harmed == [False, True], f"usable: {harmed}")
+    verdicts.expect("own: the checker notices sabotage", harmed == [False, True], f"usable: {harmed}")
     testbed.verdicts = verdicts
 
 

@@ -38,7 +38,7 @@ class Testbed:
             pids = await with_children([entry["pid"] for entry in world.processes().values() if entry["running"]])
         loadgen.pump.cancel()
         gone = await until(lambda: not any(map(alive, pids)), 2)
-        self.verdicts.expect("a lab or a store that ends leaves no process behind", gone, list(filter(alive, pids)))
+        self.verdicts.expect("P98: a lab or a store that ends leaves no process behind", gone, list(filter(alive, pids)))
         self.verdicts.figures["our own stalls, ms"] += [(end - start) * 1e3 for start, end in loadgen.stalls]
         for call in list(loadgen.calls):
             loadgen.forget(call)

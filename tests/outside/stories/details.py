@@ -20,14 +20,14 @@ async def costs_and_pace(testbed, world, loadgen):
     call.says_per_s = 5
     await asyncio.sleep(3)
     stored, fetches = await world.count("mailbox_stored"), await world.count("mailbox_fetches")
-    expect("a healthy call costs the store no write", not stored, stored)
+    expect("P61: a healthy call costs the store no write", not stored, stored)
     testbed.verdicts.figures["reads that a healthy call cost the store"].append(fetches)
     call.says_per_s, start = 0, time.time()
     for _ in range(12):  # More than may be unacknowledged, so `connect` must stop reading.
         call.a.say(16384)
     await until(lambda: call.a.acked() == len(call.a.said), 15)
     pace = 12 * 16.384 / (time.time() - start)
-    expect("messages are paced to about 28 kB a second", 20 < pace < 40, pace)
+    expect("P61: messages are paced to about 28 kB a second", 20 < pace < 40, pace)
 
 
 async def counts(testbed, loadgen):
@@ -41,7 +41,7 @@ async def counts(testbed, loadgen):
     await call.end()
     [ended], heard = call.a.saw("ended"), len(call.b.streams[AUDIO].numbers)
     right = ended["received"] == heard and 25 <= ended["stale_input"] <= 35 and ended["settled"]
-    testbed.verdicts.expect("`ended` counts what was received and what was stale", right, f"{ended}; we heard {heard}")
+    testbed.verdicts.expect("P4 P62: `ended` counts what was received and what was stale", right, f"{ended}; we heard {heard}")
 
 
 async def rejoin(testbed, loadgen):
@@ -62,7 +62,7 @@ async def going_home(testbed, world, loadgen):
     await asyncio.sleep(2)
     home = await until(lambda: call.a.route()["edge"].startswith("paris"), 15)
     away_s = time.time() - world.faults[-1].end
-    testbed.verdicts.expect("a caller goes home, but not within 5 s", home and away_s >= 5, away_s)
+    testbed.verdicts.expect("P29: a caller goes home, but not within 5 s", home and away_s >= 5, away_s)
     testbed.verdicts.figures["time from a site's return until its caller is home, ms"].append(away_s * 1e3)
     await call.end()
 
@@ -84,11 +84,11 @@ async def patience(testbed):
         await left.b.kill()
         await asyncio.sleep(590)
         late.b.start()
-        testbed.verdicts.expect("a party waits ten minutes for the other", await until(lambda: late.since, 2), late.a.events)
+        testbed.verdicts.expect("P31: a party waits ten minutes for the other", await until(lambda: late.since, 2), late.a.events)
         await until(never.a.life.done, 60)
         for call in (left, never):
             waited_s = [end["at"] - call.joined for end in call.a.saw("ended") if end["reason"] == "lost"]
-            testbed.verdicts.expect("one that waits in vain ends as `lost`, with status 1", waited_s and call.a.exits == [1], call.a.events)
+            testbed.verdicts.expect("P31: one that waits in vain ends as `lost`, with status 1", waited_s and call.a.exits == [1], call.a.events)
             testbed.verdicts.figures[f"time until a party is `lost` whose other {'vanished' if call is left else 'never came'}, s"] += waited_s
             await loadgen.withdraw(call)
 

@@ -75,7 +75,7 @@ async def strike(testbed, fleet, loadgen, spoil, together):
         shutil.rmtree(fleet.home(victim) / "data")
         fleet.start(victim)
         back = await fleet.serving(fleet.stores)
-    testbed.verdicts.expect("a cell recovers from one bad disk", back, what)
+    testbed.verdicts.expect("P66 P67: a cell recovers from one bad disk", back, what)
     await asyncio.gather(*map(collect, calls))
 
 
@@ -120,7 +120,7 @@ async def another_history(testbed):
             shutil.rmtree(fleet.home(name) / "data")
             fleet.start(name)
         founded = await fleet.serving(fleet.stores[:1], 5)
-        testbed.verdicts.expect("3 a cell that has served does not start again empty by itself", not founded, "it did")
+        testbed.verdicts.expect("P9 P67: a cell that has served does not start again empty by itself", not founded, "it did")
         await asyncio.gather(*map(fleet.stop, fleet.stores))
         for name in fleet.stores:
             (fleet.home(name) / "served").unlink()

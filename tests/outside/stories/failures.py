@@ -45,7 +45,7 @@ async def one_at_a_time(testbed):
             pid = fault["kind"] == "drain" and world.processes()[fault["target"]]["pid"]
             await world.fault(for_s=5 if pid else 1.5, **fault)
             if pid:
-                testbed.verdicts.expect("SIGTERM ends a relay within 5 s", await until(lambda: not alive(pid), 5), pid)
+                testbed.verdicts.expect("P88: SIGTERM ends a relay within 5 s", await until(lambda: not alive(pid), 5), pid)
             await asyncio.sleep(world.faults[-1].end + AFTERMATH_S - time.time())
         await world.pause([calls[0].b.route()["edge"]], 0.45)
         await asyncio.sleep(AFTERMATH_S)
@@ -57,7 +57,7 @@ async def one_at_a_time(testbed):
         if harms:
             print(f"noticed by {len(harms)}: {fault.what}; {harms[0]}", flush=True)
         if fault.what.startswith(("drain", "clock")):
-            testbed.verdicts.hold("neither SIGTERM nor a jump of the clock harms a call", harms, len(calls))
+            testbed.verdicts.hold("P37 P88: neither SIGTERM nor a jump of the clock harms a call", harms, len(calls))
 
 
 async def late_or_twice(testbed):
@@ -97,7 +97,7 @@ async def late_or_twice(testbed):
     outage = world.faults[-1]
     for call in calls:
         heard = all(any(outage.start + 3 < at < outage.end for at in stream.arrived) for stream in call.streams())
-        testbed.verdicts.expect("the callers of a dark site carry on at another", heard, call.name)
+        testbed.verdicts.expect("P29: the callers of a dark site carry on at another", heard, call.name)
 
 
 async def thin_and_far(testbed):

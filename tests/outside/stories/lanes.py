@@ -23,7 +23,7 @@ async def mixed_lanes(testbed):
         await give_lanes(fleet, LANES)
         await fleet.start_all()
         calls = [await loadgen.place("mixed", *testbed.dice.sample(SITES, 2), video=n == 0, says_per_s=5) for n in range(16)]
-        testbed.verdicts.hold("a fleet of mixed lane counts admits every call", [call.name for call in calls if not call.since], len(calls))
+        testbed.verdicts.hold("P89: a fleet of mixed lane counts admits every call", [call.name for call in calls if not call.since], len(calls))
         for number, relay in enumerate(testbed.dice.sample(list(LANES), len(LANES))):
             if number % 2:
                 await fleet.pause([relay], 1.5)
@@ -33,7 +33,7 @@ async def mixed_lanes(testbed):
         await asyncio.gather(*(call.end() for call in calls))
 
         changes = {"london/0": 5, "london/1": 2}
-        async with unheard(testbed, loadgen, "changing a relay's lanes harms no call"):
+        async with unheard(testbed, loadgen, "P89: changing a relay's lanes harms no call"):
             for relay, count in changes.items():
                 await fleet.stop(relay, signal.SIGTERM)
                 await give_lanes(fleet, {relay: count})
@@ -42,4 +42,4 @@ async def mixed_lanes(testbed):
                 await fleet.start_all()
                 await asyncio.sleep(5)
         running = {relay: (await fleet.metrics(relay))["meshline_lanes"] for relay in LANES}
-        testbed.verdicts.expect("each relay runs the lanes that the directory gives it", running == LANES | changes, running)
+        testbed.verdicts.expect("P89: each relay runs the lanes that the directory gives it", running == LANES | changes, running)

@@ -25,10 +25,10 @@ async def over_quota(testbed, loadgen):
     call = await ring(loadgen, "quota", [0] * (QUOTA + 10))
     await asyncio.sleep(3)
     right = 0 < call.a.acked() <= QUOTA and call.a.saw("error")
-    testbed.verdicts.expect("3 a full mailbox gives an error, and no acknowledgement", right, f"{call.name}: {call.a.acked()} acknowledged")
+    testbed.verdicts.expect("P69: a full mailbox gives an error, and no acknowledgement", right, f"{call.name}: {call.a.acked()} acknowledged")
     call.b.start()
     passed = await until(lambda: call.a.acked() == len(call.a.said), 5)
-    testbed.verdicts.expect("3 what the mailbox rejected is still tried directly", passed, call.name)
+    testbed.verdicts.expect("P69: what the mailbox rejected is still tried directly", passed, call.name)
 
 
 async def collected_after(testbed, loadgen, wait_s):
@@ -45,11 +45,11 @@ async def collected_after(testbed, loadgen, wait_s):
     await call.b.kill()
     await loadgen.withdraw(call)
     if wait_s < RETENTION_S:
-        testbed.verdicts.expect("3 a fragment is kept for its retention", len(call.b.saw("control")) == 5, f"{call.name}: {call.b.events}")
+        testbed.verdicts.expect("P68: a fragment is kept for its retention", len(call.b.saw("control")) == 5, f"{call.name}: {call.b.events}")
         judge_control(call.a, call.b, testbed.verdicts)
     else:
         right = call.b.saw("error") and not call.b.saw("control")
-        testbed.verdicts.expect("3 an expired fragment is reported, and none after it is delivered", right, f"{call.name}: {call.b.events}")
+        testbed.verdicts.expect("P68: an expired fragment is reported, and none after it is delivered", right, f"{call.name}: {call.b.events}")
 
 
 async def limits(testbed, stores):
@@ -78,13 +78,13 @@ async def overfill(loadgen):
 
 async def says_so(testbed, calls, earlier):
     stopped = [call for call in calls if call.a.acked() < len(call.a.said)]
-    testbed.verdicts.expect("3 a full store gives the sender an error", any(call.a.saw("error") for call in stopped), testbed.folder.name)
+    testbed.verdicts.expect("P69: a full store gives the sender an error", any(call.a.saw("error") for call in stopped), testbed.folder.name)
     earlier.b.start()
-    testbed.verdicts.expect("3 fragments can be fetched from a full store", await until(lambda: earlier.b.saw("peer_hung_up"), 5), testbed.folder.name)
+    testbed.verdicts.expect("P69: fragments can be fetched from a full store", await until(lambda: earlier.b.saw("peer_hung_up"), 5), testbed.folder.name)
 
 
 async def lost_nothing(testbed, loadgen, calls):
-    testbed.verdicts.expect("3 a full store stops acknowledging", any(call.a.acked() < len(call.a.said) - 2 for call in calls), testbed.folder.name)
+    testbed.verdicts.expect("P69: a full store stops acknowledging", any(call.a.acked() < len(call.a.said) - 2 for call in calls), testbed.folder.name)
     for call in calls:
         call.b.start()
     await until(lambda: all(len(call.b.saw("control")) >= call.a.acked() for call in calls), 20)

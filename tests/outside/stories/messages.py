@@ -19,7 +19,7 @@ async def leave_messages(testbed, loadgen, patience_s=20):
         call.a.say(size)
     stored = await until(lambda: call.a.acked() == FRAGMENTS, patience_s)
     testbed.verdicts.figures["time to leave messages for an absent party, ms"].append((time.time() - call.joined) * 1e3)
-    testbed.verdicts.expect("3 messages to an absent party are acknowledged", stored, f"{call.name}: {call.a.acked()}")
+    testbed.verdicts.expect("P51: messages to an absent party are acknowledged", stored, f"{call.name}: {call.a.acked()}")
     call.a.hang_up()
     await call.a.life
     return call
@@ -139,7 +139,7 @@ async def sizes(testbed, loadgen):
     video.size = 65507  # The most that UDP can bring to an `-in` port.
     video.send()
     fine = await until(lambda: call.a.saw("error") and call.b.saw("control") and video.numbers, 0.8)
-    testbed.verdicts.expect("the largest message and packet pass; a larger message is an error", fine, call.name)
+    testbed.verdicts.expect("P33 P61: the largest message and packet pass; a larger message is an error", fine, call.name)
     await call.end()
 
 

@@ -20,7 +20,7 @@ async def real_queues(testbed):
             await asyncio.sleep(5)
             span = await squeeze(world, 8, mbps=5, **queue)
             audio = [round(delivered(call, AUDIO, *span), 3) for call in calls]
-            testbed.verdicts.expect("a short link keeps 99% of audio behind any queue", min(audio) >= 0.99, f"{queue}: {audio}")
+            testbed.verdicts.expect("P47: a short link keeps 99% of audio behind any queue", min(audio) >= 0.99, f"{queue}: {audio}")
 
 
 async def bad_routes(testbed):
@@ -32,7 +32,7 @@ async def bad_routes(testbed):
         await world.fault("degrade", 4, target=LINK, mtu=1200)
         await asyncio.sleep(4 + AFTERMATH_S)
         video = [round(delivered(call, VIDEO, start, start + 4 - LATE_S), 3) for call in calls]
-        testbed.verdicts.expect("a fall in a link's MTU leaves 99% of video", min(video) >= 0.99, video)
+        testbed.verdicts.expect("P33: a fall in a link's MTU leaves 99% of video", min(video) >= 0.99, video)
         await world.fault("degrade", 4, target=LINK, flows_percent=50)
         await asyncio.sleep(4 + AFTERMATH_S)
 
@@ -49,7 +49,7 @@ async def shared_cable(testbed):
 
         routes = [party.route() for call in calls for party in call.parties]
         exposed = [route for route in routes if not route["backup"] or on_cable(route["path"]) and on_cable(route["backup"])]
-        testbed.verdicts.hold("a backup avoids its primary's shared risks", exposed, len(routes))
+        testbed.verdicts.hold("P27: a backup avoids its primary's shared risks", exposed, len(routes))
         await asyncio.sleep(2)
         await world.fault("cut", 3, target="risk:cable")
         await asyncio.sleep(3 + AFTERMATH_S)

@@ -20,8 +20,8 @@ async def surge(testbed, loadgen):
     await asyncio.sleep(4)
     refusals = [refusal for call in calls for party in call.parties for refusal in party.saw("refused")]
     vague = [refusal for refusal in refusals if refusal["reason"] != "capacity" or not refusal["retry_after_ms"]]
-    testbed.verdicts.hold("4 a refusal says `capacity`, and when to try again", vague, len(refusals))
-    testbed.verdicts.expect("4 calls that do not fit are refused", refusals, "all were admitted")
+    testbed.verdicts.hold("P40: a refusal says `capacity`, and when to try again", vague, len(refusals))
+    testbed.verdicts.expect("P6: calls that do not fit are refused", refusals, "all were admitted")
     return [call for call in calls if call.since]
 
 
@@ -53,10 +53,10 @@ async def overload(testbed, **capacity):
         await asyncio.gather(*(call.end() for call in loadgen.calls))
         await asyncio.sleep(5)  # A reservation lapses in 4.5 s.
         again = await asyncio.gather(*(loadgen.place("again", "london", "new-york", video=True) for _ in range(3)))
-        testbed.verdicts.hold("4 room comes back when calls end", [call.name for call in again if not call.since], 3)
+        testbed.verdicts.hold("P41: room comes back when calls end", [call.name for call in again if not call.since], 3)
     for span in calm:
         harms = [why for call in admitted if (why := harm(call, *span, loadgen.stalls))]
-        testbed.verdicts.hold("4 admitted calls stay usable beside a surge or a greedy party", harms, len(admitted))
+        testbed.verdicts.hold("P6 P42: admitted calls stay usable beside a surge or a greedy party", harms, len(admitted))
     for fault in world.faults:
         harms = [why for call in admitted if (why := harm(call, fault.start, fault.end + AFTERMATH_S, loadgen.stalls))]
         testbed.verdicts.figures["calls that a fault in a full system made unusable"].append(len(harms))
@@ -76,7 +76,7 @@ async def ring_and_refuse(testbed):
             await until(lambda: first.acked() == len(first.said), 10)
             second.start()
             told = await until(lambda: first.saw("refused") and second.saw("refused"), 5)
-            testbed.verdicts.expect("4 both parties are told of a refusal", told, call.name)
+            testbed.verdicts.expect("P40 P52: both parties are told of a refusal", told, call.name)
             await until(lambda: first.saw("ended") and second.saw("ended"), 30)
 
 

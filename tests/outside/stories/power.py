@@ -25,7 +25,7 @@ async def cut_again_and_again(testbed, loadgen):
             await until(lambda: a.listening and call.since, 5)
             if cut:
                 resumed = a.saw("resumed")[-1]
-                testbed.verdicts.expect("3 a power cut forgets nothing that was sent or receipted", resumed["life"] == cut
+                testbed.verdicts.expect("P21: a power cut forgets nothing that was sent or receipted", resumed["life"] == cut
                                       and resumed["sent"] >= heard and resumed["received"] >= receipted, f"{resumed}; {heard}, {receipted}")
                 again = [event for event in a.saw("control") if event["life"] < cut and event["seq"] > resumed["received"]]
                 testbed.verdicts.figures["messages printed again after a power cut"].append(len(again))

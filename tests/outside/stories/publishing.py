@@ -36,7 +36,7 @@ async def converge(testbed, fleet, serial):
             if not fleet.processes()[relay]["running"]:
                 fleet.start(relay)
         await asyncio.sleep(0.1)
-    testbed.verdicts.hold("a directory reaches relays that were killed or paused, within 10 s", behind, len(fleet.relays()))
+    testbed.verdicts.hold("P92: a directory reaches relays that were killed or paused, within 10 s", behind, len(fleet.relays()))
     testbed.verdicts.figures["time for returning relays to have the newest directory, ms"].append((time.time() - start) * 1e3)
 
 
@@ -80,7 +80,7 @@ async def return_to_a_denial(testbed, fleet, loadgen, relay, disk, first, alone_
     await converge(testbed, fleet, serial)
     await until(lambda: call.since or call.refused(), 10)
     told = [event.get("reason", "admitted") for party in call.parties for event in party.saw("admitted", "refused")]
-    testbed.verdicts.expect("a relay that returns admits nobody who was denied meanwhile", set(told) == {"denied"}, f"{relay}, {disk}: {told}")
+    testbed.verdicts.expect("P8 P24: a relay that returns admits nobody who was denied meanwhile", set(told) == {"denied"}, f"{relay}, {disk}: {told}")
     await dismiss(testbed, loadgen, call)
 
 
@@ -125,9 +125,9 @@ async def silenced(testbed, loadgen, call, since, told):
     await dismiss(testbed, loadgen, call)
     streams = call.streams()
     leaked = sum(at > since + DENIAL_S for stream in streams for at in stream.arrived)
-    testbed.verdicts.expect("a denied call's media stops within 1 s", all(stream.arrived for stream in streams) and not leaked, f"{call.name}: {leaked} came later")
+    testbed.verdicts.expect("P79: a denied call's media stops within 1 s", all(stream.arrived for stream in streams) and not leaked, f"{call.name}: {leaked} came later")
     reasons = [[event["reason"] for event in party.saw("refused")] for party in told]
-    testbed.verdicts.expect("a denied party is told `denied`", reasons == [["denied"]] * len(told), f"{call.name}: {reasons}")
+    testbed.verdicts.expect("P79: a denied party is told `denied`", reasons == [["denied"]] * len(told), f"{call.name}: {reasons}")
 
 
 async def denials(testbed):
@@ -139,7 +139,7 @@ async def denials(testbed):
             await asyncio.sleep(1)
             return call
 
-        async with unheard(testbed, loadgen, "a denial harms no other call"):
+        async with unheard(testbed, loadgen, "P79: a denial harms no other call"):
             call = await place("ada", "bob")
             await deny(fleet, "--call", call.a.credential()["call"], "--wait")
             await silenced(testbed, loadgen, call, time.time(), call.parties)
@@ -151,9 +151,9 @@ async def denials(testbed):
             call = await place("bob", "eve")
             await dismiss(testbed, loadgen, call)
             reasons = [event["reason"] for event in call.b.saw("refused")]
-            testbed.verdicts.expect("a denied user gets no new call", not call.since and reasons == ["denied"], f"{call.name}: {reasons}")
+            testbed.verdicts.expect("P79: a denied user gets no new call", not call.since and reasons == ["denied"], f"{call.name}: {reasons}")
             await deny(fleet, "--undo", "--user", "eve", "--wait")
-            testbed.verdicts.expect("a denial can be undone", (await place("bob", "eve")).since, "eve")
+            testbed.verdicts.expect("P79: a denial can be undone", (await place("bob", "eve")).since, "eve")
 
         # The party sleeps through the denial and the death of its edge, and so brings its ticket to the standby.
         call = await place("ada", "bob")
@@ -181,24 +181,24 @@ async def joining(testbed):
             enrol = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
         try:
             await asyncio.to_thread(enrol.stdout.readline)
-            async with unheard(testbed, loadgen, "joining harms no call") as calls:
+            async with unheard(testbed, loadgen, "P89: joining harms no call") as calls:
                 fleet.enlist(name := "amsterdam/0", "amsterdam")
                 before, stranger = directory(fleet), await join(name, wrong)
                 shut_out = stranger.returncode and directory(fleet) == before and not (fleet.home(name) / "fleet.key").exists()
-                testbed.verdicts.expect("a host without the token can't join", shut_out, stranger)
+                testbed.verdicts.expect("P89: a host without the token can't join", shut_out, stranger)
 
                 (await join(name, token)).check_returncode()
                 await fleet.start_all()
                 call = await loadgen.place("joined", "amsterdam", "paris")
-                testbed.verdicts.expect("a host that has joined takes calls", call.since and call.a.route()["edge"] == name, call.a.events[:1])
+                testbed.verdicts.expect("P89: a host that has joined takes calls", call.since and call.a.route()["edge"] == name, call.a.events[:1])
                 key = (fleet.home(name) / "relay.key").read_bytes().strip()
                 copies = [file for file in fleet.fleet.rglob("*") if file.is_file() and key in file.read_bytes()]
-                testbed.verdicts.hold("a host that joins keeps its private key to itself", copies)
+                testbed.verdicts.hold("P89: a host that joins keeps its private key to itself", copies)
 
                 await fleet.stop(name := calls[0].b.route()["edge"], signal.SIGTERM)
                 (await join(name, token, "--replace")).check_returncode()
                 fleet.start(name)
-                testbed.verdicts.expect("a host that has lost its keys can join in its old place", await fleet.serving([name], 10), name)
+                testbed.verdicts.expect("P89: a host that has lost its keys can join in its old place", await fleet.serving([name], 10), name)
         finally:
             enrol.kill()
 
@@ -211,7 +211,7 @@ async def admin_tokens(testbed):
         for relay in fleet.relays():
             for path, due in (("/v1/notices", {relay}), ("/metrics", {relay, "metrics"}), ("/v1/directory", set(tokens))):
                 let_in = {whose for whose, token in tokens.items() if await fleet.admin(relay, path, token) is not None}
-                testbed.verdicts.expect("a token opens only its own relay, and the metrics token only /metrics", let_in == due, f"{relay}{path}: {let_in}")
+                testbed.verdicts.expect("P81: a token opens only its own relay, and the metrics token only /metrics", let_in == due, f"{relay}{path}: {let_in}")
 
 
 async def near_cells(testbed):
@@ -222,4 +222,4 @@ async def near_cells(testbed):
             await fleet.mint("--from", source, "--to", target, *files)
             claims = [json.loads(file.read_text())["token"].split(".")[1] for file in files]
             cells = [json.loads(base64.urlsafe_b64decode(part + "=="))["cell"] for part in claims]
-            testbed.verdicts.expect("both tokens name the cell nearest to party A", cells == [cell] * 2, f"{source}: {cells}")
+            testbed.verdicts.expect("P70: both tokens name the cell nearest to party A", cells == [cell] * 2, f"{source}: {cells}")

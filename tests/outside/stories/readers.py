@@ -94,7 +94,7 @@ async def killed_behind(testbed, loadgen, output):
         call.b.revive()
     await until(lambda: call.a.acked() == len(call.a.said), 10)
     await call.end()
-    testbed.verdicts.expect("3 a party that is killed behind its reader gets every message", call.a.acked() == len(call.a.said), call.name)
+    testbed.verdicts.expect("P55: a party that is killed behind its reader gets every message", call.a.acked() == len(call.a.said), call.name)
     if output is appended_file:
         excuse_one_repeat(call.b)
     return reader.cuts
@@ -115,13 +115,13 @@ async def unread(testbed, loadgen):
     for _ in range(16):
         call.a.say()
     held = await until(lambda: any(event["seq"] == 16 for event in call.a.saw("delivered")), 3)
-    testbed.verdicts.expect("a pipe holds 16 unread messages", held, call.name)
+    testbed.verdicts.expect("P55: a pipe holds 16 unread messages", held, call.name)
     for _ in range(2000):
         call.a.say()
     await asyncio.sleep(10)
     call.b.reader.stuck = False
     caught_up = await until(lambda: len(call.b.saw("control")) == len(call.a.said), 15)
-    testbed.verdicts.expect("3 `connect` waits for its reader", caught_up, call.name)
+    testbed.verdicts.expect("P55: `connect` waits for its reader", caught_up, call.name)
 
 
 async def backlog_first(testbed, loadgen):
@@ -162,7 +162,7 @@ async def no_room_to_print(testbed, loadgen):
         await until(lambda: call.a.acked() == len(call.a.said), 5)
         await loadgen.withdraw(call)
     judge_control(call.a, call.b, testbed.verdicts)
-    testbed.verdicts.expect("3 a call goes on after its output's disk was full", call.a.acked() == len(call.a.said), call.name)
+    testbed.verdicts.expect("P55: a call goes on after its output's disk was full", call.a.acked() == len(call.a.said), call.name)
 
 
 async def reader_gone(testbed, loadgen):
@@ -193,7 +193,7 @@ async def slow_readers(testbed):
         killed = asyncio.gather(*(killed_behind(testbed, loadgen, output) for output in outputs))
         others = [story(testbed, loadgen) for story in (unread, backlog_first, no_room_to_print, reader_gone)]
         cuts, *_ = await asyncio.gather(killed, strike(), *others)
-    testbed.verdicts.hold("kills cut some lines short, as they were meant to", [], sum(cuts))
+    testbed.verdicts.hold("own: kills cut some lines short, as they were meant to", [], sum(cuts))
 
 
 async def stuck_and_orphaned(testbed):

@@ -43,15 +43,15 @@ async def records(testbed):
         await asyncio.sleep(2)
 
         found = {call: record for call in calls if (record := await trace(fleet, call))}
-        hold("a call's record outlives its edge", [call.name for call in calls if call not in found], len(calls))
+        hold("P96: a call's record outlives its edge", [call.name for call in calls if call not in found], len(calls))
         wrong = [f"{call.name}: {why}" for call, record in found.items() for why in disagreements(call, record, dead, loadgen.stalls)]
-        hold("a record agrees with what the parties were told and heard", wrong, len(found))
+        hold("P96: a record agrees with what the parties were told and heard", wrong, len(found))
 
         logs = {relay: (fleet.folder / f"{fleet.home(relay).name}.log").read_text() for relay in fleet.relays()}
         lines = {call.name: "".join(logs.values()).count(f'call ended call="{record["call"]}"') for call, record in found.items()}
-        hold("a call is logged and counted once", [f"{name}: {count} lines" for name, count in lines.items() if count != 1], len(lines))
+        hold("P96: a call is logged and counted once", [f"{name}: {count} lines" for name, count in lines.items() if count != 1], len(lines))
         counted = await fleet.count("calls_ended")
-        testbed.verdicts.expect("a call is logged and counted once", counted == len(calls), f"{counted} of {len(calls)} were counted")
+        testbed.verdicts.expect("P96: a call is logged and counted once", counted == len(calls), f"{counted} of {len(calls)} were counted")
 
         await fleet.stop(max(logs, key=lambda relay: logs[relay].count("call ended")))
-        hold("a record outlives the relay that logged it", [call.name for call in found if await trace(fleet, call) != found[call]], len(found))
+        hold("P96: a record outlives the relay that logged it", [call.name for call in found if await trace(fleet, call) != found[call]], len(found))

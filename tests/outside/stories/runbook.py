@@ -59,7 +59,7 @@ async def crash(fleet, relay):
 async def rotate_issuer(testbed, fleet, loadgen):
     old, key = tomllib.loads(directory(fleet))["issuers"], fleet.folder / "next-issuer.key"
     new, stale = await new_issuer(fleet, key), await loadgen.book("stale", "london", "paris")
-    async with unheard(testbed, loadgen, "rotating the issuer's key harms no call"):
+    async with unheard(testbed, loadgen, "P90: rotating the issuer's key harms no call"):
         await publish(fleet, with_issuers(directory(fleet), [*old, new]))
         key.rename(fleet.fleet / "issuer.key")
         await asyncio.sleep(2)
@@ -68,7 +68,7 @@ async def rotate_issuer(testbed, fleet, loadgen):
         await asyncio.sleep(2)
     await asyncio.gather(stale.a.kill(), stale.b.kill())
     await loadgen.withdraw(stale)
-    testbed.verdicts.expect("the tokens of an issuer that was removed admit nobody", not stale.since, stale.name)
+    testbed.verdicts.expect("P90: the tokens of an issuer that was removed admit nobody", not stale.since, stale.name)
 
 
 async def rotate_secret(testbed, fleet, loadgen):
@@ -76,16 +76,16 @@ async def rotate_secret(testbed, fleet, loadgen):
     await fleet.run("keygen", "--kind", "shared", fleet.folder / "next.key")
     for relay in fleet.relays():
         shutil.copy(fleet.folder / "next.key", fleet.home(relay))
-    async with unheard(testbed, loadgen, "rotating the fleet secret harms no call") as calls:
+    async with unheard(testbed, loadgen, "P90: rotating the fleet secret harms no call") as calls:
         for files, wait_s in ((["fleet.key", "next.key"], RELOAD_S), (["next.key", "fleet.key"], 12), (["next.key"], RELOAD_S)):
             fleet.configure(fleet.relays(), fleet_secret_files=json.dumps(files))
             await asyncio.sleep(wait_s)
         await crash(fleet, calls[0].b.route()["edge"])
-        testbed.verdicts.expect("tickets are sealed again under a new fleet secret", not await fleet.count("relay_bad_tickets"), "bad_tickets")
+        testbed.verdicts.expect("P90: tickets are sealed again under a new fleet secret", not await fleet.count("relay_bad_tickets"), "bad_tickets")
 
 
 async def rotate_relay_key(testbed, fleet, loadgen):
-    async with unheard(testbed, loadgen, "rotating a relay's key harms no call") as calls:
+    async with unheard(testbed, loadgen, "P90: rotating a relay's key harms no call") as calls:
         relay, text = calls[0].b.route()["edge"], directory(fleet)
         old = tomllib.loads(await fleet.run("keygen", "--show", fleet.home(relay) / "relay.key"))
         new = tomllib.loads(await fleet.run("keygen", fleet.home(relay) / "next-relay.key"))
@@ -95,7 +95,7 @@ async def rotate_relay_key(testbed, fleet, loadgen):
         fleet.configure([relay], key_file='"next-relay.key"')
         await publish(fleet, text)
         fleet.start(relay)
-        testbed.verdicts.expect("a relay comes back with its new key", await fleet.serving([relay], 10), relay)
+        testbed.verdicts.expect("P90: a relay comes back with its new key", await fleet.serving([relay], 10), relay)
 
 
 async def rotate_admin_token(testbed, fleet):
@@ -109,7 +109,7 @@ async def rotate_admin_token(testbed, fleet):
         replace(file, good)
         await asyncio.sleep(RELOAD_S)
         let_in = [token for token in (None, *tokens) if await fleet.admin(relay, "/v1/notices", token) is not None]
-        testbed.verdicts.expect("the admin API takes only the present token", let_in == [good] and await fleet.serves(relay), len(let_in))
+        testbed.verdicts.expect("P81: the admin API takes only the present token", let_in == [good] and await fleet.serves(relay), len(let_in))
 
 
 async def rotating_keys(testbed):
@@ -132,24 +132,24 @@ async def rewrite(fleet):
 async def changing_the_fleet(testbed):
     async with testbed.fleet("--lanes", "2") as (fleet, loadgen):
         await fleet.start_all()
-        async with unheard(testbed, loadgen, "adding relays and a site harms no call"):
+        async with unheard(testbed, loadgen, "P89: adding relays and a site harms no call"):
             for name in ("paris/2", "amsterdam/0"):
                 fleet.enlist(name, name.split("/")[0])
             await publish(fleet, text := await rewrite(fleet))
             await fleet.start_all()
             replace(fleet.backend, text)
             call = await loadgen.place("added", "amsterdam", "paris")
-            testbed.verdicts.expect("a new site takes calls", call.since and call.a.route()["edge"] == "amsterdam/0", call.a.events[:1])
+            testbed.verdicts.expect("P89: a new site takes calls", call.since and call.a.route()["edge"] == "amsterdam/0", call.a.events[:1])
             await asyncio.sleep(1)
             await call.end()
 
-        async with unheard(testbed, loadgen, "restarting a site's relays in turn harms no call"):
+        async with unheard(testbed, loadgen, "P88: restarting a site's relays in turn harms no call"):
             for relay in ("london/0", "london/1"):
                 await fleet.stop(relay, signal.SIGTERM)
                 await fleet.start_all()
                 await asyncio.sleep(5)
 
-        async with unheard(testbed, loadgen, "removing a relay harms no call") as calls:
+        async with unheard(testbed, loadgen, "P89: removing a relay harms no call") as calls:
             del fleet.hosts[relay := calls[0].b.route()["edge"]]
             replace(fleet.fleet / "backend.toml", text := await rewrite(fleet))
             await fleet.stop(relay, signal.SIGTERM)
@@ -171,4 +171,4 @@ async def changing_the_fleet(testbed):
         metrics = await fleet.metrics(relay)
         assert metrics["meshline_directory_serial"] == before, "the stolen relay took the directory that omits it"
         trunks = metrics['meshline_trunks{health="good"}']
-        testbed.verdicts.expect("a relay that is struck off loses its callers and its trunks", left and not trunks, f"{relay}: {trunks}, {call.b.route()}")
+        testbed.verdicts.expect("P78: a relay that is struck off loses its callers and its trunks", left and not trunks, f"{relay}: {trunks}, {call.b.route()}")

@@ -58,9 +58,9 @@ async def starved(testbed):
         audio, video, share.value = lately(AUDIO, 4), lately(VIDEO, 4), 1
         await asyncio.to_thread(brake.join)
         fleet.note(Fault("london/0 was starved, and its callers had no other", start, time.time(), False))
-        testbed.verdicts.expect("a starved relay drops video before audio", 1 - audio < (1 - video) / 5, f"audio {audio}, video {video}")
-        testbed.verdicts.expect("4 a starved relay refuses new calls", late.refused(), late.a.events[:1])
+        testbed.verdicts.expect("P50: a starved relay drops video before audio", 1 - audio < (1 - video) / 5, f"audio {audio}, video {video}")
+        testbed.verdicts.expect("P11 P50: a starved relay refuses new calls", late.refused(), late.a.events[:1])
         testbed.verdicts.figures["audio delivered by a starved relay, %"].append(audio * 100)
         testbed.verdicts.figures["video delivered by a starved relay, %"].append(video * 100)
         await asyncio.sleep(AFTERMATH_S + 2)
-        testbed.verdicts.expect("its video comes back with its processor time", lately(VIDEO, 1) > 0.99, lately(VIDEO, 1))
+        testbed.verdicts.expect("P50: its video comes back with its processor time", lately(VIDEO, 1) > 0.99, lately(VIDEO, 1))

@@ -50,10 +50,10 @@ async def old_copy(testbed, loadgen):
     await loadgen.withdraw(call)
     last = [event for event in a.events if event["life"] == 2]
     told, acked = any(e["event"] == "error" for e in last), [e["seq"] for e in last if e["event"] == "acked" and e["seq"] > 5]
-    testbed.verdicts.expect("3 an old state file gets an error, and no acknowledgement", told and not acked, f"{call.name}: {last}")
+    testbed.verdicts.expect("P57: an old state file gets an error, and no acknowledgement", told and not acked, f"{call.name}: {last}")
     numbers = [event["seq"] for event in call.b.saw("control")]
     once = bodies(call.b)[:10] == first_story and numbers == list(range(1, len(numbers) + 1))
-    testbed.verdicts.expect("3 an old state file makes the other party repeat no number", once, f"{call.name}: {numbers}")
+    testbed.verdicts.expect("P57: an old state file makes the other party repeat no number", once, f"{call.name}: {numbers}")
 
 
 async def damaged(testbed, loadgen, suffix):
@@ -75,10 +75,10 @@ async def damaged(testbed, loadgen, suffix):
         a.revive()
         await until(lambda: a.listening or a.life.done(), 3)
         if a.life.done():
-            testbed.verdicts.expect("a bad state file gives status 2", a.exits[-1] == 2, f"{a.name}: {a.exits}")
+            testbed.verdicts.expect("P56: a bad state file gives status 2", a.exits[-1] == 2, f"{a.name}: {a.exits}")
             file.write_bytes(sound)
             a.revive()
-    testbed.verdicts.expect("3 a call goes on after damage to a state file", await exchange(call), call.name)
+    testbed.verdicts.expect("P56: a call goes on after damage to a state file", await exchange(call), call.name)
     await loadgen.withdraw(call)
     for party in call.parties:
         judge_control(party, party.peer, testbed.verdicts)
@@ -102,7 +102,7 @@ async def full_disk(testbed, loadgen):
             if a.life.done():
                 a.revive()
         call.says_per_s = 0
-        testbed.verdicts.expect("3 a call goes on after its state's disk was full", await exchange(call), call.name)
+        testbed.verdicts.expect("P56: a call goes on after its state's disk was full", await exchange(call), call.name)
         await loadgen.withdraw(call)
     for party in call.parties:
         judge_control(party, party.peer, testbed.verdicts)
@@ -116,7 +116,7 @@ async def twins(testbed, loadgen):
     twin = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     await asyncio.sleep(3)
     twin.kill()
-    testbed.verdicts.expect("a state file that is in use gives status 2", twin.wait() == 2, twin.returncode)
+    testbed.verdicts.expect("P56: a state file that is in use gives status 2", twin.wait() == 2, twin.returncode)
 
 
 async def after_the_end(testbed, loadgen):
@@ -170,10 +170,10 @@ async def new_lines(testbed, loadgen, presence, goodbye):
     for life, (said, acked) in enumerate(lives):
         got = [body for body in bodies(b) if body in said]
         right = got == said[: len(got)] and len(got) >= acked
-        testbed.verdicts.expect("3 a life without state has its acknowledged messages delivered", right, f"{call.name}, life {life}: {acked} acknowledged, {got}")
-        testbed.verdicts.expect("a party that restarts without state starts a new line", acked == len(said), f"{call.name}, life {life}: {acked}")
+        testbed.verdicts.expect("P58: a life without state has its acknowledged messages delivered", right, f"{call.name}, life {life}: {acked} acknowledged, {got}")
+        testbed.verdicts.expect("P58: a party that restarts without state starts a new line", acked == len(said), f"{call.name}, life {life}: {acked}")
     in_order = bodies(b) == [body for said, _ in lives for body in said]
-    testbed.verdicts.expect("3 an earlier line is delivered first", in_order, f"{call.name}: {[body.split()[1] + body[-1] for body in bodies(b)]}")
+    testbed.verdicts.expect("P58: an earlier line is delivered first", in_order, f"{call.name}: {[body.split()[1] + body[-1] for body in bodies(b)]}")
 
 
 async def state_files(testbed):
@@ -200,11 +200,11 @@ async def turned_away(testbed, loadgen, reason, state):
         call.b.start(state)
         await until(call.b.life.done, 40)
     told = [event["reason"] for event in call.b.saw("refused")]
-    testbed.verdicts.expect("a party that no edge lets in is told why", (told, call.b.exits) == ([reason], [1]), f"{call.name}: {call.b.events}")
+    testbed.verdicts.expect("P59: a party that no edge lets in is told why", (told, call.b.exits) == ([reason], [1]), f"{call.name}: {call.b.events}")
     call.b.credential(**good)
     call.b.start(state)
     waited = await until(lambda: bodies(call.b) == call.a.said and call.since, 10)
-    testbed.verdicts.expect("3 the messages of a party that no edge let in wait for it", waited, f"{call.name}: {call.b.events}")
+    testbed.verdicts.expect("P59: the messages of a party that no edge let in wait for it", waited, f"{call.name}: {call.b.events}")
     await loadgen.withdraw(call)
     judge_control(call.a, call.b, testbed.verdicts)
 

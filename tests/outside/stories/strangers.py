@@ -43,7 +43,7 @@ async def roaming(testbed):
         await asyncio.sleep(AFTERMATH_S)
         for call, nats in calls:
             kept = not call.a.saw("ended") and not call.b.saw("ended")
-            testbed.verdicts.expect("a party keeps its call when it changes address", kept, call.name)
+            testbed.verdicts.expect("P30: a party keeps its call when it changes address", kept, call.name)
             await call.end()
             nats[0].close(), nats[1].close()
 
@@ -89,8 +89,8 @@ async def forge(testbed, fleet, loadgen):
         await loadgen.withdraw(call)
         nat.close()
         hellos, answers = apart_from_pings(nat)
-        testbed.verdicts.expect("a forged token gets no answer", not answers and (hellos or call.a.exits == [2]), f"{call.name}: {len(hellos)} sent, {len(answers)} answers")
-    testbed.verdicts.expect("forgeries are counted", await fleet.count("relay_bad_tokens") >= sum(bool(nat.up) for nat in nats), "bad_tokens")
+        testbed.verdicts.expect("P72: a forged token gets no answer", not answers and (hellos or call.a.exits == [2]), f"{call.name}: {len(hellos)} sent, {len(answers)} answers")
+    testbed.verdicts.expect("P72: forgeries are counted", await fleet.count("relay_bad_tokens") >= sum(bool(nat.up) for nat in nats), "bad_tokens")
 
 
 async def new_issuer(fleet, file):
@@ -110,7 +110,7 @@ async def steal_token(testbed, loadgen):
     await asyncio.gather(call.a.kill(), call.b.kill())
     await loadgen.withdraw(call)
     heard = [party.name for party in call.parties if party.saw("control", "delivered") or party.streams[0].numbers or party.streams[0].strange]
-    testbed.verdicts.hold("a token without the call's secret neither hears nor is heard", heard, len(call.a.said))
+    testbed.verdicts.hold("P72: a token without the call's secret neither hears nor is heard", heard, len(call.a.said))
 
 
 async def eavesdrop_and_replay(testbed, call, nat):
@@ -118,7 +118,7 @@ async def eavesdrop_and_replay(testbed, call, nat):
     seen, audio = b"".join([data for data, _ in nat.up] + nat.down), call.a.streams[0]
     secrets = [audio.packet(number)[-16:] for number in range(len(audio.sent))] + [call.name.encode()]
     secrets += [call.a.credential()[part][-20:].encode() for part in ("token", "secret")]
-    testbed.verdicts.hold("neither media, messages nor tokens can be read on the wire", [x for x in secrets if x in seen], len(secrets))
+    testbed.verdicts.hold("P74: neither media, messages nor tokens can be read on the wire", [x for x in secrets if x in seen], len(secrets))
     answers, recorded = [], list(nat.up)
     victim = listen("127.99.99.1", lambda data, _: answers.append(data))
     for (data, edge), back in zip(recorded, nat.down * 9):
@@ -129,7 +129,7 @@ async def eavesdrop_and_replay(testbed, call, nat):
     close(victim)
     sent, got = sum(len(data) for data, _ in recorded), sum(map(len, answers))
     handshakes = sum(len(data) for data, _ in recorded[:2])
-    testbed.verdicts.expect("a replay draws no more bytes than its handshakes had", got <= handshakes, f"{got} for {handshakes} of {sent}")
+    testbed.verdicts.expect("P74: a replay draws no more bytes than its handshakes had", got <= handshakes, f"{got} for {handshakes} of {sent}")
 
 
 def flood(target, datagrams):
@@ -149,10 +149,10 @@ async def withstand(testbed, fleet, loadgen, what, datagrams):
     await asyncio.sleep(FLOOD_S / 2)
     call = await loadgen.place("flooded", *SITES)
     prompt = call.since and call.since < call.joined + 1 and call.a.route()["edge"] == "london/0"
-    testbed.verdicts.expect("a new call gets in within 1 s during a flood", prompt, f"{what}: {call.a.events[:2]}")
+    testbed.verdicts.expect("P75: a new call gets in within 1 s during a flood", prompt, f"{what}: {call.a.events[:2]}")
     await asyncio.to_thread(sender.join)
     added_mb = ((await fleet.metrics("london/0"))["process_resident_memory_bytes"] - before) / 1e6
-    testbed.verdicts.expect("a flood leaves memory bounded", added_mb < FLOOD_MB, f"{what}: {added_mb} MB")
+    testbed.verdicts.expect("P75: a flood leaves memory bounded", added_mb < FLOOD_MB, f"{what}: {added_mb} MB")
 
 
 async def strangers(testbed):
@@ -172,4 +172,4 @@ async def strangers(testbed):
         nats[0].close(), nats[1].close()
         testbed.verdicts.figures["datagrams that the flooded fleet read"].append(await fleet.count("socket_received"))
     harms = [why for call in calls if call.since and (why := harm(call, call.since, call.until, loadgen.stalls))]
-    testbed.verdicts.hold("replays and floods harm no call", harms, len(calls))
+    testbed.verdicts.hold("P74 P75: replays and floods harm no call", harms, len(calls))

@@ -45,5 +45,5 @@ async def store_with_tls(testbed):
         for port in PORTS:
             answers = [await ask(fleet.hosts[fleet.stores[0]][0], port, context) or b"" for context in (None, stranger, fleet.tls)]
             told = [b'{"' in answer for answer in answers]
-            testbed.verdicts.expect("a store with `tls` answers only those with a certificate", told == [False, False, True], f"{port}: {answers}")
+            testbed.verdicts.expect("P71: a store with `tls` answers only those with a certificate", told == [False, False, True], f"{port}: {answers}")
         await strike(testbed, fleet, loadgen, cut_log, together=False)

@@ -34,7 +34,7 @@ async def stock_client(testbed, world, *transport):
     command = ["turnutils_uclient", "-y", "-n", "50", "-W", secret(world), "-u", "outside", "-p", str(port), *transport, host]
     done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=40)
     totals = re.findall(r"tot_send_msgs=(\d+), tot_recv_msgs=(\d+)", done.stdout)[-1:]
-    testbed.verdicts.expect("TURN serves a stock client over UDP, TCP and TLS", totals == [("200", "200")], f"{transport}: {done.stdout[-300:]}")
+    testbed.verdicts.expect("P83: TURN serves a stock client over UDP, TCP and TLS", totals == [("200", "200")], f"{transport}: {done.stdout[-300:]}")
 
 
 class TurnCall:
@@ -68,11 +68,11 @@ async def refusals(testbed, world):
         return TurnClient(ChannelStream(0, 0, AUDIO).outlet, server(world, "london/0"), **options)
 
     codes = [await client(secret="wrong").allocate(), await client(secret=secret(world), valid_s=-5).allocate()]
-    testbed.verdicts.expect("TURN refuses a wrong or expired credential", codes == [401, 401], codes)
+    testbed.verdicts.expect("P84: TURN refuses a wrong or expired credential", codes == [401, 401], codes)
     await (good := client(secret=secret(world))).allocate()
     peers = [("10.0.0.1", 9), ("169.254.169.254", 80), ("224.0.0.1", 9), ("100.64.0.1", 9)]  # Only named; nothing is sent there.
     codes = [await good.bind(xor_address(*peer)) for peer in peers]
-    testbed.verdicts.expect("TURN refuses peers that are not on the public Internet", set(codes) == {403}, codes)
+    testbed.verdicts.expect("P84: TURN refuses peers that are not on the public Internet", set(codes) == {403}, codes)
 
 
 async def rationed(testbed, world):
@@ -84,7 +84,7 @@ async def rationed(testbed, world):
             sock.sendto(struct.pack("!HHI", BINDING, 0, COOKIE) + os.urandom(12), server(world, "london/1"))
         await asyncio.sleep(TICK_S)
     close(sock)
-    testbed.verdicts.expect("TURN rations its answers to strangers", 200 <= len(answers) <= 201 + 100 * (time.time() - start), len(answers))
+    testbed.verdicts.expect("P84: TURN rations its answers to strangers", 200 <= len(answers) <= 201 + 100 * (time.time() - start), len(answers))
 
 
 async def turn(testbed):
@@ -107,7 +107,7 @@ async def turn(testbed):
         await asyncio.gather(refusals(testbed, world), rationed(testbed, world))
         calls = [TurnCall(world) for _ in range(40)]
         codes = await asyncio.gather(*(call.connect() for call in calls))
-        testbed.verdicts.expect("4 TURN answers 508 when there is no room", set(codes) == {0, 508}, codes)
+        testbed.verdicts.expect("P83: TURN answers 508 when there is no room", set(codes) == {0, 508}, codes)
         calls, end = [call for call, code in zip(calls, codes) if not code], time.time() + len(faults) * 4.7 + 2
         stock = [stock_client(testbed, world, *transport) for transport in ([], ["-t"], ["-t", "-S"])]
         await asyncio.gather(strike(), *stock, *(call.talk(end) for call in calls))
@@ -123,7 +123,7 @@ async def turn_video(testbed):
         await world.fault("cut", 1.5, target=SITES[:2])
         await talking
     why = harm(call, call.since + 1, call.until, loadgen.stalls)
-    testbed.verdicts.expect("video through TURN stays usable when its link is cut", not why, why)
+    testbed.verdicts.expect("P83: video through TURN stays usable when its link is cut", not why, why)
     judge(testbed, [call], loadgen.stalls)
 
 
