@@ -38,6 +38,8 @@ class Party:
         self.streams = [Stream(call.number, index, medium) for medium in media]
         self.said, self.events, self.exits = [], [], []
         self.process = self.life = self.died = None
+        self.kbps, self.credit, self.flags = 1500, 0, []
+        self.about = ""  # Further promises that its packets put to the test.
         self.reader = PromptReader()
         self.listening, self.hung_up, self.unwritten = False, False, b""
 
@@ -45,7 +47,7 @@ class Party:
         return vars(self) | {"process": None, "life": None}
 
     def start(self, state=False):
-        command = [self.call.program, "connect", f"{self.path}.json"]
+        command = [self.call.program, "connect", f"{self.path}.json", *self.flags]
         for medium, ours, theirs in zip(("audio", "video"), self.streams, self.peer.streams):
             command += [f"--{medium}-in", str(ours.inlet[1]), f"--{medium}-out", str(theirs.outlet.getsockname()[1])]
         self.call.joined = self.call.joined if self.exits else time.time()
@@ -60,6 +62,8 @@ class Party:
         async for line in self.reader.lines(process):
             event = json.loads(line) | {"at": time.time(), "life": len(self.exits)}
             self.events.append(event)
+            if event["event"] == "rate":
+                self.kbps = min(event["video_kbps"], 1500)
             if event["event"] == "resumed" and self.exits:
                 self.listening = True
                 for body in self.said[event["sent"] :]:
@@ -110,11 +114,21 @@ class Party:
         file.write_text(json.dumps(credential))
         return credential
 
+    def know_only(self, *relays):
+        edges = [edge for edge in self.credential()["edges"] if edge["name"] in relays]
+        assert edges, f"{self.name} was not given {relays}"
+        self.credential(edges=edges)
+
     def saw(self, *names):
         return [event for event in self.events if event["event"] in names]
 
     def acked(self):
         return max([e["seq"] for e in self.saw("acked")] + [e["acked"] for e in self.saw("resumed")], default=0)
+
+    def video_due(self):
+        """How many packets this tick may have, at just under the rate that the party was last told."""
+        count, self.credit = divmod(self.credit + self.kbps / 1500 * VIDEO_PER_TICK, 1)
+        return int(count)
 
     def route(self):
         return self.saw("admitted", "route")[-1]
@@ -132,6 +146,8 @@ class Call:
         self.since = self.until = None  # From when both were admitted, until the first hang-up.
         self.away = []  # Spans in which we had stopped a party ourselves.
         self.overdrive = 1  # How many times its token's rate it sends.
+        self.follows_rate = False  # Whether its video heeds the `rate` event.
+        self.about = ""  # Further promises that its recovery puts to the test.
         self.media_due = True  # False if its parties are never there together.
 
     def __getstate__(self):
@@ -159,13 +175,15 @@ class LoadGenerator:
 
     def __init__(self, world, random):
         self.world, self.random, self.calls = world, random, []
+        self.others = []  # Calls of other kinds, which feed, end and judge themselves.
         self.stalls = []  # Spans in which we were over a tick late.
         (world.folder / "calls").mkdir()
         self.pump = asyncio.create_task(self.feed())
 
-    async def book(self, story, source, target, video=False, says_per_s=2, minting=()):
+    async def book(self, story, source, target, video=False, says_per_s=2, minting=(), about="", follows_rate=False):
         """A call with credentials, that nobody has joined yet."""
         call = Call(self.world, story, (source, target), video, says_per_s)
+        call.about, call.follows_rate = about, follows_rate
         files = [f"{party.path}.json" for party in call.parties]
         await self.world.mint("--from", source, "--to", target, *["--video"] * video, *minting, *files)
         self.calls.append(call)
@@ -205,6 +223,8 @@ class LoadGenerator:
             due += TICK_S
             for call in self.calls:
                 self.feed_call(call, tick)
+            for other in self.others:
+                other.feed(tick)
 
     def feed_call(self, call, tick):
         if not call.since and all(party.saw("admitted") for party in call.parties):
@@ -213,7 +233,7 @@ class LoadGenerator:
             party.write()
             if not party.hung_up and self.random.random() < call.says_per_s * TICK_S:
                 party.say(self.random.choice([0] * 17 + [200, 1200, 5000]))
-            for stream, count in zip(party.streams, (1, VIDEO_PER_TICK)):
+            for stream, count in zip(party.streams, (1, party.video_due() if call.follows_rate else VIDEO_PER_TICK)):
                 for _ in range(count * call.overdrive if call.since and not call.until else 0):
                     stream.send()
                 if (tick + call.number) % 5 == 0:

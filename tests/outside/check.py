@@ -1,65 +1,119 @@
 #!/usr/bin/env python3
-"""Checks Meshline's promises from outside, in about seven minutes. Exits with 1 if any was broken."""
+"""Checks Meshline's promises from outside, in about a quarter of an hour on four cores. Exits with 1 if any was broken, or a story was skipped."""
 
 import argparse
 import asyncio
+import ctypes
+import multiprocessing
+import multiprocessing.connection
 import os
 import random
+import resource
+import subprocess
 import sys
 import tempfile
 import time
 import traceback
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from judge import Verdicts
-from saboteur import sabotage
+from saboteur import blind_spots, sabotage
 from testbed import Testbed
-from stories import commands, details, disks, failures, lanes, limits, mayhem, messages, networks, overload
-from stories import power, publishing, rates, readers, records, runbook, shedding, starving, states, strangers, tls, turn
+from stories import abuse, ages, admission, commands, details, disks, failures, lanes, limits, mayhem, memory, messages, networks, operators
+from stories import overload, partial, power, publishing, rates, readers, records, runbook, shedding, starving, states, stock, strangers, tls, turn
+from world import Skipped
 
-LONG = [messages.stores, failures.one_at_a_time, failures.late_or_twice, messages.parties, disks.damaged_disks, disks.another_history]
-MIDDLING = [
-    mayhem.mayhem, failures.thin_and_far, overload.full_links, overload.full_relays, shedding.only_link, runbook.rotating_keys,
-    states.not_let_in, details.details, runbook.changing_the_fleet, readers.slow_readers, starving.starved, turn.turn,
-    failures.stopped_while_writing, strangers.strangers, states.state_files, failures.edge_gone, details.only_just,
-    networks.real_queues, publishing.publishing, lanes.mixed_lanes,
-]
-SHORT = [
-    limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, limits.etcd_on_full_disks, limits.etcd_at_its_quota,
-    limits.etcd_at_its_quota_with_short_leases, disks.restored, disks.silent_rot, tls.store_with_tls, readers.stuck_and_orphaned,
-    turn.turn_video, strangers.roaming, shedding.way_round, shedding.one_gateway, shedding.no_backup, overload.ring_and_refuse,
-    commands.commands, commands.tokens, commands.no_state, commands.simulator, rates.changing_rates,
-    networks.bad_routes, networks.shared_cable, publishing.denials, publishing.joining, publishing.admin_tokens,
-    publishing.near_cells, records.records, sabotage,
-]
-SHORT += [power.power_cuts] * (os.geteuid() == 0)
-USUAL = [story.__name__ for story in LONG + MIDDLING + SHORT]
-STORIES = {story.__name__: story for story in LONG + MIDDLING + SHORT + [details.patience]}
+# By the cores that each keeps busy at its peaks, and then the longest first. The first two wait for over ten minutes.
+BY_CORES = {
+    0: [details.patience, memory.kept_while_the_token_is_good],
+    1.8: [failures.one_at_a_time, overload.full_links, overload.full_relays, mayhem.mayhem, messages.parties, readers.slow_readers],
+    1.3: [failures.edge_gone, shedding.way_round],
+    0.9: [
+        messages.stores, failures.late_or_twice, starving.starved, networks.real_queues, shedding.only_link, failures.stopped_while_writing,
+        admission.full_fleet_restarts, admission.leaders_cut_off, admission.full_site_splits, strangers.strangers, abuse.turn_churn, shedding.one_gateway,
+        abuse.turn_on_four_lanes, readers.stuck_and_orphaned, power.power_cuts, commands.simulator, abuse.turn_backlog,
+    ],
+    0.5: [
+        operators.returning_alone, lanes.mixed_lanes, failures.thin_and_far, partial.cut_in_a_large_site, partial.private_network, states.state_files,
+        records.records, ages.slow_and_jittery, operators.two_operators, networks.shared_cable,
+    ],
+    0.3: [
+        publishing.publishing, memory.histories, disks.damaged_disks, admission.away_for_a_while, disks.another_history, partial.deep_queues,
+        runbook.rotating_keys, publishing.denials, runbook.changing_the_fleet, stock.stock_failures, memory.lost_state, stock.paused_edges, disks.restored,
+        partial.cut_from_relays, operators.wrong_clocks, operators.confirmed_denials, turn.turn, rates.changing_rates, ages.uneven_last_miles,
+        limits.etcd_on_full_disks, strangers.roaming, networks.bad_routes, admission.asking_together, limits.etcd_at_its_quota,
+        limits.etcd_at_its_quota_with_short_leases, publishing.joining, tls.store_with_tls, sabotage,
+    ],
+    0.15: [
+        operators.secret_then_upgrade, memory.lone_mailbox, partial.cut_for_good, memory.sites_come_and_go, stock.stale_standby, partial.unstarted_relays,
+        memory.stores_out_of_reach, states.not_let_in, details.details, ages.told_of_loss, memory.lost_disks, details.only_just, operators.bad_disks,
+        limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, stock.address_reused, operators.unfit_directory, overload.ring_and_refuse,
+        commands.tokens, turn.turn_video, commands.no_state, stock.turn_burst, stock.own_turn_server, disks.silent_rot, shedding.no_backup, commands.commands,
+        publishing.admin_tokens, publishing.near_cells, blind_spots,
+    ],
+}
+STORIES = {story.__name__: story for stories in BY_CORES.values() for story in stories}
+CORES = {story.__name__: cores for cores, stories in BY_CORES.items() for story in stories}
+STAGGER_S = 1  # Starting a world is the busiest moment of most stories.
+CLONE_NEWUSER, CLONE_NEWNET = 0x10000000, 0x40000000
 
 
-def tell(name, args):
-    testbed, errors = Testbed(args.program, args.out / name, random.Random(f"{args.seed} {name}"), Verdicts()), []
-    start = time.time()
+def own_network():
+    """Moves this process into a network namespace of its own, so that it can drop packets and reaches nothing else."""
+    user, group = os.geteuid(), os.getegid()
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET | CLONE_NEWUSER * bool(user)):
+        return
+    for name, text in {"setgroups": "deny", "uid_map": f"0 {user} 1", "gid_map": f"0 {group} 1"}.items() if user else ():
+        Path("/proc/self", name).write_text(text)
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    os.environ["OUTSIDE_OWN_NETWORK"] = "1"
+
+
+def tell(name, args, result):
+    own_network()
+    verdicts, errors, start = Verdicts(story=name), [], time.time()
     try:
-        asyncio.run(STORIES[name](testbed))
+        asyncio.run(STORIES[name](Testbed(args.program, args.out / name, random.Random(f"{args.seed} {name}"), verdicts)))
+    except Skipped as why:
+        verdicts.skipped.append(f"{name}: {why}")
     except Exception:
-        errors.append(f"{name}: {traceback.format_exc()}")
-    testbed.verdicts.hold("own: each story ran to its end", errors)
-    print(f"{name}: {testbed.verdicts.failures()} failures, in {time.time() - start:.0f} s", flush=True)
-    return testbed.verdicts
+        errors.append(traceback.format_exc())
+    verdicts.hold("own: each story ran to its end", errors)
+    busy_s = sum(sum(resource.getrusage(whose)[:2]) for whose in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
+    outcome = "SKIPPED" if verdicts.skipped else f"{verdicts.failures()} failures"
+    print(f"{name}: {outcome}, in {time.time() - start:.0f} s, and {busy_s:.0f} s of processor time", flush=True)
+    result.send(verdicts)
+
+
+def tell_all(args):
+    """Each story has a process of its own, and starts as soon as there are cores for it."""
+    verdicts, waiting, running = Verdicts(), list(args.stories), {}
+    while waiting or running:
+        busy = sum(CORES[name] for name, _ in running.values())
+        if name := next((name for name in waiting if not busy or busy + CORES[name] <= args.cores + 1e-9), None):
+            ours, theirs = multiprocessing.Pipe(duplex=False)
+            (process := multiprocessing.Process(target=tell, args=(name, args, theirs))).start()
+            theirs.close(), waiting.remove(name)
+            running[ours] = name, process
+            time.sleep(STAGGER_S)
+        for ours in multiprocessing.connection.wait(running, 0 if name else None):
+            name, process = running.pop(ours)
+            try:
+                verdicts.absorb(ours.recv())
+            except EOFError:
+                verdicts.hold("own: each story ran to its end", [f"{name} died"])
+            process.join()
+    return verdicts
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("stories", nargs="*", default=USUAL, help=f"any of {', '.join(STORIES)}; by default, all but patience")
-    parser.add_argument("--program", type=Path, default=Path(__file__).resolve().parents[2] / "target/release/meshline")
+    parser.add_argument("stories", nargs="*", default=list(STORIES), help=f"any of {', '.join(STORIES)}; by default, all")
+    parser.add_argument("--program", type=lambda path: Path(path).resolve(), default=Path(__file__).resolve().parents[2] / "target/release/meshline")
     parser.add_argument("--out", type=Path, default=Path(tempfile.gettempdir()) / f"outside-{int(time.time())}")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
-    parser.add_argument("--jobs", type=int, default=4, help="how many worlds run at once")
-    args, verdicts = parser.parse_args(), Verdicts()
+    parser.add_argument("--cores", type=float, default=len(os.sched_getaffinity(0)) * 0.6, help="how many to keep busy; leave some spare")
+    args = parser.parse_args()
+    args.out.mkdir(parents=True, exist_ok=True)
     print(f"seed {args.seed}; logs, faults and every party's events are in {args.out}", flush=True)
-    with ProcessPoolExecutor(args.jobs) as pool:
-        for told in pool.map(tell, args.stories, [args] * len(args.stories)):
-            verdicts.absorb(told)
-    sys.exit(verdicts.conclude(args.out, whole=args.stories == USUAL))
+    sys.exit(tell_all(args).conclude(args.out, whole=args.stories == list(STORIES)))

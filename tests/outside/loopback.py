@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -10,10 +11,14 @@ import signal
 import subprocess
 import time
 
-from world import Fault, World
+from world import Fault, Skipped, World
+
+TABLES = itertools.count()
 
 
 class Loopback(World):
+    network = None
+
     async def __aenter__(self):
         """Only writes the fleet, so that a story can edit it before `start_all`."""
         self.folder.mkdir(parents=True)
@@ -21,10 +26,10 @@ class Loopback(World):
         self.homes = {}  # The folders of hosts that joined, which are apart from the operator's.
         self.backend = self.fleet / "directory.toml"  # The copy from which calls are minted.
         self.tls = None  # With which to ask a store's start-up gate.
-        self.network = f"127.{100 + os.getpid() // 256 % 100}.{os.getpid() % 256}"  # Apart from other checkers' and from labs'.
+        self.network = self.network or f"127.{100 + os.getpid() // 256 % 100}.{os.getpid() % 256}"  # Apart from other checkers' and from labs'.
         for site in self.sites:
-            for number in range(self.settings["relays_per_site"]):
-                self.enlist(f"{site}/{number}", site)
+            for number in range(self.settings.get("relays", {}).get(site, self.settings["relays_per_site"])):
+                self.enlist(f"{site}/{number}", f"{site} {self.settings.get('extra', '')}".strip())
         self.stores = [f"store-0-{number}" for number in range(self.settings["stores"])]
         for name in self.stores:
             self.enlist(name, f"{self.sites[0]} store=0")
@@ -53,6 +58,12 @@ class Loopback(World):
             | ({} if name in self.stores else {"admin": f"http://{self.network}.{self.number(name)}:9400"})
             for name, process in self.running.items()
         }
+
+    def turn_server(self, relay):
+        return self.hosts[relay][0], 3478
+
+    def turn_secret(self):
+        return (self.fleet / "turn.secret").read_text().strip()
 
     def number(self, name):
         return self.hosts[name][0].split(".")[-1]
@@ -87,6 +98,30 @@ class Loopback(World):
             os.killpg(process.pid, how)
         await asyncio.to_thread(process.wait)
 
+    @contextlib.asynccontextmanager
+    async def dropping(self, what, *matches, single=True):
+        """Silently drops what these nft matches describe, in the story's own network namespace."""
+        table, start = f"cut{next(TABLES)}", time.time()
+        rules = "".join(f"{match} drop\n" for match in matches)
+        await nft(f"table inet {table} {{ chain it {{ type filter hook input priority 0;\n{rules}}}\n}}\n")
+        self.note(fault := Fault(what, start, start, single))
+        try:
+            yield fault
+        finally:
+            await nft(f"delete table inet {table}\n")
+            fault.end = time.time()
+
+    def cut(self, name, others, deaf=False, single=True, seeds=False):
+        """Cuts a relay from other relays, while callers still reach it. With `seeds`, their admin ports are out of reach too."""
+        one, rest = self.hosts[name][0], "{ %s }" % ", ".join(self.hosts[other][0] for other in others if other != name)
+        matches = [f"ip saddr {source} ip daddr {target} meta l4proto udp" for source, target in [(rest, one), (one, rest)][: 2 - deaf]]
+        what = f"{name} {'hears nothing' if deaf else 'is cut'} from {' '.join(other for other in others if other != name)}"
+        return self.dropping(what, *matches, *[f"ip daddr {rest} tcp dport 9400"] * seeds, single=single)
+
+    def deaths(self):
+        """Also those that have ended by themselves."""
+        return super().deaths() + [f"{name} exited with {process.returncode}" for name, process in self.running.items() if process.poll() is not None]
+
     async def serves(self, name):
         if name not in self.stores:
             return await self.admin(name, "/readyz") is not None
@@ -105,6 +140,12 @@ class Loopback(World):
 
     async def mint(self, *words):
         await self.run("mint", "--directory", self.backend, *words)
+
+
+async def nft(script):
+    if not shutil.which("nft") or not os.environ.get("OUTSIDE_OWN_NETWORK"):
+        raise Skipped("it needs `nft`, and a network namespace of its own")
+    await asyncio.to_thread(subprocess.run, ["nft", "-f", "-"], input=script, text=True, check=True)
 
 
 def replace(file, text):

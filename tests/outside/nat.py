@@ -6,8 +6,9 @@ import socket
 
 
 class Nat:
-    def __init__(self, party):
-        """Puts itself into the party's credential."""
+    def __init__(self, party, up_s=0, down_s=0):
+        """Puts itself into the party's credential. It holds each datagram for as long as its direction says."""
+        self.up_s, self.down_s = up_s, down_s
         self.party, self.outer, self.inner = None, None, {}
         self.up, self.down = [], []  # Datagrams with the edge that they went to; and those that came back.
         edges = party.credential()["edges"]
@@ -27,16 +28,23 @@ class Nat:
     def send_up(self, data, source, edge):
         self.party = source
         self.up.append((data, edge))
-        self.outer.sendto(data, edge)
+        send(self.up_s, self.outer, data, edge)
 
     def send_down(self, data, edge):
         self.down.append(data)
         if edge in self.inner:
-            self.inner[edge].sendto(data, self.party)
+            send(self.down_s, self.inner[edge], data, self.party)
 
     def close(self):
         for sock in (self.outer, *self.inner.values()):
             close(sock)
+
+
+def send(after_s, sock, data, to):
+    if after_s:
+        asyncio.get_running_loop().call_later(after_s, send, 0, sock, data, to)
+    elif sock.fileno() >= 0:
+        sock.sendto(data, to)
 
 
 def listen(address, take, *more):

@@ -8,8 +8,11 @@ import socket
 import subprocess
 import sys
 import threading
+from types import SimpleNamespace as Thing
 
-from judge import Verdicts, harm
+from calls import Party
+from judge import Verdicts, harm, judge
+from world import Fault
 
 MUST_NOTICE = [
     "P1: media flows again within 1 s",
@@ -19,6 +22,9 @@ MUST_NOTICE = [
     "P3: never after 400 ms",
     "P5: control is in order, unchanged and never repeated",
     "P5: every acknowledged message is delivered",
+    "P54: `settled` is true only with every acknowledged message",
+    "P1: after 1 s, more than a trickle gets through",
+    "P103: with no fault, at most 1% is lost",
     "P53: `delivered` means that the other party has it",
 ]
 
@@ -39,6 +45,37 @@ async def sabotage(testbed):
     harmed = [bool(harm(call, call.since, call.until, loadgen.stalls)) for call in (sound, broken)]
     verdicts.expect("own: the checker notices sabotage", harmed == [False, True], f"usable: {harmed}")
     testbed.verdicts = verdicts
+
+
+def made_up(arrives=lambda at: True, faults=(), since=100, a=(), b=(), end="hung_up"):
+    """The record of a call from 100 s to 130 s, with a packet each way every 20 ms."""
+    call = Thing(name="call", since=since, until=130, joined=99, away=[], media_due=True, sites=["x", "y"], world=Thing(faults=list(faults)))
+    call.parties = call.a, call.b = Party.__new__(Party), Party.__new__(Party)
+    for party, peer, events in ((call.a, call.b, a), (call.b, call.a, b)):
+        sent = [100 + n / 50 for n in range(1500 * bool(since))]
+        numbers = [n for n, at in enumerate(sent) if arrives(at)]
+        stream = Thing(label=(0, 0, 0), sent=sent, numbers=numbers, arrived=[sent[n] + 0.05 for n in numbers], strange=[])
+        events = [event | {"at": 101, "life": 0} for event in events] + [{"event": "ended", "reason": end, "settled": True, "at": 131, "life": 0}]
+        vars(party).update(name="party", peer=peer, streams=[stream], said=[], events=events, exits=[int(end == "refused")])
+    call.streams = lambda: call.a.streams + call.b.streams
+    call.refused = lambda: any(party.saw("refused") for party in call.parties)
+    return call
+
+
+async def blind_spots(testbed):
+    """Records that an earlier judge passed, though each breaks a promise; and two that break none."""
+    refusal, cut = {"event": "refused", "reason": "capacity"}, [Fault("cut", 110, 130, True)]
+    for name, is_broken, call in [
+        ("nothing amiss", False, made_up()),
+        ("0.9 s of silence after a cut", False, made_up(lambda at: not 110 < at < 110.9, cut)),
+        ("one packet in each 0.9 s", True, made_up(lambda at: at < 110 or round(at * 50) % 45 == 0, cut)),
+        ("half is lost after a cut", True, made_up(lambda at: at < 110 or round(at * 50) % 2, cut)),
+        ("one congested link, noted as several faults", True, made_up(lambda at: not 110 < at < 118, [Fault("congest", 110, 118, False)])),
+        ("admitted, and then refused", True, made_up(since=None, a=[{"event": "admitted"}, refusal], b=[refusal], end="refused")),
+        ("2% is lost with no fault", True, made_up(lambda at: round(at * 50) % 50)),
+    ]:
+        judge(call, [], verdicts := Verdicts(loud=False))
+        testbed.verdicts.expect("own: the checker notices sabotage", bool(verdicts.failures()) == is_broken, name)
 
 
 def spoil_media(sock, outlet):

@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import random
+import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
 from calls import LoadGenerator, until
 from judge import Verdicts, judge
 from loopback import Loopback
-from world import World, alive, with_children
+from world import Skipped, World, alive, with_children
 
 
 @dataclass
@@ -20,12 +21,16 @@ class Testbed:
     verdicts: Verdicts
 
     def world(self, *flags, **settings):
+        if "--redb" not in flags:
+            needs("etcd")
         settings = {"relays_per_site": 3, "relay_mbps": 200, "link_mbps": 100, "loss_percent": 0.1} | settings
         return self.play_in(World(self.program, self.folder, settings, *flags))
 
-    def fleet(self, *flags, **settings):
+    def fleet(self, *flags, kind=Loopback, **settings):
         settings = {"sites": ["london", "paris"], "relays_per_site": 2, "stores": 0} | settings
-        return self.play_in(Loopback(self.program, self.folder, settings, *flags))
+        if settings["stores"]:
+            needs("etcd")
+        return self.play_in(kind(self.program, self.folder, settings, *flags))
 
     @contextlib.asynccontextmanager
     async def play_in(self, world):
@@ -34,7 +39,8 @@ class Testbed:
             try:
                 yield world, loadgen
             finally:
-                await asyncio.gather(*(call.end() for call in loadgen.calls))
+                await asyncio.gather(*(call.end() for call in loadgen.calls + loadgen.others))
+            self.verdicts.hold("P101: no relay or store ends by itself", world.deaths())
             pids = await with_children([entry["pid"] for entry in world.processes().values() if entry["running"]])
         loadgen.pump.cancel()
         gone = await until(lambda: not any(map(alive, pids)), 2)
@@ -44,3 +50,10 @@ class Testbed:
             loadgen.forget(call)
             loadgen.save(call)
             judge(call, loadgen.stalls, self.verdicts)
+        for other in loadgen.others:
+            other.judge(loadgen.stalls, self.verdicts)
+
+
+def needs(*programs):
+    if missing := [program for program in programs if not shutil.which(program)]:
+        raise Skipped(f"it needs {', '.join(missing)}")

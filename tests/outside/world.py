@@ -12,12 +12,18 @@ from dataclasses import dataclass
 from pathlib import Path
 
 
+class Skipped(Exception):
+    """The story can't be run on this machine."""
+
+
 @dataclass
 class Fault:
     what: str
     start: float
     end: float
     single: bool  # One relay or link at most, so the promise of recovery stands.
+    too_thin: bool = False  # It leaves no path with room for all the audio, so a trickle is the most that can be asked.
+    starves: bool = False  # It leaves no relay with time for video.
 
 
 class World:
@@ -50,6 +56,13 @@ class World:
     def relays(self):
         return [name for name, entry in self.processes().items() if "admin" in entry]
 
+    def turn_server(self, relay):
+        host, port = self.processes()[relay]["turn"].split(":")
+        return host, int(port)
+
+    def turn_secret(self):
+        return json.loads((self.folder / "cluster.json").read_text())["turn_secret"]
+
     async def run(self, *words):
         """What a command of the program prints."""
         done = await asyncio.to_thread(subprocess.run, [self.program, *words], capture_output=True, text=True)
@@ -57,17 +70,26 @@ class World:
             raise RuntimeError(f"{words}: {done.stderr.strip()}")
         return done.stdout.strip()
 
+    async def succeeds(self, *words):
+        done = await asyncio.to_thread(subprocess.run, [self.program, *words], capture_output=True, text=True)
+        with open(self.folder / "commands.txt", "a") as log:
+            print(clock(time.time()), *words, f"exited with {done.returncode}\n{done.stdout}{done.stderr}", file=log)
+        return not done.returncode
+
+    async def leader(self, site):
+        return [relay for relay in self.relays() if relay.startswith(f"{site}/") and (await self.metrics(relay) or {}).get("meshline_leader")][0]
+
     async def ask_lab(self, verb, *words):
         return await self.run("lab", verb, "--dir", self.folder, *words)
 
     async def mint(self, *words):
         await self.ask_lab("call", *words)
 
-    async def fault(self, kind, for_s, single=True, **keys):
+    async def fault(self, kind, for_s, single=True, too_thin=False, **keys):
         """Starts a fault, which the lab undoes after `for_s`."""
         line, start = toml({"kind": kind, **keys, "for_s": for_s}, ", "), time.time()
         struck = await self.ask_lab("fault", line)
-        self.note(Fault(f"{struck} ({line})", start, time.time() + for_s, single))
+        self.note(Fault(f"{struck} ({line})", start, time.time() + for_s, single, too_thin))
         return struck
 
     async def pause(self, names, for_s, single=True):
@@ -85,6 +107,11 @@ class World:
         """Kills a relay for good, behind the lab's back."""
         self.note(Fault(f"SIGKILL {name}", time.time(), time.time(), True))
         os.kill(self.processes()[name]["pid"], signal.SIGKILL)
+
+    def deaths(self):
+        """The relays and stores whose logs tell of a panic."""
+        logs = [*self.folder.glob("*.log"), *self.folder.glob("logs/*")]
+        return [f"{log.name}: {line}" for log in logs for line in log.read_text(errors="replace").splitlines() if "panicked at" in line]
 
     def note(self, fault):
         self.faults.append(fault)

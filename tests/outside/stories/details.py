@@ -94,14 +94,15 @@ async def patience(testbed):
 
 
 async def only_just(testbed):
-    """Is the limit on age bought by dropping what would have been in time? Nothing is promised, so these are figures."""
+    """Is the limit on age bought by dropping what would have been in time? Such a path works, so promise 1 stands."""
     async with testbed.world("--redb", sites=SITES[::2], relays_per_site=2, loss_percent=0) as (world, loadgen):
         call = await loadgen.place("just", "london", "new-york")
         await asyncio.sleep(5)
         audio = call.a.streams[AUDIO]
         usual_ms = min(at - audio.sent[number] for number, at in zip(audio.numbers, audio.arrived)) * 1e3
         for age_ms in (370, 385):
-            await world.fault("degrade", 6, single=False, target=SITES[::2], add_delay_ms=round(age_ms - usual_ms))
+            await world.fault("degrade", 6, target=SITES[::2], add_delay_ms=round(age_ms - usual_ms))
             await asyncio.sleep(6 + AFTERMATH_S)
             share = delivered(call, AUDIO, world.faults[-1].start + 2, world.faults[-1].end - 0.5)
             testbed.verdicts.figures[f"delivered by a path of {age_ms} ms, %"].append(share * 100)
+            testbed.verdicts.expect("P1 P15: a path that is only just in time carries 95%", share >= 0.95, f"{age_ms} ms: {share:.0%}")

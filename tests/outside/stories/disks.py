@@ -68,9 +68,9 @@ async def strike(testbed, fleet, loadgen, spoil, together):
     fleet.note(Fault(what, time.time(), time.time(), True))
     for name in down:
         fleet.start(name)
-    back = await fleet.serving(fleet.stores, 12 if together else 30)
-    if not back and together:  # The page on the mailbox says what to do then.
-        print(f"the cell needed help: {what}", flush=True)
+    back = await fleet.serving(fleet.stores)
+    testbed.verdicts.expect("P67: a cell with one bad disk returns with no help", back, what)
+    if not back and together:  # So that the story can go on.
         await fleet.stop(victim)
         shutil.rmtree(fleet.home(victim) / "data")
         fleet.start(victim)

@@ -106,13 +106,11 @@ async def full_disks(testbed, stores):
             for disk in disks:
                 disk.fill()
             calls = await overfill(loadgen)
-            if not stores:  # etcd only exits, as the page on the mailbox says.
-                await says_so(testbed, calls, earlier)
+            await says_so(testbed, calls, earlier)
             for disk in disks:
                 disk.free()
             await collect(await leave_messages(testbed, loadgen, patience_s=30))
-            if stores:
-                await collect(earlier)
+            await until(earlier.b.life.done, 20)
             await lost_nothing(testbed, loadgen, calls)
 
 

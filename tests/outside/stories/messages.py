@@ -1,8 +1,10 @@
 """Stories about promise 3: stores that lose their disks, and parties that come late, die or have gone."""
 
 import asyncio
+import itertools
 import signal
 import time
+import tomllib
 
 from calls import until
 
@@ -48,8 +50,6 @@ async def stores(testbed):
     """Between the acknowledgement and the collection, the mailbox holds the only copy. Then we strike it."""
     async with testbed.world(sites=SITES, relays_per_site=2) as (world, loadgen):
         nodes, over = [name for name in world.processes() if name not in world.relays()], False
-        if not nodes:
-            raise RuntimeError("install etcd: without it the lab has no store nodes to strike")
         restless = [asyncio.create_task(come_and_go(testbed, loadgen, lambda: over)) for _ in range(6)]
 
         def leave():
@@ -144,10 +144,11 @@ async def sizes(testbed, loadgen):
 
 
 async def parties(testbed):
-    """With the mailbox in one relay's file, and that relay crashing."""
-    async with testbed.world("--redb", sites=SITES, relays_per_site=2) as (world, loadgen):
+    """While the mailbox's proxies crash in turn."""
+    async with testbed.world(sites=SITES, relays_per_site=2) as (world, loadgen):
         await sizes(testbed, loadgen)
         end = time.time() + 50
+        proxies = itertools.cycle(tomllib.loads((world.folder / "directory.toml").read_text())["cell"][0]["proxies"])
 
         async def again(story):
             while time.time() < end:
@@ -156,7 +157,7 @@ async def parties(testbed):
         async def strike():
             while time.time() < end:
                 calls = await asyncio.gather(leave_messages(testbed, loadgen), asyncio.sleep(4.5))
-                await world.fault("store-crash", 1, target="leader")
+                await world.fault("crash", 1, target=next(proxies))
                 await collect(calls[0])
 
         restless = [come_and_go(testbed, loadgen, lambda: time.time() > end) for _ in range(4)]

@@ -4,10 +4,12 @@ import asyncio
 import time
 
 from calls import until
-from judge import AFTERMATH_S, harm
+from judge import AFTERMATH_S, RECOVERY_S, harm
 
 SITES = ["london", "new-york", "toronto"]
 SURGE = 24
+CENSUS_S = 0.15  # For which the lab looks before it strikes.
+FIT = 11  # Video calls of 1.74 Mbit/s in the 20 that one failure leaves, on links and at relays alike (docs/sizing.md).
 
 
 async def surge(testbed, loadgen):
@@ -46,6 +48,7 @@ async def overload(testbed, **capacity):
         await world.fault("crash", 1, target=leader, disk="empty")
         admitted += await surge(testbed, loadgen)
         admitted += await surge(testbed, loadgen)
+        testbed.verdicts.expect("P6 P43: no more calls are admitted than fit", 1 + len(admitted) <= FIT, f"{1 + len(admitted)} with {capacity}")
         calm.append((world.faults[-1].end + AFTERMATH_S, time.time()))
         await world.fault("cut", 2, target="busiest")
         await asyncio.sleep(2 + AFTERMATH_S)
@@ -60,13 +63,15 @@ async def overload(testbed, **capacity):
     for fault in world.faults:
         harms = [why for call in admitted if (why := harm(call, fault.start, fault.end + AFTERMATH_S, loadgen.stalls))]
         testbed.verdicts.figures["calls that a fault in a full system made unusable"].append(len(harms))
+        lasting = [why for call in admitted if (why := harm(call, fault.start + CENSUS_S + RECOVERY_S, fault.end + AFTERMATH_S, loadgen.stalls))]
+        testbed.verdicts.hold("P44 P104: a second after a fault in a full fleet, its calls are usable", [f"{why}, after {fault.what}" for why in lasting], len(admitted))
         if harms:
             print(f"noticed by {len(harms)} of {len(admitted)}, when full: {fault.what}; {harms[0]}", flush=True)
 
 
 async def ring_and_refuse(testbed):
     """One party rings, and is told that its message is safe. Then the other joins, but capacity has run out."""
-    async with testbed.world("--redb", sites=SITES, link_mbps=1) as (_, loadgen):
+    async with testbed.world(sites=SITES, link_mbps=1) as (_, loadgen):
         for turn in range(4):
             call = await loadgen.book("rung", "london", "new-york", video=True, says_per_s=0)
             first, second = call.parties[:: -1 if turn % 2 else 1]

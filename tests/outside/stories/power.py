@@ -1,10 +1,14 @@
 """Promise 3 when a party's machine loses power, and its state file has only what was synced. This needs root."""
 
 import asyncio
+import subprocess
+import tempfile
+from pathlib import Path
 
 from calls import until
 from judge import judge_control
 from smalldisk import ImageDisk, OnDisk, move_in
+from world import Skipped
 
 CUTS = 12
 
@@ -41,5 +45,12 @@ async def cut_again_and_again(testbed, loadgen):
 
 
 async def power_cuts(testbed):
+    with tempfile.TemporaryDirectory() as folder:
+        try:
+            (Path(folder) / "disk").mkdir()
+            with ImageDisk(Path(folder) / "disk", Path(folder) / "image"):
+                pass
+        except (RuntimeError, OSError, subprocess.CalledProcessError):
+            raise Skipped("it needs root, and a loop device") from None
     async with testbed.world("--redb", sites=["london", "paris"], relays_per_site=2) as (_, loadgen):
         await asyncio.gather(*(cut_again_and_again(testbed, loadgen) for _ in range(4)))

@@ -8,14 +8,13 @@ import subprocess
 import time
 
 from calls import until
-from judge import AFTERMATH_S, judge_media
+from judge import AFTERMATH_S, DENIAL_S, judge_control, judge_media
 from loopback import replace
 from stories.runbook import directory, unheard
 from world import Fault
 
 SITES = ["london", "paris", "amsterdam"]
 SPREAD_S = 10  # The aim of docs/directory.md, for a far larger fleet.
-DENIAL_S = 1  # From a directory's arrival until the media that it denies has stopped.
 
 
 async def deny(fleet, *words):
@@ -50,10 +49,10 @@ def spoil(fleet, relay, disk, first):
 
 
 async def dismiss(testbed, loadgen, call):
-    """Ends a call that was denied. Of the usual promises, only the second applies to it."""
-    await asyncio.gather(*(party.kill() for party in call.parties))
+    """Ends a call that was denied. Of the usual promises, the second and third apply to it."""
     await loadgen.withdraw(call)
     for party in call.parties:
+        judge_control(party, party.peer, testbed.verdicts)
         for stream in party.streams:
             judge_media(party, stream, testbed.verdicts)
 
@@ -66,9 +65,7 @@ async def return_to_a_denial(testbed, fleet, loadgen, relay, disk, first, alone_
     site = relay.split("/")[0]
     call = await loadgen.book("barred", site, site, says_per_s=0)
     for party in call.parties:
-        edges = [edge for edge in party.credential()["edges"] if edge["name"] == relay]
-        assert edges, f"{party.name} was not given {relay}"
-        party.credential(edges=edges)
+        party.know_only(relay)
     await fleet.stop(relay)
     spoil(fleet, relay, disk, first)
     serial = await deny(fleet, "--call", call.a.credential()["call"], "--wait")

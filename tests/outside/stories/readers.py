@@ -182,7 +182,7 @@ async def reader_gone(testbed, loadgen):
 
 
 async def slow_readers(testbed):
-    async with testbed.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, loadgen):
+    async with testbed.world(sites=["london", "paris"], relays_per_site=2) as (world, loadgen):
 
         async def strike():
             for _ in range(DURATION_S // 6):

@@ -21,7 +21,7 @@ def delivered(call, medium, start, end):
 
 async def squeeze(world, for_s, **keys):
     """Congests the link from London to New York, and gives the span in which things should have settled."""
-    await world.fault("congest", for_s, single=False, target=["london", "new-york"], **keys)
+    await world.fault("congest", for_s, target=["london", "new-york"], **keys)
     fault = world.faults[-1]
     await asyncio.sleep(for_s + 1)
     return fault.start + SETTLING_S, fault.end - LATE_S
@@ -31,7 +31,7 @@ async def thin_audio(world, loadgen):
     """The shares of their audio that 24 calls get through a link of 60% of their load, from the least."""
     calls = await asyncio.gather(*(loadgen.place("thin", "london", "new-york", says_per_s=0) for _ in range(24)))
     await asyncio.sleep(2)
-    span = await squeeze(world, 9, load_share=0.6)
+    span = await squeeze(world, 9, too_thin=True, load_share=0.6)
     await asyncio.sleep(AFTERMATH_S)
     return sorted(round(delivered(call, AUDIO, *span), 2) for call in calls)
 
@@ -74,7 +74,8 @@ async def way_round(testbed):
         await asyncio.sleep(5.5)
         stayed = sum(len(call.a.route()["path"]) == 2 for call in calls)
         testbed.verdicts.figures["calls of 40 that stayed on a link with room for 32"].append(stayed)
-        testbed.verdicts.expect("P49: only the excess leaves a congested link", 16 <= stayed < 40, f"{stayed} of 40 stayed")
+        # Eight must leave, and four more may: a link is not filled to the brim.
+        testbed.verdicts.expect("P49: only the excess leaves a congested link", 28 <= stayed < 40, f"{stayed} of 40 stayed")
         await asyncio.gather(*(call.end() for call in calls))
         call = await unprotected(world, loadgen)
         testbed.verdicts.expect("P41: an idle link takes a call just after its congestion", call.since, call.a.events[:1])

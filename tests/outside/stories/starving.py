@@ -57,7 +57,7 @@ async def starved(testbed):
         late, _ = await asyncio.gather(place(loadgen), asyncio.sleep(3))
         audio, video, share.value = lately(AUDIO, 4), lately(VIDEO, 4), 1
         await asyncio.to_thread(brake.join)
-        fleet.note(Fault("london/0 was starved, and its callers had no other", start, time.time(), False))
+        fleet.note(Fault("london/0 was starved, and its callers had no other", start, time.time(), True, too_thin=True, starves=True))
         testbed.verdicts.expect("P50: a starved relay drops video before audio", 1 - audio < (1 - video) / 5, f"audio {audio}, video {video}")
         testbed.verdicts.expect("P11 P50: a starved relay refuses new calls", late.refused(), late.a.events[:1])
         testbed.verdicts.figures["audio delivered by a starved relay, %"].append(audio * 100)

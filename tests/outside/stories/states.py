@@ -177,7 +177,7 @@ async def new_lines(testbed, loadgen, presence, goodbye):
 
 
 async def state_files(testbed):
-    async with testbed.world("--redb", sites=list(SITES), relays_per_site=2) as (_, loadgen):
+    async with testbed.world(sites=list(SITES), relays_per_site=2) as (_, loadgen):
         stories = [story(testbed, loadgen) for story in (old_copy, full_disk, twins, after_the_end)]
         stories += [new_lines(testbed, loadgen, f"{presence:03b}", goodbye) for presence in range(8) for goodbye in (False, True)]
         await asyncio.gather(*stories, *(damaged(testbed, loadgen, suffix) for suffix in ("", ".printed")))
@@ -210,6 +210,6 @@ async def turned_away(testbed, loadgen, reason, state):
 
 
 async def not_let_in(testbed):
-    async with testbed.fleet() as (fleet, loadgen):
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
         await fleet.start_all()
         await asyncio.gather(*(turned_away(testbed, loadgen, why, state) for why in ("expired", "unreachable") for state in (False, True)))

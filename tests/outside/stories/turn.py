@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import json
 import os
 import re
 import struct
@@ -13,25 +12,17 @@ from calls import TICK_S
 from judge import AFTERMATH_S, harm, judge_media, judge_recovery
 from media import AUDIO, VIDEO
 from nat import close, listen
+from testbed import needs
 from turn_client import BINDING, COOKIE, ChannelStream, TurnClient, xor_address
 
 SITES = ["london", "new-york", "toronto"]
 NUMBERS = itertools.count(1)
 
 
-def secret(world):
-    return json.loads((world.folder / "cluster.json").read_text())["turn_secret"]
-
-
-def server(world, relay):
-    host, port = world.processes()[relay]["turn"].split(":")
-    return host, int(port)
-
-
 async def stock_client(testbed, world, *transport):
     """coturn's own tester, with two pairs of allocations that send to each other."""
-    host, port = server(world, "london/0")
-    command = ["turnutils_uclient", "-y", "-n", "50", "-W", secret(world), "-u", "outside", "-p", str(port), *transport, host]
+    host, port = world.turn_server("london/0")
+    command = ["turnutils_uclient", "-y", "-n", "50", "-W", world.turn_secret(), "-u", "outside", "-p", str(port), *transport, host]
     done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=40)
     totals = re.findall(r"tot_send_msgs=(\d+), tot_recv_msgs=(\d+)", done.stdout)[-1:]
     testbed.verdicts.expect("P83: TURN serves a stock client over UDP, TCP and TLS", totals == [("200", "200")], f"{transport}: {done.stdout[-300:]}")
@@ -42,10 +33,10 @@ class TurnCall:
 
     def __init__(self, world, medium=AUDIO):
         number = next(NUMBERS)
-        self.world, self.name, self.away = world, f"turn-{number}", []
+        self.world, self.name, self.away, self.about = world, f"turn-{number}", [], "P83"
         self.both = [ChannelStream(number, index, medium) for index in (0, 1)]
         for stream, back, relay in zip(self.both, self.both[::-1], ("london/0", "new-york/0")):
-            stream.sender = TurnClient(back.outlet, server(world, relay), secret(world))
+            stream.sender = TurnClient(back.outlet, world.turn_server(relay), world.turn_secret())
 
     def streams(self):
         return self.both
@@ -65,11 +56,11 @@ class TurnCall:
 
 async def refusals(testbed, world):
     def client(**options):
-        return TurnClient(ChannelStream(0, 0, AUDIO).outlet, server(world, "london/0"), **options)
+        return TurnClient(ChannelStream(0, 0, AUDIO).outlet, world.turn_server("london/0"), **options)
 
-    codes = [await client(secret="wrong").allocate(), await client(secret=secret(world), valid_s=-5).allocate()]
+    codes = [await client(secret="wrong").allocate(), await client(secret=world.turn_secret(), valid_s=-5).allocate()]
     testbed.verdicts.expect("P84: TURN refuses a wrong or expired credential", codes == [401, 401], codes)
-    await (good := client(secret=secret(world))).allocate()
+    await (good := client(secret=world.turn_secret())).allocate()
     peers = [("10.0.0.1", 9), ("169.254.169.254", 80), ("224.0.0.1", 9), ("100.64.0.1", 9)]  # Only named; nothing is sent there.
     codes = [await good.bind(xor_address(*peer)) for peer in peers]
     testbed.verdicts.expect("P84: TURN refuses peers that are not on the public Internet", set(codes) == {403}, codes)
@@ -81,13 +72,14 @@ async def rationed(testbed, world):
     sock = listen("127.99.99.2", lambda data, _: answers.append(data))
     for _ in range(100):
         for _ in range(20):
-            sock.sendto(struct.pack("!HHI", BINDING, 0, COOKIE) + os.urandom(12), server(world, "london/1"))
+            sock.sendto(struct.pack("!HHI", BINDING, 0, COOKIE) + os.urandom(12), world.turn_server("london/1"))
         await asyncio.sleep(TICK_S)
     close(sock)
     testbed.verdicts.expect("P84: TURN rations its answers to strangers", 200 <= len(answers) <= 201 + 100 * (time.time() - start), len(answers))
 
 
 async def turn(testbed):
+    needs("turnutils_uclient")
     link = SITES[:2]
     faults = [
         dict(kind="cut", target=link),
