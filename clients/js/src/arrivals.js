@@ -22,6 +22,10 @@ export class Arrivals {
   /** @type {{packets: number, at: number} | undefined} */
   #last;
 
+  get hasBegun() {
+    return this.#last !== undefined;
+  }
+
   get hasStopped() {
     return this.silenceMs > this.usualMs + SILENCE_MS;
   }

@@ -21,6 +21,9 @@ const DOUBT_MS = 100;
  */
 const FAR_END_MS = 600;
 
+/** With no audio to watch, Firefox leaves an edge whose socket has owed an answer for this long. */
+const UNANSWERED_MS = 500;
+
 /** Time for a restart to take effect, before the next is tried. */
 const RESTART_MS = 2000;
 
@@ -35,6 +38,8 @@ export class Failover {
   edge;
   /** Audio is overdue, and the edge should be asked at once. */
   isInDoubt = false;
+  /** No audio comes that could show a failure, so the edge should be asked often. */
+  isBlind = false;
   /** When the edge last said that it hears the party. */
   heardAt = -Infinity;
   #peer;
@@ -87,8 +92,9 @@ export class Failover {
    * @param {import("./arrivals.js").Arrivals} arrivals
    * @param {any[]} stats
    * @param {Edge[]} standbys The edges that have a socket.
+   * @param {number} waitedMs For how long the edge's socket has owed an answer.
    */
-  review(arrivals, stats, standbys) {
+  review(arrivals, stats, standbys, waitedMs) {
     this.edge = this.#edgeOf(selectedCandidate(stats, "remoteCandidateId")) ?? this.edge;
 
     // A silence that is older than the connection is no fault of its edge.
@@ -98,9 +104,11 @@ export class Failover {
     const patienceMs = !IS_FIREFOX ? MOVED_WITHIN_MS : isEdgeWell ? FAR_END_MS : 0;
     const isSilent = hasCarried && arrivals.hasStopped && overdueMs > patienceMs;
     this.isInDoubt = IS_FIREFOX && overdueMs > DOUBT_MS && overdueMs < FAR_END_MS;
+    this.isBlind = IS_FIREFOX && (!hasCarried || arrivals.hasStopped);
     const isBroken = ["disconnected", "failed"].includes(this.#peer.iceConnectionState);
     this.#hasTried &&= isSilent;
     if (isSilent && !this.#hasTried) this.#hasTried = this.leave(standbys);
+    else if (this.isBlind && waitedMs > UNANSWERED_MS) this.leave(standbys);
     else if (isBroken && !this.#isRestarting) this.restart();
     else if (this.edge && !IS_FIREFOX) this.#renew(stats);
   }
@@ -110,7 +118,8 @@ export class Failover {
    * @param {Edge[]} standbys
    */
   leave(standbys) {
-    if (this.#isRestarting) return false;
+    // While an offer is open no restart is possible, so it must be tried again.
+    if (this.#isRestarting || this.#peer.signalingState !== "stable") return false;
     const others = standbys.filter((edge) => edge !== this.edge);
     this.restart(IS_FIREFOX && others.length > 0 ? others : undefined);
     return true;

@@ -3,8 +3,8 @@
 import { throughEdges, ufragOf, withoutCandidates } from "./description.js";
 
 /**
- * A description, or word of a reload. A description is for one incarnation of the other page, and useless to a later one.
- * @typedef {{from: number, to?: number, type: "offer" | "answer" | "reloaded", sdp?: string}} Signal
+ * A description. It is for one incarnation of the other page, and useless to a later one.
+ * @typedef {{to: string, type: "offer" | "answer", sdp: string}} Signal
  */
 
 export class Negotiation {
@@ -15,7 +15,7 @@ export class Negotiation {
   #send;
   #report;
   #incarnation;
-  #peerIncarnation = 1;
+  #peerIncarnation = "";
   /** Counts ICE restarts. Edges ignore it at the end of the ufrag. */
   #generation = 0;
   #candidates;
@@ -24,7 +24,7 @@ export class Negotiation {
   /**
    * @param {RTCPeerConnection} peer
    * @param {import("./credential.js").Credential} credential
-   * @param {number} incarnation
+   * @param {string} incarnation
    * @param {{send: (signal: Signal) => void, candidates: () => string[], trouble: (message: string) => void}} hooks
    */
   constructor(peer, credential, incarnation, { send, candidates, trouble }) {
@@ -41,19 +41,24 @@ export class Negotiation {
     );
   }
 
-  /** Party A offers. After a reload the other page does, since only it knows the order of the media sections. */
-  begin() {
-    if (this.#incarnation > 1) this.#queue(async () => this.#send({ from: this.#incarnation, type: "reloaded" }));
-    else if (this.#credential.party === "a") this.#queue(() => this.#offer());
+  /**
+   * Party A offers. After a reload the other page does, since only it knows the order of the media sections.
+   * @param {string} peerIncarnation
+   * @param {{own: boolean, peer: boolean}} hasMetOthers Which of the two has known an earlier incarnation of the other.
+   */
+  meet(peerIncarnation, { own, peer }) {
+    this.#queue(async () => {
+      this.#peerIncarnation = peerIncarnation;
+      if (own) await this.#offer({ iceRestart: true });
+      else if (!peer && this.#credential.party === "a") await this.#offer();
+    });
   }
 
   /** @param {Signal} signal */
-  handle({ from, to, type, sdp = "" }) {
+  handle({ to, type, sdp }) {
     this.hasDescription ||= to === this.#incarnation;
     this.#queue(async () => {
       const isOffering = this.#peer.signalingState === "have-local-offer";
-      this.#peerIncarnation = from;
-      if (type === "reloaded") return this.#offer({ iceRestart: true });
       if (to !== this.#incarnation) return;
       if (type === "answer") return isOffering ? this.#setRemote(type, sdp) : undefined;
       if (isOffering && this.#credential.party === "a") return;
@@ -91,7 +96,7 @@ export class Negotiation {
 
   #sendLocal() {
     const { type, sdp } = /** @type {{type: "offer" | "answer", sdp: string}} */ (this.#peer.localDescription);
-    this.#send({ from: this.#incarnation, to: this.#peerIncarnation, type, sdp: withoutCandidates(sdp) });
+    this.#send({ to: this.#peerIncarnation, type, sdp: withoutCandidates(sdp) });
   }
 
   /** @param {"offer" | "answer"} type @param {string} sdp */

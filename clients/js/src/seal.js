@@ -1,6 +1,6 @@
 // Seals what one party says to the other with the call's secret, which no relay has.
 //
-// AES-256-GCM with random nonces, under a key for each direction (HKDF, RFC 5869). A fragment's slot is its
+// AES-256-GCM with random nonces, under a key for each direction (HKDF, RFC 5869). A record's number is its
 // associated data, so it can't be renumbered or reflected.
 
 /** @typedef {Uint8Array<ArrayBuffer>} Bytes */
@@ -11,7 +11,6 @@ export const utf8 = (/** @type {string} */ text) => /** @type {Bytes} */ (new Te
 export const toBase64 = (/** @type {Bytes} */ bytes) => btoa(String.fromCharCode(...bytes));
 export const fromBase64 = (/** @type {string} */ text) =>
   Uint8Array.from(atob(text.replaceAll("-", "+").replaceAll("_", "/")), (it) => it.charCodeAt(0));
-export const newNonce = () => crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
 
 export class Seal {
   #own;
@@ -24,11 +23,11 @@ export class Seal {
   }
 
   /**
-   * @param {number} number A fragment's slot, or 0 for a note.
+   * @param {number} number A record's number in the mailbox, or 0 for a note.
    * @param {Bytes} plain
-   * @param {Bytes} iv
    */
-  async close(number, plain, iv = newNonce()) {
+  async close(number, plain) {
+    const iv = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
     const sealed = await crypto.subtle.encrypt(cipher(number, iv), await this.#own, plain);
     return toBase64(Uint8Array.of(...iv, ...new Uint8Array(sealed)));
   }
@@ -38,14 +37,19 @@ export class Seal {
    * @param {number} number
    * @param {string} body
    */
-  async open(number, body) {
+  async open(number, body, key = this.#other) {
     try {
       const bytes = fromBase64(body);
       const [iv, sealed] = [bytes.slice(0, NONCE_BYTES), bytes.slice(NONCE_BYTES)];
-      return new Uint8Array(await crypto.subtle.decrypt(cipher(number, iv), await this.#other, sealed));
+      return new Uint8Array(await crypto.subtle.decrypt(cipher(number, iv), await key, sealed));
     } catch {
       return undefined;
     }
+  }
+
+  /** The same, for what this party sealed. @param {number} number @param {string} body */
+  openOwn(number, body) {
+    return this.open(number, body, this.#own);
   }
 }
 

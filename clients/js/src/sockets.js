@@ -51,6 +51,12 @@ export class Sockets {
     return [...new Set([...this.#wanted, ...this.#links.keys()])].filter(isOpen);
   }
 
+  /** For how long an edge has owed an answer. @param {Edge | undefined} edge */
+  waitedMs(edge) {
+    const link = edge && this.#links.get(edge);
+    return link?.isAwaited && link.hasAnswered ? performance.now() - link.asked : 0;
+  }
+
   /** @param {object} message It is lost if no socket is open. */
   send(message) {
     this.#links.get(this.open[0])?.socket.send(JSON.stringify(message));

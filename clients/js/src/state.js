@@ -1,42 +1,27 @@
-// What a party keeps through a reload. Each change is saved before anything is done about it.
-
-import { STATE_IDS } from "./control/slot.js";
+// What a party keeps through a reload.
+//
+// A browser may give back an old copy, or the same copy to two tabs. So no numbering is ever continued from here.
 
 /** @typedef {Pick<Storage, "getItem" | "setItem">} StateStorage */
-
-/**
- * One piece of a message that is not yet acknowledged.
- * @typedef {object} MessageFragment
- * @property {number} number
- * @property {string} plain In Base64: its kind, and then its part of the message.
- * @property {string} nonce Kept so that a repeat has the same bytes, as the mailbox demands.
- * @property {number} [seq] On the last fragment of one of the app's messages, that message's number.
- */
+/** @typedef {import("./control/format.js").Message} Message */
 
 const fresh = () => ({
-  /** Names this state, so that a party that has lost it is found out. */
-  id: crypto.getRandomValues(new Uint32Array(1))[0] % STATE_IDS || 1,
-  /** The mailbox has shown no earlier state of this party, or has been waited for long enough. */
-  isChecked: false,
-  /** The `id` of the state whose fragments `cursor` counts, or 0. */
-  peerId: 0,
-  /** The other party has had two states. Only the one in the mailbox is listened to, and only through the mailbox. */
-  hasPeerLostState: false,
-  /** How often the page has joined. */
-  incarnation: 0,
-  /** The last fragment that was written. */
-  written: 0,
-  /** @type {MessageFragment[]} */
+  /** The latest incarnation of this party that is known. */
+  latest: "",
+  /** @type {(Message & {seq?: number})[]} Not yet acknowledged. The app's messages have a `seq`. */
   pending: [],
-  /** The last fragment of the last message that was delivered here. */
-  cursor: 0,
+  /** @type {import("./control/format.js").Cursor[]} The last message handled here, of each incarnation. The latest is last. */
+  cursors: [],
+  /** Every message in the other party's log, up to this record, has been handled here. */
+  collected: 0,
   /** Counts of the app's own messages. */
   sent: 0,
   acked: 0,
   received: 0,
   wasAdmitted: false,
   hasHungUp: false,
-  hasPeerHungUp: false,
+  /** The other party's log says that it has hung up, up to `collected`. */
+  hasPeerClosed: false,
   /** @type {import("./call.js").Ending | null} Why the call is ending. */
   ending: null,
 });
@@ -46,15 +31,21 @@ const fresh = () => ({
 export class State {
   /** @type {Readonly<Saved>} */
   saved;
+  /** Names this load of the page. A later one has a greater name, unless the clock went back and the state is lost. */
+  id;
+  #isWritten = true;
   #storage;
   #key;
 
   /** @param {import("./credential.js").Credential} credential @param {StateStorage} storage */
   constructor({ call, party }, storage) {
     this.#storage = storage;
-    this.#key = `meshline/${call}/${party}`;
+    this.#key = `meshline/2/${call}/${party}`;
     this.saved = JSON.parse(storage.getItem(this.#key) ?? "null") ?? fresh();
-    this.save({ incarnation: this.saved.incarnation + 1 });
+    const time = Math.max(Date.now(), (parseInt(this.saved.latest.slice(0, 9), 36) || 0) + 1);
+    const random = crypto.getRandomValues(new Uint32Array(1))[0];
+    this.id = time.toString(36).padStart(9, "0") + random.toString(36);
+    this.update({ latest: this.id });
   }
 
   /**
@@ -64,6 +55,34 @@ export class State {
   save(changes) {
     const next = { ...this.saved, ...changes };
     this.#storage.setItem(this.#key, JSON.stringify(next));
-    this.saved = next;
+    [this.saved, this.#isWritten] = [next, true];
+  }
+
+  /**
+   * Makes a change that can't be refused. If the storage is full, it is kept in memory until `flush` succeeds.
+   * @param {Partial<Saved>} changes
+   */
+  update(changes) {
+    [this.saved, this.#isWritten] = [{ ...this.saved, ...changes }, false];
+    this.flush();
+  }
+
+  /**
+   * Notes that another incarnation has a greater name, so that the next load outranks it even if its clock is behind.
+   * The rest is left as it is in the storage, which that incarnation may share.
+   * @param {string} latest
+   */
+  yield(latest) {
+    this.update({ ...JSON.parse(this.#storage.getItem(this.#key) ?? "{}"), latest });
+  }
+
+  /** Whether the storage has every change, after another try if need be. */
+  flush() {
+    try {
+      if (!this.#isWritten) this.save({});
+    } catch {
+      // It is still full.
+    }
+    return this.#isWritten;
   }
 }

@@ -5,6 +5,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Browser } from "./browser.mjs";
 import { Lab, until } from "./lab.mjs";
 
@@ -144,6 +145,20 @@ test("pages", { concurrency: 2 }, async (suite) => {
       assert.ok((await strikeEdge(lab, party, kind, 30)) < LONGEST_GAP_MS);
       await Promise.all([a.hears(), b.hears()]);
     }
+  });
+
+  it("Firefox leaves a paused edge although the other party sends no audio", async (t) => {
+    const lab = await Lab.start(t);
+    const [a, b] = await firefox.connect(await lab.call());
+    await until("a standby", () => a.standby());
+    await b.page.evaluate(() => peer.getSenders()[0].replaceTrack(null));
+    // The silence itself makes A try another edge, once.
+    await sleep(6000);
+    const [edge, began] = [await a.edge(), performance.now()];
+    await lab.fault("pause", edge, 30);
+    await until(`a move from ${edge}`, async () => ![edge, undefined].includes(await a.edge()));
+    await b.hears();
+    assert.ok(b.nat.gapSince(began) < LONGEST_GAP_MS);
   });
 
   it("Firefox and Chromium each outlive the other's reload, and add video at the same moment", async (t) => {

@@ -39,7 +39,7 @@ export class Lab {
     };
     const keys = Object.entries(world).map(([key, value]) => `${key} = ${JSON.stringify(value)}\n`);
     writeFileSync(`${lab.#folder}/world.toml`, `seed = 1\nduration_s = 1\n[world]\n${keys.join("")}`);
-    const flags = ["lab", "up", `${lab.#folder}/world.toml`, "--dir", lab.dir, "--redb"];
+    const flags = ["lab", "up", `${lab.#folder}/world.toml`, "--dir", lab.dir];
     lab.#process = spawn(MESHLINE, flags, { stdio: ["ignore", "ignore", "inherit"] });
     test.after(() => lab.#stop());
     await until("the lab", () => existsSync(`${lab.dir}/cluster.json`));
@@ -59,6 +59,10 @@ export class Lab {
     const files = ["a", "b"].map((party) => `${this.#folder}/${this.#calls++}${party}.json`);
     await this.#run("call", "--from", from, "--to", to, ...flags, ...files);
     return files.map((file) => JSON.parse(readFileSync(file)));
+  }
+
+  deny(call) {
+    return promisify(execFile)(MESHLINE, ["deny", "--directory", `${this.dir}/directory.toml`, "--call", call]);
   }
 
   fault(kind, target, seconds) {

@@ -1,41 +1,76 @@
-// What is inside the seals.
+// What is inside the seals: a header in JSON, a newline, and perhaps a piece of a batch of messages.
+
+import { utf8 } from "../seal.js";
 
 /** @typedef {import("../seal.js").Bytes} Bytes */
 
-/** A fragment's first byte. Only the last fragment of a message says what kind of message it is. */
-export const Kind = { MORE: 0, APP: 1, SIGNAL: 2, GOODBYE: 3 };
-
-/** With its kind, a note's header and the seal, this fits the 1,150 bytes that relays carry. */
-export const PIECE_BYTES = 1100;
-
-/** The `peerId` of a page that takes no more notes. No state has it. */
-export const NOBODY = 2 ** 32 - 1;
+export const Kind = { APP: 1, SIGNAL: 2, GOODBYE: 3 };
 
 /**
- * What one page says directly to the other.
- * @typedef {object} Note
- * @property {number} id The sender's state.
- * @property {number} peerId The state that its `cursor` counts the fragments of, or 0.
- * @property {number} cursor Its receipt for all fragments up to this.
- * @property {number} written Its own last fragment.
- * @property {number} number The fragment that follows the header, or 0.
+ * @typedef {object} Message
+ * @property {string} from The incarnation that wrote it. With `number`, this names it for good.
+ * @property {number} number
+ * @property {number} kind
+ * @property {string} text
  */
 
-const FIELDS = /** @type {const} */ (["id", "peerId", "cursor", "written", "number"]);
-const HEADER_BYTES = 4 * FIELDS.length;
+/** @typedef {[from: string, number: number]} Cursor A message, and with it all earlier ones of that incarnation. */
 
-/** @param {Note} note @param {Bytes} fragment */
-export function writeNote(note, fragment) {
-  const bytes = new Uint8Array(HEADER_BYTES + fragment.length);
-  FIELDS.forEach((field, place) => new DataView(bytes.buffer).setUint32(4 * place, note[field]));
-  bytes.set(fragment, HEADER_BYTES);
-  return bytes;
+/** @typedef {{bytes: Bytes, isFirst: boolean, isLast: boolean}} Piece */
+
+/** With the longest header and the seal, this fits the 1,150 bytes that relays carry. */
+const PIECE_BYTES = 800;
+
+const NEWLINE = 10;
+
+/** @param {object} header @param {Bytes} [bytes] */
+export const encode = (header, bytes = new Uint8Array()) =>
+  Uint8Array.of(...utf8(JSON.stringify(header)), NEWLINE, ...bytes);
+
+/** @param {Bytes} plain @returns {[any, Bytes]} */
+export function decode(plain) {
+  const end = plain.indexOf(NEWLINE);
+  return [JSON.parse(new TextDecoder().decode(plain.subarray(0, end))), plain.slice(end + 1)];
 }
 
-/** @param {Bytes} bytes @returns {[Note, Bytes]} */
-export function readNote(bytes) {
-  const [id, peerId, cursor, written, number] = FIELDS.map((_, place) =>
-    new DataView(bytes.buffer).getUint32(4 * place),
-  );
-  return [{ id, peerId, cursor, written, number }, bytes.slice(HEADER_BYTES)];
+/**
+ * Makes a batch of the first of `messages`: as many as fit one piece, or else one.
+ * @template {Message} M
+ * @param {M[]} messages
+ * @returns {{last: M | undefined, pieces: Piece[]}}
+ */
+export function cut(messages) {
+  let [bytes, count] = [new Uint8Array(), 0];
+  for (const { from, number, kind, text } of messages) {
+    const line = utf8(`${JSON.stringify([from, number, kind, text])}\n`);
+    if (count > 0 && bytes.length + line.length > PIECE_BYTES) break;
+    [bytes, count] = [concat([bytes, line]), count + 1];
+  }
+  const length = Math.ceil(bytes.length / PIECE_BYTES) || 1;
+  const pieces = Array.from({ length }, (_, place) => ({
+    bytes: bytes.slice(place * PIECE_BYTES, (place + 1) * PIECE_BYTES),
+    isFirst: place === 0,
+    isLast: place === length - 1,
+  }));
+  return { last: messages[count - 1], pieces };
 }
+
+/** Puts pieces together again. A batch that its writer gave up is dropped when the next begins. */
+export class Batches {
+  /** @type {Bytes[] | undefined} */
+  #parts;
+
+  /** @param {Piece} piece @returns {Message[]} Those that the piece completes. */
+  take({ bytes, isFirst, isLast }) {
+    if (isFirst) this.#parts = [];
+    this.#parts?.push(bytes);
+    if (!isLast) return [];
+    const text = new TextDecoder().decode(concat(this.#parts ?? []));
+    this.#parts = undefined;
+    const lines = text.split("\n").slice(0, -1);
+    return lines.map((line) => JSON.parse(line)).map(([from, number, kind, text]) => ({ from, number, kind, text }));
+  }
+}
+
+/** @param {Bytes[]} parts */
+const concat = (parts) => Uint8Array.from(parts.flatMap((part) => [...part]));

@@ -29,7 +29,7 @@ pub enum Event {
 pub struct MailJob {
     /// Which store.
     pub cell: CellId,
-    /// The leg that made the request, as authenticated by its edge.
+    /// The leg that made the request, as authenticated by its edge. Its own fragments are fetched as by the other leg.
     pub leg: Leg,
     /// The request.
     pub request: mail::Request,
@@ -44,6 +44,8 @@ pub struct MailJob {
 pub struct ReplyTo {
     pub(crate) edge: RelayId,
     pub(crate) leg: Leg,
+    /// It asked for its own fragments.
+    pub(crate) is_own: bool,
 }
 
 /// Why a relay ceased to be a leg's edge.
@@ -285,6 +287,8 @@ pub enum ForPage {
     Note(RelayId, Vec<u8>),
     /// From the call's mailbox.
     Mail(mail::Reply),
+    /// The same, in answer to a fetch of its own fragments.
+    OwnMail(mail::Reply),
 }
 
 /// Where a page's call stands, as far as one relay knows.

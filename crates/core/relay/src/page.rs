@@ -10,14 +10,22 @@ use crate::signal::Signal;
 use crate::{Event, ForPage, Hop, PageRoute, PageStatus, Relay};
 
 impl Relay {
-    /// Passes a page's request to the call's mailbox. Each `attempt` goes to a different store proxy.
-    pub fn handle_page_mail(&mut self, now: Instant, page: &Claims, attempt: u8, request: mail::Request) {
+    /// Passes a page's request to the call's mailbox. Each `attempt` goes to a different store proxy. With
+    /// `is_own`, a fetch is of the page's own fragments.
+    pub fn handle_page_mail(
+        &mut self,
+        now: Instant,
+        page: &Claims,
+        attempt: u8,
+        request: mail::Request,
+        is_own: bool,
+    ) {
         if let Some(cell) = page.cell
             && let Some(proxy) = self.parts.view.store_proxy(cell, page.leg().call, attempt)
         {
             self.parts.out.tell(
                 proxy,
-                Signal::Mail { cell, leg: page.leg(), request, validity: Some(page.validity()) },
+                Signal::Mail { cell, leg: page.leg(), request, validity: Some(page.validity()), is_own },
             );
             self.handle_signals(now);
         }

@@ -60,9 +60,17 @@ pub(crate) enum Signal {
         request: mail::Request,
         #[serde(default)]
         validity: Option<mail::Validity>,
+        /// It is a fetch of the leg's own fragments, which an earlier incarnation of a page stored.
+        #[serde(default)]
+        is_own: bool,
     },
     /// Store proxy to edge.
-    MailReply { leg: Leg, reply: mail::Reply },
+    MailReply {
+        leg: Leg,
+        reply: mail::Reply,
+        #[serde(default)]
+        is_own: bool,
+    },
 
     /// To its siblings, and the far gateways that choose among them: "I am busy."
     Load(LoadReport),

@@ -39,6 +39,8 @@ pub struct World {
     pub directory: Arc<Directory>,
     /// A capture of every datagram sent, if this is `Some`.
     pub tap: Option<Vec<Datagram>>,
+    /// Nothing gets from the first of each pair to the second.
+    pub broken_paths: BTreeSet<[Handle; 2]>,
     /// The requests that store proxies were given.
     pub mail: Vec<(Handle, MailJob)>,
     /// The messages about the directory that relays have received, and from whom.
@@ -60,6 +62,7 @@ impl World {
             now: START,
             directory: directory.into(),
             tap: None,
+            broken_paths: BTreeSet::new(),
             mail,
             directory_messages: Vec::new(),
             hosts,
@@ -280,6 +283,9 @@ impl World {
     fn turn(&mut self) -> Instant {
         let (now, mut woken) = (self.now, Vec::new());
         while let Some((from, to, mut datagram)) = self.network.poll(now) {
+            if self.broken_paths.contains(&[from, to]) {
+                continue;
+            }
             match self.hosts.get_mut(&to).filter(|_| !self.paused.contains(&to) && !self.deaf.contains(&to)) {
                 Some(Host::Relay(relay)) => relay.handle_datagram(now, from, &mut datagram),
                 Some(Host::Phone(phone)) => phone.caller.handle_datagram(now, from, &mut datagram),

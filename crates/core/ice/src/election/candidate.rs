@@ -60,7 +60,9 @@ impl Session {
     pub(super) fn is_able(&self, now: Instant) -> bool {
         let is_remembered = self.paths.last_heard().is_some_and(|heard| now < heard + REMEMBERED);
         let is_wanted = self.is_standing_by && now < self.wanted + OFFER_INTERVAL;
-        (is_remembered || is_wanted) && !self.election.is_leaving && !self.election.is_refused()
+        // A bid on a path that works only towards the party would draw its media into the void.
+        let is_lost = self.election.lost.is_some_and(|(since, _)| self.paths.last_heard() < Some(since));
+        (is_remembered || is_wanted) && !is_lost && !self.election.is_leaving && !self.election.is_refused()
     }
 
     /// Adopts a lead that is at least as recent as any known before.

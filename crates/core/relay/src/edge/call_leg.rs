@@ -338,7 +338,8 @@ impl CallLeg {
     ) -> Option<TrafficClass> {
         self.packets += 1;
         let is_minimal = kind == Kind::Video && self.allowed_video().video <= wire::VideoRate::LEAST;
-        allowance.classify(cx.now, self.video(), is_minimal, kind, bytes).or_else(|| {
+        let is_shaped = is_minimal && cx.webrtc.legs.contains_key(&self.id);
+        allowance.classify(cx.now, self.video(), (is_minimal, is_shaped), kind, bytes).or_else(|| {
             // The caller hears of it at the leg's next review.
             (self.policed, self.has_news) = (self.policed + 1, true);
             cx.out.counters.policed += 1;

@@ -353,7 +353,10 @@ impl ClientSession {
         if let Some((cell, validity)) = self.pass.cell.filter(|_| !self.is_void(cx))
             && let Some(proxy) = cx.view.store_proxy(cell, self.pass.leg.call, attempt)
         {
-            cx.out.tell(proxy, Signal::Mail { cell, leg: self.pass.leg, request, validity: Some(validity) });
+            cx.out.tell(
+                proxy,
+                Signal::Mail { cell, leg: self.pass.leg, request, validity: Some(validity), is_own: false },
+            );
         }
     }
 

@@ -334,3 +334,41 @@ fn known_issue_media_goes_on_for_a_moment_to_an_address_that_its_party_has_left(
     let sent = media_sent_to(&mut world, parties[0]);
     assert!(sent == 0, "{sent} packets went to an address that may be another call's");
 }
+
+/// The longest gap that either party hears in the next three seconds, by the end of which nothing is being lost.
+fn gap(world: &mut World, parties: [Handle; 2]) -> Span {
+    parties.into_iter().for_each(|party| world.browser(party).longest_gap = Span::ZERO);
+    world.run(Span::from_secs(2));
+    let before = parties.map(|party| world.browser(party).heard[0]);
+    world.run(Span::from_secs(1));
+    let heard = parties.map(|party| world.browser(party).heard[0]);
+    let is_flowing = heard.into_iter().zip(before).all(|(heard, before)| heard >= before + 48);
+    let longest = parties.map(|party| world.browser(party).longest_gap).into_iter().max().unwrap();
+    if is_flowing { longest } else { Span::from_secs(3) }
+}
+
+#[test]
+fn a_party_is_moved_when_only_its_own_path_to_its_edge_or_its_home_fails() {
+    for (count, is_both_ways) in [(1, true), (1, false), (2, true)] {
+        let mut world = three_sites(100.0);
+        let (credentials, parties) = call(&mut world, VideoRate::NONE);
+        let home = credentials[0].edges[0].id.site;
+        let edges = credentials[0].edges.iter().filter(|edge| edge.id.site == home);
+        for edge in edges.take(if count == 1 { 1 } else { usize::MAX }) {
+            world.broken_paths.insert([parties[0], edge.address]);
+            world.broken_paths.extend(is_both_ways.then_some([edge.address, parties[0]]));
+        }
+        let gap = gap(&mut world, parties);
+        assert!(gap < Span::from_secs(1), "{count}, {is_both_ways}: {gap:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "media flows again within a second")]
+fn known_issue_a_party_is_moved_when_its_path_fails_only_towards_it() {
+    let mut world = three_sites(100.0);
+    let (credentials, parties) = call(&mut world, VideoRate::NONE);
+    assert!(gap(&mut world, parties) < ms(100));
+    world.broken_paths.insert([credentials[0].edges[0].address, parties[0]]);
+    assert!(gap(&mut world, parties) < Span::from_secs(1), "media flows again within a second");
+}

@@ -14,6 +14,9 @@ const LARGEST_AUDIO: usize = 700;
 const FASTEST_AUDIO: Rate = Rate::from_kbps(160);
 const BURST: Span = Span::from_millis(400);
 
+/// Audio comes in a burst after any stall. So an RTP flow of small packets is video only if it stays too fast this long.
+const LONGEST_BURST: Span = Span::from_secs(1);
+
 /// How long a flow is remembered, and stays video, after the last sign of it. A still screen sends little.
 pub const MEMORY: Span = Span::from_secs(15);
 
@@ -48,6 +51,8 @@ struct Flow {
     name: Name,
     seen: Instant,
     pace: Bucket,
+    /// When it last kept well within the pace of speech.
+    calm: Instant,
     video_until: Instant,
 }
 
@@ -60,11 +65,16 @@ impl Classifier {
     pub fn classify(&mut self, now: Instant, packet: &[u8]) -> Kind {
         let flow = self.flow(now, Name::of(packet));
         let is_large = matches!(flow.name, Name::Rtp { .. }) && packet.len() > LARGEST_AUDIO;
-        if !flow.pace.take(now, packet.len() + OVERHEAD, FASTEST_AUDIO, BURST) || is_large {
+        if flow.pace.debt(now) <= BURST / 2 {
+            flow.calm = now;
+        }
+        let is_fast = !flow.pace.take(now, packet.len() + OVERHEAD, FASTEST_AUDIO, BURST);
+        let is_burst = matches!(flow.name, Name::Rtp { .. }) && now < flow.calm + LONGEST_BURST;
+        if is_large || (is_fast && !is_burst) {
             flow.video_until = now + MEMORY;
         }
         flow.seen = now;
-        if now < flow.video_until { Kind::Video } else { Kind::Audio }
+        if is_fast || now < flow.video_until { Kind::Video } else { Kind::Audio }
     }
 
     fn flow(&mut self, now: Instant, name: Name) -> &mut Flow {
@@ -75,6 +85,6 @@ impl Classifier {
         if self.flows.len() >= MOST_FLOWS && matches!(name, Name::Rtp { .. }) {
             return self.flow(now, Name::Other);
         }
-        self.flows.push_mut(Flow { name, seen: now, pace: Bucket::default(), video_until: now })
+        self.flows.push_mut(Flow { name, seen: now, pace: Bucket::default(), calm: now, video_until: now })
     }
 }

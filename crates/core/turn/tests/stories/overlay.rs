@@ -184,6 +184,45 @@ fn when_capacity_is_short_video_and_then_calls_are_refused_and_the_admitted_lose
 }
 
 #[test]
+fn a_burst_of_audio_is_not_taken_for_video_that_was_refused() {
+    let (mut world, mut call) = far_call(1.0);
+    call.talk(&mut world, &[AUDIO], 2);
+    // As if a stall of a second had held them up.
+    let mut packet = [0; AUDIO.bytes];
+    (packet[0], packet[11]) = (0x80, AUDIO.ssrc);
+    (0..50).for_each(|_| call.parties[0].send_on_channel(&mut world, &packet));
+    world.run(Span::from_millis(500));
+    call.parties.iter().for_each(|party| drop(party.collect(&mut world)));
+    call.sent.clear();
+    call.talk(&mut world, &[AUDIO], 3);
+    assert_eq!(call.fates(&mut world, [AUDIO])[0].lost, 0);
+}
+
+#[test]
+fn video_in_small_packets_is_still_video() {
+    let (mut world, mut call) = far_call(100.0);
+    let small = Flow { bytes: 600, ..VIDEO };
+    call.talk(&mut world, &[AUDIO, small], 3);
+    call.fates(&mut world, [AUDIO]);
+    call.talk(&mut world, &[AUDIO, small], 2);
+    assert_eq!(cameras(&world), 2);
+    assert_eq!(call.fates(&mut world, [AUDIO, small]).map(|fate| fate.lost), [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "media flows again within a second")]
+fn known_issue_a_call_outlives_its_own_server() {
+    let (mut world, mut call) = far_call(100.0);
+    call.talk(&mut world, &[AUDIO], 2);
+    assert_eq!(call.fates(&mut world, [AUDIO])[0].lost, 0);
+    world.hosts.remove(&LONDON);
+    world.run(Span::from_secs(1));
+    call.parties[1].send_on_channel(&mut world, &[0x80; AUDIO.bytes]);
+    world.run(Span::from_secs(1));
+    assert!(!call.parties[0].collect(&mut world).is_empty(), "media flows again within a second");
+}
+
+#[test]
 fn a_peer_that_never_names_the_sender_hears_it_once_it_permits_the_address() {
     for servers in [[LONDON, NEW_YORK], [NEW_YORK, LONDON], [LONDON, LONDON]] {
         let mut world = World::new(100.0, Rules::default());

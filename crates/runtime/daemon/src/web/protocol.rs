@@ -5,7 +5,7 @@ use relay::{ForPage, PageRoute, PageStatus};
 use serde::{Deserialize, Serialize};
 use wire::RelayId;
 use wire::access::Reason;
-use wire::mail::{Assurance, MAX_FRAGMENT, MessageFragment, Reply};
+use wire::mail::{Assurance, MAX_FRAGMENT, MessageFragment, Rejection, Reply};
 
 /// A message from a page. Any may be lost in the overlay, so a page retransmits until it is answered.
 #[derive(Deserialize)]
@@ -15,13 +15,15 @@ pub(super) enum Up {
     Status { stand_by: bool },
     /// A note for the other party's page, which is believed to be at the relay `to`.
     Note { to: Option<RelayId>, body: Sealed },
-    /// Stores a fragment in the call's mailbox, unless another `state` of this party has stored any.
+    /// Stores a fragment in the call's mailbox, unless this party has stored one with this or a higher number.
     Put { attempt: u8, state: u32, number: u64, body: Sealed },
     /// Fetches the other party's fragments, starting at number `from`.
     Fetch { attempt: u8, from: u64, copy: u8 },
+    /// Fetches one of this party's own.
+    Recall { attempt: u8, number: u64, copy: u8 },
 }
 
-/// A message to a page. The last five are the mailbox's [`Reply`].
+/// A message to a page. The last six are the mailbox's [`Reply`].
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum Down {
@@ -47,6 +49,13 @@ pub(super) enum Down {
     Rejected {
         number: u64,
         reason: String,
+        /// Another incarnation of this party has stored a fragment first.
+        is_taken: bool,
+    },
+    /// It has no body if its retention has run out.
+    Recalled {
+        number: u64,
+        body: Option<Sealed>,
     },
     #[serde(rename = "letter")]
     MessageFragment {
@@ -80,20 +89,30 @@ impl Down {
     }
 }
 
-impl From<ForPage> for Down {
-    fn from(message: ForPage) -> Self {
-        match message {
+impl Down {
+    pub fn of(message: ForPage) -> Option<Self> {
+        Some(match message {
             ForPage::Note(from, body) => Self::Note { from, body: Sealed(body) },
             ForPage::Mail(Reply::Stored(number, stamp)) => Self::Stored { number, stamp },
             ForPage::Mail(Reply::Carried(number, stamp)) => Self::Carried { number, stamp },
-            ForPage::Mail(Reply::Rejected(number, why)) => Self::Rejected { number, reason: why.to_string() },
+            ForPage::Mail(Reply::Rejected(number, why)) => {
+                let is_taken = matches!(why, Rejection::Conflict | Rejection::Overtaken(_));
+                Self::Rejected { number, reason: why.to_string(), is_taken }
+            }
+            ForPage::OwnMail(Reply::MessageFragment(MessageFragment { number, body })) => {
+                Self::Recalled { number, body: Some(Sealed(body)) }
+            }
+            ForPage::OwnMail(Reply::Fetched { from, expired: true, .. }) => {
+                Self::Recalled { number: from, body: None }
+            }
+            ForPage::OwnMail(_) => return None,
             ForPage::Mail(Reply::MessageFragment(MessageFragment { number, body })) => {
                 Self::MessageFragment { number, body: Sealed(body) }
             }
             ForPage::Mail(Reply::Fetched { from, highest, expired, own_highest, found, assurance }) => {
                 Self::Fetched { from, highest, own_highest, found, expired, assurance }
             }
-        }
+        })
     }
 }
 

@@ -9,6 +9,7 @@ mod paths;
 #[path = "../common/pinned.rs"]
 mod pinned;
 mod webrtc;
+mod webrtc_recovery;
 
 use check::{Report, Verdict};
 

@@ -1,0 +1,77 @@
+// Hands the other party's messages to the app, once and in order, whichever way they came.
+//
+// Each way has them in order, and leaves out only those that had a receipt. The direct way also leaves out those
+// that the mailbox acknowledged, so each of its messages names the record of the log that it must wait for.
+
+import { Kind } from "./format.js";
+
+/** @typedef {import("./format.js").Message} Message */
+/** @typedef {import("./format.js").Cursor} Cursor */
+/** @typedef {[collected: number, hasPeerClosed: boolean]} Progress How far a party has come in the other's log. */
+
+export class Inbox {
+  /** @type {(Message & {after: number})[]} */
+  direct = [];
+  /** @type {{number: number, messages: Message[], isClosed: boolean}[]} Each batch of the log, with its last record. */
+  logged = [];
+  /** @type {Cursor | undefined} The last message of the direct way that has been handled, here or before. */
+  receipt;
+  /** Messages of the log have been handled, and this party's own log does not say so yet. */
+  hasNews = false;
+  #state;
+  #deliver;
+
+  /** @param {import("../state.js").State} state @param {(message: Message, seq: number) => boolean} deliver */
+  constructor(state, deliver) {
+    this.#state = state;
+    this.#deliver = deliver;
+  }
+
+  /** @returns {Progress} */
+  get progress() {
+    return [this.#state.saved.collected, this.#state.saved.hasPeerClosed];
+  }
+
+  /** Learns how far another incarnation had come. @param {Progress} progress @param {Cursor[]} cursors */
+  merge([collected, hasPeerClosed], cursors = []) {
+    cursors.filter((cursor) => !this.#isHandled(cursor)).forEach((cursor) => this.#advance(cursor));
+    if (collected > this.#state.saved.collected) this.#state.update({ collected, hasPeerClosed });
+  }
+
+  deliver() {
+    for (let batch; (batch = this.logged[0]); this.logged.shift()) {
+      if (batch.number <= this.#state.saved.collected) continue;
+      if (!batch.messages.every((message) => this.#hand(message))) return;
+      this.hasNews ||= batch.messages.length > 0;
+      this.#state.update({ collected: batch.number, hasPeerClosed: this.#state.saved.hasPeerClosed || batch.isClosed });
+    }
+    for (let next; (next = this.direct[0]) && next.after <= this.#state.saved.collected && this.#hand(next); ) {
+      this.receipt = [next.from, next.number];
+      this.direct.shift();
+    }
+  }
+
+  /**
+   * The cursor is saved after the app has had the message, so a crash between the two repeats it and can't lose it.
+   * @param {Message} message
+   */
+  #hand(message) {
+    const { from, number, kind } = message;
+    if (this.#isHandled([from, number])) return true;
+    const received = this.#state.saved.received + Number(kind === Kind.APP);
+    if (kind === Kind.APP && !(this.#state.flush() && this.#deliver(message, received))) return false;
+    this.#advance([from, number], received);
+    return true;
+  }
+
+  /** @param {Cursor} cursor */
+  #isHandled([from, number]) {
+    return this.#state.saved.cursors.some((cursor) => cursor[0] === from && cursor[1] >= number);
+  }
+
+  /** @param {Cursor} cursor */
+  #advance(cursor, received = this.#state.saved.received) {
+    const others = this.#state.saved.cursors.filter(([from]) => from !== cursor[0]);
+    this.#state.update({ cursors: [...others, cursor], received });
+  }
+}
