@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use meshline_turn::{Commons, Rules, Server, password};
+use stun_types::message::MessageClass;
+use turn_types::message::CREATE_PERMISSION;
 use wire::{RelayId, Span};
 
 use crate::client::{CHANNEL, User};
@@ -158,4 +160,43 @@ fn a_worker_whose_clock_reading_is_a_moment_behind_the_others_does_no_harm() {
         host.server.handle_client(now, now, user.client, &message, &mut host.wires);
     }
     assert_eq!(host.server.counters().sent_direct, 3);
+}
+
+/// Each call that opens sends signals across the link, ahead of media and with no reservation.
+#[test]
+fn a_user_that_releases_its_calls_can_open_only_so_many_more() {
+    let mut world = World::new(100.0, Rules::default());
+    let far: Vec<_> = (20..52).map(|n| allocate(&mut world, "bob", PARIS, n).unwrap().relayed).collect();
+    let (mut eve, began, mut opened) = (allocate(&mut world, "eve", LONDON, 1).unwrap(), world.now, 0);
+    for _ in 0..100 {
+        let request = eve.write(MessageClass::Request, CREATE_PERMISSION, &[], &far);
+        world.client_sends(eve.client, LONDON, &request);
+        opened += world.host(LONDON).server.population().calls;
+        eve.refresh(&mut world, 0).unwrap();
+        eve.allocate(&mut world, &[]).unwrap();
+    }
+    assert!(world.now - began < Span::from_secs(1));
+    assert!((256..=272).contains(&opened), "{opened} calls were opened");
+    world.run(Span::from_secs(1));
+    let [mut a, b] = [(LONDON, 2), (PARIS, 3)].map(|(server, n)| User::allocated(&mut world, server, n));
+    assert_eq!([a.permit(&mut world, b.relayed), eve.permit(&mut world, b.relayed)], [Ok(()); 2]);
+}
+
+/// A port that is released rests for ten seconds at least.
+#[test]
+fn a_user_that_releases_its_allocations_can_not_use_up_the_ports() {
+    let mut world = World::lone(Rules { ports: (50_000, 50_999), ..Rules::default() });
+    let mut eve = allocate(&mut world, "eve", LONDON, 1).unwrap();
+    let mut outcomes = Vec::new();
+    for _ in 0..2_000 {
+        eve.refresh(&mut world, 0).ok();
+        outcomes.push(eve.allocate(&mut world, &[]).err());
+    }
+    for number in 2..50 {
+        assert_eq!(allocate(&mut world, "ada", LONDON, number).err(), None, "another user is refused");
+    }
+    assert!(outcomes.contains(&Some(486)));
+    eve.refresh(&mut world, 0).ok();
+    world.run(Span::from_secs(1));
+    assert_eq!(eve.allocate(&mut world, &[]).err(), None);
 }
