@@ -94,6 +94,14 @@ impl Relay {
         self.edge.describe(now, &self.parts, call)
     }
 
+    /// Whether a party of `call` has a session here at `address`. Each has only a few such addresses at a time.
+    pub fn has_party_at(&self, call: CallId, address: std::net::SocketAddr) -> bool {
+        let crate::Parts { ports, neighbours, webrtc, .. } = &self.parts;
+        let address_of = |party| neighbours.endpoint.address_of(ports.get(&wire::Leg { call, party })?.id);
+        webrtc.agent.leg_at(address).is_some_and(|leg| leg.call == call)
+            || [wire::Party::A, wire::Party::B].map(address_of).contains(&Some(address))
+    }
+
     /// Every leg whose edge this relay is. Each is described only when it is taken.
     pub fn legs(&self, now: Instant) -> impl Iterator<Item = CallStatus> {
         self.edge.describe_all(now, &self.parts)

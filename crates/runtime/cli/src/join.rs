@@ -12,8 +12,11 @@ pub struct Args {
     /// Where `meshline enrol` listens
     url: String,
     /// The token that it printed
-    #[arg(long, allow_hyphen_values = true)]
-    token: Secret,
+    #[arg(long, allow_hyphen_values = true, required_unless_present = "token_file")]
+    token: Option<Secret>,
+    /// A file that holds the token, which keeps it out of the list of processes
+    #[arg(long, value_name = "FILE", conflicts_with = "token")]
+    token_file: Option<PathBuf>,
     /// This host's line, as for `meshline fleet`: HOST[:PORT] SITE [mbps=N] and so on
     #[arg(required = true, num_args = 2..)]
     line: Vec<String>,
@@ -30,8 +33,10 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
+        let token =
+            self.token.map_or_else(|| daemon::secrets::read(&self.token_file.unwrap_or_default()), Ok)?;
         let (name, is_published) =
-            join((&self.url, &self.token), &self.line, (&self.out, self.state), self.replace)?;
+            join((&self.url, &token), &self.line, (&self.out, self.state), self.replace)?;
         println!("{name}");
         eprintln!("Start it with `meshline relay --config {}`.", self.out.join("relay.toml").display());
         if !is_published {

@@ -25,6 +25,7 @@ mod tcp;
 mod tunnel;
 mod turn;
 pub mod udp;
+mod watchdog;
 mod web;
 
 pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Proxy};

@@ -30,6 +30,11 @@ impl Endpoint {
         }
     }
 
+    /// Where the far end of the trunk `id` now is.
+    pub fn address_of(&self, id: AccessId) -> Option<SocketAddr> {
+        Some(self.trunk(Peer::Access(id))?.session.as_ref()?.address)
+    }
+
     /// The most video that the last mile to `id` carries beside audio, if a limit has been found.
     pub fn video_limit(&self, id: AccessId) -> Option<VideoRate> {
         self.last_mile(id)?.video_limit()

@@ -142,9 +142,11 @@ fn without_a_token_a_name_that_a_stranger_could_point_at_loopback_is_refused() {
     fleet.start();
     let ask_as = |host| status_of(&url(&fleet), "/v1/calls", "host", host);
     assert_eq!(["localhost:9400", "127.0.0.1", "evil.example"].map(ask_as), [200, 200, 403]);
+    let ask_as = |host| status_of(&url(&fleet), "/v1/directory", "host", host);
+    assert_eq!(["localhost:9400", "evil.example"].map(ask_as), [200, 403]);
 }
 
-fn status_of(url: &str, path: &str, header: &str, value: &str) -> u16 {
+pub fn status_of(url: &str, path: &str, header: &str, value: &str) -> u16 {
     let agent: ureq::Agent =
         ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
     agent.get(format!("{url}{path}")).header(header, value).call().unwrap().status().as_u16()

@@ -1,9 +1,11 @@
 //! Hosts that make their own keys, and join with one command.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Stdio};
+use std::sync::{Arc, Mutex};
 
 use nix::sys::signal::Signal::SIGKILL;
 
@@ -78,4 +80,52 @@ fn a_fleet_grows_from_nothing_and_no_private_key_leaves_its_host() {
     assert_eq!(Conversation::start(fleet.mint("rome", "paris")).finish().lost, 0);
     fleet.run("status");
     assert_eq!(call.finish().lost, 0);
+}
+
+/// Passes connections on to `to`. Returns its address, and what clients have sent.
+fn eavesdrop(to: &str) -> (String, Arc<Mutex<Vec<u8>>>) {
+    let (listener, heard) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Mutex<Vec<u8>>>::default());
+    let (address, to, recording) = (listener.local_addr().unwrap().to_string(), to.to_owned(), heard.clone());
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let (mut server, mut part) = (TcpStream::connect(&to).unwrap(), [0; 4_096]);
+            let (mut from, mut back) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut from, &mut back));
+            while let Ok(length @ 1..) = client.read(&mut part) {
+                recording.lock().unwrap().extend(&part[..length]);
+                server.write_all(&part[..length]).unwrap();
+            }
+        }
+    });
+    (address, heard)
+}
+
+#[test]
+fn a_recorded_join_lists_no_host_again() {
+    let fleet = Deployment::empty();
+    fs::write(fleet.folder.path().join("token"), String::from(daemon::secrets::random())).unwrap();
+    let enrol = || {
+        let mut command = fleet.command("enrol hosts --listen 127.0.0.1:0 --token-file token");
+        let (mut child, mut line) = (command.stdout(Stdio::piped()).spawn().unwrap(), String::new());
+        BufReader::new(child.stdout.take().unwrap()).read_line(&mut line).unwrap();
+        Registrar(child, line.split(' ').nth(2).unwrap().replace("http://", ""))
+    };
+    let (first, list) = (enrol(), fleet.folder.path().join("hosts"));
+    let (tap, heard) = eavesdrop(&first.1);
+    let token = fs::read_to_string(fleet.folder.path().join("token")).unwrap();
+    fleet.run(&format!("join http://{} --token={token} --out first {} london", first.1, ipv4()));
+    let (before, line) = (fs::read_to_string(&list).unwrap(), format!("--out second {} paris", ipv4()));
+    fleet.run(&format!("join http://{tap} --token={token} {line}"));
+    let heard = heard.lock().unwrap().clone();
+    let request = &heard[heard.windows(9).position(|it| it == b"POST /v1/").unwrap()..];
+
+    // The host is taken off the list. Neither this registrar nor the next takes it back.
+    fs::write(&list, &before).unwrap();
+    for registrar in [&first, &enrol()] {
+        let (mut stream, mut status) = (TcpStream::connect(&registrar.1).unwrap(), [0; 12]);
+        stream.write_all(request).and_then(|()| stream.read_exact(&mut status)).unwrap();
+        assert_eq!(String::from_utf8_lossy(&status), "HTTP/1.1 403");
+        assert_eq!(fs::read_to_string(&list).unwrap(), before);
+    }
+    fleet.run(&format!("join http://{} --token-file token {line}", first.1));
 }

@@ -18,3 +18,4 @@ mod publishing;
 mod returning;
 mod tunnel;
 mod turn;
+mod watchdog;

@@ -101,3 +101,42 @@ fn a_token_opens_only_its_own_call_and_a_forged_one_nothing() {
     assert!(matches!(answer, Message::Close(Some(frame)) if u16::from(frame.code) == 4_001));
     b_page.flush();
 }
+
+#[test]
+fn a_socket_that_is_not_read_is_closed_when_another_replaces_it() {
+    let (fleet, certificate) = start();
+    let [a, b] = fleet.mint("london", "london");
+    let [mut deaf, mut writer] = [&a, &b].map(|credential| Page::open(credential, &certificate).unwrap());
+    socket2::SockRef::from(&deaf.0.get_ref().sock).set_recv_buffer_size(1_024).unwrap();
+    deaf.flush();
+    (0..150).for_each(|_| writer.send(json!({ "type": "note", "body": "AAAA".repeat(380) })));
+    writer.flush();
+
+    // The relay's end of that connection, by its inode. One that it has closed has none.
+    let port = format!(":{:04X}", deaf.0.get_ref().sock.local_addr().unwrap().port());
+    let is_held = || {
+        let table = ["tcp", "tcp6"]
+            .map(|it| fs::read_to_string(format!("/proc/net/{it}")).unwrap_or_default())
+            .concat();
+        let mut rows = table.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+        rows.any(|row| row[1].ends_with(&format!(":{PORT:04X}")) && row[2].ends_with(&port) && row[9] != "0")
+    };
+    eventually("it is listed", is_held);
+    let mut next = Page::open(&a, &certificate).unwrap();
+    next.flush();
+    eventually("the old socket is closed", || !is_held());
+    writer.send(json!({ "type": "note", "body": "aGk=" }));
+    assert_eq!(next.read()["body"], "aGk=");
+}
+
+#[test]
+fn connecting_again_wins_a_page_no_burst() {
+    let (fleet, certificate) = start();
+    let ([a, _], began) = (fleet.mint("london", "london"), std::time::Instant::now());
+    for _ in 0..4 {
+        let mut page = Page::open(&a, &certificate).unwrap();
+        (0..160).for_each(|_| page.send(json!({ "type": "note", "body": "aGk=" })));
+        page.flush();
+    }
+    assert!(began.elapsed().as_millis() >= 1_500, "640 messages were read in {:?}", began.elapsed());
+}

@@ -216,3 +216,28 @@ fn one_command_ends_a_users_call_and_another_lets_them_back() {
     assert_eq!(Conversation::start(mint()).finish().lost, 0);
     assert_eq!(bystanders.finish().lost, 0);
 }
+
+/// A stranger can copy a new directory's first line from one relay, and bring it to another ahead of the rest.
+#[test]
+fn a_good_head_with_junk_behind_it_takes_little_memory_and_few_lines_of_the_log() {
+    let mut fleet = Deployment::plan(&["london"], ipv4, "");
+    fleet.start();
+    let (next, url, before) =
+        (signed(&fleet, "", 2), fleet.url("london/0"), fleet.peak_memory_mb("london/0"));
+    let mut junk = next.file().split_inclusive('\n').next().unwrap().as_bytes().to_vec();
+    junk.resize(32 << 20, 0xff);
+    let put = |body: &[u8]| {
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        assert!(agent.put(format!("{url}/v1/directory")).send(body).is_err());
+    };
+    std::thread::scope(|scope| (0..12).for_each(|_| drop(scope.spawn(|| put(&junk)))));
+    let grown = fleet.peak_memory_mb("london/0") - before;
+    assert!(grown < 300, "the relay grew by {grown} MB");
+
+    let began = std::time::Instant::now();
+    (0..200).for_each(|_| put(b"junk"));
+    let lines = fleet.log("london/0").matches("directory refused").count() as u64;
+    assert!(lines <= 45 + began.elapsed().as_secs(), "{lines} refusals were logged");
+    give(&fleet, "london/0", &next.file()).unwrap();
+    all_come_to(&fleet, &fleet.names(), &next);
+}

@@ -75,6 +75,29 @@ fn strangers_hold_only_so_many_connections_for_so_long_and_push_out_no_call() {
 }
 
 #[test]
+fn one_credential_holds_only_a_few_connections() {
+    let (fleet, server) = start();
+    let (call, before) = (call_without_udp(&fleet), descriptors(&fleet));
+    let check =
+        emulation::Signer::new(fleet.mint("london", "london")[0].ice.as_ref().unwrap(), 1).check(1, false);
+    // Half of them also echo their challenge, as a party would.
+    let connect = |host: u8| {
+        let (mut stream, mut challenge) = (send(host, server, &frame(&check)), [0; 22]);
+        stream.read_exact(&mut challenge).unwrap();
+        if host.is_multiple_of(2) {
+            stream.write_all(&frame(&[&[1, 0x11, 0, 0], &challenge[6..]].concat())).unwrap();
+            std::thread::sleep(Duration::from_millis(25));
+        }
+        stream
+    };
+    let (held, began): (Vec<_>, _) = ((1..=200).map(connect).collect(), Instant::now());
+    eventually("most are closed", || descriptors(&fleet) < before + 25);
+    assert!(began.elapsed() < Duration::from_secs(25), "they were only closed as idle");
+    assert_eq!(call.finish().lost, 0);
+    drop(held);
+}
+
+#[test]
 fn a_stranger_is_read_slowly_and_nonsense_not_at_all() {
     let (fleet, server) = start();
     let (mut stream, began) = (stranger(1, server), Instant::now());

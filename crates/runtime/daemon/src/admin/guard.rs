@@ -26,14 +26,18 @@ pub fn is_loopback(host: &str) -> bool {
     })
 }
 
+/// Keeps other sites' pages out of a relay that has no token, and so listens only on loopback.
+pub(super) async fn check_host(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
+    let host = request.headers().get(header::HOST).and_then(|host| host.to_str().ok());
+    if node.settings().admin_token.is_some() || host.is_some_and(is_loopback) {
+        return next.run(request).await;
+    }
+    (StatusCode::FORBIDDEN, "without a token, ask for this API as localhost\n").into_response()
+}
+
 pub(super) async fn guard(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
     let (settings, headers) = (node.settings(), request.headers());
-    let Some(admin_token) = settings.admin_token else {
-        if headers.get(header::HOST).and_then(|host| host.to_str().ok()).is_some_and(is_loopback) {
-            return next.run(request).await;
-        }
-        return (StatusCode::FORBIDDEN, "without a token, ask for this API as localhost\n").into_response();
-    };
+    let Some(admin_token) = settings.admin_token else { return next.run(request).await };
     let authorization = headers.get(header::AUTHORIZATION);
     let borne = authorization.and_then(|value| value.as_bytes().strip_prefix(b"Bearer ")).unwrap_or_default();
     let matches = |token: Secret| verify_slices_are_equal(String::from(token).as_bytes(), borne).is_ok();

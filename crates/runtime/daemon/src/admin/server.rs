@@ -15,7 +15,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use wire::{CallId, SiteId};
 
-use super::guard::guard;
+use super::guard::{check_host, guard};
 use super::{Bulletin, Report, RouteReport, census, metrics, publication, report, voting};
 use crate::node::Node;
 
@@ -53,6 +53,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/v1/directory", get(publication::serve).put(publication::accept))
         .route("/v1/directory/newest", get(voting::newest))
         .route("/v1/directory/vote", post(voting::vote).layer(DefaultBodyLimit::max(voting::MOST_BYTES)))
+        .layer(middleware::from_fn_with_state(node.clone(), check_host))
         // These two need no token: they reveal nothing, and load balancers send none.
         .route("/healthz", get(health))
         .route("/readyz", get(readiness))
@@ -60,7 +61,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
 }
 
 async fn promptly<T>(asking: impl Future<Output = Option<T>>) -> Answer<T> {
-    let stuck = || (StatusCode::SERVICE_UNAVAILABLE, "a lane does not answer\n".into());
+    let stuck = || (StatusCode::SERVICE_UNAVAILABLE, "a lane or a TURN worker does not answer\n".into());
     timeout(LANE_TIMEOUT, asking).await.ok().flatten().ok_or_else(stuck)
 }
 
@@ -69,7 +70,15 @@ fn site(node: &Node, name: &str) -> Answer<SiteId> {
 }
 
 async fn health(State(node): Shared) -> Answer<&'static str> {
-    promptly(node.lanes.ask(|_, _| ())).await.map(|_| "ok\n")
+    tokio::try_join!(promptly(node.lanes.ask(|_, _| ())), turn_figures(&node)).map(|_| "ok\n")
+}
+
+/// The figures of the TURN server, if there is one.
+async fn turn_figures(node: &Node) -> Answer<Option<(turn::Counters, turn::Population)>> {
+    match &node.turn {
+        Some(turn) => promptly(turn.figures()).await.map(Some),
+        None => Ok(None),
+    }
 }
 
 async fn readiness(State(node): Shared) -> Answer<&'static str> {
@@ -100,10 +109,7 @@ async fn scrape(State(node): Shared) -> Answer<impl IntoResponse> {
     // Only the site leader exports its site's links. If every relay did, there would be 3 million series.
     let links =
         if report.status.leader { links_from(&node, node.settings().id.site).await? } else { Vec::new() };
-    let turn = match &node.turn {
-        Some(turn) => turn.figures().await,
-        None => None,
-    };
+    let turn = turn_figures(&node).await.unwrap_or_default();
     let calls = node.records().totals.clone();
     Ok((
         [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)],

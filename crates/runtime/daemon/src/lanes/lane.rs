@@ -82,6 +82,7 @@ impl Lane {
             queues.flush();
         }
         self.send(now, buffers);
+        self.tunnel.review(|call, address| self.relay.has_party_at(call, address));
         while let Some(message) = self.relay.poll_lane_message() {
             self.lane_handles[usize::from(message.to)].tell(message);
         }

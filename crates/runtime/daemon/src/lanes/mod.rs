@@ -31,6 +31,7 @@ use worker::Worker;
 use crate::clock::Clock;
 use crate::tunnel::{Entrance, Port};
 use crate::udp::{BUFFER_BYTES, Bell, Socket};
+use crate::watchdog::Turns;
 use crate::web::Pages;
 use crate::{Problem, Settings};
 
@@ -99,6 +100,7 @@ impl Plan {
 pub(crate) struct LaneHandle {
     orders: mpsc::Sender<Order>,
     pub bell: Arc<Bell>,
+    turns: Turns,
     tunnel: Entrance,
 }
 
@@ -140,14 +142,19 @@ impl Lanes {
         let sockets = bind(settings.config.listen, settings.member().lanes)?;
         let spares = Arc::new(Spares::bind(&settings.config)?);
         let cores = cores(settings);
-        let worker =
-            |_| Ok(Worker { lanes: Vec::new(), bell: Arc::new(Bell::new()?), clock: services.clock });
+        let worker = |_| {
+            let (lanes, turns) = Default::default();
+            Ok(Worker { lanes, bell: Arc::new(Bell::new()?), turns, clock: services.clock })
+        };
         let workers: std::io::Result<Vec<_>> = (0..cores.min(sockets.len())).map(worker).collect();
         let mut workers = workers.map_err(Problem::exhausted)?;
         let open = |worker: &Worker| {
             let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
             let (port, tunnel) = Port::new(worker.bell.clone());
-            (LaneHandle { orders, bell: worker.bell.clone(), tunnel }, (port, waiting))
+            (
+                LaneHandle { orders, bell: worker.bell.clone(), turns: worker.turns.clone(), tunnel },
+                (port, waiting),
+            )
         };
         let (lane_handles, ends): (Vec<_>, Vec<_>) =
             workers.iter().cycle().take(sockets.len()).map(open).unzip();
@@ -204,9 +211,15 @@ impl Lanes {
         }
     }
 
-    /// Returns if a lane's thread panics.
+    /// Returns if a lane's thread panics, or stops turning.
     pub async fn died(&self) {
-        select_all(self.0.iter().map(|lane_handle| Box::pin(lane_handle.orders.closed()))).await;
+        let died = async |it: &LaneHandle| {
+            tokio::select! {
+                () = it.orders.closed() => {}
+                () = it.turns.stopped(&it.bell) => {}
+            }
+        };
+        select_all(self.0.iter().map(|it| Box::pin(died(it)))).await;
     }
 }
 

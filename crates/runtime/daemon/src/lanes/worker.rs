@@ -14,6 +14,7 @@ use super::lane::{Buffers, Lane};
 use super::stalls::Stalls;
 use crate::clock::Clock;
 use crate::udp::{Bell, Waiter};
+use crate::watchdog::Turns;
 
 /// Most orders that a lane runs before its socket is read again.
 const ORDERS_IN_A_TURN: usize = 64;
@@ -24,6 +25,7 @@ const LONGEST_SLEEP: Span = Span::from_secs(10);
 pub(super) struct Worker {
     pub lanes: Vec<(Lane, mpsc::Receiver<Order>)>,
     pub bell: Arc<Bell>,
+    pub turns: Turns,
     pub clock: Clock,
 }
 
@@ -37,6 +39,7 @@ impl Worker {
         let mut buffers = Buffers::default();
         let (mut beat, mut stalls, mut busy) = (Beat::default(), Stalls::default(), Busy::default());
         loop {
+            self.turns.count();
             let began = clock.now();
             let has_orders = self.obey();
             let received = self.lanes.iter_mut().map(|(lane, _)| lane.turn(&mut buffers, &mut busy)).sum();

@@ -1,8 +1,7 @@
 //! One tunnelled connection, from its first datagram until it is idle.
 //!
-//! The relay sends an unauthenticated client nothing but handshake messages. Any other datagram from the relay
-//! therefore proves that the client has a token or an ICE credential. The connection stays open only while such
-//! datagrams continue.
+//! A connection is authenticated when its lane finds a party there of the call that it named. It then stays open while
+//! the relay sends it more than handshake messages, unless that call has left it for many others.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -63,7 +62,7 @@ impl Connection {
         let preface = read_preface(&first);
         let call = preface.or_else(|| ice::call_of_check(&first)).ok_or(io::ErrorKind::InvalidData)?;
         let lane = &self.shared.lanes[usize::from(call.lane(self.shared.lanes.len() as u8))];
-        let output = lane.open(self.address).await;
+        let (output, is_dismissed) = lane.open(self.address, (call, self.is_proven.clone())).await;
         match preface {
             Some(_) => queue.push(self.shared.clock.now(), &first),
             None => lane.deliver(self.shared.clock.now(), self.address, first).await,
@@ -71,6 +70,7 @@ impl Connection {
         tokio::select! {
             ended = self.read(reader, lane) => ended,
             ended = self.write(writer, output, queue) => ended,
+            _ = is_dismissed => Ok(()),
             () = self.fall_idle() => Ok(()),
         }
     }
@@ -107,8 +107,8 @@ impl Connection {
 
     fn enqueue(&self, queue: &mut SendQueue, (sent, datagram, expires): Output) {
         // The answer to an ICE check also counts: its first byte does not read as a handshake.
-        if Purpose::of(&datagram) != Purpose::Handshake && !self.was_used.swap(true, Relaxed) {
-            self.is_proven.send_replace(true);
+        if Purpose::of(&datagram) != Purpose::Handshake {
+            self.was_used.store(true, Relaxed);
         }
         queue.push_until(sent, &datagram, expires);
     }

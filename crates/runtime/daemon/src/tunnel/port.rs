@@ -1,11 +1,12 @@
 //! A lane's end of its TCP connections. The lane reads and writes it much like its UDP socket, and never blocks.
 
+use std::collections::hash_map::Entry;
 use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tokio::sync::mpsc;
-use wire::Instant;
+use tokio::sync::{mpsc, oneshot, watch};
+use wire::{CallId, Instant};
 
 use crate::udp::Bell;
 
@@ -14,6 +15,9 @@ const WAITING_INPUT: usize = 256;
 
 /// Length of the queue from a lane to one connection's task: about one key frame.
 const WAITING_OUTPUT: usize = 128;
+
+/// Beyond this many connections, a call loses those at which it no longer has a party.
+const MOST_FOR_A_CALL: usize = 16;
 
 /// A datagram for a client, between when the lane sent it and when it expires.
 pub(super) type Output = (Instant, Vec<u8>, Instant);
@@ -33,8 +37,17 @@ pub(crate) fn is_tunnelled(address: SocketAddr) -> bool {
     matches!(address, SocketAddr::V6(address) if address.flowinfo() != 0)
 }
 
+/// The call that a new connection says it is for, and where to say that this is true.
+pub(super) type Claim = (CallId, watch::Sender<bool>);
+
+/// The lane's handle to a connection. Dropping it closes the connection, even one that is blocked in a write.
+struct Open {
+    output: mpsc::Sender<Output>,
+    _hold: oneshot::Sender<()>,
+}
+
 enum Input {
-    Opened(mpsc::Sender<Output>),
+    Opened(Open, Claim),
     /// With the earliest that it can have arrived.
     Datagram(Instant, Vec<u8>),
 }
@@ -47,11 +60,16 @@ pub(crate) struct Entrance {
 }
 
 impl Entrance {
-    /// Registers a connection, and returns the queue of what the lane sends to its `address`.
-    pub(super) async fn open(&self, address: SocketAddr) -> mpsc::Receiver<Output> {
+    /// Registers a connection, and returns the queue of what the lane sends to its `address`, and word of its end.
+    pub(super) async fn open(
+        &self,
+        address: SocketAddr,
+        claim: Claim,
+    ) -> (mpsc::Receiver<Output>, oneshot::Receiver<()>) {
         let (output, to_write) = mpsc::channel(WAITING_OUTPUT);
-        self.enter(address, Input::Opened(output)).await;
-        to_write
+        let (_hold, is_dismissed) = oneshot::channel();
+        self.enter(address, Input::Opened(Open { output, _hold }, claim)).await;
+        (to_write, is_dismissed)
     }
 
     pub(super) async fn deliver(&self, arrived: Instant, from: SocketAddr, datagram: Vec<u8>) {
@@ -66,22 +84,30 @@ impl Entrance {
 
 pub(crate) struct Port {
     input: mpsc::Receiver<(SocketAddr, Input)>,
-    connections: FxHashMap<SocketAddr, mpsc::Sender<Output>>,
+    connections: FxHashMap<SocketAddr, Open>,
+    claims: FxHashMap<SocketAddr, Claim>,
+    /// The connections with a claim that have been heard since the last review.
+    heard: Vec<SocketAddr>,
+    proven: FxHashMap<CallId, Vec<SocketAddr>>,
 }
 
 impl Port {
     /// The port of a lane whose thread is woken by `bell`.
     pub fn new(bell: Arc<Bell>) -> (Self, Entrance) {
         let (entrance, input) = mpsc::channel(WAITING_INPUT);
-        (Self { input, connections: FxHashMap::default() }, Entrance { input: entrance, bell })
+        let (connections, claims, heard, proven) = Default::default();
+        (Self { input, connections, claims, heard, proven }, Entrance { input: entrance, bell })
     }
 
     /// Gives `take` each datagram that is waiting, with when it arrived.
     pub fn receive(&mut self, mut take: impl FnMut(Instant, SocketAddr, &mut [u8])) {
         for _ in 0..WAITING_INPUT {
             match self.input.try_recv() {
-                Ok((from, Input::Datagram(arrived, mut datagram))) => take(arrived, from, &mut datagram),
-                Ok((from, Input::Opened(output))) => self.add(from, output),
+                Ok((from, Input::Datagram(arrived, mut datagram))) => {
+                    self.heard.extend(self.claims.contains_key(&from).then_some(from));
+                    take(arrived, from, &mut datagram)
+                }
+                Ok((from, Input::Opened(open, claim))) => self.add(from, open, claim),
                 Err(_) => return,
             }
         }
@@ -91,15 +117,37 @@ impl Port {
     pub fn send(&self, now: Instant, to: SocketAddr, datagram: &[u8], expires: Instant) -> bool {
         self.connections
             .get(&to)
-            .is_some_and(|output| output.try_send((now, datagram.to_vec(), expires)).is_ok())
+            .is_some_and(|it| it.output.try_send((now, datagram.to_vec(), expires)).is_ok())
+    }
+
+    /// Charges each new connection to its call, once that `has_party_at` its address.
+    pub fn review(&mut self, has_party_at: impl Fn(CallId, SocketAddr) -> bool) {
+        for address in self.heard.drain(..) {
+            let Entry::Occupied(claim) = self.claims.entry(address) else { continue };
+            if !has_party_at(claim.get().0, address) {
+                continue;
+            }
+            let (call, is_proven) = claim.remove();
+            is_proven.send_replace(true);
+            let all = self.proven.entry(call).or_default();
+            all.push(address);
+            if all.len() > MOST_FOR_A_CALL {
+                for left in all.extract_if(.., |&mut it| !has_party_at(call, it)) {
+                    self.connections.remove(&left);
+                }
+            }
+        }
     }
 
     /// Adds a connection. Closed ones are removed whenever the table is full.
-    fn add(&mut self, address: SocketAddr, output: mpsc::Sender<Output>) {
+    fn add(&mut self, address: SocketAddr, open: Open, claim: Claim) {
         if self.connections.len() == self.connections.capacity() {
-            self.connections.retain(|_, output| !output.is_closed());
+            self.connections.retain(|_, it| !it.output.is_closed());
+            self.claims.retain(|address, _| self.connections.contains_key(address));
+            self.proven.retain(|_, all| all.iter().any(|address| self.connections.contains_key(address)));
             self.connections.reserve(self.connections.len());
         }
-        self.connections.insert(address, output);
+        self.connections.insert(address, open);
+        self.claims.insert(address, claim);
     }
 }

@@ -27,6 +27,7 @@ use crate::clock::Clock;
 use crate::lanes::{self, Lanes};
 use crate::tcp::{Service, Tls};
 use crate::udp::{Bell, open_more_files};
+use crate::watchdog::Turns;
 use crate::{Problem, Settings, secrets};
 
 /// Length of a worker's order queue. Most orders are messages from connections, which stop reading when it is full.
@@ -42,6 +43,7 @@ type Order = Box<dyn FnOnce(&mut Worker, Instant) + Send>;
 struct WorkerHandle {
     orders: mpsc::Sender<Order>,
     bell: Arc<Bell>,
+    turns: Turns,
 }
 
 impl WorkerHandle {
@@ -81,7 +83,8 @@ impl Turn {
         let (mut workers, mut to_obey) = (Vec::new(), Vec::new());
         for _ in 0..lanes::cores(settings).min(lanes.iter().count()) {
             let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
-            workers.push(WorkerHandle { orders, bell: Arc::new(Bell::new().map_err(Problem::exhausted)?) });
+            let bell = Arc::new(Bell::new().map_err(Problem::exhausted)?);
+            workers.push(WorkerHandle { orders, bell, turns: Turns::default() });
             to_obey.push(waiting);
         }
         let workers: Arc<[_]> = workers.into();
@@ -103,7 +106,7 @@ impl Turn {
             let mut server =
                 Server::new(clock.now(), clock.unix().as_secs(), plan, commons.clone(), random());
             server.set_catching_up(true);
-            Worker::start(server, sockets, clock, workers[usize::from(number)].bell.clone(), orders)?;
+            Worker::start(server, sockets, clock, workers[usize::from(number)].clone(), orders)?;
         }
         Ok(Some(Self { workers, tls, service }))
     }
@@ -141,9 +144,15 @@ impl Turn {
         })
     }
 
-    /// Returns if a worker's thread panics.
+    /// Returns if a worker's thread panics, or stops turning.
     pub async fn died(&self) {
-        select_all(self.workers.iter().map(|worker| Box::pin(worker.orders.closed()))).await;
+        let died = async |it: &WorkerHandle| {
+            tokio::select! {
+                () = it.orders.closed() => {}
+                () = it.turns.stopped(&it.bell) => {}
+            }
+        };
+        select_all(self.workers.iter().map(|it| Box::pin(died(it)))).await;
     }
 }
 

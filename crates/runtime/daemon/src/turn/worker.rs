@@ -2,20 +2,20 @@
 
 use std::collections::VecDeque;
 use std::os::fd::AsFd;
-use std::sync::Arc;
 
 use nix::sys::epoll::{EpollEvent, EpollTimeout};
 use tokio::sync::mpsc;
 use turn::{Client, MAX_PAYLOAD, Server};
 use wire::{Instant, Span};
 
-use super::Order;
 use super::sockets::Sockets;
 use super::streams::Connection;
+use super::{Order, WorkerHandle};
 use crate::Problem;
 use crate::clock::Clock;
 use crate::lanes::Beat;
 use crate::udp::{Bell, Inbox, Sender, Socket, Waiter};
+use crate::watchdog::Turns;
 
 /// How much of each kind of input is taken in one turn, so that a flood of one leaves time for the others.
 const ORDERS_IN_A_TURN: usize = 256;
@@ -51,22 +51,23 @@ impl Worker {
         server: Server,
         sockets: Sockets,
         clock: Clock,
-        bell: Arc<Bell>,
+        WorkerHandle { bell, turns, .. }: WorkerHandle,
         orders: mpsc::Receiver<Order>,
     ) -> Result<(), Problem> {
         let (newcomers, now) = (VecDeque::new(), clock.now());
         let worker = Self { server, sockets, newcomers, next_sweep: now, clock };
         let thread = std::thread::Builder::new().name("turn".into());
-        thread.spawn(move || worker.run(&bell, orders)).map(drop).map_err(Problem::exhausted)
+        thread.spawn(move || worker.run(&bell, &turns, orders)).map(drop).map_err(Problem::exhausted)
     }
 
-    fn run(mut self, bell: &Bell, mut orders: mpsc::Receiver<Order>) -> ! {
+    fn run(mut self, bell: &Bell, turns: &Turns, mut orders: mpsc::Receiver<Order>) -> ! {
         let (listener, epoll) = (self.sockets.listener.clone(), self.sockets.epoll.clone());
         let mut waiter = Waiter::new([bell.as_fd(), listener.as_fd(), epoll.0.as_fd()]);
         // One byte more than the largest payload, so that an oversized datagram can be detected.
         let mut buffers = Buffers { datagram: vec![0; MAX_PAYLOAD + 1], ..Buffers::default() };
         let (mut beat, mut next_beat) = (Beat::default(), None);
         loop {
+            turns.count();
             let dozed = self.clock.now();
             let due = next_beat.unwrap_or_else(|| self.deadline());
             if next_beat.is_some() {

@@ -32,17 +32,18 @@ pub fn join(
     make_folder(out)?;
     let identity = Identity::new(&secrets::read_or_create(&out.join("relay.key"))?);
     let keys = [identity.exchange_key(), identity.signing_key()];
-    let application = Application { address, words: words.into(), keys, state, replaces };
-    let json = serde_json::to_vec(&application).map_err(|error| Problem::new(error, "use paths in UTF-8"))?;
-    let request = seal(token, &[], json);
-
     let unanswered = |why: String| {
         Problem::new(
             format!("{url} did not answer: {why}"),
             "give the URL and the token that `meshline enrol` printed",
         )
     };
-    let answer = post(url, &request).map_err(|error| unanswered(error.to_string()))?;
+    let challenge = exchange(url, None).map_err(|error| unanswered(error.to_string()))?;
+    let application = Application { address, words: words.into(), keys, state, replaces, challenge };
+    let json = serde_json::to_vec(&application).map_err(|error| Problem::new(error, "use paths in UTF-8"))?;
+    let request = seal(token, &[], json);
+
+    let answer = exchange(url, Some(&request)).map_err(|error| unanswered(error.to_string()))?;
     match open(token, &request, &answer).ok_or_else(|| unanswered("it is not the registrar".into()))? {
         Answer::Refused { what, remedy } => Err(Problem::new(what, remedy)),
         Answer::Admitted { name, files, is_published } => {
@@ -57,8 +58,13 @@ pub fn join(
     }
 }
 
-fn post(url: &str, request: &[u8]) -> Result<Vec<u8>, ureq::Error> {
+/// Posts a `request`, or else asks for a challenge.
+fn exchange(url: &str, request: Option<&[u8]>) -> Result<Vec<u8>, ureq::Error> {
     let agent: Agent = Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).build().into();
-    let response = agent.post(format!("{}/v1/join", url.trim_end_matches('/'))).send(request)?;
+    let url = format!("{}/v1/join", url.trim_end_matches('/'));
+    let response = match request {
+        Some(request) => agent.post(url).send(request)?,
+        None => agent.get(url).call()?,
+    };
     response.into_body().into_with_config().limit(MOST_BYTES).read_to_vec()
 }

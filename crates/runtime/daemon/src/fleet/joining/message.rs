@@ -22,6 +22,9 @@ pub struct Application {
     pub state: Option<PathBuf>,
     /// Whether it may take the place of a relay that is listed at that address with other keys.
     pub replaces: bool,
+    /// What the registrar has just given it, to show that this request is no recording.
+    #[serde(default)]
+    pub challenge: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,8 +2,10 @@
 //!
 //! The operator runs a registrar beside the fleet's files, and gives the host a token. The host sends its line for the
 //! list of hosts, with its public keys. The registrar adds it, publishes the new directory, and answers with the host's
-//! folder. That holds the fleet's secrets, so both messages are sealed with the token.
+//! folder. That holds the fleet's secrets, so both messages are sealed with the token. The request also holds a
+//! challenge, which the host fetches first.
 
+mod challenges;
 mod host;
 mod message;
 mod registrar;

@@ -1,0 +1,81 @@
+//! A relay ends itself when a lane or a TURN worker is stuck. The test stops single threads, as a debugger would.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use nix::sys::ptrace;
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use nix::unistd::Pid;
+
+use crate::admin::status_of;
+use crate::conversation::Conversation;
+use crate::deployment::{Deployment, eventually, ipv4};
+
+/// A thread of a relay's, which is stopped until this is dropped.
+struct Stopped(Pid);
+
+impl Stopped {
+    fn new(fleet: &Deployment, relay: &str, name: &str) -> Self {
+        let mut threads = fs::read_dir(format!("/proc/{}/task", fleet.pid(relay))).unwrap().flatten();
+        let is_named =
+            |it: &fs::DirEntry| fs::read_to_string(it.path().join("comm")).is_ok_and(|it| it.trim() == name);
+        let thread =
+            Pid::from_raw(threads.find(is_named).unwrap().file_name().to_str().unwrap().parse().unwrap());
+        ptrace::seize(thread, ptrace::Options::empty()).and_then(|()| ptrace::interrupt(thread)).unwrap();
+        waitpid(thread, Some(WaitPidFlag::__WALL)).unwrap();
+        Self(thread)
+    }
+
+    /// The status with which its process has exited, if it has.
+    fn exit_status(&self) -> Option<i32> {
+        match waitpid(self.0, Some(WaitPidFlag::__WALL | WaitPidFlag::WNOHANG)) {
+            Ok(WaitStatus::Exited(_, status)) => Some(status),
+            _ => None,
+        }
+    }
+}
+
+impl Drop for Stopped {
+    fn drop(&mut self) {
+        ptrace::detach(self.0, None).ok();
+    }
+}
+
+fn health(fleet: &Deployment, relay: &str) -> u16 {
+    status_of(&fleet.url(relay), "/healthz", "accept", "*/*")
+}
+
+#[test]
+fn a_stuck_lane_or_turn_worker_fails_the_health_check_and_ends_its_relay() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "--turn");
+    fleet.start();
+    let stuck = [("london/0", "turn"), ("paris/0", "lane-0")].map(|(relay, thread)| {
+        eventually("it is healthy", || health(&fleet, relay) == 200);
+        let stopped = Stopped::new(&fleet, relay, thread);
+        assert_eq!(health(&fleet, relay), 503, "with `{thread}` stuck");
+        (relay, stopped)
+    });
+    for (relay, thread) in stuck {
+        eventually("the relay exits", || thread.exit_status() == Some(2));
+        assert!(fleet.log(relay).contains("has crashed or hung"));
+    }
+}
+
+#[test]
+fn a_pause_of_the_whole_process_or_a_very_slow_lane_does_not_end_a_relay() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "--turn");
+    fleet.start();
+    fleet.signal("london/0", SIGSTOP);
+    for _ in 0..5 {
+        let stopped = Stopped::new(&fleet, "paris/0", "lane-0");
+        sleep(Duration::from_secs(4));
+        drop(stopped);
+        eventually("it turns", || health(&fleet, "paris/0") == 200);
+    }
+    fleet.signal("london/0", SIGCONT);
+    eventually("it turns", || health(&fleet, "london/0") == 200);
+    fleet.wait_until_ready();
+    Conversation::start(fleet.mint("london", "paris")).finish();
+}

@@ -1,0 +1,15 @@
+# One recorded check took a WebRTC party's media away
+
+Status: partly mended
+
+**How it showed.** An observer replayed one check from its own address, echoed the challenges, and sent junk. The party heard 1 of 500 packets, or half if this was done at another of its candidates.
+
+**Cause.** The edge sent to whichever validated address had last sent anything.
+
+**Fix.** The observer can add a path, but can't make the party fall silent. So the oldest path on which the party still sends is kept, and never evicted. A replayed check also names the socket that sent it, so while a newer path of one socket is preferred, the older is challenged every 40 ms, and kept while it answers. That covers a muted party. A newer path that the party prefers is tried once in 8 s, for 600 ms at most.
+
+**Still open:** a relay at which the observer's path is the oldest, or the only one. That is one which the party does not check, or had not checked yet. It takes the observer for a party that has moved, and it and the real edge take the call from each other every 300 ms. Only the real edge knows better. The next thing to try is for a superseded edge that still hears its party to ask for a copy of its packets. Counting distinct checks would not do, since an observer can record many.
+
+**Cost.** When a party moves by itself, the edge follows up to 100 ms later.
+
+**Test.** `an_observer_that_replays_a_check_does_not_take_the_media_away`, and `known_issue_an_observer_draws_media_to_a_relay_that_the_party_does_not_check`, in `crates/core/relay/tests/stories/abuse.rs`. Real browsers change their address in `clients/js/test` and `tests/outside/networks`.

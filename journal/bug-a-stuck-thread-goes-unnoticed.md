@@ -1,0 +1,13 @@
+# A stuck lane or TURN worker left its relay half alive
+
+Status: mended
+
+**How it showed.** A TURN worker in an endless loop served nobody, while `/healthz` said `ok`. A stuck lane failed that check, but nothing ended the process.
+
+**Cause.** The health check did not ask the workers, and only a panic ended a relay.
+
+**Fix.** `/healthz` asks them too. Each thread counts its turns, and is woken once a second. If its count stands still for 15 of those wake-ups, the relay exits with 2. A pause of the whole process counts as one wake-up.
+
+**Cost.** An idle thread wakes once a second. A relay ends if one thread gets no turn for 15 s while the rest run.
+
+**Test.** `crates/runtime/cli/tests/fleet/watchdog.rs`, which stops single threads with `ptrace`.
