@@ -21,8 +21,8 @@ pub type Handle = SocketAddr;
 /// How long the tokens of [`World::mint`] last.
 const TOKEN_LIFETIME_S: u64 = 60;
 
-/// A host that asks to run this many times without time passing is in an endless loop.
-const MOST_TURNS: usize = 10_000;
+/// A host that asks to run this many times in a row, each within a microsecond, is spinning.
+const MOST_TURNS: usize = 1_000;
 
 enum Host {
     Relay(Box<Relay>),
@@ -273,7 +273,7 @@ impl World {
             if next > end {
                 return self.now = end;
             }
-            turns = if next > self.now { 0 } else { turns + 1 };
+            turns = if next > self.now + Span(1) { 0 } else { turns + 1 };
             assert!(turns < MOST_TURNS, "a machine's deadline never moves on");
             self.now = self.now.max(next);
         }

@@ -171,7 +171,7 @@ impl World {
     }
 
     pub fn run(&mut self, span: Span) {
-        let end = self.now + span;
+        let (end, mut spins) = (self.now + span, 0);
         loop {
             while let Some(due) = self.in_flight.first_entry().filter(|first| first.key().0 <= self.now) {
                 let (from, to, datagram) = due.remove();
@@ -184,6 +184,8 @@ impl World {
             if self.now == end {
                 return;
             }
+            spins = if next.is_some_and(|next| next <= self.now + Span(1)) { spins + 1 } else { 0 };
+            assert!(spins < 1_000, "a deadline never moves on");
             self.now = next.unwrap_or(end).clamp(self.now + Span(1), end);
         }
     }

@@ -115,7 +115,9 @@ fn a_recorded_join_lists_no_host_again() {
     let token = fs::read_to_string(fleet.folder.path().join("token")).unwrap();
     fleet.run(&format!("join http://{} --token={token} --out first {} london", first.1, ipv4()));
     let (before, line) = (fs::read_to_string(&list).unwrap(), format!("--out second {} paris", ipv4()));
-    fleet.run(&format!("join http://{tap} --token={token} {line}"));
+    // No relay runs to confirm the directory, so the exit status says nothing.
+    let join = |arguments: String| assert_eq!(fleet.attempt(&arguments).stdout, b"paris/0\n");
+    join(format!("join http://{tap} --token={token} {line}"));
     let heard = heard.lock().unwrap().clone();
     let request = &heard[heard.windows(9).position(|it| it == b"POST /v1/").unwrap()..];
 
@@ -127,5 +129,5 @@ fn a_recorded_join_lists_no_host_again() {
         assert_eq!(String::from_utf8_lossy(&status), "HTTP/1.1 403");
         assert_eq!(fs::read_to_string(&list).unwrap(), before);
     }
-    fleet.run(&format!("join http://{} --token-file token {line}", first.1));
+    join(format!("join http://{} --token-file token {line}", first.1));
 }

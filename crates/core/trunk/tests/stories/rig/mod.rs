@@ -147,8 +147,12 @@ impl Rig {
     }
 
     pub fn run(&mut self, span: Span) {
-        let until = self.now + span;
-        while self.step(until) {}
+        let (until, mut last, mut spins) = (self.now + span, self.now, 0);
+        while self.step(until) {
+            // A timer that is set in the past is run at the next microsecond.
+            spins = if self.now - std::mem::replace(&mut last, self.now) <= Span(1) { spins + 1 } else { 0 };
+            assert!(spins < 1_000, "a deadline never moves on");
+        }
     }
 
     /// Runs until `done`, and says how long that took.
