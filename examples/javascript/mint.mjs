@@ -142,8 +142,8 @@ async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, va
     const claims = { call, party, video_kbps: videoKbps, exp, home: sites.get(home).id, peer_home: sites.get(peerHome).id, cell };
     const [aud, sub] = [directory.audience, users[Number(party === "b")]];
     const edges = edgesNear(sites, home, callId);
-    const others = [...new Set(edges.map((edge) => edge.id.site))].filter((site) => site !== claims.home);
-    const token = await new SignJWT({ ...claims, aud, sub, since, sites: others }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
+    const named = edges.map(({ id }) => 256 * id.site + id.index);
+    const token = await new SignJWT({ ...claims, aud, sub, since, edges: named }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
     return { call, party, token, secret, edges, ice: icePart(iceKey, claims, callId, edges) };
   }
 

@@ -153,7 +153,7 @@ def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600, users=(N
             "video_kbps": video_kbps,
             "exp": since + valid_s,
             "since": since,
-            "sites": list(dict.fromkeys(edge["id"]["site"] for edge in edges if edge["id"]["site"] != sites[home]["id"])),
+            "edges": [256 * edge["id"]["site"] + edge["id"]["index"] for edge in edges],
             "home": sites[home]["id"],
             "peer_home": sites[peer_home]["id"],
             "cell": cell,

@@ -43,7 +43,6 @@ speaker.settimeout(5)
 
 a = connect("a.json", "--audio-in", "5000", "--audio-out", "5002")
 print(json.dumps({"send": "ring"}), file=a.stdin)
-wait_for(a, "acked")
 b = connect("b.json", "--audio-in", "6000", "--audio-out", "6002")
 assert wait_for(b, "control")["body"] == "ring"
 assert wait_for(a, "admitted")["edge"] == "london/0"

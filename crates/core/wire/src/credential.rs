@@ -110,10 +110,9 @@ impl Issuer {
                 aud,
                 sub,
                 since: Some(since),
-                sites: directory
-                    .edge_sites(home, id)
-                    .skip(1)
-                    .filter(|&site| directory.relays_at(site).next().is_some())
+                edges: directory
+                    .edges_for(home, id)
+                    .map(|it| u16::from_be_bytes([it.site.0, it.index]))
                     .collect(),
             };
             let edges =
@@ -165,7 +164,7 @@ mod tests {
             aud: Some("ours".into()),
             sub: None,
             since: None,
-            sites: Vec::new(),
+            edges: Vec::new(),
         };
         let token = ours.sign(&claims);
         let verify = |token: &str| Claims::verify(token.as_bytes(), &[ours.public_key()], Some("ours"));

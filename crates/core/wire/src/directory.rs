@@ -34,6 +34,8 @@ pub struct Directory {
     pub denied: Denied,
     /// Where control messages are stored.
     pub cells: BTreeMap<CellId, Cell>,
+    /// The cells that get no new calls. They still serve those whose tokens name them.
+    pub retiring: BTreeSet<CellId>,
 }
 
 /// A place with relays.
@@ -127,6 +129,7 @@ impl Directory {
             audience: None,
             denied: Denied::default(),
             cells: BTreeMap::new(),
+            retiring: BTreeSet::new(),
         }
     }
 

@@ -25,8 +25,9 @@ impl Directory {
             let there = self.cells[cell].proxies.first().and_then(|proxy| position(proxy.site));
             position(home).zip(there).map_or(f64::INFINITY, |(here, there)| distance_km(here, there))
         };
-        let nearest = self.cells.keys().map(km).reduce(f64::min)?;
-        let near = self.cells.keys().filter(|cell| km(cell) <= nearest + REGION_KM);
+        let open = || self.cells.keys().filter(|cell| !self.retiring.contains(cell));
+        let nearest = open().map(km).reduce(f64::min)?;
+        let near = open().filter(|cell| km(cell) <= nearest + REGION_KM);
         near.copied().max_by_key(|cell| mix(call.0, cell.0.into()))
     }
 }
@@ -52,5 +53,8 @@ mod tests {
             (0..50).flat_map(|call| directory.cell_for(SiteId(home), CallId(call))).map(|it| it.0).collect()
         };
         assert_eq!([0, 2, 3].map(used), [[0, 1].into(), [2].into(), [2].into()]);
+
+        directory.retiring = [CellId(0), CellId(2)].into();
+        assert!((0..50).all(|call| directory.cell_for(SiteId(0), CallId(call)) == Some(CellId(1))));
     }
 }

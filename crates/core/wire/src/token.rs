@@ -4,10 +4,10 @@ use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::{Deserialize, Serialize};
 
 use crate::mail::Validity;
-use crate::{CallId, CellId, Leg, Party, PublicKey, SiteId, UserId, VideoRate};
+use crate::{CallId, CellId, Leg, Party, PublicKey, RelayId, SiteId, UserId, VideoRate};
 
 /// The longest token, so that a caller's hello with its cookie fits [`crate::BASE_DATAGRAM`]. A hello is never
-/// fragmented, since an edge would have to buffer fragments for anyone. This leaves about 600 bytes for a call's name.
+/// fragmented, since an edge would have to buffer fragments for anyone. This leaves about 500 bytes for a call's name.
 pub const MAX_TOKEN: usize = 1_100;
 
 /// The body of a token (a JWT, signed with EdDSA).
@@ -36,9 +36,10 @@ pub struct Claims {
     /// When the call's first token was minted, in seconds since 1970. Unlike `iat`, a token that is minted again keeps it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub since: Option<u64>,
-    /// The sites besides `home` whose edges the credential names. They take the call, whatever is added to the fleet later.
+    /// The relays that the credential names, each as 256 times its site plus its number. They take the call, whatever
+    /// is added to the fleet or removed from it later.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub sites: Vec<SiteId>,
+    pub edges: Vec<u16>,
 }
 
 impl Claims {
@@ -70,6 +71,11 @@ impl Claims {
     pub fn validity(&self) -> Validity {
         let since = self.since.unwrap_or(self.exp.saturating_sub(86_400));
         Validity { since, lasts_s: self.exp.saturating_sub(since).try_into().unwrap_or(u32::MAX) }
+    }
+
+    /// Whether the holder's credential names `relay` as an edge.
+    pub fn names(&self, relay: RelayId) -> bool {
+        self.edges.contains(&u16::from_be_bytes([relay.site.0, relay.index]))
     }
 
     /// The leg that the holder may join.

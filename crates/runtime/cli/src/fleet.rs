@@ -53,6 +53,8 @@ impl Args {
             let change = if relay.is_new { "new" } else { "kept" };
             println!("{:<20} {:<24} {change:<4} {}", relay.name, relay.address, relay.folder.display());
         }
+        let directory = daemon::Listing::read(&self.out.join("directory.toml"))?.directory;
+        fleet::warnings(&directory, &self.out).iter().for_each(|warning| eprintln!("{warning}"));
         eprintln!("Copy each new folder to its host. If the fleet is running, first run `meshline publish`.");
         Ok(Exit::OK)
     }

@@ -22,7 +22,7 @@ pub struct Config {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "backend", rename_all = "lowercase", deny_unknown_fields)]
 pub enum Backend {
-    /// In one file, by one proxy.
+    /// In one file, by one proxy. It carries messages, but acknowledges none.
     Redb {
         /// The file. It is created if it is not there.
         path: PathBuf,
@@ -41,10 +41,10 @@ pub enum Backend {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// A fragment is kept at least this long after it was last acknowledged.
+    /// A fragment is kept at least this long after it was last acknowledged, and after its sender's token has expired.
     pub retention_s: u64,
     /// For this long after a sender's last fragment expires, a fetch is told which fragments are gone.
-    /// It must be no shorter than the lifetime of a token.
+    /// An admitted call can go on for a day after its tokens expire.
     pub memory_s: u64,
     /// How many fragments one sender may have waiting.
     pub quota: u64,
@@ -52,7 +52,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        // Ten minutes outlast any ringing or loss of coverage, a day outlasts any sensible token, and the quota holds
+        // Ten minutes outlast any ringing or loss of coverage, a day outlasts any call, and the quota holds
         // 270 messages of the largest size.
         Self { retention_s: 600, memory_s: 86_400, quota: 4_096 }
     }
@@ -61,6 +61,11 @@ impl Default for Limits {
 impl Limits {
     /// The longest allowed retention: ten years, well within the range of etcd's leases and of our clocks.
     const LONGEST_S: u64 = 10 * 365 * 86_400;
+
+    /// These limits, for a sender whose token lasts `token_s`.
+    pub(crate) fn outlasting(self, token_s: u64) -> Self {
+        Self { retention_s: self.retention_s + token_s, ..self }
+    }
 
     pub(crate) fn fragment_lifetime(self) -> Duration {
         Duration::from_secs(self.retention_s)

@@ -1,6 +1,7 @@
 //! The mailbox in one redb file: each batch of puts is one synced commit.
+//!
+//! One file can't tell that it is an old copy of itself. So it carries messages, and acknowledges none.
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -9,11 +10,11 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tracing::warn;
 use wire::Leg;
-use wire::mail::{FETCH_LIMIT, MessageFragment, Rejection, Reply, Request};
+use wire::mail::{Assurance, FETCH_LIMIT, MessageFragment, Rejection, Reply, Request};
 
 use crate::job::{Job, Posting};
 use crate::rules::{Account, Ledger, receipt};
-use crate::{Error, Limits, keys};
+use crate::{Limits, keys};
 
 /// A stored value: its expiry time by the file's clock, and a fragment's body or a ledger.
 type Entry = (u64, &'static [u8]);
@@ -23,6 +24,8 @@ const ENTRIES: TableDefinition<&[u8], Entry> = TableDefinition::new("entries");
 const DUE: TableDefinition<Entry, ()> = TableDefinition::new("due");
 /// The file's clock: the total milliseconds for which it has been open.
 const CLOCK: TableDefinition<(), u64> = TableDefinition::new("clock");
+/// When the file was made, in seconds since 1970. The calls from before then had their mail somewhere else.
+const MADE: TableDefinition<(), u64> = TableDefinition::new("made");
 
 /// Most requests in one commit: about a megabyte of the largest fragments.
 const BATCH: usize = 1_024;
@@ -40,28 +43,46 @@ pub struct Embedded {
     database: Option<Database>,
     /// One reading of the file's clock, and the monotonic time of that reading. The wall clock is never used.
     origin: (u64, Instant),
+    /// See [`MADE`].
+    made: u64,
     last_commit: Instant,
+    /// The latest failure, which is logged only once.
+    failure: String,
 }
 
 impl Embedded {
-    pub fn open(path: &Path, limits: Limits) -> Result<Self, Error> {
-        let open = || -> Result<_, redb::Error> {
-            let database = Database::create(path)?;
+    /// A file that can't be opened is tried again each second, since its relay has media to carry all the same.
+    pub fn open(path: &Path, limits: Limits) -> Self {
+        let now = Instant::now();
+        let (path, failure) = (path.into(), String::new());
+        let mut this =
+            Self { path, limits, database: None, origin: (0, now), made: 0, last_commit: now, failure };
+        _ = this.attempt(|_, _| Ok(()));
+        this
+    }
+
+    fn open_file(&mut self) -> Result<Database, redb::Error> {
+        let database = Database::create(&self.path)?;
+        let clock = match database.begin_read()?.open_table(CLOCK) {
+            Err(redb::TableError::TableDoesNotExist(_)) => None,
+            table => Some(table?.get(())?.map_or(0, |clock| clock.value())),
+        };
+        // Only a new file is written to here, so that one on a full disk can be opened.
+        if clock.is_none() {
             let transaction = database.begin_write()?;
             OpenTables::open(&transaction)?;
-            let clock = transaction.open_table(CLOCK)?.get(())?.map_or(0, |clock| clock.value());
+            transaction.open_table(CLOCK)?;
+            transaction.open_table(MADE)?.insert((), crate::unix_time())?;
             transaction.commit()?;
-            Ok((database, clock))
+        }
+        self.made = match database.begin_read()?.open_table(MADE) {
+            Err(redb::TableError::TableDoesNotExist(_)) => 0,
+            table => table?.get(())?.map_or(0, |made| made.value()),
         };
-        let (database, clock) = open().map_err(io::Error::other).map_err(Error::file(path))?;
-        let now = Instant::now();
-        Ok(Self {
-            path: path.into(),
-            limits,
-            database: Some(database),
-            origin: (clock, now),
-            last_commit: now,
-        })
+        if clock.unwrap_or(0) > self.clock() {
+            self.origin = (clock.unwrap_or(0), Instant::now());
+        }
+        Ok(database)
     }
 
     pub async fn serve(mut self, mut queue: mpsc::Receiver<Job>) {
@@ -71,46 +92,57 @@ impl Embedded {
             self.store(&mut jobs);
             for mut job in jobs.drain(..) {
                 if let Request::Fetch { from, .. } = job.request {
-                    let replies = self.attempt(|database| fetch(database, job.asker.other(), from));
-                    job.finish(replies.unwrap_or_default());
+                    let replies = self.attempt(|database, _| fetch(database, job.asker.other(), from));
+                    self.finish(&mut job, replies.unwrap_or_default());
                 }
             }
             tokio::task::yield_now().await;
         }
     }
 
+    fn clock(&self) -> u64 {
+        self.origin.0 + self.origin.1.elapsed().as_millis() as u64
+    }
+
+    fn finish(&self, job: &mut Job, replies: Vec<Reply>) {
+        job.finish(job.assurance(Assurance::OneCopy, self.made).qualify(replies));
+    }
+
     /// Commits and answers the puts among `jobs`.
     fn store(&mut self, jobs: &mut [Job]) {
-        let puts: Vec<_> = jobs.iter().filter_map(Job::put).collect();
+        let posting = |job| Some((Job::put(job)?, self.limits.outlasting(job.token_s())));
+        let puts: Vec<_> = jobs.iter().filter_map(posting).collect();
         if puts.is_empty() && self.last_commit.elapsed() < TICK {
             return;
         }
         self.last_commit = Instant::now();
-        let (limits, now) = (self.limits, self.origin.0 + self.origin.1.elapsed().as_millis() as u64);
-        let verdicts = match self.attempt(|database| commit(database, &puts, limits, now)) {
+        let verdicts = match self.attempt(|database, now| commit(database, &puts, now)) {
             Ok(verdicts) => verdicts,
-            Err(redb::Error::Io(_)) => {
-                let mut is_stored = |put| self.attempt(|database| holds(database, put)).unwrap_or(false);
-                puts.iter().map(|&put| is_stored(put).then_some(()).ok_or(Rejection::DiskFull)).collect()
-            }
+            // Even for a repeat, since its retention could not be renewed.
+            Err(redb::Error::Io(_)) => vec![Err(Rejection::DiskFull); puts.len()],
             Err(_) => return,
         };
         let receipts: Vec<_> =
-            puts.iter().zip(verdicts).map(|(put, verdict)| receipt(put.1, verdict)).collect();
+            puts.iter().zip(verdicts).map(|((put, _), verdict)| receipt(put.1, verdict)).collect();
         let asked = jobs.iter_mut().filter(|job| job.put().is_some());
-        asked.zip(receipts).for_each(|(job, receipt)| job.finish(receipt));
+        asked.zip(receipts).for_each(|(job, receipt)| self.finish(job, receipt));
     }
 
-    /// Runs `work`, and closes the file if it fails. Opening it again rolls back to the last commit.
+    /// Runs `work` with the file's clock, and closes the file if it fails. Opening it again rolls back to the last commit.
     fn attempt<T>(
         &mut self,
-        work: impl FnOnce(&Database) -> Result<T, redb::Error>,
+        work: impl FnOnce(&Database, u64) -> Result<T, redb::Error>,
     ) -> Result<T, redb::Error> {
-        let database = self.database.take().map_or_else(|| Database::open(&self.path), Ok)?;
-        let outcome = work(&database);
-        match &outcome {
-            Ok(_) => self.database = Some(database),
-            Err(error) => warn!(path = %self.path.display(), %error, "the mailbox's file failed"),
+        let was_open = self.database.is_some();
+        let outcome = self.database.take().map_or_else(|| self.open_file(), Ok).and_then(|database| {
+            let output = work(&database, self.clock())?;
+            self.database = Some(database);
+            Ok(output)
+        });
+        if let Err(error) = &outcome
+            && (std::mem::replace(&mut self.failure, error.to_string()) != self.failure || was_open)
+        {
+            warn!(path = %self.path.display(), %error, "the mailbox's file failed");
         }
         outcome
     }
@@ -118,8 +150,7 @@ impl Embedded {
 
 fn commit(
     database: &Database,
-    puts: &[Posting],
-    limits: Limits,
+    puts: &[(Posting, Limits)],
     now: u64,
 ) -> Result<Vec<Result<(), Rejection>>, redb::Error> {
     let mut transaction = database.begin_write()?;
@@ -128,7 +159,7 @@ fn commit(
     transaction.open_table(CLOCK)?.insert((), now)?;
     let mut open_tables = OpenTables::open(&transaction)?;
     open_tables.expire(now)?;
-    let verdicts = puts.iter().map(|&put| open_tables.put(put, limits, now));
+    let verdicts = puts.iter().map(|&(put, limits)| open_tables.put(put, limits, now));
     let verdicts = verdicts.collect::<Result<_, _>>()?;
     drop(open_tables);
     transaction.commit()?;
@@ -146,12 +177,6 @@ fn fetch(database: &Database, sender: Leg, from: u64) -> Result<Vec<Reply>, redb
     });
     let own = ledger(&entries, sender.other())?;
     Ok(ledger(&entries, sender)?.answer(from, fragments.collect::<Result<_, _>>()?, &own))
-}
-
-fn holds(database: &Database, (sender, fragment, _): Posting) -> Result<bool, redb::Error> {
-    let entries = database.begin_read()?.open_table(ENTRIES)?;
-    let present = entries.get(&keys::fragment(sender, fragment.number)[..])?;
-    Ok(present.is_some_and(|entry| entry.value().1 == fragment.body))
 }
 
 fn ledger(entries: &impl ReadableTable<&'static [u8], Entry>, sender: Leg) -> Result<Ledger, redb::Error> {

@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use wire::mail::{Reply, Request};
+use wire::mail::{Reply, Request, Validity};
 use wire::{Leg, mix};
 
 use crate::embedded::Embedded;
@@ -41,12 +41,12 @@ pub struct Counters {
 }
 
 impl Mailbox {
-    /// Opens the file, or starts to connect to the cell: etcd need not be up yet.
+    /// Opens the file, or starts to connect to the cell. Either is tried again for as long as it fails.
     pub fn open(config: &Config) -> Result<Self, Error> {
         config.limits.check()?;
         match &config.backend {
             Backend::Redb { path } => {
-                let embedded = Embedded::open(path, config.limits)?;
+                let embedded = Embedded::open(path, config.limits);
                 Self::start(1, |mut queues| embedded.serve(queues.remove(0)))
             }
             Backend::Etcd { endpoints, tls } => {
@@ -74,10 +74,17 @@ impl Mailbox {
 
     /// Carries out `asker`'s request, without blocking. `then` is called once, as a rule on the mailbox's
     /// thread. It gets no replies if the store is down or too far behind; a put may then be stored or not.
-    pub fn ask(&self, asker: Leg, request: Request, then: impl FnOnce(Vec<Reply>) + Send + 'static) {
-        let then = Some(Box::new(then) as _);
-        let mut job =
-            Job { asker, request, due: Instant::now() + REQUEST_TIMEOUT, tally: self.0.tally.clone(), then };
+    ///
+    /// Without the `validity` of the asker's token, its call is taken to be new, and gets only the plain retention.
+    pub fn ask(
+        &self,
+        asker: Leg,
+        validity: Option<Validity>,
+        request: Request,
+        then: impl FnOnce(Vec<Reply>) + Send + 'static,
+    ) {
+        let (then, due) = (Some(Box::new(then) as _), Instant::now() + REQUEST_TIMEOUT);
+        let mut job = Job { asker, request, validity, due, tally: self.0.tally.clone(), then };
         if let Request::Put(fragment, _) = &job.request
             && let Err(why) = rules::check_size(fragment)
         {
@@ -88,10 +95,10 @@ impl Mailbox {
         _ = self.0.queues[worker].try_send(job);
     }
 
-    /// [`Mailbox::ask`], as a future for any executor.
+    /// [`Mailbox::ask`], without a token, as a future for any executor.
     pub async fn answer(&self, asker: Leg, request: Request) -> Vec<Reply> {
         let (sender, replies) = oneshot::channel();
-        self.ask(asker, request, |replies| _ = sender.send(replies));
+        self.ask(asker, None, request, |replies| _ = sender.send(replies));
         replies.await.unwrap_or_default()
     }
 

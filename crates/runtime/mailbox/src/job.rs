@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use wire::Leg;
-use wire::mail::{Claim, MessageFragment, Reply, Request};
+use wire::mail::{Assurance, Claim, MessageFragment, Reply, Request, Validity};
 
 /// Request timeout. It outlasts a leader election, and requesters have retried by then.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -29,6 +29,8 @@ pub type Posting<'a> = (Leg, &'a MessageFragment, Option<Claim>);
 pub struct Job {
     pub asker: Leg,
     pub request: Request,
+    /// What the requester's token says, if that is known.
+    pub validity: Option<Validity>,
     /// The request's deadline.
     pub due: Instant,
     pub tally: Arc<Tally>,
@@ -54,6 +56,17 @@ impl Job {
             Request::Put(fragment, claim) => Some((self.asker, fragment, *claim)),
             Request::Fetch { .. } => None,
         }
+    }
+
+    /// What a store can promise this requester, if it has been `usual` since that time and knows nothing of before.
+    pub fn assurance(&self, usual: Assurance, since: u64) -> Assurance {
+        if self.validity.is_some_and(|token| token.since < since) { Assurance::Unknown } else { usual }
+    }
+
+    /// How many seconds to add to the retention, so that what is stored outlasts the requester's token. It is rounded
+    /// up, so that many fragments can share one of etcd's leases.
+    pub fn token_s(&self) -> u64 {
+        self.validity.map_or(0, |token| u64::from(token.lasts_s).next_power_of_two())
     }
 
     /// Which replica of the store to use, counted from the nearest.

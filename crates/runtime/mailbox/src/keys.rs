@@ -3,6 +3,7 @@
 //! ```text
 //! m <call> <party>            the sender's ledger
 //! m <call> <party> <number>   a fragment
+//! h                           in etcd, the time since which the cell has lost nothing
 //! q                           empty; in etcd, written with every batch
 //! ```
 //!
@@ -15,6 +16,9 @@ const MAIL: u8 = b'm';
 
 /// The key whose put makes etcd check its quota.
 pub const QUOTA_CHECK: &[u8] = b"q";
+
+/// The key of the cell's [history](crate::etcd::history).
+pub const HISTORY: &[u8] = b"h";
 
 pub fn ledger(sender: Leg) -> Vec<u8> {
     [&[MAIL][..], &sender.call.0.to_be_bytes(), &[sender.party as u8]].concat()

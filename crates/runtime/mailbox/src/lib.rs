@@ -48,6 +48,11 @@ impl Error {
     }
 }
 
+/// The wall clock, in seconds since 1970.
+fn unix_time() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())
+}
+
 /// A single-threaded runtime. That is enough for a proxy or a gate, since the disks and etcd do the work.
 fn runtime() -> Result<tokio::runtime::Runtime, Error> {
     tokio::runtime::Builder::new_current_thread()

@@ -11,7 +11,7 @@ use meshline_mailbox::{Backend, Config, FETCH_LIMIT, Limits, Mailbox, MemoryStor
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use wire::mail::{Claim, MAX_FRAGMENT, MessageFragment, Rejection, Reply, Request};
+use wire::mail::{Assurance, Claim, MAX_FRAGMENT, MessageFragment, Rejection, Reply, Request, Validity};
 use wire::{Leg, Span};
 
 const AMPLE: Limits = Limits { retention_s: 600, memory_s: 600, quota: 40 };
@@ -19,7 +19,7 @@ const BRIEF: Limits = Limits { retention_s: 2, memory_s: 10, quota: 3 };
 
 enum Subject {
     Memory(RefCell<MemoryStore>, Cell<wire::Instant>),
-    Real(Mailbox, Instant),
+    Real(Mailbox, Instant, Assurance),
 }
 
 impl Subject {
@@ -28,19 +28,30 @@ impl Subject {
     }
 
     fn real(config: &Config, limits: Limits) -> Self {
-        Self::Real(Mailbox::open(&Config { limits, ..config.clone() }).unwrap(), Instant::now())
+        let is_file = matches!(config.backend, Backend::Redb { .. });
+        let assurance = if is_file { Assurance::OneCopy } else { Assurance::Replicated };
+        Self::Real(Mailbox::open(&Config { limits, ..config.clone() }).unwrap(), Instant::now(), assurance)
+    }
+
+    fn assurance(&self) -> Assurance {
+        if let Self::Real(.., assurance) = self { *assurance } else { Assurance::Replicated }
+    }
+
+    /// Its answer to a put that succeeds. One file must never say `Stored`.
+    fn success(&self, fragment: &MessageFragment) -> Reply {
+        if self.assurance() == Assurance::OneCopy { fragment.carried() } else { fragment.stored() }
     }
 
     async fn ask(&self, asker: Leg, request: Request) -> Vec<Reply> {
         match self {
             Self::Memory(store, now) => store.borrow_mut().handle(now.get(), asker, request),
-            Self::Real(mailbox, _) => insist(mailbox, asker, request).await,
+            Self::Real(mailbox, ..) => insist(mailbox, asker, request).await,
         }
     }
 
     async fn put(&self, sender: Leg, fragment: MessageFragment) -> Result<(), Rejection> {
         match self.ask(sender, Request::put(fragment.clone())).await[..] {
-            [ref reply] if *reply == fragment.stored() => Ok(()),
+            [ref reply] if *reply == self.success(&fragment) => Ok(()),
             [Reply::Rejected(number, why)] if number == fragment.number => Err(why),
             ref other => panic!("a put was answered with {other:?}"),
         }
@@ -69,7 +80,7 @@ impl Subject {
                 now.set(now.get() + Span::from_millis(100));
                 Duration::from_micros(now.get().0)
             }
-            Self::Real(_, start) => {
+            Self::Real(_, start, _) => {
                 sleep(Duration::from_millis(100)).await;
                 start.elapsed()
             }
@@ -109,7 +120,7 @@ async fn each_party_fetches_only_the_others_fragments(store: &Subject, a: Leg) {
         expired: false,
         own_highest: u64::MAX,
         found: false,
-        assurance: Default::default(),
+        assurance: store.assurance(),
     };
     assert_eq!(store.ask(a, Request::fetch(2)).await, [both]);
 }
@@ -125,8 +136,11 @@ async fn a_message_stream_takes_over_only_if_it_knows_where_the_last_one_ended(s
         (second, 101, true),
     ] {
         let fragment = fragment(number, "claimed");
-        let expected =
-            if is_stored { fragment.stored() } else { Reply::Rejected(number, Rejection::Overtaken(claim)) };
+        let expected = if is_stored {
+            store.success(&fragment)
+        } else {
+            Reply::Rejected(number, Rejection::Overtaken(claim))
+        };
         assert_eq!(store.ask(a, Request::Put(fragment, Some(claim))).await, [expected]);
     }
 }
@@ -174,17 +188,18 @@ async fn expiry_is_told_and_frees_the_quota(store: &Subject, a: Leg) {
 }
 
 /// Six rivals for each number, and twice the quota of numbers.
-async fn racing_puts_have_one_winner_and_keep_the_quota(proxies: &[Mailbox]) {
+async fn racing_puts_have_one_winner_and_keep_the_quota(proxies: &[Mailbox], assurance: Assurance) {
+    let reader = Subject::Real(proxies[0].clone(), Instant::now(), assurance);
     let rivals = |number| (0..6).map(move |rival| (rival, fragment(number, &rival.to_string())));
     let puts: Vec<_> = (1..=2 * AMPLE.quota).flat_map(rivals).collect();
     let ask = |(rival, fragment): &(usize, MessageFragment)| {
         (proxies[rival % proxies.len()].clone(), sender(9), Request::put(fragment.clone()))
     };
     let answers = insist_on_all(puts.iter().map(ask)).await;
-    let won = puts.into_iter().zip(answers).filter(|((_, fragment), answer)| *answer == [fragment.stored()]);
+    let won =
+        puts.into_iter().zip(answers).filter(|((_, fragment), answer)| *answer == [reader.success(fragment)]);
     let winners: Vec<_> = won.map(|((_, fragment), _)| fragment).collect();
     assert_eq!(winners.len() as u64, AMPLE.quota);
-    let reader = Subject::Real(proxies[0].clone(), Instant::now());
     assert_eq!(reader.fetch(sender(9), 1).await.0, winners[..FETCH_LIMIT]);
     assert_eq!(reader.fetch(sender(9), winners[FETCH_LIMIT].number).await.0, winners[FETCH_LIMIT..]);
 }
@@ -242,7 +257,7 @@ async fn redb_keeps_the_rules() {
         insist(&reopened, sender(1).other(), Request::fetch(1)).await[0],
         Reply::MessageFragment(fragment(1, "offer"))
     );
-    racing_puts_have_one_winner_and_keep_the_quota(&[reopened]).await;
+    racing_puts_have_one_winner_and_keep_the_quota(&[reopened], Assurance::OneCopy).await;
 }
 
 #[tokio::test]
@@ -250,7 +265,7 @@ async fn etcd_keeps_the_rules() {
     let dir = tempfile::tempdir().unwrap();
     let (_cell, config) = start(&store::Config::local(dir.path()));
     keeps_the_rules(Subject::real(&config, AMPLE), Subject::real(&config, BRIEF)).await;
-    racing_puts_have_one_winner_and_keep_the_quota(&proxies(&config)).await;
+    racing_puts_have_one_winner_and_keep_the_quota(&proxies(&config), Assurance::Replicated).await;
 }
 
 #[tokio::test]
@@ -291,7 +306,9 @@ async fn a_full_cell_says_so_keeps_what_it_has_and_reopens_as_fragments_expire()
         }
         assert!(lasting.tick().await < began + AGES, "the cell never filled");
     }
-    assert_eq!(lasting.put(sender(0), fragment(1, "safe")).await, Ok(()));
+    // A repeat's retention can't be renewed, so it succeeds only if the cell has reopened already.
+    let repeat = lasting.put(sender(0), fragment(1, "safe")).await;
+    assert!(repeat == Err(Rejection::DiskFull) || lasting.put(sender(0), fragment(2, "after")).await.is_ok());
     while lasting.put(sender(0), fragment(2, "after")).await == Err(Rejection::DiskFull) {
         assert!(lasting.tick().await < began + 2 * AGES, "the cell never reopened");
     }
@@ -305,7 +322,7 @@ async fn a_full_cell_says_so_keeps_what_it_has_and_reopens_as_fragments_expire()
 async fn a_store_that_is_down_answers_nothing_and_queues_only_so_much() {
     let mailbox = Mailbox::open(&Config::etcd(vec!["127.0.0.1:1".into()])).unwrap();
     for call in 0..20_000 {
-        mailbox.ask(sender(call), Request::fetch(1), |replies| assert_eq!(replies, []));
+        mailbox.ask(sender(call), None, Request::fetch(1), |replies| assert_eq!(replies, []));
     }
     assert!(mailbox.counters().unanswered >= 3_000, "the overflow is turned away at once");
     let began = Instant::now();
@@ -343,5 +360,59 @@ async fn a_store_without_tls_does_not_listen_beyond_loopback_unless_asked() {
         let is_refused = |outcome| format!("{outcome:?}").contains("allow_plaintext");
         assert!(is_refused(serve(store.clone()).await));
         assert!(!is_refused(serve(store::Config { allow_plaintext: true, ..store }).await));
+    }
+}
+
+/// Asks with a token, until there is an answer.
+async fn insist_with(mailbox: &Mailbox, asker: Leg, token: Validity, request: Request) -> Vec<Reply> {
+    let began = Instant::now();
+    loop {
+        let (sender, answer) = tokio::sync::oneshot::channel();
+        mailbox.ask(asker, Some(token), request.clone(), |replies| _ = sender.send(replies));
+        match answer.await.unwrap() {
+            replies if replies.is_empty() => assert!(began.elapsed() < AGES, "the store never answered"),
+            replies => return replies,
+        }
+    }
+}
+
+async fn keeps_mail_while_its_token_is_good(config: &Config) {
+    let store = Subject::real(config, BRIEF);
+    let Subject::Real(mailbox, ..) = &store else { unreachable!() };
+    let (token, ring) = (Validity { since: u64::MAX, lasts_s: 3_600 }, fragment(1, "ring"));
+    assert_eq!(
+        insist_with(mailbox, sender(1), token, Request::put(ring.clone())).await,
+        [store.success(&ring)]
+    );
+    // This one has no token, and so only the plain retention. It is stored later, and must expire first.
+    assert_eq!(store.put(sender(2), ring.clone()).await, Ok(()));
+    while !store.fetch(sender(2), 1).await.2 {
+        assert!(store.tick().await < AGES, "fragments never expired");
+    }
+    assert_eq!(store.fetch(sender(1), 1).await, (vec![ring], 1, false));
+}
+
+#[tokio::test]
+async fn mail_outlasts_the_retention_while_its_token_is_good() {
+    let dir = tempfile::tempdir().unwrap();
+    let ((_cell, etcd), redb) =
+        (start(&store::Config::local(dir.path())), Config::redb(dir.path().join("mail")));
+    tokio::join!(keeps_mail_while_its_token_is_good(&etcd), keeps_mail_while_its_token_is_good(&redb));
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_opened_is_tried_again_and_knows_nothing_of_earlier_calls() {
+    let dir = tempfile::tempdir().unwrap();
+    let mailbox = Mailbox::open(&Config::redb(dir.path().join("later/mail.redb"))).unwrap();
+    assert_eq!(mailbox.answer(sender(1), Request::fetch(1)).await, []);
+    let earlier = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 1;
+    std::fs::create_dir(dir.path().join("later")).unwrap();
+    for (since, expected) in [(earlier, Assurance::Unknown), (earlier + 600, Assurance::OneCopy)] {
+        let replies =
+            insist_with(&mailbox, sender(1), Validity { since, lasts_s: 60 }, Request::fetch(1)).await;
+        assert!(
+            matches!(replies[..], [Reply::Fetched { assurance, .. }] if assurance == expected),
+            "{replies:?}"
+        );
     }
 }

@@ -23,7 +23,7 @@ async fn a_full_file_says_so_keeps_what_it_has_and_carries_on_when_there_is_spac
         let puts = senders.clone().map(|sender| (mailbox.clone(), sender, Request::put(largest(1))));
         for (sender, answer) in senders.zip(insist_on_all(puts).await) {
             match answer[..] {
-                [Reply::Stored(1, _)] => stored.push(sender),
+                [Reply::Carried(1, _)] => stored.push(sender),
                 _ => assert_eq!(answer, [Reply::Rejected(1, Rejection::DiskFull)]),
             }
         }
@@ -34,10 +34,13 @@ async fn a_full_file_says_so_keeps_what_it_has_and_carries_on_when_there_is_spac
         insist_on_all(fetches).await.iter().all(|answer| answer[0] == Reply::MessageFragment(largest(1)))
     };
     assert!(all_are_there().await);
-    assert_eq!(insist(&mailbox, stored[0], Request::put(largest(1))).await, [largest(1).stored()]);
-
+    // With no byte writable, a repeat's retention can't be renewed.
+    setrlimit(Resource::RLIMIT_FSIZE, 0, most).unwrap();
+    let repeat = insist(&mailbox, stored[0], Request::put(largest(1))).await;
     setrlimit(Resource::RLIMIT_FSIZE, usual, most).unwrap();
+    assert_eq!(repeat, [Reply::Rejected(1, Rejection::DiskFull)]);
+
     let puts = (0..4_000).map(|call| (mailbox.clone(), sender(call), Request::put(fragment(2, "after"))));
-    assert!(insist_on_all(puts).await.iter().all(|answer| *answer == [fragment(2, "after").stored()]));
+    assert!(insist_on_all(puts).await.iter().all(|answer| *answer == [fragment(2, "after").carried()]));
     assert!(all_are_there().await);
 }

@@ -107,10 +107,10 @@ impl Fleet {
         )
     }
 
-    /// `credential`, from a backend that leaves out the optional claims `since` and `sites`.
+    /// `credential`, from a backend that leaves out the optional claims `since` and `edges`.
     pub fn without_optional_claims(&self, credential: Credential) -> Credential {
         let claims = wire::Claims::peek(&credential.token).expect("it was minted here");
-        let token = self.issuer.sign(&wire::Claims { since: None, sites: Vec::new(), ..claims });
+        let token = self.issuer.sign(&wire::Claims { since: None, edges: Vec::new(), ..claims });
         Credential { token, ..credential }
     }
 

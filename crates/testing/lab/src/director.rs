@@ -104,11 +104,9 @@ impl Director {
     fn act_on_store(&mut self, node: StoreNode, act: Act) {
         let (at, hosts) = (time::now() - self.zero, &mut self.machinery.hosts);
         let Some(host) = hosts.stores.get_mut(&node) else {
-            // An embedded store starts and stops with its proxy. Its file is the only copy, and is kept.
+            // An embedded store starts and stops with its proxy, and is on the same disk.
             let proxy = self.world.fleet.directory.cells[&CellId(node.cell as u16)].proxies[0];
-            return hosts
-                .relay(proxy)
-                .act(at, if let Act::Start(_) = act { Act::Start(Disk::Kept) } else { act });
+            return hosts.relay(proxy).act(at, act);
         };
         match act {
             Act::Kill => drop(self.world.network.dark.lock().insert(node)),

@@ -83,7 +83,7 @@ fn remarks(world: &World) -> Vec<String> {
         Store::Etcd => "Control messages were stored in etcd, whose traffic crossed the emulated network.",
         Store::Redb => {
             "Control messages were stored in redb, inside one relay for each cell. Store faults struck that \
-             relay, and kept its file whatever their `disk`, since there is no other copy to catch up from."
+             relay and its disk. One file acknowledges nothing, so only receipts did."
         }
     };
     let addresses = if sizing.shared_addresses {

@@ -64,7 +64,8 @@ impl ClientSession {
             parts.out.counters.strays += 1;
             return None;
         }
-        let is_stray = !parts.view.directory.is_near(home, leg.call, parts.view.me);
+        let is_stray =
+            !claims.names(parts.view.me) && !parts.view.directory.is_near(home, leg.call, parts.view.me);
         let video_limit = video_kbps.min(VideoRate::MOST);
         let pass = Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray };
         Some(Self::new(id, pass))

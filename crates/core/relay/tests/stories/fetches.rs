@@ -3,7 +3,7 @@
 use attack::{World, address, directory, relay};
 use wire::access::{Down, Up};
 use wire::mail::{MAX_FRAGMENT, MessageFragment, Reply, Request};
-use wire::{CallId, Cell, CellId, Directory, RelayId, Span, VideoRate};
+use wire::{CallId, Cell, CellId, Directory, RelayId, SiteId, Span, VideoRate};
 
 use crate::ms;
 
@@ -90,4 +90,36 @@ fn a_caller_that_polls_an_empty_mailbox_is_always_answered() {
     }
     world.run(ms(40));
     assert_eq!(world.rogue(caller).messages().filter(|down| matches!(down, Down::Mail(_))).count(), 100);
+}
+
+/// Whether a party whose home relays are all gone reaches its mailbox, after the directory has had this `change`.
+fn reaches_its_mailbox_after(change: impl FnOnce(&mut Directory)) -> bool {
+    let mut fleet = directory(&[1, 1, 1], 1_000.0);
+    fleet.cells.insert(CellId(0), Cell { proxies: vec![PROXY] });
+    fleet.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(2)];
+    let mut world = World::new(fleet.clone());
+    let [credential, _] = world.mint(VideoRate::NONE, [0, 1]);
+    world.kill(address(relay(0, 0)));
+    change(&mut fleet);
+    world.reload(fleet);
+    world.run(ms(3_000));
+    world.join(&credential, VideoRate::NONE);
+    world.run(ms(5_000));
+    assert!(world.mail.iter().all(|(_, job)| job.validity.is_some_and(|token| token.lasts_s > 0)));
+    !world.mail.is_empty() && world.total(|status| status.counters.strays) == 0
+}
+
+#[test]
+fn a_credential_outlasts_a_change_of_its_homes_neighbours() {
+    assert!(reaches_its_mailbox_after(
+        |fleet| fleet.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(1)]
+    ));
+}
+
+#[test]
+fn a_credential_outlasts_its_home_site() {
+    assert!(reaches_its_mailbox_after(|fleet| {
+        fleet.sites.remove(&SiteId(0));
+        fleet.sites.values_mut().for_each(|site| site.neighbours.retain(|&it| it != SiteId(0)));
+    }));
 }

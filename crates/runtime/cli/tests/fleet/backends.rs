@@ -73,8 +73,9 @@ fn serve(file: String) -> String {
 fn assert_chooses_the_same_cells(program: &str, script: &str) {
     let fleet = Deployment::plan(&["london", "paris", "sydney", "singapore"], ipv4, "");
     let mut listing = fleet.listing();
-    let cells = listing.directory.relays().take(3).map(|proxy| Cell { proxies: vec![proxy] });
+    let cells = listing.directory.relays().map(|proxy| Cell { proxies: vec![proxy] });
     listing.directory.cells = (0..).map(CellId).zip(cells).collect();
+    listing.directory.retiring = [CellId(3)].into();
     listing.write(&fleet.shared("directory.toml")).unwrap();
     let signed = publish::sign(&fleet.shared("directory.toml"), None).unwrap().file();
     for (from, to) in

@@ -85,8 +85,13 @@ fn a_message_waits_in_the_mailbox_while_its_proxy_is_killed() {
 
     let sender = Call::join(&a, Config::default()).unwrap();
     sender.send_message(b"ring").unwrap();
-    assert!(awaits(&sender, Event::Acked(1)));
-    drop(sender);
+    // The default mailbox is one file, which carries the message but can't acknowledge it.
+    sender.hang_up();
+    let events: Vec<_> = std::iter::from_fn(|| sender.next_event(Some(PATIENCE))).collect();
+    assert!(
+        matches!(events.last(), Some(Event::Ended(_))) && !events.contains(&Event::Acked(1)),
+        "{events:?}"
+    );
     fleet.stop("paris/0", SIGKILL);
     fleet.start();
 

@@ -207,3 +207,21 @@ fn siblings_move_to_the_private_addresses_that_they_are_given() {
     fleet.names().iter().for_each(|name| drop(fleet.run(&format!("publish --to {}", fleet.url(name)))));
     eventually("they hear each other", || trunks("london/0")[0].health == "good");
 }
+
+#[test]
+fn a_cell_is_dropped_only_once_it_is_retiring() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+    fleet.start();
+    let (mut retiring, mut dropped) = (fleet.listing(), fleet.listing());
+    retiring.directory.retiring.insert(wire::CellId(0));
+    dropped.directory.cells.clear();
+    dropped.write(&fleet.shared("directory.toml")).unwrap();
+    let refusal = fleet.attempt("publish --wait");
+    assert!(
+        !refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains("cell 0 is in use")
+    );
+
+    fleet.publish(&retiring);
+    assert_eq!(wire::Claims::peek(&fleet.mint("london", "paris")[0].token).unwrap().cell, None);
+    fleet.publish(&dropped);
+}

@@ -2,6 +2,7 @@
 
 mod forgetful_quorum;
 mod lifecycle;
+mod losses;
 mod mid_rejoin;
 mod random_faults;
 mod slow_copy;
@@ -134,7 +135,7 @@ fn fragment(call: u64, number: u64) -> MessageFragment {
 fn ask_all(proxy: &Mailbox, requests: impl IntoIterator<Item = (Leg, Request)>) -> Vec<Vec<Reply>> {
     let ask = |(asker, request)| {
         let (sender, answer) = mpsc::channel();
-        proxy.ask(asker, request, move |replies| _ = sender.send(replies));
+        proxy.ask(asker, None, request, move |replies| _ = sender.send(replies));
         answer
     };
     let pending: Vec<_> = requests.into_iter().map(ask).collect();

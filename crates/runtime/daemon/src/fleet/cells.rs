@@ -11,8 +11,8 @@ use wire::{Cell, CellId, Directory, RelayId};
 use super::certificates::Authority;
 use super::hosts::{Host, RELAY_PORT, local_ip};
 use super::{Placed, make_folder};
-use crate::Problem;
 use crate::document::Document;
+use crate::{Config, Problem};
 
 /// etcd's usual client port. The next two ports are for its peers and for the start-up gate.
 const CLIENT_PORT: u16 = 2379;
@@ -20,20 +20,25 @@ const CLIENT_PORT: u16 = 2379;
 /// Proxies at each site of a cell. With two, the cell is still reachable there after one relay fails.
 const PROXIES_PER_SITE: usize = 2;
 
-/// A cell that this run adds.
+/// With fewer proxies, one crash cuts a cell off.
+pub(super) const FEWEST_PROXIES: usize = 2;
+
+/// A cell that this run adds, or gives new proxies.
 pub(super) struct NewCell<'a> {
     pub id: CellId,
+    pub is_new: bool,
     nodes: [&'a Host; 3],
     /// The certificate authority. A cell that is entirely on loopback has none, since no other machine can reach it.
     authority: Option<Authority>,
 }
 
-/// Adds to `directory` the cells of `stores` that it lacks. Their proxies are chosen from `new_relays`, since the
-/// configuration of an existing relay is never rewritten.
+/// Adds to `directory` the cells of `stores` that it lacks, and proxies to those that have too few. Proxies are chosen
+/// from `new_relays`, since the configuration of an existing relay is never rewritten.
 pub(super) fn found<'a>(
     list: &Document,
     stores: &'a [Host],
     new_relays: &[RelayId],
+    old: &Directory,
     directory: &mut Directory,
     out: &Path,
 ) -> Result<Vec<NewCell<'a>>, Problem> {
@@ -48,21 +53,70 @@ pub(super) fn found<'a>(
         let nodes: [&Host; 3] =
             hosts.as_slice().try_into().map_err(|_| problem("needs three hosts", "list exactly three"))?;
         let is_reachable = nodes.iter().any(|host| !host.address.ip().is_loopback());
-        let cell = NewCell { id, nodes, authority: is_reachable.then(|| Authority::new(id)).transpose()? };
-        if directory.cells.contains_key(&id) {
-            if (0..3).any(|node| cell.folder(out, node).exists()) {
-                continue;
-            }
-            return Err(problem("is already somewhere else", "give the new cell another number"));
-        }
+        let mut cell = NewCell { id, is_new: !directory.cells.contains_key(&id), nodes, authority: None };
         let proxies = cell.proxies(directory, new_relays);
-        if proxies.is_empty() {
-            return Err(problem("has no relay to be its proxy", "list a new relay at one of its sites"));
+        match (cell.is_new, (0..3).any(|node| cell.folder(out, node).exists())) {
+            (false, false) => {
+                return Err(problem("is already somewhere else", "give the new cell another number"));
+            }
+            // Tokens name a cell by its number alone.
+            (true, true) if !old.sites.is_empty() => {
+                return Err(problem("was retired", "take its lines out, or give a new cell another number"));
+            }
+            (false, true) if cell.has_moved(out) => {
+                let remedy = "keep its addresses; to move a cell, add a new one and retire this one";
+                return Err(problem("was founded at other addresses", remedy));
+            }
+            (false, true) => {
+                let known = directory.cells[&id].proxies.iter();
+                if known.filter(|&&it| directory.member(it).is_some()).count() >= FEWEST_PROXIES
+                    || proxies.is_empty()
+                {
+                    continue;
+                }
+                cell.authority = is_reachable.then(|| Authority::load(id, out)).transpose()?;
+            }
+            (true, _) if proxies.is_empty() => {
+                return Err(problem("has no relay to be its proxy", "list a new relay at one of its sites"));
+            }
+            (true, _) => {
+                cell.authority = is_reachable.then(|| Authority::new(id)).transpose()?;
+                // New calls are better off in a cell that can acknowledge.
+                directory.retiring.extend(old.cells.keys().filter(|&&other| is_one_file(other, old, out)));
+            }
         }
-        directory.cells.insert(id, Cell { proxies });
+        directory.cells.entry(id).or_insert(Cell { proxies: Vec::new() }).proxies.extend(proxies);
         cells.push(cell);
     }
     Ok(cells)
+}
+
+/// Whether a cell is a redb file, by the configuration that was written for any of its proxies.
+pub(super) fn is_one_file(id: CellId, directory: &Directory, out: &Path) -> bool {
+    let proxies = directory.cells.get(&id).into_iter().flat_map(|cell| &cell.proxies);
+    let configs =
+        proxies.flat_map(|&proxy| Config::read(&super::folder(out, directory, proxy).join("relay.toml")));
+    configs
+        .flat_map(|config| config.mailbox)
+        .any(|it| it.cell == id && matches!(it.store.backend, Backend::Redb { .. }))
+}
+
+/// What the operator should know about the mailbox of the fleet in `out`.
+pub fn warnings(directory: &Directory, out: &Path) -> Vec<String> {
+    let warning = |(id, cell): (&CellId, &Cell)| match is_one_file(*id, directory, out) {
+        true => Some(format!(
+            "Cell {} is one file. It carries messages to a party who is away, but can't acknowledge them, and loses \
+             them with its disk. For that, list three hosts with `store=NUMBER`.",
+            id.0
+        )),
+        false => (cell.proxies.len() < FEWEST_PROXIES).then(|| {
+            format!(
+                "Cell {} has one proxy, whose crash cuts it off. List a new relay at one of its sites.",
+                id.0
+            )
+        }),
+    };
+    directory.cells.iter().filter(|(id, _)| !directory.retiring.contains(id)).filter_map(warning).collect()
 }
 
 impl NewCell<'_> {
@@ -99,6 +153,14 @@ impl NewCell<'_> {
         };
         self.authority.iter().try_for_each(|authority| authority.save(out))?;
         (0..3).map(furnish).collect()
+    }
+
+    /// Whether a node's configuration has other addresses than the list of hosts.
+    fn has_moved(&self, out: &Path) -> bool {
+        let listed = self.nodes.map(|host| addresses(host).peer.to_string());
+        let mut configs =
+            (0..3).flat_map(|node| store::Config::read(&self.folder(out, node).join("store.toml")));
+        configs.any(|config| config.nodes.iter().any(|node| !listed.contains(&node.peer)))
     }
 
     /// Chooses the cell's proxies. The list alternates between sites, so that a retry goes to another site.

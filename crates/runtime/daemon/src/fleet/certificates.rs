@@ -5,33 +5,39 @@ use std::path::Path;
 
 use mailbox::Tls;
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose, SanType,
-};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType};
 use wire::CellId;
 
+use crate::document::Document;
 use crate::{Problem, secrets};
 
 /// A cell's certificate authority. Neither it nor what it issues expires, so a cell never stops for a missed renewal.
 pub(super) struct Authority {
     cell: CellId,
-    issuer: CertifiedIssuer<'static, KeyPair>,
+    issuer: Issuer<'static, KeyPair>,
+    /// Its own certificate.
+    pem: String,
 }
 
 impl Authority {
     pub fn new(cell: CellId) -> Result<Self, Problem> {
-        let mut params = named(&format!("cell-{} authority", cell.0));
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let issuer = KeyPair::generate().and_then(|key| CertifiedIssuer::self_signed(params, key));
-        Ok(Self { cell, issuer: issuer.map_err(failed)? })
+        let (params, key) = (authority(cell), KeyPair::generate().map_err(failed)?);
+        let pem = params.self_signed(&key).map_err(failed)?.pem();
+        Ok(Self { cell, issuer: Issuer::new(params, key), pem })
+    }
+
+    /// The authority that was saved in `out`.
+    pub fn load(cell: CellId, out: &Path) -> Result<Self, Problem> {
+        let read = |end| Document::read(&out.join(format!("cell-{}-ca.{end}", cell.0))).map(|it| it.text);
+        let key = KeyPair::from_pem(&read("key")?).map_err(failed)?;
+        Ok(Self { cell, issuer: Issuer::new(authority(cell), key), pem: read("pem")? })
     }
 
     /// Saves the authority's key in `out`, so that the operator can certify more hosts. No host needs this key.
     pub fn save(&self, out: &Path) -> Result<(), Problem> {
         let path = out.join(self.files().ca);
         secrets::write_durably(&path.with_extension("key"), &self.issuer.key().serialize_pem())?;
-        secrets::write_durably(&path, &self.issuer.pem())
+        secrets::write_durably(&path, &self.pem)
     }
 
     /// Certifies the store node at `ip`. Loopback is named too, since etcd and local tools connect there.
@@ -54,7 +60,7 @@ impl Authority {
     fn issue(&self, params: &CertificateParams, folder: &Path) -> Result<Tls, Problem> {
         let (key, files) = (KeyPair::generate().map_err(failed)?, self.files());
         let certificate = params.signed_by(&key, &self.issuer).map_err(failed)?;
-        secrets::write_durably(&folder.join(&files.ca), &self.issuer.pem())?;
+        secrets::write_durably(&folder.join(&files.ca), &self.pem)?;
         secrets::write_durably(&folder.join(&files.cert), &certificate.pem())?;
         secrets::write_durably(&folder.join(&files.key), &key.serialize_pem())?;
         Ok(files)
@@ -65,6 +71,13 @@ impl Authority {
             ["-ca.pem", ".pem", ".key"].map(|end| format!("cell-{}{end}", self.cell.0).into());
         Tls { ca, cert, key }
     }
+}
+
+fn authority(cell: CellId) -> CertificateParams {
+    let mut params = named(&format!("cell-{} authority", cell.0));
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
 }
 
 fn named(name: &str) -> CertificateParams {

@@ -49,9 +49,17 @@ pub(super) fn sites(
     Ok(directory)
 }
 
-/// Gives each site its neighbours, with latencies estimated from the sites' positions.
-pub(super) fn choose_neighbours(directory: &mut Directory) {
+/// Gives each site its neighbours, with latencies estimated from the sites' positions. Those that it had in the
+/// `old` directory stay at the end of its list, since credentials name their edges.
+pub(super) fn choose_neighbours(directory: &mut Directory, old: &Directory) {
     let positions: BTreeMap<_, _> = directory.sites.iter().map(|(&id, site)| (id, site.position)).collect();
     let km = |a, b| wire::distance_km(positions[&a], positions[&b]);
     directory.choose_neighbours(|a, b| Span::from_millis_f64(km(a, b) / KM_PER_MS));
+    for (id, site) in &mut directory.sites {
+        for former in old.sites.get(id).into_iter().flat_map(|old| &old.neighbours) {
+            if positions.contains_key(former) && !site.neighbours.contains(former) {
+                site.neighbours.push(*former);
+            }
+        }
+    }
 }

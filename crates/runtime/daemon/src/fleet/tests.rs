@@ -98,6 +98,8 @@ async fn a_cell_beyond_loopback_serves_its_proxies_and_no_stranger() {
     let folder = TempDir::new().unwrap();
     let stores = "192.0.2.1 london store=0\n192.0.2.5 london store=0\n192.0.2.6 london store=0\n";
     run(&folder, &format!("{THREE}{stores}")).unwrap();
+    // A proxy's host is replaced, and the new one is certified by the authority that was saved.
+    run(&folder, &format!("{}{stores}", THREE.replace("192.0.2.2", "192.0.2.7"))).unwrap();
 
     // The cell runs with the certificates that were written, but on loopback, for which they are good too.
     let (mut cell, mut endpoints) = (tokio::task::JoinSet::new(), Vec::new());
@@ -113,16 +115,63 @@ async fn a_cell_beyond_loopback_serves_its_proxies_and_no_stranger() {
         endpoints.push(client.to_string());
         cell.spawn(store::serve(store));
     }
-    let relay = Settings::load(&folder.path().join("out/london-0/relay.toml")).unwrap().config;
-    let Backend::Etcd { tls, .. } = relay.mailbox[0].store.backend.clone() else { panic!("not a cell") };
-    let [proxy, stranger] = [tls, None].map(|tls| {
-        let backend = Backend::Etcd { endpoints: endpoints.clone(), tls };
-        Mailbox::open(&mailbox::Config { backend, ..relay.mailbox[0].store }).unwrap()
-    });
+    let open = |relay: &str, has_certificate: bool| {
+        let config = Settings::load(&folder.path().join(format!("out/{relay}/relay.toml"))).unwrap().config;
+        let Backend::Etcd { tls, .. } = config.mailbox[0].store.backend.clone() else { panic!("not a cell") };
+        let backend = Backend::Etcd { endpoints: endpoints.clone(), tls: tls.filter(|_| has_certificate) };
+        Mailbox::open(&mailbox::Config { backend, ..config.mailbox[0].store }).unwrap()
+    };
 
     let (leg, began) = (Leg { call: CallId(1), party: Party::A }, Instant::now());
-    while proxy.answer(leg, Request::fetch(1)).await.is_empty() {
-        assert!(began.elapsed().as_secs() < 60, "the cell never served its proxy");
+    for proxy in [open("london-0", true), open("london-2", true)] {
+        while proxy.answer(leg, Request::fetch(1)).await.is_empty() {
+            assert!(began.elapsed().as_secs() < 60, "the cell never served its proxy");
+        }
     }
-    assert_eq!(stranger.answer(leg, Request::fetch(1)).await, []);
+    assert_eq!(open("london-0", false).answer(leg, Request::fetch(1)).await, []);
+}
+
+const STORES: &str = "192.0.2.4 london store=1\n192.0.2.5 london store=1\n192.0.2.6 london store=1\n";
+
+#[test]
+fn the_one_file_mailbox_is_warned_of_and_is_retired_by_a_cell() {
+    let (folder, call) = (TempDir::new().unwrap(), CallId);
+    let (out, mut listing) = (folder.path().join("out"), run(&folder, THREE).unwrap());
+    assert!(warnings(&listing.directory, &out)[0].contains("can't acknowledge"));
+
+    let sound = listing.clone();
+    let second = listing.directory.relay_named("london/1").unwrap();
+    listing.directory.cells.get_mut(&CellId(0)).unwrap().proxies.push(second);
+    listing.write(&out.join("directory.toml")).unwrap();
+    assert!(run(&folder, THREE).unwrap_err().to_string().contains("each of its proxies would have its own"));
+    sound.write(&out.join("directory.toml")).unwrap();
+
+    let directory =
+        run(&folder, &format!("{THREE}{STORES}192.0.2.7 london\n192.0.2.8 london")).unwrap().directory;
+    assert!(directory.cells.contains_key(&CellId(0)) && warnings(&directory, &out).is_empty());
+    assert!((0..50).all(|n| directory.cell_for(SiteId(0), call(n)) == Some(CellId(1))));
+}
+
+#[test]
+fn a_cell_keeps_its_addresses_its_number_and_two_proxies() {
+    let (folder, hosts) = (TempDir::new().unwrap(), format!("{THREE}{STORES}"));
+    let mut listing = run(&folder, &hosts).unwrap();
+    let said = |hosts: &str| run(&folder, hosts).unwrap_err().to_string();
+    assert!(said(&hosts.replace("192.0.2.6", "192.0.2.9")).contains("cell 1 was founded at other addresses"));
+    assert!(said(&hosts.replace("192.0.2.2 london", "#")).contains("london/1 is the last proxy but one"));
+
+    listing.directory.cells.clear();
+    listing.write(&folder.path().join("out/directory.toml")).unwrap();
+    assert!(said(&format!("{hosts}192.0.2.7 london")).contains("cell 1 was retired"));
+}
+
+#[test]
+fn the_edges_in_a_credential_stay_near_when_nearer_sites_are_added() {
+    let (folder, call) = (TempDir::new().unwrap(), CallId(1));
+    let before = run(&folder, THREE).unwrap().directory;
+    let more: String = (0..8).map(|n| format!("192.0.3.{} town{n} at=5{n},1\n", n + 1)).collect();
+    let after = run(&folder, &format!("{THREE}{more}")).unwrap().directory;
+    let london = before.site_named("london").unwrap();
+    assert!(before.edges_for(london, call).all(|edge| after.is_near(london, call, edge)));
+    assert!(after.edges_for(london, call).all(|edge| after.site_name(edge.site) != "tokyo"));
 }

@@ -278,6 +278,7 @@ impl Reader<'_> {
                 "list the relays that have its [[mailbox]]",
             );
         }
+        self.directory.retiring.extend(cell.retiring.then_some(cell.id));
         if self.directory.cells.insert(cell.id, Cell { proxies }).is_some() {
             return self.refuse(key, "id", "another cell has this id", "give each cell its own id");
         }

@@ -71,6 +71,8 @@ pub struct Link {
 pub struct Cell {
     pub id: CellId,
     pub proxies: Vec<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub retiring: bool,
 }
 
 impl From<&Listing> for File {
@@ -113,6 +115,7 @@ impl From<&Listing> for File {
         let cells = directory.cells.iter().map(|(&id, cell)| Cell {
             id,
             proxies: cell.proxies.iter().map(|&proxy| directory.relay_name(proxy)).collect(),
+            retiring: directory.retiring.contains(&id),
         });
         Self {
             issuers: directory.issuers.clone(),

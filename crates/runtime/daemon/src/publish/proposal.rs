@@ -121,6 +121,9 @@ impl<'a> Proposal<'a> {
 
         let amends_newest = self.change.amendment.is_some() && newest.version == known;
         let next = if amends_newest { &newest } else { &self.draft }.amended(self.change);
+        if !overrules {
+            keeps_cells(&newest.listing.directory, &next.listing.directory)?;
+        }
         let voters = next_voters(&newest, &next, &votes, has_quorum);
         let signed = self.sign(&next, &voters, known, rival);
         let (version, answered) = (signed.version(), self.urls.of(&votes));
@@ -272,6 +275,17 @@ fn next_voters(old: &Edition, next: &Edition, votes: &Votes, has_quorum: bool) -
     let has_same_key = |&id: &RelayId| key(old, id).is_none_or(|it| Some(it) == key(next, id));
     let voters: BTreeSet<_> = listed().filter(has_run).filter(has_same_key).collect();
     if voters.is_empty() { listed().collect() } else { voters }
+}
+
+/// Refuses to drop a cell that backends are still giving calls to.
+fn keeps_cells(old: &wire::Directory, next: &wire::Directory) -> Result<(), Problem> {
+    match old.cells.keys().find(|id| !next.cells.contains_key(id) && !old.retiring.contains(id)) {
+        None => Ok(()),
+        Some(cell) => Err(Problem::new(
+            format!("cell {} is in use, and its messages would be out of reach", cell.0),
+            "first publish it with `retiring = true`, and wait until its tokens have expired and its calls have ended",
+        )),
+    }
 }
 
 fn give(url: &str, file: &str) -> Result<Result<(), Problem>, Problem> {

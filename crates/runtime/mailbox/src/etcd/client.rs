@@ -71,6 +71,11 @@ impl Client {
         self.call("/etcdserverpb.KV/Compact", Compact { revision, physical: true }).await
     }
 
+    /// A hash of this node's keys and values, up to `revision`.
+    pub async fn hash(&self, revision: i64) -> Result<Hashed, Status> {
+        self.call("/etcdserverpb.Maintenance/HashKV", HashRequest { revision }).await
+    }
+
     pub async fn grant(&self, lifetime: Duration) -> Result<i64, Status> {
         let grant = Grant { ttl_s: lifetime.as_secs_f64().ceil() as i64 };
         self.call("/etcdserverpb.Lease/LeaseGrant", grant).await.map(|granted: Granted| granted.lease)

@@ -15,13 +15,20 @@ use super::Client;
 /// Polling interval: one etcd heartbeat, since nothing changes faster.
 const POLL: Duration = Duration::from_millis(100);
 /// Timeout of a poll: twice the longest RTT on Earth, and less than an election takes.
-const SLOWEST_ANSWER: Duration = Duration::from_millis(800);
+pub const SLOWEST_ANSWER: Duration = Duration::from_millis(800);
 
 /// Each node's Raft term, if it is serving.
 type Terms = Vec<Option<u64>>;
 
 /// A node, and the term in which it was picked.
 type Choice = (usize, u64);
+
+/// The node that does some work, and those that can confirm what it says.
+pub struct Nodes {
+    pub chosen: Client,
+    /// The others that are serving. A proxy that knows only one node has it confirm itself.
+    pub others: Vec<Client>,
+}
 
 #[derive(Clone)]
 pub struct Contact {
@@ -45,13 +52,18 @@ impl Contact {
     pub async fn with_node<F: Future>(
         &self,
         rank: usize,
-        work: impl FnOnce(Client) -> F,
+        work: impl FnOnce(Nodes) -> F,
     ) -> Option<F::Output> {
         let (mut terms, choose) = (self.terms.clone(), |terms: &Terms| choose(terms, rank));
         let choice =
             terms.wait_for(|terms| choose(terms).is_some()).await.ok().and_then(|terms| choose(&terms))?;
+        let is_other = |&node: &usize| {
+            self.clients.len() == 1 || node != choice.0 && terms.borrow()[node] == Some(choice.1)
+        };
+        let others =
+            (0..self.clients.len()).filter(is_other).map(|node| self.clients[node].clone()).collect();
         tokio::select! {
-            output = work(self.clients[choice.0].clone()) => Some(output),
+            output = work(Nodes { chosen: self.clients[choice.0].clone(), others }) => Some(output),
             _ = terms.wait_for(|terms| choose(terms) != Some(choice)) => None,
         }
     }

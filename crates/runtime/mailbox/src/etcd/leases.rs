@@ -3,6 +3,8 @@
 //! A lease is never renewed. It accepts keys during a short window, and its TTL is their lifetime plus that window.
 //! Only durations are involved, on monotonic clocks.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
@@ -19,8 +21,38 @@ const MAX_KEYS: usize = 2_000;
 /// A lease accepts keys for 1/16 of their lifetime, so a key may be kept that much too long.
 const WINDOWS_IN_A_LIFETIME: u32 = 16;
 
+/// The leases for fragments and for ledgers, for each lifetime of a token.
+pub struct LeasePool {
+    limits: Limits,
+    by_token_s: Mutex<BTreeMap<u64, Arc<[Leases; 2]>>>,
+}
+
+impl LeasePool {
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, by_token_s: Mutex::default() }
+    }
+
+    /// A lease for so many `fragments` and one for so many `ledgers`, of senders whose tokens last `token_s`.
+    pub async fn take(
+        &self,
+        client: &Client,
+        token_s: u64,
+        [fragments, ledgers]: [usize; 2],
+    ) -> Result<[Lease; 2], Status> {
+        let limits = self.limits.outlasting(token_s);
+        let new = || Arc::new([Leases::for_fragments(limits), Leases::for_ledgers(limits)]);
+        let leases = self.by_token_s.lock().await.entry(token_s).or_insert_with(new).clone();
+        tokio::try_join!(leases[0].take(client, fragments), leases[1].take(client, ledgers)).map(Into::into)
+    }
+
+    /// Discards the open leases, after the cell has reported one unknown.
+    pub async fn forget(&self) {
+        self.by_token_s.lock().await.clear();
+    }
+}
+
 /// Hands out leases for keys that must live for one given time.
-pub struct Leases {
+struct Leases {
     lifetime: Duration,
     window: Duration,
     open: Mutex<Option<(Lease, usize)>>,
@@ -70,10 +102,5 @@ impl Leases {
         let lease = Lease { id: client.grant(self.lifetime + self.window + REQUEST_TIMEOUT).await?, closes };
         *open = Some((lease, keys));
         Ok(lease)
-    }
-
-    /// Discards the open lease, after the cell has reported it unknown.
-    pub async fn forget(&self) {
-        *self.open.lock().await = None;
     }
 }

@@ -1,13 +1,14 @@
 //! The mailbox in a cell of etcd nodes, which several proxies write to at once.
 //!
-//! A batch of puts takes two requests. The first reads each sender's account from the nearest node. The second writes
+//! A batch of puts takes three steps. The first reads each sender's account from the nearest node. The second writes
 //! each sender's fragments and ledger, if that ledger is still the one that was read. Every put rewrites the ledger, so
-//! this one compare-and-swap covers write-if-absent, the quota and stale reads.
-//!
-//! etcd does not notice when a bit of its database flips. So whatever looks wrong on one node is read from the next.
+//! this one compare-and-swap covers write-if-absent, the quota and stale reads. The third has another node
+//! `confirm` the write, as one must each fetch. What is not confirmed is done again on the next node.
 
 mod client;
+mod confirm;
 mod contact;
+pub mod history;
 mod leases;
 pub mod proto;
 
@@ -16,8 +17,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use client::{Client, endpoints, url};
-use contact::Contact;
-use leases::Leases;
+use confirm::{Opinions, Reading, read, read_history};
+use contact::{Contact, Nodes};
+use history::{Progress, Watermark};
+use leases::{Lease, LeasePool};
 use proto::{Compare, KeyValue, Operation, Put, Range, Ranged, Txn};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -25,9 +28,9 @@ use tonic::transport::Endpoint;
 use tonic::{Code, Status};
 use tracing::{debug, warn};
 use wire::Leg;
-use wire::mail::{FETCH_LIMIT, MessageFragment, Rejection, Request};
+use wire::mail::{Assurance, FETCH_LIMIT, MessageFragment, Rejection, Reply, Request};
 
-use crate::job::Job;
+use crate::job::{Job, REQUEST_TIMEOUT};
 use crate::rules::{Account, Ledger, receipt};
 use crate::{Limits, keys};
 
@@ -35,22 +38,25 @@ use crate::{Limits, keys};
 pub const WORKERS: usize = 8;
 /// Most requests in a batch. A put takes two operations, and etcd allows 128 in a transaction.
 const BATCH: usize = 60;
-/// Most fetches in one transaction: each takes three of its 128 operations.
+/// Most fetches in one transaction: each takes three of its 128 operations, and the history takes one.
 const FETCHES_AT_ONCE: usize = 42;
 /// Least interval between a worker's batches, unless they are full: etcd's cost is mostly per request.
 const PACE: Duration = Duration::from_millis(20);
 /// Least timeout of an attempt, even if its jobs' deadlines are sooner. Behind a long queue all deadlines are near, and
 /// etcd would otherwise do the work of every batch while none was acknowledged.
 const FAIR_CHANCE: Duration = Duration::from_secs(1);
+/// How often even an idle proxy sees how far the cell has come.
+const WATCH: Duration = Duration::from_millis(250);
 
 /// Serves `queues`, with one worker task for each.
 pub async fn serve(endpoints: Vec<Endpoint>, limits: Limits, queues: Vec<mpsc::Receiver<Job>>) {
     let proxy = Arc::new(Proxy {
         contact: Contact::new(&endpoints),
-        fragment_leases: Leases::for_fragments(limits),
-        ledger_leases: Leases::for_ledgers(limits),
+        leases: LeasePool::new(limits),
+        watermark: Watermark::default(),
         quota: limits.quota,
     });
+    tokio::spawn(proxy.clone().watch());
     for queue in queues {
         tokio::spawn(proxy.clone().worker(queue));
     }
@@ -58,8 +64,8 @@ pub async fn serve(endpoints: Vec<Endpoint>, limits: Limits, queues: Vec<mpsc::R
 
 struct Proxy {
     contact: Contact,
-    fragment_leases: Leases,
-    ledger_leases: Leases,
+    leases: LeasePool,
+    watermark: Watermark,
     quota: u64,
 }
 
@@ -69,8 +75,10 @@ struct Draft {
     /// When the ledger was last written, or 0.
     revision: i64,
     fragments: BTreeMap<u64, Vec<u8>>,
-    /// The jobs that wait for this write: each one's index in the batch, and whether its fragment was already stored.
-    jobs: Vec<(usize, bool)>,
+    /// The longest lifetime of its jobs' tokens.
+    token_s: u64,
+    /// The jobs that wait for this write, by their index in the batch.
+    jobs: Vec<usize>,
 }
 
 impl Proxy {
@@ -95,46 +103,84 @@ impl Proxy {
             let Some(due) = jobs.iter().map(|job| job.due).max() else { return };
             let due = due.max(Instant::now() + FAIR_CHANCE);
             let jobs = &mut jobs[..];
-            let attempt = self.contact.with_node(jobs[0].copy() + doubts, |client| async move {
+            let attempt = self.contact.with_node(jobs[0].copy() + doubts, |nodes| async move {
                 if jobs[0].put().is_some() {
-                    self.store(&client, jobs).await
+                    self.store(&nodes, jobs).await
                 } else {
-                    fetch(&client, jobs, doubts > 0).await
+                    self.fetch(&nodes, jobs, doubts > 0).await
                 }
             });
             if let Ok(Some(Err(status))) = timeout_at(due, attempt).await {
                 debug!(%status, "etcd refused a batch");
                 doubts += usize::from(status.code() == Code::DataLoss);
                 if status.code() == Code::NotFound {
-                    self.fragment_leases.forget().await;
-                    self.ledger_leases.forget().await;
+                    self.leases.forget().await;
                 }
                 sleep(PACE).await;
             }
         }
     }
 
+    async fn watch(self: Arc<Self>) {
+        loop {
+            let look = self.contact.with_node(0, async |nodes| {
+                let (before, mut others) =
+                    (self.watermark.get(), Opinions::<1>::ask(&nodes.others, Vec::new()));
+                let first = read::<1>(nodes.chosen.clone(), Vec::new()).await.ok()?;
+                self.common_history(&nodes, before, &first, &others.next().await?).await.ok()
+            });
+            _ = timeout_at(Instant::now() + REQUEST_TIMEOUT, look).await;
+            sleep(WATCH).await;
+        }
+    }
+
+    /// The start of the cell's history, if two nodes agree on it. Both were asked when the watermark was at `before`.
+    async fn common_history<const N: usize>(
+        &self,
+        nodes: &Nodes,
+        before: Progress,
+        first: &Reading<N>,
+        second: &Reading<N>,
+    ) -> Result<Option<Option<u64>>, Status> {
+        if first.since != second.since {
+            return Ok(None);
+        }
+        if let Some(since) = first.since {
+            self.watermark.check(&nodes.chosen, before, since, [first.revision, second.revision]).await?;
+        }
+        Ok(Some(first.since))
+    }
+
     /// Stores a batch of puts. If another proxy has meanwhile written a sender's ledger, that sender's jobs stay open.
-    async fn store(&self, client: &Client, jobs: &mut [Job]) -> Result<(), Status> {
-        let drafts = self.draft(client, jobs).await?;
+    async fn store(&self, nodes: &Nodes, jobs: &mut [Job]) -> Result<(), Status> {
+        let mut drafts = self.draft(&nodes.chosen, jobs).await?;
         if drafts.is_empty() {
             return Ok(());
         }
-        let mut settle = |job: usize, verdict| {
-            let replies = jobs[job].put().map(|(_, fragment, _)| receipt(fragment, verdict));
-            jobs[job].finish(replies.unwrap_or_default());
-        };
-        match self.write(client, &drafts).await {
-            Ok(written) => {
-                let written = drafts.values().zip(written).filter(|&(_, written)| written);
-                written.flat_map(|(draft, _)| &draft.jobs).for_each(|&(job, _)| settle(job, Ok(())));
-            }
+        let before = self.watermark.get();
+        let first = match self.write(&nodes.chosen, &mut drafts).await {
+            // Even for a repeat, since its retention could not be renewed.
             Err(status) if status.message().contains("database space exceeded") => {
-                for &(job, present) in drafts.values().flat_map(|draft| &draft.jobs) {
-                    settle(job, if present { Ok(()) } else { Err(Rejection::DiskFull) });
+                for &job in drafts.values().flat_map(|draft| &draft.jobs) {
+                    let replies = jobs[job].put().map(|put| receipt(put.1, Err(Rejection::DiskFull)));
+                    jobs[job].finish(replies.unwrap_or_default());
+                }
+                return Ok(());
+            }
+            written => written?,
+        };
+        let ledgers = drafts.keys().map(|&sender| [Range::of(keys::ledger(sender))]);
+        let mut others = Opinions::ask(&nodes.others, ledgers.collect());
+        let mut left: Vec<_> = drafts.values().map(Some).collect();
+        while left.iter().any(Option::is_some) {
+            let second = others.next().await.ok_or(Status::data_loss("no other node has the write"))?;
+            let Some(since) = self.common_history(nodes, before, &first, &second).await? else { continue };
+            for (draft, [ledger]) in left.iter_mut().zip(&second.items) {
+                for &job in draft.take_if(|draft| draft.is_in(ledger)).iter().flat_map(|draft| &draft.jobs) {
+                    let replies = jobs[job].put().map(|put| receipt(put.1, Ok(())));
+                    finish(&mut jobs[job], since, replies.unwrap_or_default());
                 }
             }
-            Err(status) => return Err(status),
         }
         Ok(())
     }
@@ -142,8 +188,13 @@ impl Proxy {
     /// Reads the senders' accounts, answers the puts that the rules refuse, and drafts the others.
     async fn draft(&self, client: &Client, jobs: &mut [Job]) -> Result<BTreeMap<Leg, Draft>, Status> {
         let ranges = jobs.iter().filter_map(Job::put).map(|(sender, fragment, _)| {
-            let account =
-                Range { key: keys::ledger(sender), end: keys::end(sender), limit: 1, serializable: true };
+            let account = Range {
+                key: keys::ledger(sender),
+                end: keys::end(sender),
+                limit: 1,
+                serializable: true,
+                count_only: false,
+            };
             [
                 account,
                 Range {
@@ -153,7 +204,7 @@ impl Proxy {
                 },
             ]
         });
-        let found = read(client, ranges.collect()).await?;
+        let found = read(client.clone(), ranges.collect()).await?.items;
         let mut drafts = BTreeMap::new();
         for (place, (job, [account, stored])) in jobs.iter_mut().zip(found).enumerate() {
             let Some((sender, fragment, claim)) = job.put() else { continue };
@@ -164,32 +215,82 @@ impl Proxy {
                 job.finish(receipt(fragment, Err(why)));
             } else {
                 draft.fragments.insert(fragment.number, fragment.body.clone());
-                draft.jobs.push((place, stored.is_some()));
+                draft.token_s = draft.token_s.max(job.token_s());
+                draft.jobs.push(place);
             }
         }
         drafts.retain(|_, draft| !draft.jobs.is_empty());
         Ok(drafts)
     }
 
-    /// Writes the drafts, and returns for each whether it is now on a quorum of disks.
-    async fn write(&self, client: &Client, drafts: &BTreeMap<Leg, Draft>) -> Result<Vec<bool>, Status> {
-        let fragments = drafts.values().map(|draft| draft.fragments.len()).sum();
-        let (short, long) = tokio::try_join!(
-            self.fragment_leases.take(client, fragments),
-            self.ledger_leases.take(client, drafts.len())
-        )?;
+    /// Writes the drafts, and keeps those that this node says are now on a quorum of disks.
+    async fn write(&self, client: &Client, drafts: &mut BTreeMap<Leg, Draft>) -> Result<Reading<1>, Status> {
+        let mut counts = BTreeMap::<_, [usize; 2]>::new();
+        for draft in drafts.values() {
+            let [fragments, ledgers] = counts.entry(draft.token_s).or_default();
+            (*fragments, *ledgers) = (*fragments + draft.fragments.len(), *ledgers + 1);
+        }
+        let mut leases = BTreeMap::new();
+        for (token_s, count) in counts {
+            leases.insert(token_s, self.leases.take(client, token_s, count).await?);
+        }
         let steps =
-            drafts.iter().map(|(&sender, draft)| Operation::Txn(draft.txn(sender, short.id, long.id)));
+            drafts.iter().map(|(&sender, draft)| Operation::Txn(draft.txn(sender, leases[&draft.token_s])));
         // etcd checks its quota only for a transaction with a put at its top level, and ours are all nested.
-        let quota_check = Put { key: keys::QUOTA_CHECK.into(), value: Vec::new(), lease: short.id };
-        let answer = client.transact(Txn::new(None, steps.chain([Operation::Put(quota_check)]))).await?;
-        let fresh = short.is_fresh() && long.is_fresh();
-        Ok(answer
-            .outcomes
-            .into_iter()
-            .take(drafts.len())
-            .map(|step| fresh && step.txn.is_some_and(|txn| txn.succeeded))
-            .collect())
+        let quota_check = Operation::Put(Put { key: keys::QUOTA_CHECK.into(), ..Put::default() });
+        let answer = client.transact(Txn::new(None, steps.chain([quota_check, read_history(false)]))).await?;
+        let fresh = leases.values().flatten().all(|lease| lease.is_fresh());
+        let mut written =
+            answer.outcomes.iter().map(|step| step.txn.as_ref().is_some_and(|txn| txn.succeeded));
+        drafts.retain(|_, _| written.next() == Some(true) && fresh);
+        Ok(answer.into())
+    }
+
+    /// Answers fetches with one linearizable read, so that each ledger is consistent with its fragments. Another node
+    /// must have the same ledgers, and agree on whether the first fragment is there.
+    ///
+    /// A ledger and its fragments disagree if a fragment has expired, but also if a key is corrupt. So that is an error,
+    /// unless this read is already the `second_opinion`.
+    async fn fetch(&self, nodes: &Nodes, jobs: &mut [Job], second_opinion: bool) -> Result<(), Status> {
+        let count = jobs.len().min(FETCHES_AT_ONCE);
+        let jobs = &mut jobs[..count];
+        let all_wanted: Vec<_> = jobs.iter().map(wanted).collect();
+        let ranges = |fragments: fn(Leg, u64) -> Range| -> Vec<_> {
+            let ledger = |leg| Range::of(keys::ledger(leg));
+            let three = |&(sender, from): &(Leg, u64)| {
+                [ledger(sender), ledger(sender.other()), fragments(sender, from)]
+            };
+            all_wanted.iter().map(three).collect()
+        };
+        let only_first = |sender, from| Range { count_only: true, ..Range::of(keys::fragment(sender, from)) };
+        let many = |sender, from| Range {
+            end: keys::end(sender),
+            limit: FETCH_LIMIT as i64,
+            ..Range::of(keys::fragment(sender, from))
+        };
+        let (before, mut others) = (self.watermark.get(), Opinions::ask(&nodes.others, ranges(only_first)));
+        let first = read(nodes.chosen.clone(), ranges(many)).await?;
+        let mut left: Vec<_> = first.items.iter().map(Some).collect();
+        let mut outcome = Ok(());
+        while left.iter().any(Option::is_some) {
+            let second =
+                others.next().await.ok_or(Status::data_loss("no other node has the same ledgers"))?;
+            let Some(since) = self.common_history(nodes, before, &first, &second).await? else { continue };
+            for ((job, ours), theirs) in jobs.iter_mut().zip(&mut left).zip(&second.items) {
+                if let Some(found) = ours.take_if(|ours| agree(wanted(job).1, ours, theirs)) {
+                    let replies = answer(job, found, second_opinion);
+                    outcome = replies.map(|replies| finish(job, since, replies)).and(outcome);
+                }
+            }
+        }
+        outcome
+    }
+}
+
+/// Answers `job` from a cell that has lost nothing `since` that time. If the cell can't say yet, a caller gets no answer.
+fn finish(job: &mut Job, since: Option<u64>, replies: Vec<Reply>) {
+    if since.is_some() || job.validity.is_none() {
+        job.finish(job.assurance(Assurance::Replicated, since.unwrap_or(0)).qualify(replies));
     }
 }
 
@@ -201,11 +302,19 @@ impl Draft {
             account: Account { ledger, waiting },
             revision,
             fragments: BTreeMap::new(),
+            token_s: 0,
             jobs: Vec::new(),
         })
     }
 
-    fn txn(&self, sender: Leg, fragment_lease: i64, ledger_lease: i64) -> Txn {
+    /// Whether a node that has this `ledger` has applied the draft.
+    fn is_in(&self, ledger: &Ranged) -> bool {
+        let is_new = |entry: &&KeyValue| entry.mod_revision != self.revision;
+        ledger.found.first().filter(is_new).is_some_and(|entry| entry.value == self.account.ledger.encode())
+    }
+
+    fn txn(&self, sender: Leg, leases: [Lease; 2]) -> Txn {
+        let [fragment_lease, ledger_lease] = leases.map(|lease| lease.id);
         let ledger =
             Put { key: keys::ledger(sender), value: self.account.ledger.encode(), lease: ledger_lease };
         let fragments = self.fragments.iter().map(|(&number, body)| Put {
@@ -218,45 +327,36 @@ impl Draft {
     }
 }
 
-/// Answers fetches with one linearizable read, so that each ledger is consistent with its fragments.
-///
-/// A fragment whose key is corrupt looks as if it had expired. So a mismatch is an error, unless this read is already
-/// the `second_opinion`.
-async fn fetch(client: &Client, jobs: &mut [Job], second_opinion: bool) -> Result<(), Status> {
-    let wanted = |job: &Job| match job.request {
+/// Whose fragments a fetch wants, and from which number.
+fn wanted(job: &Job) -> (Leg, u64) {
+    match job.request {
         Request::Fetch { from, .. } => (job.asker.other(), from),
         Request::Put(..) => unreachable!("puts and fetches are batched apart"),
-    };
-    let ranges = jobs.iter().take(FETCHES_AT_ONCE).map(wanted).map(|(sender, from)| {
-        let (key, end, limit) = (keys::fragment(sender, from), keys::end(sender), FETCH_LIMIT as i64);
-        let [account, own] =
-            [sender, sender.other()].map(|leg| Range { key: keys::ledger(leg), ..Range::default() });
-        [account, own, Range { key, end, limit, serializable: false }]
-    });
-    let found = read(client, ranges.collect()).await?;
-    let answer = |job: &Job, [account, own, fragments]: [Ranged; 3]| {
-        let (sender, from) = wanted(job);
-        let fragment =
-            |entry: KeyValue| MessageFragment { number: keys::number(&entry.key), body: entry.value };
-        let fragments: Vec<_> = fragments.found.into_iter().map(fragment).collect();
-        let (account, own) = (ledger(sender, &account)?.0, ledger(job.asker, &own)?.0);
-        if !account.agrees_with(from, &fragments) && !second_opinion {
-            return Err(Status::data_loss("a ledger and its fragments disagree"));
-        }
-        Ok(account.answer(from, fragments, &own))
-    };
-    let mut outcome = Ok(());
-    for (job, found) in jobs.iter_mut().zip(found) {
-        outcome = answer(job, found).map(|replies| job.finish(replies)).and(outcome);
     }
-    outcome
 }
 
-/// Reads a few ranges for each job, all at one revision.
-async fn read<const N: usize>(client: &Client, ranges: Vec<[Range; N]>) -> Result<Vec<[Ranged; N]>, Status> {
-    let answer = client.transact(Txn::new(None, ranges.into_iter().flatten().map(Operation::Range))).await?;
-    let mut found = answer.outcomes.into_iter().map_while(|outcome| outcome.range);
-    Ok(std::iter::from_fn(|| found.by_ref().take(N).collect::<Vec<_>>().try_into().ok()).collect())
+/// Whether two nodes have the same ledgers, and both or neither have the fragment `from`.
+fn agree(from: u64, [ours @ .., fragments]: &[Ranged; 3], [theirs @ .., first]: &[Ranged; 3]) -> bool {
+    let values =
+        |ledgers: &[Ranged; 2]| ledgers.clone().map(|mut range| range.found.pop().map(|entry| entry.value));
+    let has_first = fragments.found.first().is_some_and(|entry| keys::number(&entry.key) == from);
+    values(ours) == values(theirs) && has_first == (first.count > 0)
+}
+
+fn answer(
+    job: &Job,
+    [account, own, fragments]: &[Ranged; 3],
+    second_opinion: bool,
+) -> Result<Vec<Reply>, Status> {
+    let (sender, from) = wanted(job);
+    let fragment =
+        |entry: &KeyValue| MessageFragment { number: keys::number(&entry.key), body: entry.value.clone() };
+    let fragments: Vec<_> = fragments.found.iter().map(fragment).collect();
+    let (account, own) = (ledger(sender, account)?.0, ledger(sender.other(), own)?.0);
+    if !account.agrees_with(from, &fragments) && !second_opinion {
+        return Err(Status::data_loss("a ledger and its fragments disagree"));
+    }
+    Ok(account.answer(from, fragments, &own))
 }
 
 /// The sender's ledger and its revision, from a range that starts at its key.

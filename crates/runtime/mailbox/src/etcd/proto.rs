@@ -37,6 +37,15 @@ pub struct Range {
     /// The node may answer from its own copy, which can be behind.
     #[prost(bool, tag = "7")]
     pub serializable: bool,
+    #[prost(bool, tag = "9")]
+    pub count_only: bool,
+}
+
+impl Range {
+    /// A linearizable read of one key.
+    pub fn of(key: impl Into<Vec<u8>>) -> Self {
+        Self { key: key.into(), ..Self::default() }
+    }
 }
 
 #[derive(Clone, Message)]
@@ -110,6 +119,8 @@ pub enum Operation {
 
 #[derive(Clone, Message)]
 pub struct Transacted {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
     #[prost(bool, tag = "2")]
     pub succeeded: bool,
     #[prost(message, repeated, tag = "3")]
@@ -131,6 +142,23 @@ pub struct Compact {
     /// Answer only when the work is done.
     #[prost(bool, tag = "2")]
     pub physical: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct HashRequest {
+    /// 0 for the latest.
+    #[prost(int64, tag = "1")]
+    pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct Hashed {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    #[prost(uint32, tag = "2")]
+    pub hash: u32,
+    #[prost(int64, tag = "3")]
+    pub compacted: i64,
 }
 
 #[derive(Clone, Message)]

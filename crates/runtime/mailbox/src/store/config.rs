@@ -27,8 +27,8 @@ pub struct Config {
     /// The size at which the cell refuses fragments. The disk needs twice this, and 1 GiB for the log.
     #[serde(default = "default_quota_mib")]
     pub quota_mib: u64,
-    /// A file on another disk, written once the cell has served. While any of the three has one, three empty disks are
-    /// treated as data loss and not as a new cell.
+    /// A file on another disk, which says how far the cell has come. It tells old disks from current ones. While any of
+    /// the three has one, three empty disks are treated as data loss and not as a new cell.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub witness: Option<PathBuf>,
     /// Where this node listens.

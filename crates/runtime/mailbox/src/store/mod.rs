@@ -14,6 +14,7 @@ mod config;
 mod connection;
 mod copy;
 mod gate;
+mod history;
 mod janitor;
 mod local;
 mod node;
@@ -21,6 +22,7 @@ mod plan;
 mod port;
 mod rejoin;
 mod report;
+mod scrub;
 mod version;
 mod wal;
 

@@ -150,6 +150,10 @@ fn flags(config: &Config, place: usize, start: Start) -> Vec<String> {
     // This check holds up every rejoin for 5 s or more. The gate makes a stricter one: a committed write.
     set("strict-reconfig-check", &false);
     set("quota-backend-bytes", &config.quota_bytes());
+    if config.loss_mark().exists() {
+        // Every request of a proxy for a caller has more operations than this.
+        set("max-txn-ops", &1);
+    }
     set("logger", &"zap");
     set("log-level", &"error");
     if let Some(tls) = &config.tls {

@@ -26,6 +26,8 @@ pub struct Plan {
     /// The guest's index.
     pub guest: usize,
     pub guest_start: Start,
+    /// Whether the host's disk is the only one left, and may lack what the other two had acknowledged.
+    pub is_alone: bool,
 }
 
 /// The plan for these three disks, after `failures` failed attempts. The host depends on the disks alone, so all three
@@ -33,7 +35,7 @@ pub struct Plan {
 pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Result<Plan, &'static str> {
     if !logs.iter().flatten().any(|log| may_hold_fragments(log)) {
         let start = Start::Found(rand::random());
-        return Ok(Plan { host: 0, host_start: start, guest: 1, guest_start: start });
+        return Ok(Plan { host: 0, host_start: start, guest: 1, guest_start: start, is_alone: false });
     }
     let logs = of_one_history(logs)?;
     let host = highest(logs)?;
@@ -57,10 +59,12 @@ pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Res
     } else {
         Start::Blank { without: None }
     };
-    Ok(Plan { host, host_start: Start::Resume, guest, guest_start })
+    // While a cell has two voters, each has every acknowledged write.
+    let is_alone = logs.iter().flatten().count() == 1 && voters.len() > 2;
+    Ok(Plan { host, host_start: Start::Resume, guest, guest_start, is_alone })
 }
 
-fn may_hold_fragments(log: &Log) -> bool {
+pub fn may_hold_fragments(log: &Log) -> bool {
     log.index > LAST_INDEX_WITHOUT_FRAGMENTS
 }
 

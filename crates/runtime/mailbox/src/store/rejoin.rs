@@ -79,6 +79,6 @@ impl Learner {
     }
 }
 
-async fn step<T>(request: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
+pub async fn step<T>(request: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
     timeout(SLOWEST_STEP, request).await.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer")))
 }

@@ -20,6 +20,18 @@ pub struct Report {
     /// Whether it has left the gate, and is fetching what it needs before it can take part in an election.
     #[serde(default)]
     pub copying: bool,
+    /// The history that its disk is of.
+    #[serde(default)]
+    pub history: u64,
+    /// Whether it knows of a loss that the cell may not have recorded.
+    #[serde(default)]
+    pub is_loss_untold: bool,
+    /// The history and the commit index in its witness file.
+    #[serde(default)]
+    pub witnessed: (u64, u64),
+    /// Its wall clock while it waits, in seconds since 1970.
+    #[serde(default)]
+    pub clock: u64,
     pub phase: Phase,
     pub store_status: StoreStatus,
 }
@@ -39,6 +51,12 @@ pub struct Invitation {
     /// The guest's visit. The invitation is not valid for a later visit, when the disk may have changed.
     pub visit: u64,
     pub start: Start,
+    /// The history that the two start in.
+    #[serde(default)]
+    pub history: u64,
+    /// Whether that begins with a loss.
+    #[serde(default)]
+    pub is_loss: bool,
 }
 
 /// The status of a store node.
@@ -75,12 +93,10 @@ impl Report {
         matches!(self.phase, Phase::Inside { invitation: Some(Invitation { start: Start::Found(_), .. }) })
     }
 
-    /// How it invites `visit` to start, if it does.
-    pub fn invites(&self, visit: u64) -> Option<Start> {
+    /// Its invitation to `visit`, if there is one.
+    pub fn invites(&self, visit: u64) -> Option<Invitation> {
         match self.phase {
-            Phase::Inside { invitation: Some(invitation) } if invitation.visit == visit => {
-                Some(invitation.start)
-            }
+            Phase::Inside { invitation: Some(invitation) } if invitation.visit == visit => Some(invitation),
             _ => None,
         }
     }

@@ -94,8 +94,7 @@ impl Deployment<'_> {
 
     fn proxy(&self, cell: CellId, site: SiteId, recipe: &Recipe) -> Proxy {
         let store = match self.options.store {
-            // Beside the relay's disk, not on it: a relay's faults are not the store's.
-            Store::Redb => mailbox::Config::redb(recipe.folder.join(format!("cell-{}.redb", cell.0))),
+            Store::Redb => mailbox::Config::redb(recipe.disk().join(format!("cell-{}.redb", cell.0))),
             Store::Etcd => {
                 let mut nodes: Vec<_> = self.fleet.cells[usize::from(cell.0)].iter().enumerate().collect();
                 nodes.sort_by_key(|&(_, &at)| self.scenario.world.link(site, at).delay);

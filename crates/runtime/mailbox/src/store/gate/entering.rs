@@ -16,13 +16,14 @@ const SMALL_GAP: usize = 64 << 10;
 
 impl StartupGate {
     /// Prepares to join as a learner. The other two nodes must have just committed a write without this one.
-    pub(super) async fn enter_as_learner(&self) -> io::Result<Entry> {
+    pub(super) async fn enter_as_learner(&self, history: u64) -> io::Result<Entry> {
         _ = fs::write(self.config.rejoining_mark(), "");
         self.announce(Phase::Inside { invitation: None });
         self.while_inside(&self.others, async {
             let lenders = self.nearest_first().await;
             // Copy before the member is added, since the leader's first message starts from that point in the log.
             let has_log = self.catch_up_or_start_over(&lenders).await?;
+            self.set_history(history, false)?;
             sleep_until(self.membership_after).await;
             let others = lenders.map(|other| &self.clients[other]);
             let learner = rejoin::enrol(others, &self.own_url()).await.map_err(io::Error::other)?;

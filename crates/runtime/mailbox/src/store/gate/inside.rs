@@ -9,11 +9,12 @@ use tracing::{info, warn};
 use super::patience::Patience;
 use super::{Entry, GLANCE, LOOK, StartupGate};
 use crate::Error;
+use crate::etcd::history;
 use crate::etcd::proto::NodeStatus;
-use crate::store::backlog;
 use crate::store::node::Start;
 use crate::store::report::{Report, StoreStatus};
 use crate::store::wal::Wal;
+use crate::store::{backlog, rejoin, scrub};
 
 /// Most restarts of a stuck etcd. Each gains at least a megabyte, so a node that needs more can't keep up anyway.
 const MOST_FRESH_STARTS: u32 = 30;
@@ -34,13 +35,28 @@ impl StartupGate {
         if matches!(start, Start::Blank { .. }) {
             catching_up.spawn(self.gets_stuck());
         }
+        let others = self.others.map(|other| self.clients[other].clone());
+        let scrubbing = scrub::differs(self.clients[self.place].clone(), others, self.config.election());
+        let mut scrubbing = JoinSet::from_iter([scrubbing]);
         let mut patience = Patience::new(self.config.election(), self.failures);
         self.failures += 1;
         self.failures_as_host += u32::from(matches!(entry, Entry::Host { .. }));
+        // The node does not count as serving until the cell has a record of its history.
+        let mut has_history = false;
         loop {
             self.report.send_modify(|report| report.copying = self.is_fetching_membership(entry));
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
+            if !has_history && status.as_ref().is_some_and(NodeStatus::is_serving) {
+                let history = self.report.borrow().history;
+                has_history = rejoin::step(history::begin(&self.clients[self.place], history)).await.is_ok();
+            }
+            if has_history && self.report.borrow().is_loss_untold {
+                self.let_proxies_in().await?;
+                patience = Patience::new(self.config.election(), self.failures);
+                continue;
+            }
+            let status = status.filter(|_| has_history);
             self.note(status.as_ref())?;
             // It is not enough to know a leader: a learner holds no elections, so it never forgets a dead one.
             let is_serving = status.is_some_and(|status| status.is_serving());
@@ -49,6 +65,11 @@ impl StartupGate {
                 (self.failures, self.failures_as_host) = (0, 0);
             } else if self.is_needed_at_gate(entry, &mut patience).await {
                 warn!("the cell can't commit, so all three stores come to the gate");
+                return Ok(());
+            }
+            if is_serving && scrubbing.try_join_next().is_some() {
+                warn!("this store's database differs from the other two, so it is replaced");
+                self.doubts_disk = true;
                 return Ok(());
             }
             if !self.etcd.is_running() {
@@ -67,6 +88,14 @@ impl StartupGate {
             }
             sleep(if is_serving { GLANCE } else { LOOK }).await;
         }
+    }
+
+    /// Starts etcd again without the limit that kept proxies out, now that the cell has recorded its loss.
+    async fn let_proxies_in(&mut self) -> Result<(), Error> {
+        self.etcd.kill().await;
+        let history = self.report.borrow().history;
+        self.set_history(history, false).map_err(Error::file(&self.config.data_dir))?;
+        self.etcd.start(&self.config, self.place, Start::Resume)
     }
 
     /// Whether this is a guest whose etcd has yet to learn its membership and open its log. Its host must wait for that:
@@ -146,9 +175,13 @@ impl StartupGate {
             info!(leader = store_status.leader, "serving");
             _ = fs::remove_file(self.config.rejoining_mark());
             self.report.send_modify(|report| report.rejoining = false);
-            if let Some(file) = self.config.witness.as_ref().filter(|file| !file.exists()) {
-                fs::write(file, &self.config.cell).map_err(Error::file(file))?;
-            }
+        }
+        if let Some((status, file)) =
+            status.filter(|_| store_status.serving).zip(self.config.witness.as_ref())
+            && let Err(error) = self.config.bear_witness(self.report.borrow().history, status.committed)
+            && !file.exists()
+        {
+            return Err(Error::File(file.clone(), error));
         }
         self.report.send_modify(|report| report.store_status = store_status);
         Ok(())

@@ -102,6 +102,11 @@ impl Wal {
         Ok(Some(wal).filter(|wal| wal.log.index > 0))
     }
 
+    /// The index up to which it knows the log to be committed.
+    pub fn committed(&self) -> u64 {
+        self.state.commit
+    }
+
     /// The latest entry that is committed, and that no other cell's log could hold by chance.
     pub fn landmark(&self) -> Option<Landmark> {
         let is_telling =

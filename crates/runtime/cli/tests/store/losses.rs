@@ -1,0 +1,232 @@
+//! A cell that has lost mail says so, one that has not goes on acknowledging, and one damaged database decides nothing.
+
+use wire::mail::{Assurance, Validity};
+
+use super::*;
+
+fn quick(config: Config) -> Config {
+    Config { election_ms: 200, ..config }
+}
+
+fn witnessed(config: Config) -> Config {
+    Config { witness: Some(config.data_dir.with_extension("served")), ..quick(config) }
+}
+
+/// The token of a call that is placed now.
+fn token() -> Validity {
+    Validity { since: std::time::UNIX_EPOCH.elapsed().unwrap().as_secs(), lasts_s: 3_600 }
+}
+
+/// Asks until there is an answer.
+fn ask(proxy: &Mailbox, asker: Leg, token: Validity, request: Request) -> Vec<Reply> {
+    let began = Instant::now();
+    loop {
+        let (sender, answer) = mpsc::channel();
+        proxy.ask(asker, Some(token), request.clone(), move |replies| _ = sender.send(replies));
+        match answer.recv().unwrap() {
+            replies if replies.is_empty() => assert!(began.elapsed() < AGES, "the cell never answered"),
+            replies => return replies,
+        }
+    }
+}
+
+/// Places `call`, and has its first fragment acknowledged.
+fn ring(proxy: &Mailbox, call: u64) -> Validity {
+    let token = token();
+    assert_eq!(
+        ask(proxy, sender(call), token, Request::put(fragment(call, 1))),
+        [fragment(call, 1).stored()]
+    );
+    token
+}
+
+/// Whether the receiver of `call` gets its first fragment, and what it is told of the rest.
+fn collect(proxy: &Mailbox, call: u64, token: Validity) -> (bool, Assurance) {
+    let replies = ask(proxy, sender(call).other(), token, Request::fetch(1));
+    let Some(&Reply::Fetched { found, assurance, .. }) = replies.last() else { panic!("{replies:?}") };
+    (found, assurance)
+}
+
+/// The fragment of call 1 is gone. Its parties are told, and new calls are acknowledged.
+fn assert_loss_is_told(proxy: &Mailbox, lost: Validity) {
+    assert_eq!(collect(proxy, 1, lost), (false, Assurance::Unknown), "a store that has lost mail says so");
+    assert_eq!(ask(proxy, sender(1), lost, Request::put(fragment(1, 2))), [fragment(1, 2).carried()]);
+    wait_until("new calls to be known", || collect(proxy, 2, token()).1 == Assurance::Replicated);
+    let new = ring(proxy, 2);
+    assert_eq!(collect(proxy, 2, new), (true, Assurance::Replicated));
+}
+
+/// Backs up all three disks, and then rings call 1 through the proxy that it returns.
+fn back_up_and_ring(rig: &Rig) -> (Mailbox, Validity) {
+    let proxy = rig.proxy(0, 3);
+    ring(&proxy, 0);
+    (0..3).for_each(|place| rig.back_up(place));
+    let token = ring(&proxy, 1);
+    (proxy, token)
+}
+
+#[test]
+fn a_crash_of_all_three_with_one_bad_disk_is_no_loss() {
+    let mut rig = Rig::serving(witnessed);
+    let (proxy, token) = back_up_and_ring(&rig);
+    for disk in [Disk::Kept, Disk::Old, Disk::Empty] {
+        rig.restart_all([disk, Disk::Kept, Disk::Kept]);
+        assert_eq!(collect(&proxy, 1, token), (true, Assurance::Replicated), "{disk:?}");
+    }
+}
+
+#[test]
+fn a_cell_that_is_founded_anew_knows_nothing_of_earlier_calls() {
+    let mut rig = Rig::serving(quick);
+    let lost = ring(&rig.proxy(0, 3), 1);
+    wait_until("the next second", || token().since > lost.since);
+    rig.restart_all([Disk::Empty; 3]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+#[test]
+fn two_empty_disks_beside_one_that_lagged_are_a_loss() {
+    let mut rig = Rig::serving(quick);
+    ring(&rig.proxy(2, 3), 0);
+    rig.crash(2, Disk::Kept);
+    let lost = ring(&rig.proxy(0, 3), 1);
+    (0..2).for_each(|place| rig.crash(place, Disk::Empty));
+    // This proxy asks from the first moment, before the cell can have recorded anything.
+    let proxy = rig.proxy(0, 3);
+    (0..3).for_each(|place| rig.start(place));
+    assert_loss_is_told(&proxy, lost);
+}
+
+#[test]
+fn a_witness_shows_that_three_disks_were_restored() {
+    let mut rig = Rig::serving(witnessed);
+    let (proxy, lost) = back_up_and_ring(&rig);
+    // Each report follows a look at etcd, so after the second change the witness is later than the fragment.
+    let witness = || std::fs::read(rig.cell.config(0).witness.as_ref().unwrap()).unwrap();
+    for call in [10, 11] {
+        let before = witness();
+        ring(&proxy, call);
+        wait_until("the witness to be written", || witness() != before);
+    }
+    drop(proxy);
+    rig.restart_all([Disk::Old; 3]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+#[test]
+fn a_proxy_remembers_that_a_restored_cell_had_come_further_and_tells_the_others() {
+    let mut rig = Rig::serving(quick);
+    let (proxy, lost) = back_up_and_ring(&rig);
+    rig.restart_all([Disk::Old; 3]);
+    assert_loss_is_told(&proxy, lost);
+    assert_eq!(collect(&rig.proxy(1, 3), 1, lost), (false, Assurance::Unknown));
+}
+
+/// Every trace of the later state is gone, so this looks just like a power cut.
+#[test]
+#[should_panic(expected = "a store that has lost mail says so")]
+fn known_issue_a_restore_that_no_witness_and_no_proxy_outlives_is_not_noticed() {
+    let mut rig = Rig::serving(quick);
+    let (_, lost) = back_up_and_ring(&rig);
+    rig.restart_all([Disk::Old; 3]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+/// The cell is restored, and acknowledges. Before its third node has joined, a disk of the history that it left turns up.
+#[test]
+fn a_disk_of_the_abandoned_history_does_not_win_even_before_the_third_node_serves() {
+    let etcd = PathBuf::from(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/rigged-etcd"));
+    let mut rig = Rig::serving(|config| Config { etcd: etcd.clone(), ..quick(config) });
+    ring(&rig.proxy(0, 3), 0);
+    rig.back_up(0);
+    for _ in 0..3 {
+        rig.restart_all([Disk::Kept; 3]);
+    }
+    rig.back_up(1);
+    (0..3).for_each(|place| rig.crash(place, if place == 0 { Disk::Old } else { Disk::Empty }));
+    std::fs::create_dir(&rig.cell.config(2).data_dir).unwrap();
+    let freeze = rig.cell.config(2).data_dir.with_extension("freeze");
+    std::fs::write(&freeze, "").unwrap();
+    (0..3).for_each(|place| rig.start(place));
+    wait_until("the third gate to be frozen before it has a vote", || !freeze.exists());
+    let fragments = [(1, 1)].into();
+    store(&rig.proxy(0, 2), &fragments);
+    rig.restart_all([Disk::Kept, Disk::Old, Disk::Empty]);
+    assert_eq!(count_lost(&rig.proxy(0, 3), &fragments), 0);
+}
+
+/// Crashes the store at `place` once its database has committed all that was stored before, and gives that file.
+fn crash_with_database(rig: &mut Rig, place: usize) -> PathBuf {
+    let database = rig.cell.config(place).data_dir.join("member/snap/db");
+    // Pages are written before their transaction commits. A later one's pages show that the earlier one has.
+    for call in [98, 99] {
+        store(&rig.proxy(place, 3), &[(call, 1)].into());
+        let (body, bytes) = (fragment(call, 1).body, || std::fs::read(&database).unwrap());
+        wait_until("etcd to commit", || bytes().windows(32).any(|bytes| *bytes == body[..32]));
+    }
+    rig.crash(place, Disk::Kept);
+    database
+}
+
+const ROTTEN: u64 = 0x0123_4567_89ab_cdef;
+
+/// Stores a fragment, flips a bit in the key of its ledger on the first disk, and starts that store again.
+fn flip_a_ledgers_key(rig: &mut Rig) {
+    store(&rig.proxy(0, 3), &[(ROTTEN, 1)].into());
+    let database = crash_with_database(rig, 0);
+    // The key's field number and length come first, and a fragment's key is longer.
+    let key = [&b"\n\nm"[..], &ROTTEN.to_be_bytes()].concat();
+    let mut bytes = std::fs::read(&database).unwrap();
+    let places: Vec<_> = (key.len()..bytes.len()).filter(|&end| bytes[..end].ends_with(&key)).collect();
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|end| bytes[end - 1] ^= 1);
+    std::fs::write(&database, bytes).unwrap();
+    rig.start(0);
+    rig.settle();
+}
+
+#[test]
+fn a_node_that_has_lost_a_ledger_decides_neither_a_fence_nor_a_put() {
+    let mut rig = Rig::serving(quick);
+    flip_a_ledgers_key(&mut rig);
+    let proxy = rig.proxy(0, 3);
+    // The proxy turns to its nearest node as soon as it has heard from it.
+    for _ in 0..20 {
+        let fence = ask(&proxy, sender(ROTTEN).other(), token(), Request::fetch(1 << 62));
+        assert!(matches!(fence[..], [Reply::Fetched { highest: 1, .. }]), "{fence:?}");
+    }
+    store(&proxy, &[(ROTTEN, 2)].into());
+    rig.crash(0, Disk::Kept);
+    assert_eq!(count_lost(&proxy, &[(ROTTEN, 1), (ROTTEN, 2)].into()), 0);
+}
+
+#[test]
+fn a_database_that_differs_from_the_other_two_is_replaced() {
+    let mut rig = Rig::serving(quick);
+    flip_a_ledgers_key(&mut rig);
+    // This proxy knows only the damaged node, and so takes its word.
+    let proxy = rig.proxy(0, 1);
+    let fence = || ask(&proxy, sender(ROTTEN).other(), token(), Request::fetch(1 << 62));
+    wait_until("the ledger to be back", || matches!(fence()[..], [Reply::Fetched { highest: 1, .. }]));
+    let log = |place| std::fs::read_to_string(rig.cell.config(place).data_dir.with_extension("log")).unwrap();
+    assert_eq!([0, 1, 2].map(|place| log(place).contains("differs")), [true, false, false]);
+}
+
+#[test]
+fn a_garbled_database_under_the_highest_log_does_not_keep_the_cell_down() {
+    let (mut rig, fragments) = (Rig::serving(quick), [(1, 1)].into());
+    store(&rig.proxy(0, 3), &fragments);
+    // The others go first, so that no log is higher than the first one's.
+    rig.crash(2, Disk::Kept);
+    store(&rig.proxy(0, 1), &[(2, 1)].into());
+    rig.crash(1, Disk::Kept);
+    rig.crash(0, Disk::Kept);
+    std::fs::write(rig.cell.config(0).data_dir.join("member/snap/db"), [7; 65_536]).unwrap();
+    let before = token();
+    (0..3).for_each(|place| rig.start(place));
+    rig.settle();
+    assert_eq!(
+        [1, 2].map(|call| collect(&rig.proxy(0, 3), call, before)),
+        [(true, Assurance::Replicated); 2]
+    );
+}

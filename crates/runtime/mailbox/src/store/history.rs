@@ -1,0 +1,69 @@
+//! What a store keeps beside etcd's data, to tell whether its cell has lost mail. See [`crate::etcd::history`].
+//!
+//! A history is named by the time at which it began. A cell begins one when it is founded, and when it starts from
+//! disks that may lack acknowledged writes. A disk of an earlier history then counts as empty, however high its log.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use super::Config;
+
+impl Config {
+    /// The history that the disk is of, or 0 if it does not say.
+    pub(super) fn history(&self) -> u64 {
+        read(&self.data_dir.join("history")).map_or(0, |(history, _)| history)
+    }
+
+    /// Notes on the disk that its log is of this history, and whether the cell has yet to be told of a loss.
+    pub(super) fn set_history(&self, history: u64, is_loss_untold: bool) -> io::Result<()> {
+        let mark = self.loss_mark();
+        if (self.history(), mark.exists()) == (history, is_loss_untold) {
+            return Ok(());
+        }
+        let sync_folder = || File::open(&self.data_dir)?.sync_all();
+        if is_loss_untold {
+            File::create(&mark).and_then(|_| sync_folder())?;
+        }
+        let draft = self.data_dir.join("history.new");
+        let mut file = File::create(&draft)?;
+        file.write_all(line(history, 0).as_bytes()).and_then(|()| file.sync_all())?;
+        fs::rename(draft, self.data_dir.join("history")).and_then(|()| sync_folder())?;
+        if !is_loss_untold && mark.exists() {
+            fs::remove_file(mark).and_then(|()| sync_folder())?;
+        }
+        Ok(())
+    }
+
+    /// A file that exists from when a loss is found until the cell has recorded it. Proxies are kept out meanwhile.
+    pub(super) fn loss_mark(&self) -> PathBuf {
+        self.data_dir.join("lost")
+    }
+
+    /// The history and the commit index in the witness file: the cell has come at least so far.
+    pub(super) fn witnessed(&self) -> (u64, u64) {
+        self.witness.as_deref().and_then(read).unwrap_or_default()
+    }
+
+    /// Updates the witness file in place. It is not synced, since an earlier value is true as well.
+    pub(super) fn bear_witness(&self, history: u64, committed: u64) -> io::Result<()> {
+        let Some(path) = self.witness.as_ref().filter(|_| self.witnessed() != (history, committed)) else {
+            return Ok(());
+        };
+        let (file, line) =
+            (File::options().write(true).create(true).truncate(false).open(path)?, line(history, committed));
+        file.write_all_at(line.as_bytes(), 0).and_then(|()| file.set_len(line.len() as u64))
+    }
+}
+
+fn line(history: u64, index: u64) -> String {
+    let numbers = format!("{history:020} {index:020}");
+    format!("{numbers} {:08x}\n", crc32c::crc32c(numbers.as_bytes()))
+}
+
+fn read(path: &Path) -> Option<(u64, u64)> {
+    let text = fs::read_to_string(path).ok()?;
+    let mut numbers = text.split(' ').map(|word| word.parse().ok());
+    Some((numbers.next()??, numbers.next()??)).filter(|&(history, index)| line(history, index) == text)
+}
