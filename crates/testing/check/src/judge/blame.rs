@@ -9,7 +9,7 @@ use wire::{SiteId, Span, VideoRate};
 use super::Setting;
 use super::call::Examination;
 use super::faults::{AFTERMATH, Strike};
-use super::stream::{AUDIBLE_GAP, Findings, SLOW, Terms};
+use super::stream::{AUDIBLE_GAP, Findings, SLOW};
 use super::time::{Period, Periods, RECOVERY, SECOND, Time, time};
 use crate::Target;
 
@@ -44,8 +44,7 @@ pub fn spoiled_by_relays(call: &Examination, setting: &Setting) -> bool {
     // A call on a long way round needs a moment to come back from it. That excuses its delay, and nothing else.
     let returning = long_path.iter().map(|period| period.widened(0, AFTERMATH));
     let left_out_of_delay = left_out.iter().chain(returning).collect();
-    let terms =
-        [&left_out, &left_out_of_delay].map(|it| Terms::new(call.terms.lifetime, call.terms.best, it));
+    let terms = [&left_out, &left_out_of_delay].map(|it| call.terms.leaving_out(it));
     let allowance = Allowance::of(call, setting);
     call.flows.iter().any(|flow| {
         let [findings, of_delay] =

@@ -44,8 +44,9 @@ impl<'a> Examination<'a> {
             .lifetime
             .map_or(Period::default(), |lifetime| Period { start: lifetime.start.max(followed), ..lifetime });
         let left_out = offline.iter().chain(no_path.iter()).collect();
-        let terms =
+        let mut terms =
             Terms::new(lifetime, setting.paths.best(story.call.homes) + last_miles.extra_delay, &left_out);
+        terms.first_detour = setting.paths.detour_at(story.call.homes, lifetime.start);
         let packets = PARTIES.map(|party| head.dossier.packets(party));
         let group = &setting.scenario.groups[story.call.group];
         let asks_by_sending = group.client == scenario::Client::Webrtc && group.video_from.is_some();
@@ -93,7 +94,7 @@ impl<'a> Examination<'a> {
     /// An overfilled queue on the call's way, if the call is unusable but would not be without the time
     /// in which such queues were overfilled.
     pub fn spoiled_by_overfilling(&self) -> Option<Place> {
-        if self.is_usable(None) || self.terms.best >= SLOW {
+        if self.is_usable(None) || self.terms.best >= SLOW || self.lost_only_on_last_miles() {
             return None;
         }
         let suspects = self.setting.overfilled.iter().filter(|(place, periods)| {
@@ -104,8 +105,20 @@ impl<'a> Examination<'a> {
         let overfilled = suspects.iter().flat_map(|(_, periods)| periods.iter());
         let overfilled = overfilled.map(|period| period.widened(0, time(scenario::QUEUE)));
         let left_out = overfilled.chain(self.offline.iter()).chain(self.no_path.iter()).collect();
-        let terms = Terms::new(self.terms.lifetime, self.terms.best, &left_out);
+        let terms = self.terms.leaving_out(&left_out);
         self.flows.iter().all(|flow| flow.trace.judge(&terms).is_usable(None)).then_some(*worst)
+    }
+
+    /// Whether it is usable but for the loss that its last miles make, which nobody repairs for a WebRTC client.
+    fn lost_only_on_last_miles(&self) -> bool {
+        let client = self.setting.scenario.groups[self.story.call.group].client;
+        let loss: f64 = self.last_miles.profiles_in(self.terms.lifetime).map(|profile| profile.loss).sum();
+        let is_explained = |Flow { findings, .. }: &Flow| {
+            let is_smooth = findings.longest_gap(None).is_none_or(|gap| gap.len() < AUDIBLE_GAP);
+            let by_chance = (loss * findings.owed as f64).ceil() as usize;
+            is_smooth && !findings.too_slow() && !findings.lost_too_many_beyond(by_chance)
+        };
+        client == scenario::Client::Webrtc && self.flows.iter().all(is_explained)
     }
 
     pub fn might_cross(&self, [enter, leave]: [SiteId; 2]) -> bool {

@@ -91,6 +91,12 @@ impl Strike<'_> {
         matches!(self.struck.action, Action::Callers { harm: CallerHarm::Access(_), .. })
     }
 
+    /// Whether a call that it hits is not held to the promise of admission. A clock or a store is no excuse.
+    pub fn may_harm_media(&self) -> bool {
+        self.is_failure()
+            || matches!(self.struck.action, Action::Callers { .. }) && !self.changes_last_miles()
+    }
+
     pub fn removes_capacity(&self) -> bool {
         self.is_failure() && !matches!(self.struck.action.kind(), "lossy" | "degrade")
     }

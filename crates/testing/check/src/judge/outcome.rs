@@ -105,7 +105,7 @@ impl<'a> Outcome<'a> {
         let lifetime = call.terms.lifetime;
         let hitting = setting.faults.hitting(head.call.number);
         let was_hit = hitting.clone().next().is_some();
-        let is_excused = hitting.clone().any(|fault| !setting.faults.strikes[fault].changes_last_miles());
+        let is_excused = hitting.clone().any(|fault| setting.faults.strikes[fault].may_harm_media());
         let windows = setting.faults.strikes.iter().enumerate().map(|(index, strike)| {
             let hit = hitting.clone().any(|fault| fault == index);
             let counts = call.terms.judges(if hit { lifetime } else { strike.window });

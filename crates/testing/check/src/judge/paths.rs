@@ -50,6 +50,14 @@ impl Paths {
         (longest.min(LIFETIME) - self.best(homes)).max(0)
     }
 
+    /// What failures had added to the best path's delay at `moment`, in the quicker direction, if there was a path.
+    pub fn detour_at(&self, homes: [SiteId; 2], moment: Time) -> Time {
+        let [a, b] = homes.map(SiteId::index);
+        let epoch = self.epochs.iter().find(|(epoch, _)| epoch.contains(moment));
+        let delay = epoch.map(|(_, delays)| delays[a][b].min(delays[b][a])).filter(|&delay| delay < LIFETIME);
+        delay.map_or(0, |delay| (delay - self.best(homes)).max(0))
+    }
+
     /// When the best path was so long that a plausible one could be too slow for a usable call.
     pub fn long(&self, homes: [SiteId; 2], last_miles: &LastMiles) -> Periods {
         self.at_least(SLOW - PLAUSIBLE_STRETCH, homes, last_miles)

@@ -62,6 +62,8 @@ pub struct Terms {
     pub lifetime: Period,
     /// The best path's delay.
     pub best: Time,
+    /// What the failures in force added to it as the call began.
+    pub first_detour: Time,
     /// Packets sent in these periods are not counted: those left out, and the flight time before each.
     unfair_to_send: Periods,
     /// Silence in these is not counted: those left out, and the best path's delay after each.
@@ -71,7 +73,12 @@ pub struct Terms {
 impl Terms {
     pub fn new(lifetime: Period, best: Time, left_out: &Periods) -> Self {
         let (unfair_to_send, unfair_to_expect) = (left_out.widened(LIFETIME, 0), left_out.widened(0, best));
-        Self { lifetime, best, unfair_to_send, unfair_to_expect }
+        Self { lifetime, best, first_detour: 0, unfair_to_send, unfair_to_expect }
+    }
+
+    /// The same, with other time left out.
+    pub fn leaving_out(&self, left_out: &Periods) -> Self {
+        Self { first_detour: self.first_detour, ..Self::new(self.lifetime, self.best, left_out) }
     }
 
     pub fn counts(&self, fate: &Fate) -> bool {
@@ -211,7 +218,8 @@ impl Trace {
         let sent = self.fates.iter().map(|fate| fate.sent).chain(self.withheld.iter().map(|&(at, _)| at));
         let sent = sent.filter(|&sent| terms.lifetime.contains(sent));
         let Some((first, last)) = sent.clone().min().zip(sent.max()) else { return Vec::new() };
-        let (start, end) = (first + terms.best, terms.lifetime.end.min(last + terms.best));
+        let start = first.max(terms.lifetime.start + terms.first_detour) + terms.best;
+        let end = terms.lifetime.end.min(last + terms.best);
         let deliveries = self.deliveries.iter().copied().filter(|&now| start < now && now < end);
         let (mut gaps, mut previous) = (Vec::with_capacity(self.deliveries.len() + 1), start);
         for now in deliveries.chain([end]) {

@@ -106,6 +106,29 @@ fn a_call_that_a_fault_hit_does_not_break_the_promise() {
 }
 
 #[test]
+fn a_step_of_a_clock_excuses_nothing() {
+    let step = "kind = 'clock', target = 'london/0', offset_s = 5";
+    assert_eq!(spoiled(|play| _ = play.strike(5_000, step, &[0])).promises.admission, Verdict::Broken);
+}
+
+#[test]
+#[should_panic(expected = "the judge sees the broken promise")]
+fn known_issue_a_call_is_judged_again_long_after_the_fault_that_hit_it() {
+    let cut = "kind = 'cut', target = ['london', 'new-york'], for_s = 0.1";
+    let report = spoiled(|play| _ = play.strike(1_000, cut, &[0]));
+    assert_eq!(report.promises.admission, Verdict::Broken, "the judge sees the broken promise");
+}
+
+#[test]
+#[should_panic(expected = "the judge sees the broken promise")]
+fn known_issue_one_packet_a_second_is_no_recovery() {
+    let mut play = Play::new();
+    play.call(|sent| (sent < 5_000 || sent % 900 == 0).then_some(BEST));
+    play.strike(5_000, "kind = 'crash', target = 'london/1'", &[0]);
+    assert_eq!(play.report().promises.recovery, Verdict::Broken, "the judge sees the broken promise");
+}
+
+#[test]
 fn a_refusal_exercises_the_promise() {
     let mut play = Play::new();
     play.call(prompt);
