@@ -20,14 +20,14 @@ from judge import Verdicts
 from saboteur import blind_spots, sabotage
 from testbed import Testbed
 from stories import abuse, ages, admission, commands, details, disks, failures, lanes, limits, mayhem, memory, messages, networks, operators
-from stories import overload, partial, power, publishing, rates, readers, records, runbook, shedding, starving, states, stock, strangers, tls, turn
+from stories import overload, pages, partial, power, publishing, rates, readers, records, runbook, shedding, starving, states, stock, strangers, tls, turn
 from world import Skipped
 
 # By the cores that each keeps busy at its peaks, and then the longest first. The first two wait for over ten minutes.
 BY_CORES = {
     0: [details.patience, memory.kept_while_the_token_is_good],
     1.8: [failures.one_at_a_time, overload.full_links, overload.full_relays, mayhem.mayhem, messages.parties, readers.slow_readers],
-    1.3: [failures.edge_gone, shedding.way_round],
+    1.3: [pages.pages, failures.edge_gone, shedding.way_round],
     0.9: [
         messages.stores, failures.late_or_twice, starving.starved, networks.real_queues, shedding.only_link, failures.stopped_while_writing,
         admission.full_fleet_restarts, admission.leaders_cut_off, admission.full_site_splits, strangers.strangers, abuse.turn_churn, shedding.one_gateway,
