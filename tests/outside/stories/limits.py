@@ -8,7 +8,7 @@ from judge import judge_control
 from smalldisk import SmallDisk
 from stories.messages import collect, leave_messages
 
-QUOTA, RETENTION_S = 20, 8
+QUOTA, RETENTION_S, TOKEN_S = 20, 8, 4
 OVERSTAY_S = RETENTION_S / 16 + 4 + 1  # By how much a fragment may be kept too long, and a second for etcd to notice.
 
 
@@ -24,28 +24,43 @@ async def ring(loadgen, story, sizes):
 async def over_quota(testbed, loadgen):
     call = await ring(loadgen, "quota", [0] * (QUOTA + 10))
     await asyncio.sleep(3)
-    right = 0 < call.a.acked() <= QUOTA and call.a.saw("error")
+    right = bool(call.world.stores) <= call.a.acked() <= QUOTA and call.a.saw("error")
     testbed.verdicts.expect("P69: a full mailbox gives an error, and no acknowledgement", right, f"{call.name}: {call.a.acked()} acknowledged")
     call.b.start()
     passed = await until(lambda: call.a.acked() == len(call.a.said), 5)
     testbed.verdicts.expect("P69: what the mailbox rejected is still tried directly", passed, call.name)
 
 
-async def collected_after(testbed, loadgen, wait_s):
-    """A's first messages are `wait_s` old when B comes for them, and its last are fresh. A is dead by then."""
-    call = await ring(loadgen, "retention", [0] * 3)
-    await until(lambda: call.a.acked() == 3, 5)
-    await asyncio.sleep(wait_s)
+async def stored(call):
+    """One file acknowledges nothing, so we can only give it time."""
+    await until(lambda: call.a.acked() == len(call.a.said), 5 if call.world.stores else 2)
+
+
+async def collected_after(testbed, loadgen, wait_s, is_expired=False):
+    """A's first messages are `wait_s` old when B comes for them, and its last are fresh. A is dead by then.
+
+    Mail outlives its token, so it can expire only for a party that had joined, and comes back with its state.
+    """
+    call = await loadgen.book("retention", "london", "paris", says_per_s=0, minting=("--valid-s", str(TOKEN_S)) * is_expired)
+    call.a.start()
+    if is_expired:
+        call.b.start(state=True)
+        await until(lambda: call.since, 5)
+        await asyncio.sleep(0.5)
+        await call.b.kill()
+    for _ in range(3):
+        call.a.say()
+    await asyncio.gather(stored(call), asyncio.sleep(wait_s))
     call.a.say(), call.a.say()
-    await until(lambda: call.a.acked() == 5, 5)
+    await stored(call)
     await call.a.kill()
-    call.b.start()
+    call.b.start(state=is_expired)
     await until(lambda: len(call.b.saw("control")) == 5 or call.b.saw("error"), 5)
     await asyncio.sleep(2)
     await call.b.kill()
     await loadgen.withdraw(call)
-    if wait_s < RETENTION_S:
-        testbed.verdicts.expect("P68: a fragment is kept for its retention", len(call.b.saw("control")) == 5, f"{call.name}: {call.b.events}")
+    if not is_expired:
+        testbed.verdicts.expect("P18 P68: a fragment is kept for its retention, and while its token is good", len(call.b.saw("control")) == 5, f"{call.name}: {call.b.events}")
         judge_control(call.a, call.b, testbed.verdicts)
     else:
         right = call.b.saw("error") and not call.b.saw("control")
@@ -56,8 +71,8 @@ async def limits(testbed, stores):
     async with testbed.fleet(stores=stores) as (fleet, loadgen):
         fleet.configure(fleet.hosts, quota=QUOTA, retention_s=RETENTION_S)
         await fleet.start_all()
-        waits = RETENTION_S - 1, RETENTION_S + OVERSTAY_S
-        await asyncio.gather(over_quota(testbed, loadgen), *(collected_after(testbed, loadgen, wait_s) for wait_s in waits))
+        waits = [(RETENTION_S - 1, False), (RETENTION_S + OVERSTAY_S, False), (RETENTION_S + TOKEN_S + OVERSTAY_S + 1, True)]
+        await asyncio.gather(over_quota(testbed, loadgen), *(collected_after(testbed, loadgen, *wait) for wait in waits))
 
 
 async def limits_of_redb(testbed):
@@ -80,7 +95,7 @@ async def says_so(testbed, calls, earlier):
     stopped = [call for call in calls if call.a.acked() < len(call.a.said)]
     testbed.verdicts.expect("P69: a full store gives the sender an error", any(call.a.saw("error") for call in stopped), testbed.folder.name)
     earlier.b.start()
-    testbed.verdicts.expect("P69: fragments can be fetched from a full store", await until(lambda: earlier.b.saw("peer_hung_up"), 5), testbed.folder.name)
+    testbed.verdicts.expect("P69: fragments can be fetched from a full store", await until(lambda: earlier.b.saw("peer_hung_up"), 5) and len(earlier.b.saw("control")) == len(earlier.a.said), testbed.folder.name)
 
 
 async def lost_nothing(testbed, loadgen, calls):
@@ -102,14 +117,15 @@ async def full_disks(testbed, stores):
             for name, disk in zip(keepers, disks):
                 fleet.start(name, *disk.enter)
             await fleet.start_all()
-            earlier = await leave_messages(testbed, loadgen)
+            earlier = await leave_messages(testbed, loadgen, is_replicated=bool(stores))
             for disk in disks:
                 disk.fill()
             calls = await overfill(loadgen)
             await says_so(testbed, calls, earlier)
             for disk in disks:
                 disk.free()
-            await collect(await leave_messages(testbed, loadgen, patience_s=30))
+            await collect(later := await leave_messages(testbed, loadgen, 30, bool(stores)))
+            testbed.verdicts.expect("P69: a store takes mail again when it has space", len(later.b.saw("control")) == len(later.a.said), testbed.folder.name)
             await until(earlier.b.life.done, 20)
             await lost_nothing(testbed, loadgen, calls)
 

@@ -237,6 +237,8 @@ async def lone_mailbox(testbed):
     async with testbed.fleet() as (fleet, loadgen):
         await fleet.start_all()
         await background(loadgen)
+        await fetch([carried := await left(testbed, loadgen, "carried", "P20", due=False)])
+        testbed.verdicts.expect("P51: one file carries messages for a party that comes late", len(carried.handed(B)) == 3, carried.name)
         file = fleet.home("london/0") / "mail.redb"
         await fleet.stop("london/0")
         old = file.read_bytes()
@@ -249,7 +251,6 @@ async def lone_mailbox(testbed):
             fleet.start("london/0")
             testbed.verdicts.expect("P100: a relay carries calls whatever became of its mailbox's file", await fleet.serving(["london/0"], 10), disk)
             await fetch([it])
-        await fleet.stop("london/0")
 
 
 async def lost_disks(testbed):

@@ -12,16 +12,17 @@ SITES = ["london", "paris", "frankfurt", "new-york"]
 FRAGMENTS = 25
 
 
-async def leave_messages(testbed, loadgen, patience_s=20):
+async def leave_messages(testbed, loadgen, patience_s=20, is_replicated=True):
     """A call whose party A has had its messages acknowledged and gone, before B has ever joined."""
     call = await loadgen.book("left", *testbed.dice.choices(loadgen.world.sites, k=2), says_per_s=0)
     call.media_due = False
     call.a.start()
     for size in [0, 3000, 16384] + [0] * (FRAGMENTS - 3):
         call.a.say(size)
-    stored = await until(lambda: call.a.acked() == FRAGMENTS, patience_s)
-    testbed.verdicts.figures["time to leave messages for an absent party, ms"].append((time.time() - call.joined) * 1e3)
-    testbed.verdicts.expect("P51: messages to an absent party are acknowledged", stored, f"{call.name}: {call.a.acked()}")
+    stored = await until(lambda: call.a.acked() == FRAGMENTS, patience_s if is_replicated else 3)
+    if is_replicated:  # One file carries messages, but acknowledges none.
+        testbed.verdicts.figures["time to leave messages for an absent party, ms"].append((time.time() - call.joined) * 1e3)
+        testbed.verdicts.expect("P51: messages to an absent party are acknowledged", stored, f"{call.name}: {call.a.acked()}")
     call.a.hang_up()
     await call.a.life
     return call

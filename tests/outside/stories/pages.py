@@ -60,7 +60,7 @@ async def killed(it, victim, fate):
     if fate == "old":
         it.copy(backup, it.profile(victim))
     lives[victim] = await it.join(victim, state=fate != "lost")
-    await asyncio.gather(*(it.talk(life, 2, due=fate == "kept") for life in lives))
+    await asyncio.gather(*(it.talk(life, 2) for life in lives))
     await asyncio.gather(*map(it.collect, lives))
 
 

@@ -137,6 +137,7 @@ async def changing_the_fleet(testbed):
                 fleet.enlist(name, name.split("/")[0])
             await publish(fleet, text := await rewrite(fleet))
             await fleet.start_all()
+            await publish(fleet, directory(fleet))  # Which makes them voters.
             replace(fleet.backend, text)
             call = await loadgen.place("added", "amsterdam", "paris")
             testbed.verdicts.expect("P89: a new site takes calls", call.since and call.a.route()["edge"] == "amsterdam/0", call.a.events[:1])
@@ -159,7 +160,7 @@ async def changing_the_fleet(testbed):
         call = await loadgen.place("struck", "london", "paris")
         relay = call.b.route()["edge"]
         address = re.escape(fleet.hosts[relay][0])
-        text = re.sub(rf'\[\[site.relay\]\]\nnumber = \d+\naddress = "{address}:.*?\n\n', "", text, flags=re.S)
+        text = re.sub(rf'\[\[site.relay\]\]\nnumber = \d+\naddress = "{address}:.*?\n\n', "", directory(fleet), flags=re.S)
         thief = tomllib.loads(await fleet.run("keygen", "--kind", "publisher", fleet.folder / "thief.key"))
         fleet.configure([relay], publishers=json.dumps(thief["publishers"]))
         await asyncio.sleep(RELOAD_S)
