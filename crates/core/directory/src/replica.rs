@@ -85,6 +85,8 @@ pub struct Replica {
     peers: BTreeMap<RelayId, Peer>,
     /// The relays whose disks count. Until they are set, this one and its neighbours.
     voters: Option<BTreeSet<RelayId>>,
+    /// When it began to doubt that its directory is current, if a quorum has yet to answer.
+    doubted: Option<Instant>,
     kept: Version,
     promised: Ballot,
     fetch: Option<Fetch>,
@@ -110,6 +112,7 @@ impl Replica {
             started,
             peers,
             voters: None,
+            doubted: None,
             kept: Version::default(),
             promised: Ballot::default(),
             fetch,
@@ -134,6 +137,21 @@ impl Replica {
     /// Sets the relays whose disks count, which leaves out those that are not known to have run.
     pub fn set_voters(&mut self, voters: BTreeSet<RelayId>) {
         self.voters = Some(voters);
+    }
+
+    /// Forgets what its neighbours have said, and asks them again. The relay has been paused or cut off.
+    pub fn doubt(&mut self, now: Instant) {
+        self.doubted = Some(now);
+        for peer in self.peers.values_mut() {
+            peer.status = None;
+            peer.reset_backoff();
+        }
+    }
+
+    /// Whether it has not been answered since then, and the other voters are enough to have confirmed a change.
+    pub fn is_in_doubt(&self) -> bool {
+        let others = |voters: &BTreeSet<_>| voters.len() - usize::from(voters.contains(&self.me));
+        self.doubted.is_some() && self.voters.as_ref().is_none_or(|it| others(it) * 2 > it.len())
     }
 
     /// Notes the directory that is both in force and on disk.
@@ -311,6 +329,12 @@ impl Replica {
             None if self.is_witnessed() || now >= limit && self.has_quorum() => (held, Stage::Serving),
             None => (held, Stage::Starting),
         };
+        if self
+            .doubted
+            .is_some_and(|since| (newer.is_none() || now >= since + WAIT_FOR_DIRECTORY) && self.has_quorum())
+        {
+            self.doubted = None;
+        }
         if (head, stage) != (&self.status.head, self.status.stage) {
             self.status = Status { head: head.clone(), stage };
             self.peers.values_mut().for_each(Peer::reset_backoff);

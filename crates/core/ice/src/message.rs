@@ -29,6 +29,22 @@ pub enum Message {
     Ping(Watched),
     /// The answer.
     Pong(Watched),
+    /// To a party's other candidates: "I can't verify its checks."
+    UnknownPassword {
+        /// The party.
+        leg: Leg,
+        /// What they claim.
+        ufrag: String,
+    },
+    /// The answer, if a call was admitted with that ufrag.
+    Password {
+        /// The party.
+        leg: Leg,
+        /// As in the question.
+        ufrag: String,
+        /// The password that goes with it.
+        password: String,
+    },
 }
 
 /// An edge's announcement that it carries a party, with all that a successor needs.

@@ -67,8 +67,8 @@ impl<'a> Check<'a> {
         Some(Self { claims: IceClaims::parse(ours)?, message, origin: Origin { generation, priority } })
     }
 
-    pub fn is_signed_with(&self, key: &IntegrityKey) -> bool {
-        self.message.validate_integrity_with_key(key).is_ok()
+    pub fn is_signed_with(&self, key: &Key) -> bool {
+        self.message.validate_integrity_with_key(&key.integrity).is_ok()
     }
 
     /// Whether the party sends to whichever edge last sent it media, as long as it is controlled and no pair is
@@ -81,7 +81,7 @@ impl<'a> Check<'a> {
     ///
     /// A role conflict makes the party change role. One that follows media must be controlled. Any other must
     /// control and nominate, since an edge does not know the party's password and so can send no checks.
-    pub fn answer(&self, from: SocketAddr, key: &IntegrityKey) -> Vec<u8> {
+    pub fn answer(&self, from: SocketAddr, key: &Key) -> Vec<u8> {
         let wrong_role = if self.follows_media() { ICE_CONTROLLING } else { ICE_CONTROLLED };
         if self.message.has_attribute(wrong_role) {
             return self.reject(ErrorCode::ROLE_CONFLICT, key);
@@ -91,18 +91,20 @@ impl<'a> Check<'a> {
     }
 
     /// The response that makes the party give up this candidate at once.
-    pub fn refuse(&self, key: &IntegrityKey) -> Vec<u8> {
+    pub fn refuse(&self, key: &Key) -> Vec<u8> {
         self.reject(ErrorCode::FORBIDDEN, key)
     }
 
-    fn reject(&self, code: u16, key: &IntegrityKey) -> Vec<u8> {
+    fn reject(&self, code: u16, key: &Key) -> Vec<u8> {
         self.respond(MessageClass::Error, &ErrorCode::new(code, "").expect("the code is in range"), key)
     }
 
-    fn respond(&self, class: MessageClass, attribute: &dyn AttributeWrite, key: &IntegrityKey) -> Vec<u8> {
+    fn respond(&self, class: MessageClass, attribute: &dyn AttributeWrite, key: &Key) -> Vec<u8> {
         let mut response = begin(class, self.message.transaction_id());
         response.push_attribute_unchecked(attribute);
-        response.add_message_integrity_with_key(key, IntegrityAlgorithm::Sha1).expect("it is signed once");
+        response
+            .add_message_integrity_with_key(&key.integrity, IntegrityAlgorithm::Sha1)
+            .expect("it is signed once");
         finish(response)
     }
 }
@@ -112,8 +114,15 @@ pub fn challenge(id: TransactionId) -> Vec<u8> {
     finish(begin(MessageClass::Request, id))
 }
 
-pub fn key(password: String) -> IntegrityKey {
-    ShortTermCredentials::new(password).make_key()
+/// A party's password, and the key that is made from it.
+#[derive(Clone)]
+pub struct Key {
+    pub password: String,
+    integrity: IntegrityKey,
+}
+
+pub fn key(password: String) -> Key {
+    Key { integrity: ShortTermCredentials::new(password.clone()).make_key(), password }
 }
 
 fn begin(class: MessageClass, id: TransactionId) -> MessageWriteVec {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Lane, LaneId, Leg, RelayId, SiteId, TrafficClass, mail};
 
 use crate::LegReport;
-use crate::edge::LegState;
+use crate::edge::{LegState, TokenDigest};
 use crate::links::Report;
 use crate::load::LoadReport;
 
@@ -87,6 +87,11 @@ pub(crate) enum Signal {
 
     /// A party's last edge to the keepers of the call's record. Unlike the others, it is sent only once.
     LegEnded(Box<LegReport>),
+
+    /// To a caller's other edges: "no issuer that I know signed this; is it in an admitted call?"
+    UnknownToken { leg: Leg, token: TokenDigest },
+    /// The answer, if it is.
+    Vouch { leg: Leg, token: TokenDigest },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,6 +135,9 @@ impl Envelope {
             | Signal::Mail { leg, .. }
             | Signal::MailReply { leg, .. }
             | Signal::Note { leg, .. }
+            | Signal::UnknownToken { leg, .. }
+            | Signal::Vouch { leg, .. }
+            | Signal::Ice(ice::Message::UnknownPassword { leg, .. } | ice::Message::Password { leg, .. })
             | Signal::Ice(ice::Message::Offer { leg, .. } | ice::Message::Lead { leg, .. }) => {
                 only(leg.call.lane_key())
             }
@@ -183,6 +191,9 @@ impl Signal {
             | Self::MailReply { .. }
             | Self::Note { .. }
             | Self::Directory(_)
+            | Self::UnknownToken { .. }
+            | Self::Vouch { .. }
+            | Self::Ice(ice::Message::UnknownPassword { .. })
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {

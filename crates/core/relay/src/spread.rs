@@ -14,9 +14,16 @@ impl Relay {
         [&self.parts.neighbours.siblings[..], &self.parts.neighbours.far_gateways].concat()
     }
 
-    /// Whether the trunk to any of them works.
-    pub fn hears_a_neighbour(&self) -> bool {
-        self.neighbours().into_iter().any(|relay| self.parts.neighbours.health(relay) < Health::Silent)
+    /// Whether a trunk works to any sibling, and to any relay at another site. Each is `None` if it keeps no such trunk.
+    pub fn hears_neighbours(&self) -> [Option<bool>; 2] {
+        let neighbours = &self.parts.neighbours;
+        [&neighbours.siblings, &neighbours.far_gateways]
+            .map(|relays| relays.iter().map(|&relay| neighbours.health(relay) < Health::Silent).max())
+    }
+
+    /// Renews the lease on its directory. When that has run out, it sends new calls elsewhere, and keeps admitted ones.
+    pub fn set_current_until(&mut self, until: Instant) {
+        self.parts.view.current_until = until;
     }
 
     /// Sends `message` on the trunk to a relay, as best effort. There it becomes an [`crate::Event::Directory`].

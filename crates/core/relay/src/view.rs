@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use routing::{Planner, SiteBandwidthModel, Table, Topology, Tree};
-use wire::{CallId, CellId, Directory, Lane, LaneId, Path, Rate, RelayId, SiteId, Span, VideoRate};
+use wire::{CallId, CellId, Directory, Instant, Lane, LaneId, Path, Rate, RelayId, SiteId, Span, VideoRate};
 
 use crate::Policy;
 
@@ -13,6 +13,8 @@ pub(crate) struct View {
     pub directory: Arc<Directory>,
     /// The relay has just started, and its directory may be out of date.
     pub is_catching_up: bool,
+    /// After this it starts no call, since it may have missed a directory.
+    pub current_until: Instant,
     pub policy: Policy,
     pub table: Table,
     /// What this lane may send in all: its share of the relay's rate.
@@ -47,6 +49,7 @@ impl View {
             topology: Topology::new(directory.clone()),
             directory,
             is_catching_up: false,
+            current_until: Instant::NEVER,
             policy,
             table,
             rate,

@@ -85,6 +85,7 @@ pub struct Server {
     random: ChaCha20Rng,
     is_draining: bool,
     is_catching_up: bool,
+    current_until: Instant,
     counters: Counters,
     scratch: Vec<u8>,
 }
@@ -111,6 +112,7 @@ impl Server {
             random,
             is_draining: false,
             is_catching_up: false,
+            current_until: Instant::NEVER,
             counters: Counters::default(),
             scratch: Vec::new(),
         }
@@ -194,6 +196,16 @@ impl Server {
     /// Sets whether its directory may be out of date. Meanwhile it answers no request, and clients ask again.
     pub fn set_catching_up(&mut self, is_catching_up: bool) {
         self.is_catching_up = is_catching_up;
+    }
+
+    /// Renews the lease on its directory. When that has run out, it makes no allocations.
+    pub fn set_current_until(&mut self, until: Instant) {
+        self.current_until = until;
+    }
+
+    /// Takes a new reading of the wall clock. Allocations outlive their credentials, so that ends none.
+    pub fn set_wall_clock(&mut self, now: Instant, unix_time: u64) {
+        self.wall_clock.set(now, unix_time);
     }
 
     /// Makes no more allocations, so that new clients go to their next server.

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::access::LONGEST_CALL_S;
+
 /// A reading of one machine's monotonic clock, in microseconds from an origin that the runtime chooses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Instant(pub u64);
@@ -179,21 +181,48 @@ macro_rules! quantity {
 quantity!(Span);
 quantity!(Rate);
 
-/// The wall clock, read only once, so that no later jump can expire anyone's token.
+/// The wall clock, for the expiry of tokens. It runs with the monotonic clock, and is set again when the two disagree.
 #[derive(Clone, Copy, Debug)]
 pub struct WallClock {
     seconds: u64,
     read_at: Instant,
+    /// How far it has lately been stepped forward, and until when that is held in favour of admitted calls.
+    stepped: (u64, Instant),
 }
 
 impl WallClock {
+    /// Readings are in whole seconds, so a smaller difference may be none.
+    const LEAST_STEP_S: u64 = 2;
+
     /// It says `now` that so many `seconds` have passed since 1970.
     pub fn read(now: Instant, seconds: u64) -> Self {
-        Self { seconds, read_at: now }
+        Self { seconds, read_at: now, stepped: (0, now) }
+    }
+
+    /// Takes a new reading.
+    pub fn set(&mut self, now: Instant, seconds: u64) {
+        let step = seconds.abs_diff(self.unix_time(now));
+        if step >= Self::LEAST_STEP_S {
+            // Mere drift must not keep an old step in mind for ever.
+            let until = if step > 60 { now + Span::from_secs(LONGEST_CALL_S) } else { self.stepped.1 };
+            *self =
+                Self { seconds, read_at: now, stepped: (seconds.saturating_sub(self.earliest(now)), until) };
+        }
     }
 
     /// Seconds since 1970.
     pub fn unix_time(self, now: Instant) -> u64 {
         self.seconds + (now - self.read_at).0 / Span::from_secs(1).0
+    }
+
+    /// Whether a token that `expires` then is too old even for a call that was admitted. A step forward does not make it
+    /// so, since the step may be the mistake.
+    pub fn has_outlived_any_call(self, now: Instant, expires: u64) -> bool {
+        self.earliest(now) > expires.saturating_add(LONGEST_CALL_S)
+    }
+
+    fn earliest(self, now: Instant) -> u64 {
+        let (step, until) = self.stepped;
+        self.unix_time(now) - if now < until { step } else { 0 }
     }
 }

@@ -8,16 +8,15 @@ use wire::{Instant, Span};
 /// The clock's first reading. It is not zero, so that subtracting a span just after the start does not saturate.
 const FIRST_READING: Instant = Instant(Span::from_secs(3_600).0);
 
-/// A monotonic clock, with the wall-clock time at the start. Later steps of the wall clock have no effect.
+/// A monotonic clock, and the wall clock.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
     started: Duration,
-    unix_start: Duration,
 }
 
 impl Clock {
     pub fn start() -> Self {
-        Self { started: since_boot(), unix_start: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() }
+        Self { started: since_boot() }
     }
 
     pub fn now(&self) -> Instant {
@@ -38,9 +37,9 @@ impl Clock {
         since_boot() - self.started
     }
 
-    /// The time since 1970.
+    /// The time since 1970. It may be stepped.
     pub fn unix(&self) -> Duration {
-        self.unix_start + self.uptime()
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::future::OptionFuture;
 use tokio::sync::watch;
+use wire::WallClock;
 
 use crate::admin::{Bulletin, Reloads};
 use crate::lanes::{Lanes, Services};
@@ -34,6 +35,7 @@ struct Memory {
     reloads: Reloads,
     notices: VecDeque<Bulletin>,
     is_stopping: bool,
+    wall_clock: WallClock,
 }
 
 impl Node {
@@ -45,6 +47,7 @@ impl Node {
             reloads: Reloads::default(),
             notices: VecDeque::new(),
             is_stopping: false,
+            wall_clock: WallClock::read(services.clock.now(), services.clock.unix().as_secs()),
         };
         Self { lanes, turn, services, spread, tls, memory: Mutex::new(memory), records: Mutex::default() }
     }
@@ -61,6 +64,23 @@ impl Node {
         self.tls.send_replace(settings.tls.clone());
         self.memory().settings = Arc::new(settings);
         self.spread.follow(self).await;
+    }
+
+    /// Reads the wall clock again for all that judges tokens, since it may have been put right.
+    pub fn read_wall_clock(&self) {
+        let (at, unix_time) = (self.services.clock.now(), self.services.clock.unix().as_secs());
+        // A pause between the two readings would pass for a step.
+        if self.services.clock.now() - at < wire::STALL {
+            self.memory().wall_clock.set(at, unix_time);
+            self.lanes
+                .iter()
+                .for_each(|it| it.offer(move |lane, _| lane.relay.set_wall_clock(at, unix_time)));
+            self.turn.iter().for_each(|turn| turn.set_wall_clock(at, unix_time));
+        }
+    }
+
+    pub fn wall_clock(&self) -> WallClock {
+        self.memory().wall_clock
     }
 
     pub fn accept(&self) {

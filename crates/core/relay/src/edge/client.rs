@@ -3,7 +3,7 @@
 //! Until the caller attaches, this relay is its standby: it delivers packets that reach it, and has no call leg.
 
 use trunk::AccessId;
-use wire::access::{Down, Epoch, Greeting, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
+use wire::access::{Down, Epoch, Greeting, Reason, Refusal, State, Ticket, Up, VideoRequest};
 use wire::reception::Sample;
 use wire::{BaseRtt, Claims, IceClaims, Instant, Kind, LIFETIME, MAX_SEALED, RelayId, Span, VideoRate, mail};
 
@@ -11,6 +11,7 @@ use super::history::Account;
 use super::leg_state::Stage;
 use super::pass::Pass;
 use super::policer::Allowance;
+use super::vouching::{TokenDigest, Vouched};
 use super::{CallLeg, Context, LegState};
 use crate::Ending;
 use crate::outputs::Message;
@@ -32,6 +33,7 @@ pub(super) struct ClientSession {
     /// Its token is void, and its session is about to be closed.
     is_evicted: bool,
     pass: Pass,
+    token: Option<TokenDigest>,
     epoch: Option<Epoch>,
     revision: u32,
     /// The other party's latest location, kept by a standby in case both parties move at once.
@@ -48,9 +50,16 @@ pub(super) enum Stay {
 }
 
 impl ClientSession {
-    pub fn greet(parts: &mut Parts, id: AccessId, greeting: &[u8]) -> Option<Self> {
+    pub fn greet(
+        now: Instant,
+        parts: &mut Parts,
+        vouched: &mut Vouched,
+        id: AccessId,
+        greeting: &[u8],
+    ) -> Option<Self> {
         let Greeting { token, home: measured } = Greeting::parse(greeting);
-        let claims = parts.view.directory.verify(token).ok();
+        let claims =
+            parts.view.directory.verify(token).ok().or_else(|| vouched.claims(now, parts, token, measured));
         let claims = claims.filter(|claims| !claims.call.starts_with(Claims::FLEET_CALLS));
         parts.out.counters.bad_tokens += u64::from(claims.is_none());
         let Claims { video_kbps, home, peer_home, cell, exp: expires, .. } = *claims.as_ref()?;
@@ -68,7 +77,7 @@ impl ClientSession {
             !claims.names(parts.view.me) && !parts.view.directory.is_near(home, leg.call, parts.view.me);
         let video_limit = video_kbps.min(VideoRate::MOST);
         let pass = Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray };
-        Some(Self::new(id, pass))
+        Some(Self { token: Some(TokenDigest::of(token)), ..Self::new(id, pass) })
     }
 
     pub fn of_webrtc(parts: &Parts, id: AccessId, claims: IceClaims) -> Self {
@@ -88,6 +97,7 @@ impl ClientSession {
             owes_report: false,
             is_evicted: false,
             pass,
+            token: None,
             epoch: None,
             revision: 0,
             overheard: None,
@@ -95,6 +105,12 @@ impl ClientSession {
             told_detached: Instant(0),
             is_sent_away: false,
         }
+    }
+
+    /// Whether the holder of `token` is in an admitted call here.
+    pub fn vouches_for(&self, token: TokenDigest) -> bool {
+        let is_admitted = |call_leg: &CallLeg| matches!(call_leg.stage, Stage::Admitted(_) | Stage::HungUp);
+        self.token == Some(token) && self.call_leg.as_deref().is_some_and(is_admitted)
     }
 
     /// Directs the leg's packets to this session, and returns the session that had them before.
@@ -258,12 +274,15 @@ impl ClientSession {
         if self.call_leg.is_none() {
             let admission = ticket.and_then(|ticket| cx.edge_state.seal.open(ticket, self.pass.leg));
             cx.out.counters.bad_tickets += u64::from(ticket.is_some() && admission.is_none());
-            if let Some(reason) = self.objection(cx, if admission.is_some() { LONGEST_CALL_S } else { 0 }) {
+            if let Some(reason) = self.objection(cx, admission.is_some()) {
                 return self.refuse(cx, reason);
             }
             cx.out.counters.strays += u64::from(self.pass.is_stray);
             // A new caller may give up when it is sent away, so this attach must not get the other party admitted.
             if (self.pass.is_stray || (self.is_sent_away && !hung_up)) && admission.is_none() {
+                return self.send_away(cx);
+            }
+            if admission.is_none() && cx.now >= cx.view.current_until {
                 return self.send_away(cx);
             }
             let overheard = self.overheard.take().map(|leg_state| *leg_state);
@@ -367,7 +386,7 @@ impl ClientSession {
 
     /// Stops all media to and from the caller if its token has become void, and says whether it did.
     pub fn evict_if_void(&mut self, cx: &mut Context) -> bool {
-        let Some(reason) = self.objection(cx, LONGEST_CALL_S).filter(|_| !self.is_evicted) else {
+        let Some(reason) = self.objection(cx, true).filter(|_| !self.is_evicted) else {
             return false;
         };
         if self.call_leg.is_some() {
@@ -386,14 +405,18 @@ impl ClientSession {
 
     /// Whether its token is denied, or is too old even for a call that was admitted.
     fn is_void(&self, cx: &Context) -> bool {
-        self.objection(cx, LONGEST_CALL_S).is_some()
+        self.objection(cx, true).is_some()
     }
 
-    /// Why its token is not honoured, if it is good for so long after it expires.
-    fn objection(&self, cx: &Context, grace_s: u64) -> Option<Reason> {
+    /// Why its token is not honoured, which for a call that was admitted is long after it expires.
+    fn objection(&self, cx: &Context, is_admitted: bool) -> Option<Reason> {
         if cx.view.directory.denied.lists(self.pass.leg.call, self.pass.user) {
             return Some(Reason::Denied);
         }
-        (cx.unix_time() > self.pass.expires.saturating_add(grace_s)).then_some(Reason::Expired)
+        let has_expired = match is_admitted {
+            true => cx.edge_state.wall_clock.has_outlived_any_call(cx.now, self.pass.expires),
+            false => cx.unix_time() > self.pass.expires,
+        };
+        has_expired.then_some(Reason::Expired)
     }
 }

@@ -11,6 +11,7 @@ use super::policer::Allowance;
 use super::request_window::RequestWindow;
 use super::shortages::Shortages;
 use super::ticket::TicketSealer;
+use super::vouching::Vouched;
 use crate::ice_agent::WebRtc;
 use crate::links::Links;
 use crate::load::Load;
@@ -30,7 +31,8 @@ pub(super) struct EdgeState {
     /// The best paths from here, for calls without video and for those with it.
     pub best_paths: [Cached; 2],
     pub seal: TicketSealer,
-    wall_clock: WallClock,
+    pub wall_clock: WallClock,
+    pub vouched: Vouched,
     random: u64,
     pub is_draining: bool,
     /// From when the relay had caught up with its last stall, until its next tick would be so late as to show another.
@@ -50,6 +52,7 @@ impl EdgeState {
             best_paths: Default::default(),
             seal: TicketSealer::new(fleet_secrets),
             wall_clock,
+            vouched: Vouched::default(),
             random,
             is_draining: false,
             on_time: now..now,

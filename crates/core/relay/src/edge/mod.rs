@@ -18,6 +18,7 @@
 //! - `standby_watch`: telling callers that their edge has failed
 //! - `history`: a leg's moves and the quality of its media, for the call's record
 //! - `ticket`: proof of admission, with which another edge resumes a call
+//! - `vouching`: the tokens of admitted calls whose issuer has been removed
 
 mod admission;
 mod balance;
@@ -40,6 +41,7 @@ mod shortages;
 mod standby_watch;
 mod startup_copies;
 mod ticket;
+mod vouching;
 mod webrtc;
 
 use std::cmp::Reverse;
@@ -56,6 +58,7 @@ use self::client::ClientSession;
 use self::edge_state::{Context, EdgeState};
 pub(crate) use self::history::History;
 pub(crate) use self::leg_state::LegState;
+pub(crate) use self::vouching::TokenDigest;
 use crate::parts::Parts;
 use crate::signal::Signal;
 use crate::switch::Port;
@@ -94,6 +97,10 @@ impl Edge {
         }
     }
 
+    pub fn set_wall_clock(&mut self, now: Instant, unix_time: u64) {
+        self.edge_state.wall_clock.set(now, unix_time);
+    }
+
     /// Each caller gets a fresh ticket at its next review, so that an old secret can soon be retired.
     pub fn set_fleet_secrets(&mut self, secrets: &[Secret]) {
         self.edge_state.set_fleet_secrets(secrets);
@@ -104,7 +111,7 @@ impl Edge {
 
     /// Opens a session for a caller that has presented a token, if that is authentic and the relay is serving.
     pub fn on_greeting(&mut self, now: Instant, parts: &mut Parts, id: AccessId, token: &[u8]) {
-        let client = ClientSession::greet(parts, id, token);
+        let client = ClientSession::greet(now, parts, &mut self.edge_state.vouched, id, token);
         let Some(mut client) = client.filter(|_| !self.edge_state.is_draining && !parts.view.is_catching_up)
         else {
             return parts.neighbours.endpoint.close(id);
@@ -275,6 +282,7 @@ impl Edge {
         self.review_own_loss(now, parts);
         Context::new(now, parts, &mut self.edge_state).report_load();
         self.edge_state.shortages.forget(now);
+        self.edge_state.vouched.forget(now);
         self.edge_state.window.follow(&parts.view.directory);
         self.edge_state.debts.retain(|_, allowance| allowance.is_in_debt(now));
         // Each tick also looks at a different share of the sessions.

@@ -14,7 +14,7 @@ use crate::{ms, streams_held, three_sites};
 const STRANGER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(10, 200, 0, 1)), 9);
 
 /// A call from Paris to London, whose candidates have all been checked.
-fn call(world: &mut World, video: VideoRate) -> ([Credential; 2], [Handle; 2]) {
+pub fn call(world: &mut World, video: VideoRate) -> ([Credential; 2], [Handle; 2]) {
     let credentials = world.mint_ice(video, [1, 0]);
     let parties = credentials.each_ref().map(|it| world.browse(it));
     world.run(Span::from_secs(3));
@@ -40,7 +40,7 @@ fn answers(world: &mut World, edge: RelayId, ice: &IceCredential) -> usize {
 }
 
 /// How many packets of audio, and of video, that were sent so far never arrive.
-fn lost(world: &mut World, [a, b]: [Handle; 2]) -> [u64; 2] {
+pub fn lost(world: &mut World, [a, b]: [Handle; 2]) -> [u64; 2] {
     let said = [a, b].map(|party| world.browser(party).said);
     assert!(said.iter().all(|said| said[0] > 0), "the call did not connect");
     [a, b].into_iter().for_each(|party| world.browser(party).is_muted = true);

@@ -131,3 +131,23 @@ fn a_recorded_join_lists_no_host_again() {
     }
     join(format!("join http://{} --token-file token {line}", first.1));
 }
+
+#[test]
+fn a_host_that_replaces_another_is_given_no_key_that_has_since_been_changed() {
+    let fleet = Deployment::plan(&["london"], ipv4, "--open-admin --turn");
+    let [_, admin, metrics, turn] =
+        ["publisher.key", "admin.key", "metrics.key", "turn.secret"].map(|name| {
+            fs::remove_file(fleet.shared(name)).unwrap();
+            daemon::secrets::create(&fleet.shared(name)).unwrap()
+        });
+    let line = fs::read_to_string(fleet.folder.path().join("hosts")).unwrap();
+    let registrar = Registrar::start(&fleet);
+    fleet.run(&format!("{} --replace --out new {line}", registrar.1));
+
+    let home = fleet.folder.path().join("new");
+    let settings = daemon::Settings::load(&home.join("relay.toml")).unwrap();
+    assert_eq!(settings.config.publishers.len(), 1);
+    assert_eq!(settings.admin_token, Some(daemon::admin::token_of(&admin, "london/0")));
+    assert_eq!(settings.metrics_token, Some(metrics));
+    assert_eq!(daemon::secrets::read(&home.join("turn.secret")).unwrap(), turn);
+}

@@ -10,6 +10,7 @@ use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
 use tungstenite::Message;
 use wire::{Credential, Identity};
 
+use crate::conversation::Conversation;
 use crate::deployment::{Deployment, PATIENCE, eventually, ipv4};
 
 /// Twice the time after which a relay is content with a quorum.
@@ -24,13 +25,14 @@ fn turn_answers(credential: &Credential) -> bool {
     socket.recv(&mut [0; 512]).is_ok()
 }
 
+/// A page that is denied keeps its socket, for its mail, and is told so in its status.
 fn page_is_served(credential: &Credential) -> bool {
     let tcp = TcpStream::connect((credential.edges[0].address.ip(), 7443)).unwrap();
     tcp.set_read_timeout(Some(PATIENCE)).unwrap();
     let (mut socket, _) = tungstenite::client("ws://relay.example", tcp).unwrap();
     socket.send(Message::text(&credential.token)).unwrap();
     socket.send(Message::text(r#"{"type": "status", "stand_by": false}"#)).ok();
-    socket.read().is_ok_and(|answer| answer.is_text())
+    socket.read().is_ok_and(|answer| answer.is_text() && !answer.to_string().contains("denied"))
 }
 
 #[test]
@@ -95,4 +97,78 @@ fn a_relay_that_has_no_copy_and_can_store_none_runs_with_that_of_its_seeds() {
     fleet.start();
     assert!(fleet.admits("paris/0", "ada"));
     assert!(fleet.report("paris/0").directory.problem.unwrap().contains("not on disk"));
+}
+
+#[test]
+fn a_relay_that_wakes_from_a_pause_starts_no_call_until_it_is_answered() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
+    let others = ["paris/0", "rome/0"];
+    fleet.start();
+    fleet.signal("london/0", SIGSTOP);
+    fleet.run("deny --user eve");
+    // It loses what was sent to it meanwhile, since its neighbours die.
+    others.iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
+    sleep(Duration::from_secs(2));
+    let [eve, mut bob] = fleet.mint_at("london/0", "eve");
+    bob.edges.clone_from(&eve.edges);
+    let parties = [eve, bob].map(|it| sdk::Call::join(&it, sdk::Config::default()).unwrap());
+    fleet.signal("london/0", SIGCONT);
+    let mut events = std::iter::from_fn(|| parties[0].next_event(Some(2 * LONG_ENOUGH)));
+    assert!(!events.any(|event| matches!(event, sdk::Event::Admitted(_))), "a denied user was admitted");
+
+    fleet.start();
+    eventually("it is sure", || fleet.report("london/0").directory.problem.is_none());
+    sleep(Duration::from_secs(1));
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
+}
+
+/// London is cut off by having no links and no seeds. Its relays hear each other, and so go on starting calls.
+#[test]
+#[should_panic(expected = "a confirmed denial is in force at every relay that serves")]
+fn known_issue_a_running_site_that_is_cut_off_admits_a_denied_user() {
+    let mut fleet = Deployment::plan(&["london", "london", "paris", "paris", "paris"], ipv4, "");
+    fleet.names().iter().for_each(|relay| fleet.configure(relay, |config| config.seeds.clear()));
+    fleet.start();
+    let mut listing = fleet.listing();
+    let link = (listing.site("london").unwrap(), listing.site("paris").unwrap());
+    listing.directory.links.insert(link, wire::Rate::ZERO);
+    fleet.publish(&listing);
+    eventually("the trunks are gone", || fleet.report("london/0").status.trunks.len() == 1);
+    sleep(LONG_ENOUGH);
+
+    fleet.run(&format!("deny --user eve --to {}", fleet.url("paris/0")));
+    sleep(LONG_ENOUGH);
+    assert!(!fleet.admits("london/0", "eve"), "a confirmed denial is in force at every relay that serves");
+}
+
+/// Sets the wall clock two hours back, while there is a file called `behind`.
+const CLOCK_BEHIND: &str = r#"
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME && access("behind", F_OK) == 0) time->tv_sec -= 7200;
+    return result;
+}
+"#;
+
+#[test]
+fn a_relay_that_starts_with_a_wrong_clock_believes_it_once_it_is_put_right() {
+    let mut fleet = Deployment::plan(&["london"], ipv4, "");
+    let behind = fleet.folder.path().join("behind");
+    fleet.preload(CLOCK_BEHIND);
+    fs::write(&behind, "").unwrap();
+    fleet.start();
+    let (call, [stale, _]) =
+        (Conversation::start_alone(fleet.mint("london", "london")), fleet.mint("london", "london"));
+
+    fs::remove_file(behind).unwrap();
+    eventually("an expired token is refused", || {
+        let party = sdk::Call::join(&stale, sdk::Config::default()).unwrap();
+        let mut events = std::iter::from_fn(|| party.next_event(Some(LONG_ENOUGH)));
+        events.any(|event| matches!(event, sdk::Event::Refused(it) if it.reason == sdk::Reason::Expired))
+    });
+    assert!(fleet.admits("london/0", "ada"));
+    assert_eq!(call.finish().lost, 0);
 }

@@ -1,16 +1,40 @@
 //! Assigns site ids, which must never change, and chooses each site's neighbours.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
 
 use wire::{Directory, Site, SiteId, Span};
 
 use super::Options;
 use super::hosts::Host;
 use crate::Problem;
-use crate::document::Document;
+use crate::document::{self, Document};
 
 /// How far light gets in a millisecond, in a cable 1.5 times as long as the great circle.
 const KM_PER_MS: f64 = 135.5;
+
+/// Holds the id after the highest that a site has had, once that site is no longer in the directory.
+const NEXT_SITE_FILE: &str = "next-site-id";
+
+fn after_the_last(directory: &Directory) -> u8 {
+    directory.sites.keys().last().map_or(0, |last| last.0.wrapping_add(1))
+}
+
+/// Remembers the ids of the sites in `old` that the `new` directory no longer shows to have been used.
+pub(super) fn note_removed(old: &Directory, new: &Directory, out: &Path) -> Result<(), Problem> {
+    let next = next_id(old, out);
+    match next > after_the_last(new) {
+        true => document::write_text(&out.join(NEXT_SITE_FILE), &format!("{next}\n")),
+        false => Ok(()),
+    }
+}
+
+fn next_id(old: &Directory, out: &Path) -> u8 {
+    let recorded =
+        fs::read_to_string(out.join(NEXT_SITE_FILE)).ok().and_then(|text| text.trim().parse().ok());
+    recorded.unwrap_or(0).max(after_the_last(old))
+}
 
 /// The next version of the directory `old`, with the sites of `hosts` and no relays yet.
 pub(super) fn sites(
@@ -18,6 +42,7 @@ pub(super) fn sites(
     hosts: &[Host],
     old: &Directory,
     options: &Options,
+    out: &Path,
 ) -> Result<Directory, Problem> {
     let mut directory = Directory {
         sites: BTreeMap::new(),
@@ -25,7 +50,7 @@ pub(super) fn sites(
         ..old.clone()
     };
     // Tokens and LSAs may still name a removed site, so its id is reused last.
-    let next = old.sites.keys().last().map_or(0, |last| last.0.wrapping_add(1));
+    let next = next_id(old, out);
     let mut unused =
         (0..=u8::MAX).map(|n| SiteId(n.wrapping_add(next))).filter(|id| !old.sites.contains_key(id));
     for host in hosts {

@@ -175,3 +175,14 @@ fn the_edges_in_a_credential_stay_near_when_nearer_sites_are_added() {
     assert!(before.edges_for(london, call).all(|edge| after.is_near(london, call, edge)));
     assert!(after.edges_for(london, call).all(|edge| after.site_name(edge.site) != "tokyo"));
 }
+
+#[test]
+fn the_id_of_the_newest_site_is_not_used_again_when_that_is_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    let (list, out) = (folder.path().join("hosts"), folder.path().join("out"));
+    for more in ["192.0.2.2 madrid", "", "192.0.2.3 tokyo"] {
+        fs::write(&list, format!("192.0.2.1 london\n{more}")).unwrap();
+        write(&list, &out, &Options::default()).unwrap();
+    }
+    assert_eq!(Listing::read(&out.join(DIRECTORY_FILE)).unwrap().site("tokyo").unwrap(), SiteId(2));
+}

@@ -27,12 +27,12 @@ pub fn restore(path: &Path) -> Option<Signed> {
     newest(&config, disk::read(&document, &config).map(|signed| signed.version()).unwrap_or_default())
 }
 
-/// Asks the seeds until the relay has caught up, and whenever no neighbour could tell it of a newer directory.
+/// Asks the seeds until the relay has caught up, and whenever it hears none of its siblings, or no other site.
 pub(crate) async fn consult(node: Arc<Node>) {
     loop {
         sleep(ASK_EVERY).await;
-        let hears_one = node.lanes.first().ask(|lane, _| lane.relay.hears_a_neighbour());
-        if node.spread.is_serving() && hears_one.await == Some(true) {
+        let heard = node.lanes.first().ask(|lane, _| lane.relay.hears_neighbours()).await.unwrap_or_default();
+        if node.spread.is_serving() && heard != [None; 2] && !heard.contains(&Some(false)) {
             continue;
         }
         let (settings, known) = (node.settings(), node.spread.held().version());

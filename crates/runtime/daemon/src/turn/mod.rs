@@ -128,6 +128,18 @@ impl Turn {
             .await;
     }
 
+    /// Renews the lease on the directory.
+    pub fn set_current_until(&self, until: Instant) {
+        self.workers.iter().for_each(|it| it.offer(move |worker, _| worker.server.set_current_until(until)));
+    }
+
+    /// Passes on a reading of the wall clock, which was taken `at` that time.
+    pub fn set_wall_clock(&self, at: Instant, unix_time: u64) {
+        self.workers
+            .iter()
+            .for_each(|it| it.offer(move |worker, _| worker.server.set_wall_clock(at, unix_time)));
+    }
+
     /// Refuses new allocations, and returns when the existing ones have ended.
     pub async fn drain(&self) {
         join_all(self.workers.iter().map(|worker| worker.tell(|worker, _| worker.server.drain()))).await;

@@ -1,0 +1,59 @@
+//! Lets an admitted call outlive the fleet secret from which its passwords were derived.
+//!
+//! A session keeps its password, but a candidate that restarts has none. It asks the party's other candidates, who tell
+//! it only the password of an admitted call. So a secret that has been removed starts no call.
+
+use wire::{IceClaims, Instant, Leg, Rate, RelayId, Span};
+
+use crate::session::Session;
+use crate::{Agent, Message, stun};
+
+/// How long after its start a relay asks about parties that it does not know. Later they have forgotten it.
+const JUST_STARTED: Span = Span::from_secs(60);
+
+/// Bounds the signals that forged checks can cause, to about 2,500 questions a second.
+const QUESTION_BYTES: usize = 400;
+const ASKING_RATE: Rate = Rate::from_kbps(8_000);
+
+/// How many candidates are asked. Any that has not just restarted too can answer.
+const ASKED: usize = 3;
+
+impl Agent {
+    pub(crate) fn ask_for_password(&mut self, now: Instant, claims: IceClaims) {
+        let (leg, home, shared) = (claims.leg, claims.homes[0], &mut self.shared);
+        // A session that a page asked for has the password of the newest secret, which may not be its party's.
+        let may_lack_it = match self.sessions.of(leg) {
+            Some(slot) => !self.sessions[slot].is_announced,
+            None => now < self.started + JUST_STARTED,
+        };
+        if may_lack_it
+            && shared.directory.sites.contains_key(&home)
+            && self.asking.take(now, QUESTION_BYTES, ASKING_RATE, Span::from_secs(1))
+        {
+            let others = shared.directory.edges_for(home, leg.call).filter(|&relay| relay != shared.me);
+            for relay in others.take(ASKED).collect::<Vec<_>>() {
+                shared.tell(relay, Message::UnknownPassword { leg, ufrag: claims.ufrag() });
+            }
+        }
+    }
+
+    pub(crate) fn tell_password(&mut self, to: RelayId, leg: Leg, ufrag: String) {
+        let Some(session) = self.sessions.of(leg).map(|slot| &self.sessions[slot]) else { return };
+        if session.is_announced && session.election.ticket().is_some() && session.claims.ufrag() == ufrag {
+            self.shared.tell(to, Message::Password { leg, ufrag, password: session.key.password.clone() });
+        }
+    }
+
+    pub(crate) fn take_password(&mut self, now: Instant, ufrag: &str, password: String) {
+        let Some(claims) = IceClaims::parse(ufrag) else { return };
+        let key = stun::key(password);
+        let slot = self.sessions.of(claims.leg).unwrap_or_else(|| {
+            self.sessions.insert(now, |slot| Session::new(now, slot, claims, key.clone()))
+        });
+        self.with(Some(slot), |session, _| {
+            if !session.is_announced && session.claims == claims {
+                session.key = key;
+            }
+        });
+    }
+}

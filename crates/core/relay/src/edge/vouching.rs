@@ -1,0 +1,93 @@
+//! Lets an admitted call outlive the key that signed its tokens.
+//!
+//! A caller shows its token to each new edge. One that can't verify it asks the caller's other edges. If the very same
+//! token is in an admitted call there, it is honoured here too, at the caller's next try.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use aws_lc_rs::digest::{SHA256, digest};
+use serde::{Deserialize, Serialize};
+use wire::{Claims, Instant, Leg, RelayId, SiteId, Span};
+
+use super::Edge;
+use crate::parts::Parts;
+use crate::signal::Signal;
+
+/// How long an answer is good. It outlasts a caller's longest wait between tries.
+const VOUCHED_FOR: Span = Span::from_secs(60);
+
+/// How long a question stays open, and is not repeated.
+const ASKED_FOR: Span = Span::from_millis(500);
+
+/// The most open questions, which bounds the signals that forged tokens can cause.
+const MOST_ASKED: usize = 256;
+
+/// Enough of a token's SHA-256 that nobody can make another with the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TokenDigest([u8; 16]);
+
+impl TokenDigest {
+    pub fn of(token: &[u8]) -> Self {
+        Self(*digest(&SHA256, token).as_ref().first_chunk().expect("32 bytes"))
+    }
+}
+
+/// The tokens that this relay has asked about, and those that were vouched for; each until when.
+#[derive(Default)]
+pub(super) struct Vouched {
+    asked: BTreeMap<TokenDigest, Instant>,
+    good: BTreeMap<TokenDigest, Instant>,
+}
+
+impl Vouched {
+    /// The claims of a `token` that no listed issuer signed, if an edge has vouched for it. If none has, it asks.
+    pub fn claims(
+        &mut self,
+        now: Instant,
+        parts: &mut Parts,
+        token: &[u8],
+        measured: Option<SiteId>,
+    ) -> Option<Claims> {
+        let (claims, token) = (Claims::peek(str::from_utf8(token).ok()?).ok()?, TokenDigest::of(token));
+        if self.good.contains_key(&token) {
+            return Some(claims);
+        }
+        let (leg, directory) = (claims.leg(), &parts.view.directory);
+        if self.asked.len() < MOST_ASKED && !self.asked.contains_key(&token) {
+            self.asked.insert(token, now + ASKED_FOR);
+            let homes =
+                [claims.home].into_iter().chain(measured).filter(|it| directory.sites.contains_key(it));
+            let edges: BTreeSet<_> = homes.flat_map(|home| directory.edges_for(home, leg.call)).collect();
+            for edge in edges.into_iter().filter(|&edge| edge != parts.view.me) {
+                parts.out.tell(edge, Signal::UnknownToken { leg, token });
+            }
+        }
+        None
+    }
+
+    pub fn forget(&mut self, now: Instant) {
+        self.asked.retain(|_, until| now < *until);
+        self.good.retain(|_, until| now < *until);
+    }
+}
+
+impl Edge {
+    pub fn on_unknown_token(
+        &mut self,
+        now: Instant,
+        parts: &mut Parts,
+        from: RelayId,
+        leg: Leg,
+        token: TokenDigest,
+    ) {
+        let Some(id) = parts.ports.get(&leg).map(|port| port.id) else { return };
+        if self.with(now, parts, id, |client, _| client.vouches_for(token)) == Some(true) {
+            parts.out.tell(from, Signal::Vouch { leg, token });
+        }
+    }
+
+    pub fn on_vouch(&mut self, now: Instant, token: TokenDigest) {
+        let Vouched { asked, good } = &mut self.edge_state.vouched;
+        good.extend(asked.remove(&token).map(|_| (token, now + VOUCHED_FOR)));
+    }
+}

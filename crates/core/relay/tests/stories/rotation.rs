@@ -1,0 +1,100 @@
+//! Keys are removed and clocks are stepped. Admitted calls go on, and what is no longer good starts none.
+
+use attack::{Handle, UNIX_START, World, address};
+use wire::access::{Reason, Refusal, State};
+use wire::{Directory, Issuer, RelayId, Secret, Span, VideoRate};
+
+use crate::webrtc::{call, lost};
+use crate::{attach, ms, three_sites};
+
+const NEXT_KEY: Secret = Secret([77; 32]);
+
+fn relays(world: &World) -> Vec<RelayId> {
+    world.directory.relays().collect()
+}
+
+/// As the runbook says. Each is `configured` as it starts.
+fn restart_each(world: &mut World, configure: impl Fn(&mut meshline_relay::Relay)) {
+    for relay in relays(world) {
+        let now = world.now;
+        world.relay(relay).drain(now);
+        while !world.relay(relay).is_drained() {
+            world.run(ms(50));
+        }
+        world.kill(address(relay));
+        world.start(relay);
+        configure(world.relay(relay));
+        world.run(Span::from_secs(8));
+    }
+}
+
+fn set_secrets(world: &mut World, secrets: &[Secret]) {
+    relays(world).into_iter().for_each(|relay| world.relay(relay).set_fleet_secrets(secrets.into()));
+}
+
+fn connects(world: &mut World, parties: [Handle; 2]) -> bool {
+    world.run(Span::from_secs(8));
+    parties.iter().all(|&party| world.browser(party).heard[0] > 0)
+}
+
+#[test]
+fn a_webrtc_call_outlives_its_fleet_secret_and_a_restart_of_every_relay() {
+    let mut world = three_sites(100.0);
+    let (_, parties) = call(&mut world, VideoRate::NONE);
+    set_secrets(&mut world, &[NEXT_KEY, attack::FLEET_SECRET]);
+    world.run(Span::from_secs(60));
+    set_secrets(&mut world, &[NEXT_KEY]);
+    restart_each(&mut world, |relay| relay.set_fleet_secrets(vec![NEXT_KEY]));
+    assert_eq!(lost(&mut world, parties), [0, 0]);
+
+    let latecomers = world.mint_ice(VideoRate::NONE, [1, 0]).map(|it| world.browse(&it));
+    assert!(!connects(&mut world, latecomers), "the old secret started a call");
+}
+
+/// An edge can't tell such a credential from one that a thief made with the old secret a moment ago.
+#[test]
+#[should_panic(expected = "a credential is good until it expires")]
+fn known_issue_a_webrtc_credential_is_void_once_its_fleet_secret_is_removed() {
+    let mut world = three_sites(100.0);
+    let credentials = world.mint_ice(VideoRate::NONE, [1, 0]);
+    set_secrets(&mut world, &[NEXT_KEY]);
+    let parties = credentials.map(|it| world.browse(&it));
+    assert!(connects(&mut world, parties), "a credential is good until it expires");
+}
+
+#[test]
+fn a_call_outlives_its_issuer_and_a_restart_of_every_relay() {
+    let mut world = three_sites(100.0);
+    let call = world.call(VideoRate::NONE, [1, 0]);
+    let issuers = vec![Issuer::new(&NEXT_KEY).public_key()];
+    world.reload(Directory { issuers, ..Directory::clone(&world.directory) });
+    restart_each(&mut world, |_| {});
+    assert_eq!(world.lost(call), 0);
+
+    let latecomers = world.mint(VideoRate::NONE, [1, 0]).map(|it| world.join(&it, VideoRate::NONE));
+    world.run(Span::from_secs(5));
+    assert_eq!(world.total(|status| status.callers), 2, "the old issuer started a call");
+    assert!(latecomers.iter().all(|&party| !world.phone(party).has_heard()));
+}
+
+fn step_clocks(world: &mut World, to: u64) {
+    let now = world.now;
+    relays(world).into_iter().for_each(|relay| world.relay(relay).set_wall_clock(now, to));
+    world.run(Span::from_secs(6));
+}
+
+#[test]
+fn a_step_of_the_clock_is_believed_for_new_calls_and_ends_no_admitted_one() {
+    let mut world = three_sites(100.0);
+    let (library, (_, webrtc)) = (world.call(VideoRate::NONE, [1, 0]), call(&mut world, VideoRate::NONE));
+    let [unused, _] = world.mint(VideoRate::NONE, [0, 1]);
+    step_clocks(&mut world, UNIX_START + 7 * 86_400);
+    let latecomer = attach(&mut world, unused.edges[0].id, &unused.token, None);
+    let state = world.rogue(latecomer).state();
+    assert!(matches!(state, Some(State::Refused(Refusal { reason: Reason::Expired, .. }))), "{state:?}");
+    world.run(Span::from_secs(20));
+
+    step_clocks(&mut world, UNIX_START);
+    let next = world.call(VideoRate::NONE, [0, 1]);
+    assert_eq!((world.lost(library), world.lost(next), lost(&mut world, webrtc)), (0, 0, [0, 0]));
+}

@@ -1,0 +1,60 @@
+//! The lease under which a running relay starts calls and makes TURN allocations. It runs out by itself, so a relay that
+//! wakes from a pause, or hears no other, starts none until it has checked its directory again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use wire::{Instant, Span};
+
+use super::State;
+use crate::node::Node;
+
+/// It is longer than a failover or a stall, neither of which should refuse a call.
+const LEASE: Span = Span::from_secs(2);
+
+/// A gap this long between renewals was a pause.
+const PAUSE: Span = Span::from_millis(1_250);
+
+const RENEW_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Lease {
+    /// When the relay last looked for a pause or a cut.
+    looked: Instant,
+    until: Instant,
+}
+
+/// Looks out for pauses and cuts, and renews the lease.
+pub(crate) async fn keep(node: Arc<Node>) {
+    let (spread, mut had_heard) = (&node.spread, true);
+    loop {
+        let heard = node.lanes.first().ask(|lane, _| lane.relay.hears_neighbours()).await.unwrap_or_default();
+        {
+            let (now, mut state) = (node.services.clock.now(), spread.state());
+            let hears = heard.contains(&Some(true)) || heard == [None; 2] || !state.is_serving;
+            // It also asks when a trunk returns, rather than wait for the next announcement.
+            if state.is_serving && (hears != had_heard || now >= state.lease.looked + PAUSE) {
+                state.replica.doubt(now);
+            }
+            // Announcements that a doubt calls for are sent at once.
+            spread.has_input.notify_one();
+            (state.lease.looked, had_heard) = (now, hears);
+            renew(&node, &mut state);
+        }
+        sleep(RENEW_EVERY).await;
+    }
+}
+
+/// Renews the lease as of the last look, unless the relay is in doubt or has a directory to put in force.
+pub(super) fn renew(node: &Node, state: &mut State) {
+    let until = state.lease.looked + LEASE;
+    if until > state.lease.until
+        && !state.replica.is_in_doubt()
+        && state.applied == state.replica.held().version()
+    {
+        state.lease.until = until;
+        node.lanes.iter().for_each(|it| it.offer(move |lane, _| lane.relay.set_current_until(until)));
+        node.turn.iter().for_each(|turn| turn.set_current_until(until));
+    }
+}
