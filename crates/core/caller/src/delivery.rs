@@ -16,6 +16,9 @@ const PIECE: usize = MAX_WHOLE - 2;
 /// A margin added to every age, for what no hop can measure: a small asymmetry between a path's two directions.
 const MARGIN: Span = Span::from_millis(1);
 
+/// Media counts as interrupted once all of it has been late for this long, and until none has come for this long.
+const LATE_FOR: Span = Span::from_secs(1);
+
 /// The most payloads under reassembly. About 60 video packets are sent in one lifetime, and few are incomplete at once.
 const MAX_INCOMPLETE: usize = 64;
 
@@ -38,11 +41,18 @@ pub struct Arrivals {
     /// The other party's most recently heard incarnation, and what is known of its clock.
     sender: (u64, SenderClock),
     incomplete: Vec<Incomplete>,
+    /// When the first and the last late packet came, of those since the last that was delivered.
+    late: Option<(Instant, Instant)>,
 }
 
 impl Arrivals {
     pub fn new(now: Instant) -> Self {
-        Self { started: now, sender: Default::default(), incomplete: Vec::new() }
+        Self { started: now, sender: Default::default(), incomplete: Vec::new(), late: None }
+    }
+
+    /// Since when all media has been late, if that has gone on for long.
+    pub fn late_since(&self, now: Instant) -> Option<Instant> {
+        self.late.filter(|&(first, last)| last - first >= LATE_FOR && now - last < LATE_FOR).map(|it| it.0)
     }
 
     /// The payload to deliver and when it was sent, if `packet` completes one that may be delivered.
@@ -72,10 +82,11 @@ impl Arrivals {
                 let payload =
                     if packet.form == Form::Piece { self.join(stream, &packet)? } else { packet.plain };
                 if now - sent_at <= LIFETIME {
-                    summary.received += 1;
+                    (summary.received, self.late) = (summary.received + 1, None);
                     return Some((payload, sent_at));
                 }
                 summary.late_dropped += 1;
+                self.late = Some((self.late.map_or(now, |(first, _)| first), now));
             }
         }
         None

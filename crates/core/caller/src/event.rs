@@ -209,4 +209,6 @@ pub enum Interruption {
     Network,
     /// The edge answers, but nothing comes from the other party.
     Peer,
+    /// The other party's media comes, but too late to be delivered. No quicker path is known.
+    Late,
 }

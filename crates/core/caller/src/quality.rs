@@ -20,10 +20,26 @@ pub struct Quality {
     pub round_trip: Span,
     /// The share of the other party's media packets that were lost or late, in the last second that brought any.
     pub loss: f32,
+    /// How many of those packets there have been in the whole call, as far as their sequence numbers show.
+    pub packets_expected: u64,
+    /// How many of them were lost or late.
+    pub packets_lost: u64,
     /// The RTT to the edge, without queueing.
     pub access_round_trip: Span,
     /// The share of datagrams to the edge that are lost, before repair.
     pub access_loss: f32,
+}
+
+impl Quality {
+    /// The share lost or late since an `earlier` reading, so that an outage between the two is not missed.
+    pub fn loss_since(&self, earlier: &Self) -> f32 {
+        match self.packets_expected.saturating_sub(earlier.packets_expected) {
+            0 => self.loss,
+            expected => {
+                (self.packets_lost.saturating_sub(earlier.packets_lost) as f32 / expected as f32).min(1.0)
+            }
+        }
+    }
 }
 
 /// Finds the loss of incoming media from the gaps in its sequence numbers.
@@ -38,6 +54,8 @@ pub(crate) struct LossMeter {
     expected: u32,
     seen: u32,
     loss: f32,
+    /// The packets expected and seen in the whole call.
+    totals: (u64, u64),
 }
 
 impl LossMeter {
@@ -58,6 +76,7 @@ impl LossMeter {
         let step = highest.map_or(1, |highest| packet.sequence.saturating_sub(highest));
         *highest = (*highest).max(Some(packet.sequence));
         (self.expected, self.seen) = (self.expected.saturating_add(step), self.seen + 1);
+        self.totals = (self.totals.0 + u64::from(step), self.totals.1 + 1);
     }
 }
 
@@ -68,6 +87,8 @@ impl Caller {
         Some(Quality {
             round_trip: access.rtt + self.attachment.admission.round_trip_beyond_edge,
             loss: self.loss.loss,
+            packets_expected: self.loss.totals.0,
+            packets_lost: self.loss.totals.0.saturating_sub(self.loss.totals.1) + self.summary.late_dropped,
             access_round_trip: access.rtt,
             access_loss: access.loss,
         })
@@ -84,7 +105,8 @@ impl Caller {
             _ if is_cut_off => Some(Interruption::Network),
             // Back online, but the other party's packets have yet to find us.
             Some(Interruption::Network) if now >= self.heard + PEER_SILENCE => Some(Interruption::Network),
-            _ => (now >= self.heard + PEER_SILENCE).then_some(Interruption::Peer),
+            _ if now >= self.heard + PEER_SILENCE => Some(Interruption::Peer),
+            _ => self.arrivals.late_since(now).map(|_| Interruption::Late),
         };
         if std::mem::replace(&mut self.interruption, interruption) != interruption {
             self.events.push_back(interruption.map_or(Event::Restored, Event::Interrupted));

@@ -38,6 +38,11 @@ impl Stalls {
         self.latest
     }
 
+    /// What [`Self::on_packet`] returns for audio that comes on time.
+    pub fn usual_wait(&self) -> Span {
+        self.longest.min(AUDIO_INTERVAL)
+    }
+
     /// How long a stall may hold a packet that is sent to the party now.
     pub fn margin(&self) -> Span {
         LONGEST.min(self.longest + UNSEEN)

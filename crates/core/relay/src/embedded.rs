@@ -3,21 +3,26 @@
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Payload};
 use wire::embedded::{Envelope, FromEdge, Packet, ToEdge};
-use wire::{Instant, Kind, Leg};
+use wire::{Instant, Kind, Leg, Span};
 
 use crate::Relay;
 
 /// The sessions that stand for embedded parties at the edge, and what waits for them.
 #[derive(Default)]
 pub(crate) struct EmbeddedParties {
-    /// The worker and the leg of each.
-    pub sessions: FxHashMap<AccessId, (u8, Leg)>,
+    /// The worker, the leg and the last mile's RTT of each.
+    pub sessions: FxHashMap<AccessId, (u8, Leg, Span)>,
     outbox: Vec<Envelope<FromEdge>>,
 }
 
 impl EmbeddedParties {
+    /// Half the RTT of a session's last mile.
+    pub fn delay(&self, id: AccessId) -> Option<Span> {
+        self.sessions.get(&id).map(|&(.., round_trip)| round_trip / 2)
+    }
+
     pub fn tell(&mut self, id: AccessId, message: FromEdge) {
-        self.outbox.extend(self.sessions.get(&id).map(|&(worker, leg)| Envelope { worker, leg, message }));
+        self.outbox.extend(self.sessions.get(&id).map(|&(worker, leg, _)| Envelope { worker, leg, message }));
     }
 
     /// The `payload` is what a party with a trunk would be sent: a packet behind its kind.

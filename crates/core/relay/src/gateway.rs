@@ -22,6 +22,10 @@ const GRACE: Span = Span::from_secs(2);
 /// A fall in a link's delay that is too large to be jitter.
 const QUICKER: Span = Span::from_millis(10);
 
+/// Receivers drop packets by the most that their age can be, so a link is advertised as they count it. Only so much of
+/// its error is left out, which the planner's slack covers.
+const USUAL_ERROR: Span = Span::from_millis(8);
+
 /// Readings in one signal; each takes at most fourteen bytes.
 const PAGE: usize = 88;
 
@@ -85,7 +89,7 @@ impl Gateway {
             } else {
                 Span::ZERO
             };
-            let delay = trunk.rtt / 2 + queue;
+            let delay = trunk.rtt / 2 + queue + (trunk.age_error - USUAL_ERROR);
             // Congestion can't lower a link's delay, so such a fall is reported even then.
             let mut link_metrics = match uncongested {
                 Some(before) if delay + QUICKER < before.delay() => {

@@ -35,13 +35,16 @@ impl LegReport {
 
 /// The reports that a keeper has of one call.
 #[derive(Debug, Default)]
-pub struct Reports([Option<LegReport>; 2]);
+pub struct Reports {
+    parties: [Option<LegReport>; 2],
+    is_counted: bool,
+}
 
 impl Reports {
     /// Adds a report, and says whether it is news. An edge that was cut off may take its party for vanished when it has
     /// only moved, so such a report yields to a later one.
     pub fn add(&mut self, report: LegReport) -> bool {
-        let known = &mut self.0[report.leg.party as usize];
+        let known = &mut self.parties[report.leg.party as usize];
         let is_news = known.as_ref().is_none_or(|known| {
             known.ending == Ending::Vanished
                 && known.epoch != report.epoch
@@ -55,7 +58,7 @@ impl Reports {
 
     /// Whether both parties have reported, and neither is known to have gone on afterwards.
     pub fn is_complete(&self) -> bool {
-        let [Some(a), Some(b)] = &self.0 else { return false };
+        let [Some(a), Some(b)] = &self.parties else { return false };
         let went_on = |one: &LegReport, other: &LegReport| {
             one.ending == Ending::Vanished && other.peer_epoch.is_some_and(|later| one.epoch.is_before(later))
         };
@@ -63,16 +66,18 @@ impl Reports {
     }
 
     /// Whether this keeper is the one to log and count the call, and the call is known to be over. The edges may have
-    /// chosen differently, so party A's decides.
-    pub fn is_to_be_counted(&self) -> bool {
-        let reports = || self.0.iter().flatten();
-        reports().next().is_some_and(|it| !it.is_spare)
-            && (self.is_complete() || reports().any(|it| it.ending != Ending::Vanished))
+    /// chosen differently, so party A's decides. This is true only once, though later reports may mend the record.
+    pub fn take_count(&mut self) -> bool {
+        let reports = || self.parties.iter().flatten();
+        let is_due = reports().next().is_some_and(|it| !it.is_spare)
+            && (self.is_complete() || reports().any(|it| it.ending != Ending::Vanished));
+        is_due && !std::mem::replace(&mut self.is_counted, true)
     }
 
     /// The record that they make.
     pub fn record(&self, call: CallId, directory: &Directory) -> CallRecord {
-        let ([a, b], reports) = (self.0.each_ref().map(Option::as_ref), || self.0.iter().flatten());
+        let ([a, b], reports) =
+            (self.parties.each_ref().map(Option::as_ref), || self.parties.iter().flatten());
         let parties = [(a, b), (b, a)].map(|(own, other)| Some(PartyRecord::new(own?, other, directory)));
         let parties: Vec<_> = parties.into_iter().flatten().collect();
         let began = reports().map(|it| it.history.began).max().unwrap_or_default();
@@ -200,4 +205,49 @@ pub enum Cause {
     PathFailed,
     /// There was a better path, or one of the parties had changed site.
     PathChanged,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Gives `keeper` the report of a party that vanished after so many moves, and says whether it counts the call.
+    fn counts(keeper: &mut Reports, party: Party, moves: u32, is_spare: bool) -> bool {
+        let report = LegReport {
+            leg: Leg { call: CallId(1), party },
+            epoch: Epoch { incarnation: 1, moves },
+            peer_epoch: None,
+            ending: Ending::Vanished,
+            ended: 0,
+            history: History::default(),
+            at_party: None,
+            is_spare,
+        };
+        keeper.add(report) && keeper.is_complete() && keeper.take_count()
+    }
+
+    #[test]
+    fn a_call_whose_edges_keep_losing_its_parties_is_counted_once() {
+        let (mut keeper, story) =
+            (Reports::default(), [(Party::A, 0), (Party::B, 0), (Party::A, 1), (Party::B, 1)]);
+        let counted = story.map(|(party, moves)| counts(&mut keeper, party, moves, false));
+        assert_eq!(counted, [false, true, false, false]);
+    }
+
+    /// Party A's second edge can't reach the first keeper's site, and so takes the spare for the first.
+    #[test]
+    #[should_panic(expected = "each call is counted once")]
+    fn known_issue_a_call_is_counted_by_both_keepers_if_each_was_once_the_first() {
+        let mut keepers = [Reports::default(), Reports::default()];
+        let story = [
+            (0, Party::A, 0, false),
+            (1, Party::A, 0, true),
+            (0, Party::B, 0, false),
+            (1, Party::B, 0, true),
+            (1, Party::A, 1, false),
+        ];
+        let counted = story
+            .map(|(keeper, party, moves, is_spare)| counts(&mut keepers[keeper], party, moves, is_spare));
+        assert_eq!(counted.iter().filter(|&&it| it).count(), 1, "each call is counted once");
+    }
 }

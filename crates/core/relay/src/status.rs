@@ -115,6 +115,7 @@ impl Relay {
             to,
             admitted: false,
             access: Span::ZERO,
+            age_error: Span::ZERO,
             burst_bits: 0,
             denials: 0,
         };

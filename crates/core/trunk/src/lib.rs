@@ -119,6 +119,8 @@ pub struct Quality {
     pub false_alarm: Span,
     /// The path's RTT, without queueing delay or acknowledgement delay.
     pub rtt: Span,
+    /// How much more than half of that a receiver must count in a packet's age, for what the clocks leave unknown.
+    pub age_error: Span,
     /// The share of outgoing datagrams lost, before repair.
     pub loss: f32,
     /// The recent sending rate, including all headers.

@@ -38,6 +38,8 @@ pub struct Allocation {
     pub made_by: TransactionId,
     /// Distinguishes it from other allocations that have had the same port.
     incarnation: u64,
+    /// The RTT to its client. All of it counts in a packet's age, since one direction may be much the slower.
+    pub last_mile: Span,
     pub expires: Instant,
     /// When it was made.
     made_at: Instant,
@@ -82,6 +84,7 @@ impl Allocation {
             grant,
             made_by,
             incarnation,
+            last_mile: Span::ZERO,
             expires: now,
             made_at: now,
             user,
@@ -101,7 +104,7 @@ impl Allocation {
 
     /// Its identity in the overlay.
     pub fn near(&self) -> Near {
-        Near { port: self.grant.port, incarnation: self.incarnation }
+        Near { port: self.grant.port, incarnation: self.incarnation, last_mile: self.last_mile }
     }
 
     pub fn permits(&self, now: Instant, peer: SocketAddr) -> bool {

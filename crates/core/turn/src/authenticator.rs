@@ -18,6 +18,13 @@ use crate::message::{Answer, Code, Question, required};
 /// A nonce is valid for between one and two of these periods. RFC 8656 asks for a new one at least every hour.
 const NONCE_PERIOD: Span = Span::from_secs(1_800);
 
+/// A nonce ends in this many hexadecimal digits: when it was issued, in ms. A client that alters them misjudges only
+/// its own last mile.
+const ISSUED_DIGITS: usize = 8;
+
+/// The longest RTT that is believed of a last mile. It is measured only once, and may include a retransmission.
+const LONGEST_LAST_MILE: Span = Span::from_millis(100);
+
 /// The limit on replies to one unverified IP address: 100 a second, enough for a large company behind one NAT. Each
 /// reply is charged as one byte.
 const RATE_LIMIT: Rate = Rate(100 * 8);
@@ -102,7 +109,7 @@ impl Authenticator {
         let period = now.0 / NONCE_PERIOD.0;
         let is_nonce_of = |period| {
             let ours = self.nonce(period, from);
-            constant_time::verify_slices_are_equal(ours.as_bytes(), nonce.nonce().as_bytes()).is_ok()
+            constant_time::verify_slices_are_equal(ours.as_bytes(), split(nonce.nonce()).0).is_ok()
         };
         if !is_nonce_of(period) && !is_nonce_of(period.wrapping_sub(1)) {
             return Err(Denial::StaleNonce);
@@ -133,7 +140,8 @@ impl Authenticator {
             Denial::StaleNonce => ErrorCode::STALE_NONCE,
             Denial::Anonymous | Denial::BadCredential => ErrorCode::UNAUTHORIZED,
         };
-        let nonce = Nonce::new(&self.nonce(now.0 / NONCE_PERIOD.0, from)).expect("a nonce is short");
+        let (proof, issued) = (self.nonce(now.0 / NONCE_PERIOD.0, from), (now.0 / 1_000) as u32);
+        let nonce = Nonce::new(&format!("{proof}{issued:0ISSUED_DIGITS$x}")).expect("a nonce is short");
         let realm = Realm::new(&self.realm).expect("the realm was checked when it was read");
         question.failure(code).with(&realm).with(&nonce)
     }
@@ -142,6 +150,20 @@ impl Authenticator {
     fn nonce(&self, period: u64, from: SocketAddr) -> String {
         BASE64_URL_SAFE_NO_PAD.encode(&self.nonce_secret.derive(&wire::encode(&(period, from))).0[..12])
     }
+}
+
+/// A nonce's proof of the address, and when it was issued.
+fn split(nonce: &str) -> (&[u8], Option<u32>) {
+    let (proof, issued) = nonce.as_bytes().split_at(nonce.len().saturating_sub(ISSUED_DIGITS));
+    (proof, str::from_utf8(issued).ok().and_then(|digits| u32::from_str_radix(digits, 16).ok()))
+}
+
+/// The RTT of a client's last mile, from a `request` that answers a challenge. TURN has no other exchange that the
+/// server begins.
+pub fn last_mile(now: Instant, request: &Message) -> Span {
+    let issued = required::<Nonce>(request).ok().and_then(|nonce| split(nonce.nonce()).1);
+    let millis = issued.map_or(u32::MAX, |issued| ((now.0 / 1_000) as u32).wrapping_sub(issued));
+    Span::from_millis(millis.into()).min(LONGEST_LAST_MILE)
 }
 
 /// Limits the replies to addresses that may be the victims of a reflection attack.

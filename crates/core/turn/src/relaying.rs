@@ -58,6 +58,7 @@ impl Server {
             return;
         };
         let near @ Near { port, .. } = allocation.near();
+        let packet = Packet { sent_at: packet.sent_at - near.last_mile, ..packet };
         let (way, payload) = (self.peers.way_to(peer), packet.payload);
         if !self.police(now, port, way, payload) {
             return;
@@ -124,7 +125,7 @@ impl Server {
             None => message::write_data_indication(out, self.random.random::<u128>().into(), peer, payload),
         }
         self.counters.delivered += 1;
-        sockets.relay_to_client(client, out, sent_at + MAX_AGE);
+        sockets.relay_to_client(client, out, sent_at + MAX_AGE - allocation.last_mile);
     }
 
     /// Sends a hello. A local one is delivered internally, since a host behind a NAT may not reach its own public

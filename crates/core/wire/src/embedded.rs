@@ -2,7 +2,7 @@
 //! its TURN server do. They trust each other and share a clock, and no signal is lost, so they need no trunk.
 
 use crate::access::{Down, Up};
-use crate::{Instant, Kind, Leg, SiteId, VideoRate};
+use crate::{Instant, Kind, Leg, SiteId, Span, VideoRate};
 
 /// A message to or from one embedded party.
 #[derive(Clone, Debug)]
@@ -24,6 +24,8 @@ pub enum ToEdge {
         video_limit: VideoRate,
         /// Its site, and the other party's.
         homes: [SiteId; 2],
+        /// The RTT to the client that it stands for.
+        last_mile: Span,
     },
     /// As from the caller library.
     Signal(Up),

@@ -1,8 +1,11 @@
 //! Choices that rest on where sites are: how far apart they lie, and which cell stores a call's messages.
 
-use crate::{CallId, CellId, Directory, SiteId, mix};
+use crate::{CallId, CellId, Directory, SiteId, Span, mix};
 
 const EARTH_RADIUS_KM: f64 = 6_371.0;
+
+/// The speed of light in glass fibre.
+const KM_PER_MS: f64 = 205.0;
 
 /// Cells that are no farther than the nearest plus this share its calls. It is about 15 ms of round trip.
 const REGION_KM: f64 = 1_000.0;
@@ -15,6 +18,12 @@ pub fn distance_km(a: (f64, f64), b: (f64, f64)) -> f64 {
 }
 
 impl Directory {
+    /// The RTT of a straight fibre between two sites, if both have a position. Zero north and zero east is none.
+    pub fn light_round_trip(&self, a: SiteId, b: SiteId) -> Option<Span> {
+        let position = |site| Some(self.sites.get(&site)?.position).filter(|&it| it != (0.0, 0.0));
+        Some(Span((2_000.0 * distance_km(position(a)?, position(b)?) / KM_PER_MS) as u64))
+    }
+
     /// The cell for a new call that is placed from `home`: one of the nearest, by rendezvous hashing. A cell is taken
     /// to be where its first proxy is.
     ///

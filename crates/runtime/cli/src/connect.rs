@@ -157,8 +157,8 @@ impl Session {
 
     /// Prints events until the call is over.
     fn report_events(&self, mut printer: Option<Printer>) {
-        let mut next_quality = Instant::now() + QUALITY_EVERY;
-        while let Some(event) = self.next_event(&mut next_quality) {
+        let (mut next_quality, mut reported) = (Instant::now() + QUALITY_EVERY, Quality::default());
+        while let Some(event) = self.next_event(&mut next_quality, &mut reported) {
             let seq = if let Event::Message { seq, .. } = event { Some(seq) } else { None };
             let printed = describe(event).map(|event| match printer.as_mut().zip(seq) {
                 Some((printer, seq)) => {
@@ -174,7 +174,7 @@ impl Session {
     }
 
     /// Waits for the next event, and prints the call's quality whenever that is due.
-    fn next_event(&self, next_quality: &mut Instant) -> Option<Event> {
+    fn next_event(&self, next_quality: &mut Instant, reported: &mut Quality) -> Option<Event> {
         loop {
             let (was_over, wait) =
                 (self.call.is_over(), next_quality.saturating_duration_since(Instant::now()));
@@ -186,7 +186,8 @@ impl Session {
                 *next_quality = Instant::now() + QUALITY_EVERY;
                 // Standard output that is broken is noticed at the next event.
                 if let Some(quality) = self.call.quality() {
-                    print(&describe_quality(quality)).ok();
+                    let loss = quality.loss_since(&std::mem::replace(reported, quality));
+                    print(&describe_quality(Quality { loss, ..quality })).ok();
                 }
             }
         }

@@ -67,7 +67,8 @@ impl Records {
     }
 
     fn count(&mut self, call: CallId, directory: &Directory) -> Option<CallRecord> {
-        let record = self.find(call, directory).filter(|_| self.calls[&call].is_to_be_counted())?;
+        let reports = self.calls.get_mut(&call)?;
+        let record = reports.take_count().then(|| reports.record(call, directory))?;
         let totals = &mut self.totals;
         totals.ended += 1;
         totals.hit += u64::from(record.is_hit);

@@ -191,7 +191,7 @@ pub struct Quality {
 }
 
 impl From<sdk::Quality> for Quality {
-    fn from(sdk::Quality { round_trip, loss, access_round_trip, access_loss }: sdk::Quality) -> Self {
+    fn from(sdk::Quality { round_trip, loss, access_round_trip, access_loss, .. }: sdk::Quality) -> Self {
         Self { round_trip_us: round_trip.0, loss, access_round_trip_us: access_round_trip.0, access_loss }
     }
 }

@@ -43,6 +43,8 @@ pub struct World {
     pub broken_paths: BTreeSet<[Handle; 2]>,
     /// The requests that store proxies were given.
     pub mail: Vec<(Handle, MailJob)>,
+    /// The reports of ended calls that relays were given to keep.
+    pub reports: Vec<relay::LegReport>,
     /// The messages about the directory that relays have received, and from whom.
     pub(crate) directory_messages: Vec<(Handle, RelayId, Vec<u8>)>,
     hosts: BTreeMap<Handle, Host>,
@@ -64,6 +66,7 @@ impl World {
             tap: None,
             broken_paths: BTreeSet::new(),
             mail,
+            reports: Vec::new(),
             directory_messages: Vec::new(),
             hosts,
             paused,
@@ -300,6 +303,7 @@ impl World {
             if host.deadline() <= now || woken.contains(&handle) {
                 let mut out = Outbox::default();
                 host.advance(now, &mut out, |event| match event {
+                    Event::LegEnded(report) => self.reports.push(*report),
                     Event::Mail(job) => self.mail.push((handle, job)),
                     Event::Directory(from, message) => self.directory_messages.push((handle, from, message)),
                     _ => {}

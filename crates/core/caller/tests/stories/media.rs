@@ -29,7 +29,8 @@ fn payloads_of_every_size_arrive_unchanged_through_reordering_and_duplication() 
 fn late_packets_and_copies_are_dropped_and_counted() {
     let mut world = World::talking(2);
     world.weather.duplication = 1.0;
-    for delay in [375, 380, 30] {
+    // Each last mile takes 10 ms, and counts twice.
+    for delay in [355, 360, 30] {
         world.weather.delay = ms(delay);
         world.run(ms(1_000));
     }

@@ -45,3 +45,25 @@ fn loss_counts_what_never_came_and_what_came_late() {
         assert_eq!([quality.access_round_trip, quality.round_trip].map(|it| it.0 / 2_000), [10, 50]);
     }
 }
+
+#[test]
+fn an_outage_between_two_readings_counts_in_the_second() {
+    let mut world = World::talking(2);
+    let before = world.caller(B).quality().unwrap();
+    world.weather.loss = 1.0;
+    world.run(ms(2_000));
+    world.weather.loss = 0.0;
+    world.run(ms(6_000));
+    let loss = world.caller(B).quality().unwrap().loss_since(&before);
+    assert!((0.15..0.4).contains(&loss), "{loss}");
+}
+
+#[test]
+fn the_app_is_told_when_all_media_is_dropped_as_late_and_when_it_is_heard_again() {
+    let mut world = World::talking(2);
+    for delay in [500, 30] {
+        world.weather.delay = ms(delay);
+        world.run(ms(3_000));
+    }
+    assert_eq!(interruptions(&world, B), [Event::Interrupted(Interruption::Late), Event::Restored]);
+}

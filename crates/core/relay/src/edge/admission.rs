@@ -182,6 +182,7 @@ impl CallLeg {
             to,
             admitted: self.route_state.is_some(),
             access,
+            age_error: self.age_error(cx),
             // A key frame, and half of another that happens to be ahead of it.
             burst_bits: video.key_frame_bits() * 3 / 2,
             denials: self.requests.denials,

@@ -150,6 +150,7 @@ impl ClientSession {
                 .base_rtt_to(home)
                 .unwrap_or(BaseRtt::unproven(advertised.unwrap_or(LIFETIME)))
         });
+        link.inspect(|link| cx.webrtc.agent.set_link(self.pass.leg, link.shortest));
         cx.neighbours.endpoint.describe_path(cx.now, self.id, link.unwrap_or_default(), last_mile);
         link
     }

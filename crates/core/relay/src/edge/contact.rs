@@ -156,6 +156,7 @@ impl CallLeg {
             last_mile_delay: self.access_delay(cx),
             acked_version,
             wants_answer: !is_known,
+            age_errors_ms: self.age_errors_ms(cx),
         }
     }
 
@@ -192,7 +193,28 @@ impl CallLeg {
             return round_trip / 2;
         }
         let access = cx.neighbours.endpoint.quality(Peer::Access(self.id));
-        access.map_or(Span::ZERO, |trunk| trunk.rtt / 2)
+        access.map(|trunk| trunk.rtt / 2).or_else(|| cx.out.embedded.delay(self.id)).unwrap_or_default()
+    }
+
+    fn age_errors_ms(&self, cx: &Context) -> (u16, u16) {
+        let of_trunk = || Some([cx.neighbours.endpoint.quality(Peer::Access(self.id))?.age_error; 2]);
+        let errors = cx
+            .webrtc
+            .agent
+            .age_errors(cx.now, self.pass.leg)
+            .or_else(of_trunk)
+            .or_else(|| Some([cx.out.embedded.delay(self.id)?; 2]))
+            .unwrap_or_default();
+        errors.map(|error| error.min(wire::LIFETIME).0.div_ceil(1_000) as u16).into()
+    }
+
+    /// What both last miles add to the bound on the age of this party's packets. Until the call is admitted, it is that
+    /// of the worse direction.
+    pub fn age_error(&self, cx: &Context) -> Span {
+        let (own, far) =
+            (self.age_errors_ms(cx), self.contact.peer.map_or((0, 0), |peer| peer.age_errors_ms));
+        let back = if self.route_state.is_some() { 0 } else { far.0.saturating_add(own.1) };
+        Span::from_millis(own.0.saturating_add(far.1).max(back).into())
     }
 
     /// Whether packets from the other party are overdue. Embedded parties send none to keep in touch.

@@ -14,9 +14,9 @@ impl Edge {
     pub fn on_embedded(&mut self, now: Instant, parts: &mut Parts, envelope: Envelope<ToEdge>) {
         let Envelope { worker, leg, message } = envelope;
         match (message, session_of(parts, leg)) {
-            (ToEdge::Join { video_limit, homes }, _) => {
+            (ToEdge::Join { video_limit, homes, last_mile }, _) => {
                 let id = parts.neighbours.endpoint.reserve();
-                parts.out.embedded.sessions.insert(id, (worker, leg));
+                parts.out.embedded.sessions.insert(id, (worker, leg, last_mile));
                 self.register(now, parts, ClientSession::new(id, Pass::trusted(leg, video_limit, homes)));
                 self.on_proof(now, parts, id);
             }

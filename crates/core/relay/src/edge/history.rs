@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use wire::reception::{Meter, PACKET_MS, Packed, Reception};
-use wire::{Address, Path, RelayId, SiteId, Span, mix};
+use wire::{Address, Path, RelayId, STALL, SiteId, Span, mix};
 
 use super::route_state::RouteState;
 use super::{CallLeg, Context};
@@ -15,6 +15,9 @@ use crate::signal::Signal;
 
 /// A ticket holds the first move and the latest few.
 const MOVES_KEPT: usize = 5;
+
+/// The least time in which another site takes over a WebRTC party whose own has gone dark.
+const SITE_TAKEOVER: Span = Span::from_millis(300);
 
 /// How many sites keep a record: one more than can go dark in a single failure.
 const KEEPERS: usize = 2;
@@ -111,6 +114,15 @@ impl CallLeg {
         let trunk = cx.neighbours.quality(before).filter(|_| has_failed && before.site == here);
         if let Some(trunk) = trunk.filter(|_| cx.webrtc.legs.contains_key(&self.id)) {
             history.for_party.0.audio.note_gap(cx.now - trunk.heard + Span::from_millis(PACKET_MS.into()));
+        }
+        // No standby at home has timed the silence. A site that drains hands its parties over while it still answers.
+        let is_dark = || {
+            let mut trunks =
+                cx.view.directory.relays_at(before.site).filter_map(|it| cx.neighbours.quality(it));
+            trunks.all(|trunk| cx.now >= trunk.heard + STALL)
+        };
+        if has_failed && before.site != here && cx.webrtc.legs.contains_key(&self.id) && is_dark() {
+            history.for_party.0.audio.note_gap(SITE_TAKEOVER);
         }
         self.recorder.history = history;
         self.recorder.note_move(cx, if has_failed { Cause::EdgeFailed } else { Cause::EdgeChanged }, path);

@@ -29,6 +29,9 @@ pub(crate) struct LegState {
     pub(super) acked_version: Option<u32>,
     /// `version` has not been acknowledged yet.
     pub(super) wants_answer: bool,
+    /// What its last mile adds to the bound on a packet's age beyond that latency, in ms: from the party, and to it.
+    #[serde(default)]
+    pub age_errors_ms: (u16, u16),
 }
 
 impl LegState {

@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 
 use attack::{FLEET_SECRET, Handle, World, address, directory};
 use emulation::Signer;
+use meshline_relay::{Blame, Reports};
 use wire::{
     CallId, Credential, IP_UDP_OVERHEAD, IceClaims, IceCredential, IceKey, LIFETIME, Outbox, Party, RelayId,
-    Secret, Span, VideoRate,
+    Secret, SiteId, Span, VideoRate,
 };
 
 use crate::{ms, streams_held, three_sites};
@@ -371,4 +372,20 @@ fn known_issue_a_party_is_moved_when_its_path_fails_only_towards_it() {
     assert!(gap(&mut world, parties) < ms(100));
     world.broken_paths.insert([credentials[0].edges[0].address, parties[0]]);
     assert!(gap(&mut world, parties) < Span::from_secs(1), "media flows again within a second");
+}
+
+#[test]
+fn the_record_shows_the_gap_of_a_party_whose_site_went_dark() {
+    let mut world = three_sites(100.0);
+    let parties = world.mint_ice(VideoRate::NONE, [1, 1]).map(|it| world.browse(&it));
+    world.run(Span::from_secs(6));
+    world.directory.clone().relays_at(SiteId(1)).for_each(|relay| world.kill(address(relay)));
+    world.run(Span::from_secs(5));
+    let gap = world.browser(parties[0]).longest_gap;
+    assert!(ms(300) < gap && gap < ms(1_000), "{gap:?}");
+    parties.into_iter().for_each(|party| world.kill(party));
+    world.run(Span::from_secs(25));
+    let (call, mut reports) = (world.reports[0].call(), Reports::default());
+    world.reports.drain(..).for_each(|report| _ = reports.add(report));
+    assert_eq!(reports.record(call, &world.directory).blame, Some(Blame::Overlay));
 }

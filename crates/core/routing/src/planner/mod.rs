@@ -15,6 +15,10 @@ use crate::{Table, Topology, Tree};
 /// The most caller-to-caller latency for a usable call: 300 ms, less some jitter. New calls avoid slower paths.
 const USABLE: Span = Span::from_millis(290);
 
+/// The greatest bound on age at which a call is admitted. The rest of a packet's lifetime is for jitter, and for the
+/// links' clock errors.
+const HEARD: Span = Span::from_millis(380);
+
 /// A call leaves a path that is too slow for one that is this much faster, even if that one is also too slow.
 const QUICKER: Span = Span::from_millis(8);
 
@@ -34,6 +38,8 @@ pub struct Trip {
     pub admitted: bool,
     /// The latency of both access legs, which the overlay cannot reduce.
     pub access: Span,
+    /// What is added to a packet's age for those legs, before it is dropped as late: all that can't be measured there.
+    pub age_error: Span,
     /// The size of its bursts (key frames). On a slow link, sending one can take longer than propagation.
     pub burst_bits: u64,
     /// How many of its reservation requests in a row were refused. Each increases its preference for wide links.
@@ -62,7 +68,19 @@ impl Planner<'_> {
         // An admitted caller may yet shorten its access leg by changing edge.
         let access = if trip.admitted { Span::ZERO } else { trip.access };
         self.search(trip, USABLE, None, |_, _| true)
+            .filter(|path| self.is_heard(trip, path))
             .or_else(|| quickest().filter(|path| self.table.delay(path) + access <= MAX_AGE))
+            .filter(|path| trip.admitted || self.is_heard(trip, path))
+    }
+
+    /// The age that the receiver finds for a packet that has met no queue on `path`. It drops packets by this.
+    fn age_bound(&self, trip: Trip, path: &Path) -> Span {
+        self.table.delay(path) + trip.access + trip.age_error
+    }
+
+    /// Whether the receiver keeps the packets that come by `path`, with some slack.
+    fn is_heard(&self, trip: Trip, path: &Path) -> bool {
+        self.age_bound(trip, path) <= HEARD
     }
 
     /// How long the last packet of a burst takes from caller to caller.
@@ -75,7 +93,7 @@ impl Planner<'_> {
         path.links().map(move |(from, to)| self.topology.time_to_send(trip.burst_bits, from, to))
     }
 
-    /// The cheapest path over `open` links if it takes at most `limit`, or else the fastest if that does.
+    /// The cheapest path over `open` links if it takes at most `limit` and is heard, or else the fastest if that does.
     fn search(
         &self,
         trip: Trip,
@@ -98,7 +116,11 @@ impl Planner<'_> {
         };
         let cheapest = self.find(trip, &open, cost)?;
         let soonest = || self.find(trip, &open, delay);
-        if in_time(&cheapest) { Some(cheapest) } else { soonest().filter(in_time) }
+        if in_time(&cheapest) && self.is_heard(trip, &cheapest) {
+            Some(cheapest)
+        } else {
+            soonest().into_iter().chain([cheapest]).find(in_time)
+        }
     }
 
     fn quickest(&self, trip: Trip, open: impl Fn(SiteId, SiteId) -> bool) -> Option<Path> {

@@ -51,7 +51,9 @@ impl Planner<'_> {
             let open = |from, to| {
                 !tried.contains(&(from, to)) && self.has_capacity(trip, from, to, |r| full(r, None))
             };
-            let primary = self.search(trip, limit, None, open).ok_or(Reason::Capacity)?;
+            let primary = self.search(trip, limit, None, open);
+            let is_heard = |path: &Path| self.is_heard(trip, path) || !self.is_heard(trip, &best);
+            let primary = primary.filter(is_heard).ok_or(Reason::Capacity)?;
             if let Ok(backup) = self.backup(trip, &primary, &full) {
                 return Ok(Route { primary, backup });
             }
@@ -149,6 +151,7 @@ mod tests {
             to: SiteId(1),
             admitted: false,
             access: Span::from_millis(20),
+            age_error: Span::ZERO,
             burst_bits: 0,
             denials: 0,
         }

@@ -26,7 +26,7 @@ impl Planner<'_> {
 
     /// Whether `path` is quick enough for a usable call.
     pub fn is_usable(&self, trip: Trip, path: &Path) -> bool {
-        self.journey(trip, path) <= USABLE
+        self.journey(trip, path) <= USABLE && self.is_heard(trip, path)
     }
 
     /// Whether `path` is too slow for a usable call, and a quicker one exists.
@@ -38,12 +38,12 @@ impl Planner<'_> {
 
     /// Whether much or all of the media on `path` would miss its deadline.
     pub fn is_late(&self, trip: Trip, path: &Path) -> bool {
-        self.table.delay(path) + trip.access > TIMELY
+        self.table.delay(path) + trip.access > TIMELY || !self.is_heard(trip, path)
     }
 
     /// Whether `path` leaves time only for frames of one packet.
     pub fn is_too_late_for_video(&self, trip: Trip, path: &Path) -> bool {
-        self.table.delay(path) + trip.access > VIDEO_AGE
+        self.age_bound(trip, path) > VIDEO_AGE
     }
 
     /// Whether `path` is late, and a faster path would meet the deadline.

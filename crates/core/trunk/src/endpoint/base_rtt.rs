@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use wire::{BaseRtt, Instant, Lane, RelayId, SiteId};
 
 use super::Endpoint;
+use crate::measure::Rise;
 use crate::session::Session;
 use crate::{AccessId, Peer};
 
@@ -15,6 +16,9 @@ pub(super) struct Introduction {
     /// A trunk is made only if this is a lane that the other's directory leads it to expect.
     pub lane: Lane,
     base_rtt: Option<BaseRtt>,
+    /// How much longer than that the route has grown, as the sender sees it.
+    #[serde(default)]
+    rise: Option<Rise>,
 }
 
 impl Endpoint {
@@ -22,6 +26,14 @@ impl Endpoint {
     pub fn base_rtt_to(&self, site: SiteId) -> Option<BaseRtt> {
         let relays = self.relay.as_ref()?.directory.relays_at(site);
         relays.filter_map(|relay| self.base_rtt(Peer::Relay(relay))).reduce(BaseRtt::merge)
+    }
+
+    /// The largest rise above that which any of those trunks has seen.
+    fn rise_to(&self, site: SiteId) -> Option<Rise> {
+        let relays = self.relay.as_ref()?.directory.relays_at(site);
+        let rise =
+            |relay| self.trunks[self.trunks.find(Peer::Relay(relay))?].session.as_ref()?.clock.known_rise();
+        relays.filter_map(rise).max_by_key(|rise| rise.total())
     }
 
     /// The base RTT of the trunk to `peer`.
@@ -36,14 +48,18 @@ impl Endpoint {
         let Some(session) = slot.and_then(|slot| self.trunks[slot].session.as_mut()) else { return };
         session.clock.set_link(link);
         if let Some(last_mile) = last_mile {
-            session.clock.learn(now, link + last_mile);
+            session.clock.set_last_mile(now, last_mile);
         }
     }
 
     /// The encoded [`Introduction`] for `peer`. It is empty for a caller.
     pub(super) fn introduction(&self, peer: Option<RelayId>) -> Vec<u8> {
         let Some((own, peer)) = self.relay.as_ref().zip(peer) else { return Vec::new() };
-        wire::encode(&Introduction { lane: own.lane, base_rtt: self.base_rtt_to(peer.site) })
+        wire::encode(&Introduction {
+            lane: own.lane,
+            base_rtt: self.base_rtt_to(peer.site),
+            rise: self.rise_to(peer.site),
+        })
     }
 
     /// Initialises the base RTT of a new `session` from this end's measurements and the peer's.
@@ -55,6 +71,11 @@ impl Endpoint {
         theirs: &Introduction,
     ) {
         let Peer::Relay(relay) = peer else { return };
+        let light =
+            self.relay.as_ref().and_then(|own| own.directory.light_round_trip(own.me.site, relay.site));
+        session.clock.set_light(light.unwrap_or_default());
+        let rises = [theirs.rise.map(Rise::reversed), self.rise_to(relay.site)];
+        session.clock.inherit(rises.into_iter().flatten().max_by_key(|rise| rise.total()));
         for base in [theirs.base_rtt, self.base_rtt_to(relay.site)].into_iter().flatten() {
             session.clock.learn(now, base);
         }

@@ -2,17 +2,19 @@
 //!
 //! A datagram arrives after it was sent. Each one received therefore gives an upper bound on the offset, and each one
 //! acknowledged gives a lower bound, whatever queues they met. The bounds are one RTT apart. One assumption narrows
-//! them: that each direction takes at least half of the proven [`BaseRtt`].
+//! them: that each direction of a link takes at least half of its proven [`BaseRtt`]. Nothing is assumed of a last
+//! mile, which may be much slower one way than the other.
 
 use wire::{BaseRtt, Instant, Span, Timestamp};
 
 use super::ClockFilter;
-use super::standing_queue::{STEADY, Window};
+use super::longer_route::{LongerRoute, Rise};
+use super::standing_queue::{Outcome, STEADY, Window};
 
 /// How far a steady RTT is trusted to be propagation delay, on one kind of hop.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Hop {
-    /// The longest RTT that is trusted. An undetected queue can thus understate an age by at most half of this.
+    /// The longest RTT that is trusted. On a link, an undetected queue can understate an age by half of this.
     longest: Span,
     /// The error of a trusted RTT, as a multiple of its jitter.
     jitter_weight: u64,
@@ -28,6 +30,9 @@ impl Hop {
 /// A base RTT expires if no sample comes near it for this long: the route has changed, since no queue lasts so long.
 const BASE_RTT_LIFETIME: Span = Span::from_secs(86_400);
 
+/// A link that is not proven after so many windows is not likely to be soon.
+const PROVING_WINDOWS: u8 = 4;
+
 pub struct Clock {
     /// The peer's latest timestamp, expanded to 64 bits.
     newest: Option<i64>,
@@ -37,6 +42,15 @@ pub struct Clock {
     base: Option<(BaseRtt, Instant)>,
     /// The base RTT of the link between sites that an access trunk crosses besides its last mile, or zero.
     link: BaseRtt,
+    /// How much of an access trunk's base RTT may be its last mile's.
+    last_mile: Span,
+    /// The least RTT that light takes between the two sites, or zero.
+    light: Span,
+    /// What is known of a link whose RTT has risen above its base.
+    longer: Option<Box<LongerRoute>>,
+    /// A rise that another session has seen, until this one has measured the path.
+    inherited: Option<Rise>,
+    windows: u8,
     hop: Hop,
     /// How many round trips were measured.
     pub samples: u32,
@@ -45,7 +59,20 @@ pub struct Clock {
 impl Clock {
     pub fn new(hop: Hop) -> Self {
         let (offset, link) = (ClockFilter::default(), BaseRtt::default());
-        Self { newest: None, offset, window: None, base: None, link, hop, samples: 0 }
+        Self {
+            newest: None,
+            offset,
+            window: None,
+            base: None,
+            link,
+            last_mile: hop.longest,
+            light: Span::ZERO,
+            longer: None,
+            inherited: None,
+            windows: 0,
+            hop,
+            samples: 0,
+        }
     }
 
     /// Records the timestamp of datagram `number`. Returns it expanded, and the datagram's reordering delay.
@@ -58,6 +85,7 @@ impl Clock {
         self.close_window(now, number);
         let delay = now.0 as i64 - stamp;
         self.offset.at_most(now, delay);
+        self.longer.take_if(|longer| !longer.at_most(now, delay));
         self.window.get_or_insert_with(|| Window::new(now, number)).note_arrival(now, delay);
         (stamp, Span((newest - stamp).max(0) as u64))
     }
@@ -73,13 +101,46 @@ impl Clock {
         let is_believed = seen.is_steady && seen.shortest <= self.longest();
         let error = if is_believed { seen.jitter * self.hop.jitter_weight } else { seen.shortest };
         self.learn(now, BaseRtt { shortest: seen.shortest, error });
-        self.window = None;
+        (self.window, self.windows) = (None, self.windows.saturating_add(1));
+        if is_believed && self.hop == Hop::LINK {
+            self.follow_route(now, &seen);
+        }
+    }
+
+    /// Learns from a steady window by how much each direction has grown longer since the base RTT.
+    fn follow_route(&mut self, now: Instant, seen: &Outcome) {
+        let (base, inherited) = (self.base_rtt().unwrap_or_default().shortest, self.inherited.take());
+        let measured = LongerRoute::measure(now, base, self.bounds(), &seen.offset);
+        let inherited = inherited.and_then(|rise| LongerRoute::inherit(now, base, rise, &seen.offset));
+        let best = [measured, inherited].into_iter().flatten().max_by_key(|it| it.rise.total());
+        if let Some(best) = best.filter(|best| best.rise.is_well_above(self.rise())) {
+            self.longer = Some(Box::new(best));
+        }
+    }
+
+    fn bounds(&self) -> &ClockFilter {
+        self.longer.as_ref().map_or(&self.offset, |longer| &longer.offset)
+    }
+
+    fn rise(&self) -> Rise {
+        self.longer.as_ref().map(|longer| longer.rise).unwrap_or_default()
+    }
+
+    /// The rise to pass on to a new session, with the base RTT.
+    pub fn known_rise(&self) -> Option<Rise> {
+        self.longer.as_ref().map(|longer| longer.rise).or(self.inherited)
+    }
+
+    /// Takes the rise that another session of this link has seen.
+    pub fn inherit(&mut self, rise: Option<Rise>) {
+        self.inherited = rise;
     }
 
     /// Records an acknowledged datagram: `sent` by our clock, `arrived` by the peer's, and its `rtt`.
     pub fn answered(&mut self, now: Instant, sent: Instant, arrived: i64, rtt: Span) {
         let bound = sent.0 as i64 - arrived;
         self.offset.at_least(sent, bound);
+        self.longer.take_if(|longer| !longer.at_least(now, sent, bound));
         self.window.iter_mut().for_each(|window| window.note_answer(sent, bound));
         self.learn(now, BaseRtt::unproven(rtt));
         self.samples = self.samples.saturating_add(1);
@@ -87,8 +148,28 @@ impl Clock {
 
     /// Merges in a measurement of the base RTT, from this session or another.
     pub fn learn(&mut self, now: Instant, new: BaseRtt) {
-        let (known, met) = self.base.filter(|&(_, met)| now - met < BASE_RTT_LIFETIME).unwrap_or((new, now));
-        self.base = Some((known.merge(new), if new.shortest <= known.shortest + STEADY { now } else { met }));
+        if self.base.take_if(|&mut (_, met)| now - met >= BASE_RTT_LIFETIME).is_some() {
+            self.longer = None;
+        }
+        let (known, met) = self.base.unwrap_or((new, now));
+        let is_met = new.shortest <= known.shortest + self.rise().total() + STEADY;
+        let mut base = known.merge(new);
+        // An RTT that is quicker than light shows that the sites are not where the directory says.
+        if self.light <= base.shortest {
+            base.error = base.error.min(base.shortest - self.light);
+        }
+        self.base = Some((base, if is_met { now } else { met }));
+    }
+
+    /// Says that the path is a link over which light takes this `round_trip`. No queue or jitter can hide that much.
+    pub fn set_light(&mut self, round_trip: Span) {
+        self.light = round_trip;
+    }
+
+    /// Says that an earlier trunk of this caller has measured its last mile.
+    pub fn set_last_mile(&mut self, now: Instant, last_mile: BaseRtt) {
+        self.last_mile = last_mile.shortest;
+        self.learn(now, self.link + last_mile);
     }
 
     /// Says that the path crosses this link, and then a last mile.
@@ -102,7 +183,7 @@ impl Clock {
 
     /// Whether the base RTT is known to include no significant queueing delay.
     pub fn is_proven(&self) -> bool {
-        self.base_rtt().is_some_and(|base| base.error <= STEADY)
+        self.base_rtt().is_some_and(|base| base.error <= STEADY) && self.inherited.is_none()
     }
 
     fn longest(&self) -> Span {
@@ -116,14 +197,27 @@ impl Clock {
 
     /// Converts the peer's `stamp` to our clock.
     pub fn local(&self, now: Instant, stamp: i64) -> Timestamp {
-        let (Some(upper), Some(width)) = (self.offset.upper(now), self.offset.width(now)) else {
+        let (Some(upper), Some(width)) = (self.bounds().upper(now), self.bounds().width(now)) else {
             return Timestamp { at: now, error: now - Instant(0) };
         };
-        let base = self.base_rtt().unwrap_or_default().at_most(width);
-        let likely = base.shortest.min(self.longest());
-        let proven = base.proven().max(self.link.at_most(base.shortest).proven()).min(likely);
+        let (likely, proven) = self.symmetric(width);
         // The estimate comes from the inbound bound, and the earliest time from the outbound one.
         let at = Instant((stamp + upper).max(0) as u64) - likely / 2;
         Timestamp { at, error: width - likely / 2 - proven / 2 }
+    }
+
+    /// How much of the `width` of the bounds is likely to be the same delay both ways, and how much is proven to be.
+    fn symmetric(&self, width: Span) -> (Span, Span) {
+        let base = self.base_rtt().unwrap_or_default().at_most(width);
+        let likely = base.shortest.min(self.longest());
+        let own = if self.hop == Hop::LINK { base.proven() } else { base.proven() - self.last_mile };
+        (likely, own.max(self.link.at_most(base.shortest).proven()).min(likely))
+    }
+
+    /// By how much ages are overstated, as the mean of the two directions. A link that is still being proven gives zero.
+    pub fn age_error(&self, now: Instant) -> Span {
+        let is_proving = self.hop == Hop::LINK && self.windows < PROVING_WINDOWS;
+        let width = self.bounds().width(now).filter(|_| !is_proving).unwrap_or_default();
+        (width - self.symmetric(width).1) / 2
     }
 }

@@ -3,6 +3,7 @@
 mod bursts;
 mod clock;
 mod clock_filter;
+mod longer_route;
 mod loss;
 mod round_trip;
 mod standing_queue;
@@ -10,6 +11,7 @@ mod standing_queue;
 pub use bursts::Bursts;
 pub use clock::{Clock, Hop};
 pub use clock_filter::ClockFilter;
+pub use longer_route::Rise;
 pub use loss::Loss;
 pub use round_trip::RoundTrip;
 use wire::{Instant, Rate, Span};

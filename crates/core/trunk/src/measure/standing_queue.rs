@@ -24,6 +24,8 @@ pub struct Outcome {
     /// The mean inbound delay above its minimum.
     pub jitter: Span,
     pub is_steady: bool,
+    /// The bounds that its samples alone give.
+    pub offset: ClockFilter,
 }
 
 /// A short stretch of time in which the delays of arriving datagrams are watched. It begins with an arrival.
@@ -68,6 +70,6 @@ impl Window {
         let jitter = Span(((self.delays / i128::from(self.arrived)) as i64 - least).max(0) as u64);
         let sent = next.saturating_sub(self.first).max(self.arrived);
         let is_steady = jitter <= STEADY && (sent - self.arrived) * LOSS_ONE_IN <= sent;
-        Some(Outcome { shortest, jitter, is_steady })
+        Some(Outcome { shortest, jitter, is_steady, offset: self.offset })
     }
 }

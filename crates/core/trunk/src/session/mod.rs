@@ -362,6 +362,7 @@ impl Session {
             silent_since: self.silent_since(),
             false_alarm: self.liveness.false_alarm.get(now),
             rtt: self.rtt.path,
+            age_error: self.clock.age_error(now),
             loss: self.loss.proven(),
             sent: self.steady_meter.rate(now),
             queueing_delay: self.rtt.queueing_delay(),

@@ -103,7 +103,8 @@ fn a_pause_at_any_point_of_the_handshake_flatters_nothing_and_is_soon_forgotten(
         rig.run(ms(200 * seed.min(9) + 700));
         let since = rig.now;
         rig.run(ms(500));
-        assert!(worst_excess(&rig, since) < ms(2), "end {paused} paused at {at} ms");
+        // The way back counts too, on a last mile.
+        assert!(worst_excess(&rig, since) < ms(10 + 2), "end {paused} paused at {at} ms");
     }
 }
 
@@ -254,6 +255,71 @@ fn a_full_uplink_does_not_make_what_comes_down_seem_old() {
     let down =
         rig.packets.iter().filter(|packet| packet.from == FAR && packet.sent_at > Instant(0) + ms(1_000));
     let excess: Vec<_> = down.filter_map(|packet| packet.ages).map(|(age, told)| told - age).collect();
-    // The clocks may have drifted by 6 ms.
-    assert!(excess.len() > 2_900 && excess.iter().all(|&excess| excess < ms(7)));
+    // The clocks may have drifted by 6 ms, and the 20 ms of the empty uplink count too.
+    assert!(excess.len() > 2_900 && excess.iter().all(|&excess| excess < ms(20 + 7)));
+}
+
+#[test]
+fn a_last_mile_that_is_slower_one_way_flatters_nothing() {
+    for (longer, end) in [10, 40].into_iter().flat_map(|longer| [(longer, NEAR), (longer, FAR)]) {
+        let mut rig = Rig::dialling(path(4), 1);
+        rig.ends[end].wire.conditions.delay += ms(longer);
+        rig.flattery = ms(1);
+        rig.start_calls(1, 0);
+        rig.run(Span::from_secs(5));
+        assert!(worst_excess(&rig, Instant(0) + ms(1_000)) < ms(longer + 5));
+    }
+}
+
+/// The rig's delays when each direction has grown by so many ms.
+fn lengthen(rig: &mut Rig, longer: [u64; 2]) {
+    [NEAR, FAR].into_iter().for_each(|end| rig.ends[end].wire.conditions.delay = ms(36 + longer[end]));
+}
+
+#[test]
+fn ages_stay_true_on_a_route_that_has_grown_longer_in_new_sessions_too() {
+    for longer in [[190, 190], [150, 0], [20, 120]] {
+        let mut rig = Rig::relays(path(72), 1);
+        (rig.ends[NEAR].drift, rig.flattery) = (80, ms(1));
+        lengthen(&mut rig, longer);
+        for restarted in [FAR, NEAR, FAR] {
+            murmur(&mut rig, 2_000, ms(500));
+            let since = rig.now;
+            murmur(&mut rig, 10, ms(500));
+            assert!(worst_excess(&rig, since) < ms(12), "{longer:?}: {:?}", worst_excess(&rig, since));
+            rig.restart(restarted);
+            rig.link(restarted);
+        }
+    }
+}
+
+#[test]
+fn a_longer_route_that_changes_again_flatters_nothing() {
+    for (next, restarts) in [[0, 0], [0, 150], [150, 0], [50, 250], [250, 50]]
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut rig = Rig::relays(path(72), 1);
+        rig.flattery = ms(2);
+        lengthen(&mut rig, [150, 150]);
+        murmur(&mut rig, 400, ms(100));
+        // A new session can't see a change that leaves the RTT as it was.
+        if restarts && next[0] + next[1] < 300 {
+            rig.restart(FAR);
+        }
+        lengthen(&mut rig, next);
+        murmur(&mut rig, 400, ms(100));
+        assert!(rig.packets.iter().rev().take(100).filter(|packet| packet.ages.is_some()).count() > 80);
+    }
+}
+
+/// No measurement can tell this from a link that takes 56 ms each way.
+#[test]
+#[should_panic(expected = "old, but said to be")]
+fn known_issue_a_link_that_has_always_been_slower_one_way_flatters_ages() {
+    let mut rig = Rig::strangers(path(72), Default::default(), 1);
+    lengthen(&mut rig, [40, 0]);
+    rig.link(NEAR);
+    rig.start_calls(1, 0);
+    rig.run(Span::from_secs(5));
 }

@@ -25,7 +25,7 @@ impl Hellos {
         tag(&self.secrets[0], SocketAddr::new(self.own, port), peer, meant).to_vec()
     }
 
-    pub fn is_valid(&self, Near { port, incarnation }: Near, peer: SocketAddr, datagram: &[u8]) -> bool {
+    pub fn is_valid(&self, Near { port, incarnation, .. }: Near, peer: SocketAddr, datagram: &[u8]) -> bool {
         let near = SocketAddr::new(self.own, port);
         let mut ways = self.secrets.iter().flat_map(|secret| [(secret, None), (secret, Some(incarnation))]);
         datagram.len() == size_of::<Secret>()

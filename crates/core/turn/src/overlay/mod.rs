@@ -21,7 +21,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rustc_hash::FxHashMap;
 use wire::embedded::{FromEdge, ToEdge};
-use wire::{Instant, Leg, SiteId};
+use wire::{Instant, Leg, SiteId, Span};
 
 use self::hello::Hellos;
 use self::pair::Pair;
@@ -43,6 +43,8 @@ pub struct Near {
     pub port: u16,
     /// Distinguishes it from other allocations that have had the same port.
     pub incarnation: u64,
+    /// The RTT to its client.
+    pub last_mile: Span,
 }
 
 /// An allocation anywhere in the fleet.
@@ -78,7 +80,7 @@ pub enum News {
 /// A packet from a client to a peer.
 #[derive(Clone, Copy)]
 pub struct Packet<'a> {
-    /// The earliest that it may have reached this host, from when its lifetime counts.
+    /// The earliest that it may have been sent, from when its lifetime counts.
     pub sent_at: Instant,
     pub payload: &'a [u8],
 }

@@ -3,10 +3,12 @@
 use std::net::SocketAddr;
 
 use meshline_turn::Rules;
+use stun_types::message::MessageClass;
+use turn_types::message::ALLOCATE;
 use wire::{Instant, RelayId, Secret, Span};
 
 use crate::client::{CHANNEL, User};
-use crate::world::{LONDON, NEW_YORK, PARIS, World};
+use crate::world::{Host, LONDON, NEW_YORK, PARIS, World};
 
 /// A steady stream of RTP.
 #[derive(Clone, Copy)]
@@ -320,4 +322,31 @@ fn packets_that_wait_for_a_call_expire_whatever_the_order_of_their_stamps() {
         std::thread::sleep(std::time::Duration::from_millis(10));
     }
     story.join().unwrap();
+}
+
+/// An allocation whose client answers the server's challenge after this RTT.
+fn far_user(world: &mut World, server: RelayId, number: u8, last_mile_ms: u64) -> User {
+    let mut user = User::new(server, number);
+    let request = user.write(MessageClass::Request, ALLOCATE, &[], &[]);
+    assert_eq!(user.exchange(world, &request), Err(401));
+    world.run(Span::from_millis(last_mile_ms));
+    user.allocate(world, &[]).unwrap();
+    user
+}
+
+#[test]
+fn both_last_miles_count_in_a_packets_age() {
+    let mut world = World::new(100.0, Rules::default());
+    let [mut a, mut b] = [(LONDON, 1), (NEW_YORK, 2)].map(|(server, n)| far_user(&mut world, server, n, 60));
+    a.bind(&mut world, CHANNEL, b.relayed).unwrap();
+    b.bind(&mut world, CHANNEL, a.relayed).unwrap();
+    // The overlay takes 36 ms, and each last mile may take 60.
+    let heard = [220, 260].map(|waited| {
+        let (now, message) = (world.now, [&CHANNEL.to_be_bytes()[..], &[0, 4, 0x80, 0, 0, 0]].concat());
+        let Host { server, wires, .. } = world.host(LONDON);
+        server.handle_client(now, now - Span::from_millis(waited), a.client, &message, wires);
+        world.run(Span::from_millis(100));
+        b.collect(&mut world).len()
+    });
+    assert_eq!(heard, [1, 0]);
 }

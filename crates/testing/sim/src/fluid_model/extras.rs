@@ -385,7 +385,10 @@ impl Extras {
         let has_new_standby = std::mem::replace(&mut extra.standby, standby) != standby;
         if extra.edge.replace(edge).is_none() {
             let homes = [extra.leg.party, extra.leg.party.other()].map(|party| extra.homes[party as usize]);
-            extra.tell(ground, ToEdge::Join { video_limit: VideoRate::MOST, homes });
+            extra.tell(
+                ground,
+                ToEdge::Join { video_limit: VideoRate::MOST, homes, last_mile: wire::Span::ZERO },
+            );
         }
         let attachment = extra.attachment(ground.site, false);
         extra.tell(ground, attachment);

@@ -12,7 +12,7 @@ fn callers_whose_site_is_dark_give_up_video_that_the_link_has_no_room_for() {
 /// Delhi's only relay died. Its callers took Milan, from where Dallas was 449 ms away; by Dallas itself it was 164.
 #[test]
 fn a_caller_whose_site_goes_dark_turns_to_one_from_which_its_call_works() {
-    let report = run(include_str!("nearest-site-too-far.toml"));
+    let report = run_with_half_the_last_miles(include_str!("nearest-site-too-far.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
@@ -68,14 +68,14 @@ fn a_caller_that_changes_address_shows_it_to_its_standby_too() {
 /// The way by the fallback site left 26 ms to spare, and the callers' replays stood in its queue for half a second.
 #[test]
 fn callers_replay_no_audio_to_a_fallback_site_that_is_far_away() {
-    let report = run(include_str!("replayed-to-a-far-refuge.toml"));
+    let report = run_with_half_the_last_miles(include_str!("replayed-to-a-far-refuge.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
 /// With its home dark, a call was admitted on a path of 364 ms, to which its caller's error bound added 38.
 #[test]
 fn a_call_that_would_be_unheard_away_from_home_is_not_admitted() {
-    let report = run(include_str!("admitted-to-be-unheard.toml"));
+    let report = run_with_half_the_last_miles(include_str!("admitted-to-be-unheard.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
     assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
 }

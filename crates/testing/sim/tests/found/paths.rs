@@ -34,7 +34,7 @@ fn a_path_that_is_nearly_late_is_left_without_asking() {
 /// A link that grew slow was taken for cut, and left for a way round on which everything was late.
 #[test]
 fn a_call_whose_way_round_is_late_goes_on_trying_the_broken_link() {
-    let report = run(include_str!("slow-link-taken-for-cut.toml"));
+    let report = run_with_half_the_last_miles(include_str!("slow-link-taken-for-cut.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 

@@ -46,3 +46,11 @@ fn known_issue_a_packet_that_is_held_up_after_the_last_edge_is_delivered_late() 
     let report = run(include_str!("held-up-after-the-last-edge.toml"));
     assert!(report.promises.at_most_once == Verdict::Held, "a packet was delivered late: {report}");
 }
+
+/// The only path left is in time by less than the margin that the last edge keeps for a stock client.
+#[test]
+#[should_panic(expected = "media did not flow again within a second")]
+fn known_issue_a_path_that_is_within_the_last_edges_margin_carries_nothing() {
+    let report = run(include_str!("late-on-a-long-backup.toml"));
+    assert!(report.promises.recovery == Verdict::Held, "media did not flow again within a second: {report}");
+}

@@ -1,0 +1,16 @@
+# Call records counted calls twice, and called some usable that were not
+
+Status: partly mended.
+
+**How it showed.** In a fleet that had collapsed, 11,999 calls left 20,109 lines. In another run the judge found 20 unusable calls and the records 8; all were WebRTC calls at or to a dark site.
+
+**Cause.** A keeper counted a call again whenever a later report replaced one of a party that had only seemed to vanish. And no edge noted the gap of a WebRTC party whose whole site had failed.
+
+**Fix.** A keeper counts a call once, and later reports only mend the record that it shows (`relay/src/record.rs`). An edge that takes over a party from a dark site notes a gap of 300 ms,
+which is the least that this takes (`relay/src/edge/history.rs`). The library now also notes a silence in which everything was dropped as late until the call ended.
+
+**What it cost.** The totals and the log keep the first verdict on a call. A WebRTC party that is handed over by a draining site to which its new edge has no trunk is wrongly given that gap.
+
+**What is left.** Two keepers can each count a call, if its edges reach different sites at different times. They would have to agree first, and a record is sent as best effort.
+
+**Tests.** `a_call_whose_edges_keep_losing_its_parties_is_counted_once`; `the_record_shows_the_gap_of_a_party_whose_site_went_dark`; `known_issue_a_call_is_counted_by_both_keepers_if_each_was_once_the_first`.
