@@ -329,10 +329,9 @@ impl Replica {
             None if self.is_witnessed() || now >= limit && self.has_quorum() => (held, Stage::Serving),
             None => (held, Stage::Starting),
         };
-        if self
-            .doubted
-            .is_some_and(|since| (newer.is_none() || now >= since + WAIT_FOR_DIRECTORY) && self.has_quorum())
-        {
+        let may_do_without =
+            |since| now >= since + WAIT_FOR_DIRECTORY && (self.is_witnessed() || self.is_newer_lost());
+        if self.doubted.is_some_and(|since| (newer.is_none() || may_do_without(since)) && self.has_quorum()) {
             self.doubted = None;
         }
         if (head, stage) != (&self.status.head, self.status.stage) {

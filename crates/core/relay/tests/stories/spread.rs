@@ -192,3 +192,18 @@ fn a_directory_is_not_confirmed_by_a_relay_that_has_promised_a_newer_one_or_has_
     assert_eq!(replica.vote(&third).unwrap().held, second.version);
     assert!(!confirms(&mut replica));
 }
+
+#[test]
+fn a_relay_in_doubt_that_hears_of_a_newer_directory_stays_in_doubt_until_it_has_it() {
+    let mut fleet = Replicas::new(World::new(directory(&[2, 1], 20.0)), &version(1), THIEF);
+    let (me, next, now) = (relay(0, 0), version(2), fleet.world.now);
+    let other = fleet.honest.remove(&relay(1, 0)).unwrap();
+    fleet.honest.get_mut(&me).unwrap().doubt(now);
+    fleet.run_with(Span::from_secs(12), |fleet| tell_all(fleet, &claim(next.head())));
+    assert!(fleet.honest[&me].is_in_doubt());
+
+    fleet.honest.insert(relay(1, 0), other);
+    fleet.publish(relay(1, 0), &next);
+    fleet.run(Span::from_secs(4));
+    assert!(fleet.all_hold(&next) && !fleet.honest[&me].is_in_doubt());
+}
