@@ -8,7 +8,7 @@ A cell with mail could be taken out of the directory, and the documents' way to 
 **Cause.** An edge judged an old credential by the new list of neighbours. Nothing kept a cell apart from new calls while it drained.
 
 **Fix.** A token names its edges, and those take the call whatever the directory says later. A WebRTC credential has no room for that, so `meshline fleet` also keeps a site's former neighbours at the end of its list.
-A cell can be `retiring`, which minters skip, and `meshline publish` drops only such a cell. `meshline fleet` makes a new relay a proxy of a cell that has too few, and refuses to leave one with a single proxy, to move it, or to use its number again.
+A cell can be `retiring`, which minters skip, and `meshline publish` drops only such a cell. Nor does it replace all of a cell's proxies at once. `meshline fleet` makes a new relay a proxy of a cell that has too few, and refuses to leave one with a single proxy, to move it, or to use its number again.
 
 **Cost.** About 50 bytes in a token. Lists of neighbours grow, and one token can be shown at more sites, until the operator trims them.
 Nothing knows when a retiring cell's last token expires. If it is dropped too soon, its parties can't reach it, and end unsettled.

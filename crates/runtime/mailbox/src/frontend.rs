@@ -1,5 +1,6 @@
 //! The frontend: takes requests from any thread, and queues them for a backend on a thread of its own.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
@@ -43,6 +44,11 @@ pub struct Counters {
 impl Mailbox {
     /// Opens the file, or starts to connect to the cell. Either is tried again for as long as it fails.
     pub fn open(config: &Config) -> Result<Self, Error> {
+        Self::open_remembering(config, None)
+    }
+
+    /// The same, with a file in which to remember how far an etcd cell had come, to notice if it is restored or replaced.
+    pub fn open_remembering(config: &Config, watermark: Option<PathBuf>) -> Result<Self, Error> {
         config.limits.check()?;
         match &config.backend {
             Backend::Redb { path } => {
@@ -51,7 +57,7 @@ impl Mailbox {
             }
             Backend::Etcd { endpoints, tls } => {
                 let endpoints = etcd::endpoints(endpoints, tls.as_ref())?;
-                Self::start(etcd::WORKERS, |queues| etcd::serve(endpoints, config.limits, queues))
+                Self::start(etcd::WORKERS, |queues| etcd::serve(endpoints, config.limits, watermark, queues))
             }
         }
     }
@@ -66,6 +72,8 @@ impl Mailbox {
         let run = move || {
             runtime.spawn(serving);
             _ = runtime.block_on(stopped);
+            // A write to a disk that has hung must not hold up the exit.
+            runtime.shutdown_background();
         };
         let thread = thread::Builder::new().name("mailbox".into()).spawn(run);
         let backend = Some((stop, thread.map_err(Error::system("start the mailbox's thread"))?));

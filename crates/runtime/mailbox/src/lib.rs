@@ -11,6 +11,7 @@ mod frontend;
 mod job;
 mod keys;
 mod memory;
+mod note;
 mod rules;
 pub mod store;
 mod tls;

@@ -221,6 +221,12 @@ fn a_cell_is_dropped_only_once_it_is_retiring() {
         !refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains("cell 0 is in use")
     );
 
+    let mut replaced = retiring.clone();
+    let paris = replaced.directory.relay_named("paris/0").unwrap();
+    replaced.directory.cells.insert(wire::CellId(0), wire::Cell { proxies: vec![paris] });
+    replaced.write(&fleet.shared("directory.toml")).unwrap();
+    assert!(String::from_utf8_lossy(&fleet.attempt("publish").stderr).contains("none of its proxies"));
+
     fleet.publish(&retiring);
     assert_eq!(wire::Claims::peek(&fleet.mint("london", "paris")[0].token).unwrap().cell, None);
     fleet.publish(&dropped);

@@ -122,6 +122,46 @@ fn a_proxy_remembers_that_a_restored_cell_had_come_further_and_tells_the_others(
     assert_eq!(collect(&rig.proxy(1, 3), 1, lost), (false, Assurance::Unknown));
 }
 
+/// A proxy with a disk.
+fn remembering(cell: &LocalCell, rig: &Rig) -> Mailbox {
+    Mailbox::open_remembering(&mailbox::Config::etcd(cell.endpoints(0)), Some(rig.dir.path().join("mark")))
+        .unwrap()
+}
+
+/// Waits until that proxy has saved what it knows in this second, and has seen the cell in the next.
+fn wait_for_mark(rig: &Rig) {
+    let (now, mark) =
+        (token().since, || std::fs::read_to_string(rig.dir.path().join("mark")).unwrap_or_default());
+    wait_until("the proxy to save", || {
+        mark().split(' ').nth(2).and_then(|seen| seen.parse().ok()) > Some(now)
+    });
+}
+
+#[test]
+fn a_proxy_remembers_that_through_its_own_restart() {
+    let mut rig = Rig::serving(quick);
+    let ((_, lost), proxy) = (back_up_and_ring(&rig), remembering(&rig.cell, &rig));
+    wait_for_mark(&rig);
+    drop(proxy);
+    rig.restart_all([Disk::Old; 3]);
+    assert_loss_is_told(&remembering(&rig.cell, &rig), lost);
+}
+
+/// The second cell was founded before the call began, so its own record does not show that it lacks anything.
+#[test]
+fn a_proxy_notices_that_another_cell_has_taken_the_place_of_its_own() {
+    let (rig, dir) = (Rig::serving(quick), tempfile::tempdir().unwrap());
+    let proxy = remembering(&rig.cell, &rig);
+    wait_for_mark(&rig);
+    let mut other = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), Config::local(dir.path()).map(quick));
+    (0..3).for_each(|place| other.start(place).unwrap());
+    other.settle(AGES).unwrap();
+    let lost = ring(&proxy, 1);
+    wait_for_mark(&rig);
+    drop(proxy);
+    assert_loss_is_told(&remembering(&other, &rig), lost);
+}
+
 /// Every trace of the later state is gone, so this looks just like a power cut.
 #[test]
 #[should_panic(expected = "a store that has lost mail says so")]
@@ -210,6 +250,36 @@ fn a_database_that_differs_from_the_other_two_is_replaced() {
     wait_until("the ledger to be back", || matches!(fence()[..], [Reply::Fetched { highest: 1, .. }]));
     let log = |place| std::fs::read_to_string(rig.cell.config(place).data_dir.with_extension("log")).unwrap();
     assert_eq!([0, 1, 2].map(|place| log(place).contains("differs")), [true, false, false]);
+}
+
+/// The leader alone decides when a lease has run out, and `HashKV` does not cover leases.
+#[test]
+#[should_panic(expected = "one damaged disk loses no acknowledged fragment")]
+fn known_issue_a_damaged_lease_on_the_leader_expires_mail_on_all_three() {
+    let (mut rig, fragments) = (Rig::serving(quick), [(1, 1)].into());
+    // With its margins this makes a lease of 66 s, which one bit turns into 2 s.
+    let limits = mailbox::Limits { retention_s: 59, ..Default::default() };
+    store(
+        &Mailbox::open(&mailbox::Config { limits, ..mailbox::Config::etcd(rig.cell.endpoints(0)) }).unwrap(),
+        &fragments,
+    );
+    let database = crash_with_database(&mut rig, 0);
+    let mut bytes = std::fs::read(&database).unwrap();
+    let places: Vec<_> = (1..bytes.len()).filter(|&at| bytes[at - 1..=at] == [0x10, 66]).collect();
+    // A lease's record is its identifier, which takes up to nine bytes, and then its time.
+    let places: Vec<_> =
+        places.into_iter().filter(|&at| at > 11 && bytes[at - 11..at - 7].contains(&0x08)).collect();
+    places.into_iter().for_each(|at| bytes[at] ^= 64);
+    std::fs::write(&database, bytes).unwrap();
+    rig.start(0);
+    while let leader @ 1.. = rig.settle() {
+        rig.crash(leader, Disk::Kept);
+        rig.start(leader);
+    }
+    let (proxy, began) = (rig.proxy(1, 3), Instant::now());
+    while began.elapsed() < Duration::from_secs(20) {
+        assert_eq!(count_lost(&proxy, &fragments), 0, "one damaged disk loses no acknowledged fragment");
+    }
 }
 
 #[test]

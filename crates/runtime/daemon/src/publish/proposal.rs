@@ -277,8 +277,18 @@ fn next_voters(old: &Edition, next: &Edition, votes: &Votes, has_quorum: bool) -
     if voters.is_empty() { listed().collect() } else { voters }
 }
 
-/// Refuses to drop a cell that backends are still giving calls to.
+/// Refuses to drop a cell that backends are still giving calls to, or to put what may be another store in its place.
 fn keeps_cells(old: &wire::Directory, next: &wire::Directory) -> Result<(), Problem> {
+    let is_replaced = |(id, cell): &(&wire::CellId, &wire::Cell)| {
+        next.cells.get(id).is_some_and(|new| !new.proxies.iter().any(|proxy| cell.proxies.contains(proxy)))
+    };
+    if let Some((cell, _)) = old.cells.iter().find(is_replaced) {
+        let what = format!("cell {} would keep none of its proxies, so it may not be the same store", cell.0);
+        return Err(Problem::new(
+            what,
+            "replace its proxies one at a time, or give a new store another number",
+        ));
+    }
     match old.cells.keys().find(|id| !next.cells.contains_key(id) && !old.retiring.contains(id)) {
         None => Ok(()),
         Some(cell) => Err(Problem::new(

@@ -2,8 +2,10 @@
 //!
 //! The time is kept in the cell itself, under [`keys::HISTORY`]. The start-up gate sets it when it founds the cell, or
 //! sees that disks were lost. But three disks that went back to one backup look just as they would after a power cut.
-//! So each proxy also remembers how far the cell had come, and begins a new history if it has gone back.
+//! So each proxy also remembers how far the cell had come, and begins a new history if it has gone back, or if
+//! another cell has taken its place.
 
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use tonic::Status;
@@ -11,7 +13,7 @@ use tracing::warn;
 
 use super::Client;
 use super::proto::{Operation, Put, Range, Ranged, Txn};
-use crate::keys;
+use crate::{keys, note, unix_time};
 
 /// The time in the answer to a read of [`keys::HISTORY`].
 pub fn parse(range: &Ranged) -> Option<u64> {
@@ -29,14 +31,32 @@ pub async fn begin(client: &Client, since: u64) -> Result<(), Status> {
     Ok(())
 }
 
-/// How far a cell has come: the start of its history, and its revision. It never goes back unless mail is lost.
-pub type Progress = (u64, i64);
+/// How far a cell has come. It never goes back unless mail is lost.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Progress {
+    /// The start of its history.
+    since: u64,
+    /// 0 is no real revision: it means that this proxy has chosen that history, and has yet to see it in the cell.
+    revision: u64,
+    /// When this was seen, by the wall clock.
+    seen: u64,
+}
 
 /// The most progress that two nodes have shown to this proxy.
-#[derive(Default)]
 pub struct Watermark(Mutex<Progress>);
 
 impl Watermark {
+    pub fn load(file: Option<&Path>) -> Self {
+        let [since, revision, seen] = file.and_then(note::read).unwrap_or_default();
+        Self(Mutex::new(Progress { since, revision, seen }))
+    }
+
+    /// A disk that is full or hung costs only this memory.
+    pub async fn save(&self, file: PathBuf) {
+        let Progress { since, revision, seen } = self.get();
+        _ = tokio::task::spawn_blocking(move || note::update(&file, [since, revision, seen])).await;
+    }
+
     pub fn get(&self) -> Progress {
         *self.0.lock().expect("nothing panics under this lock")
     }
@@ -54,18 +74,23 @@ impl Watermark {
         since: u64,
         revisions: [i64; 2],
     ) -> Result<(), Status> {
-        if (since, revisions[0].max(revisions[1])) >= before {
-            self.raise((since, revisions[0].min(revisions[1])));
+        let [low, high] =
+            [revisions[0].min(revisions[1]), revisions[0].max(revisions[1])].map(|it| it as u64);
+        let has_gone_back = (since, high) < (before.since, before.revision);
+        // A history that began while the last one was still in use is another cell's, which lacks the calls in between.
+        let is_another = (before.since + 1..before.seen).contains(&since);
+        if !has_gone_back && !is_another {
+            self.raise(Progress { since, revision: low, seen: unix_time() });
             return Ok(());
         }
-        // Revision 0 is no real one: it means that the new history is chosen, and only has to be written.
-        if self.get().1 != 0 && self.get().0 == before.0 {
-            warn!(
-                "the cell has gone back to an earlier state, so calls that began before now may have lost mail"
-            );
-            self.raise((crate::unix_time().max(before.0) + 1, 0));
+        if self.get().revision != 0 && self.get().since == before.since {
+            warn!("the cell was restored or replaced, so calls that began before now may have lost mail");
+            self.raise(Progress {
+                since: unix_time().max(before.since).max(since) + 1,
+                ..Progress::default()
+            });
         }
-        begin(client, self.get().0).await?;
+        begin(client, self.get().since).await?;
         Err(Status::aborted("the cell has begun a new history"))
     }
 }

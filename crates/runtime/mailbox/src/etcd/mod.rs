@@ -13,6 +13,7 @@ mod leases;
 pub mod proto;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,14 +50,20 @@ const FAIR_CHANCE: Duration = Duration::from_secs(1);
 const WATCH: Duration = Duration::from_millis(250);
 
 /// Serves `queues`, with one worker task for each.
-pub async fn serve(endpoints: Vec<Endpoint>, limits: Limits, queues: Vec<mpsc::Receiver<Job>>) {
+pub async fn serve(
+    endpoints: Vec<Endpoint>,
+    limits: Limits,
+    watermark: Option<PathBuf>,
+    queues: Vec<mpsc::Receiver<Job>>,
+) {
     let proxy = Arc::new(Proxy {
         contact: Contact::new(&endpoints),
         leases: LeasePool::new(limits),
-        watermark: Watermark::default(),
+        watermark: Watermark::load(watermark.as_deref()),
         quota: limits.quota,
     });
     tokio::spawn(proxy.clone().watch());
+    watermark.into_iter().for_each(|file| _ = tokio::spawn(proxy.clone().remember(file)));
     for queue in queues {
         tokio::spawn(proxy.clone().worker(queue));
     }
@@ -118,6 +125,13 @@ impl Proxy {
                 }
                 sleep(PACE).await;
             }
+        }
+    }
+
+    async fn remember(self: Arc<Self>, file: PathBuf) {
+        loop {
+            sleep(WATCH).await;
+            self.watermark.save(file.clone()).await;
         }
     }
 

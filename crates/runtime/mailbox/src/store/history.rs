@@ -5,15 +5,15 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use super::Config;
+use crate::note;
 
 impl Config {
     /// The history that the disk is of, or 0 if it does not say.
     pub(super) fn history(&self) -> u64 {
-        read(&self.data_dir.join("history")).map_or(0, |(history, _)| history)
+        note::read(&self.data_dir.join("history")).map_or(0, |[history, _]| history)
     }
 
     /// Notes on the disk that its log is of this history, and whether the cell has yet to be told of a loss.
@@ -28,7 +28,7 @@ impl Config {
         }
         let draft = self.data_dir.join("history.new");
         let mut file = File::create(&draft)?;
-        file.write_all(line(history, 0).as_bytes()).and_then(|()| file.sync_all())?;
+        file.write_all(note::line([history, 0]).as_bytes()).and_then(|()| file.sync_all())?;
         fs::rename(draft, self.data_dir.join("history")).and_then(|()| sync_folder())?;
         if !is_loss_untold && mark.exists() {
             fs::remove_file(mark).and_then(|()| sync_folder())?;
@@ -43,27 +43,10 @@ impl Config {
 
     /// The history and the commit index in the witness file: the cell has come at least so far.
     pub(super) fn witnessed(&self) -> (u64, u64) {
-        self.witness.as_deref().and_then(read).unwrap_or_default()
+        self.witness.as_deref().and_then(note::read::<2>).unwrap_or_default().into()
     }
 
-    /// Updates the witness file in place. It is not synced, since an earlier value is true as well.
     pub(super) fn bear_witness(&self, history: u64, committed: u64) -> io::Result<()> {
-        let Some(path) = self.witness.as_ref().filter(|_| self.witnessed() != (history, committed)) else {
-            return Ok(());
-        };
-        let (file, line) =
-            (File::options().write(true).create(true).truncate(false).open(path)?, line(history, committed));
-        file.write_all_at(line.as_bytes(), 0).and_then(|()| file.set_len(line.len() as u64))
+        self.witness.iter().try_for_each(|path| note::update(path, [history, committed]))
     }
-}
-
-fn line(history: u64, index: u64) -> String {
-    let numbers = format!("{history:020} {index:020}");
-    format!("{numbers} {:08x}\n", crc32c::crc32c(numbers.as_bytes()))
-}
-
-fn read(path: &Path) -> Option<(u64, u64)> {
-    let text = fs::read_to_string(path).ok()?;
-    let mut numbers = text.split(' ').map(|word| word.parse().ok());
-    Some((numbers.next()??, numbers.next()??)).filter(|&(history, index)| line(history, index) == text)
 }

@@ -1,0 +1,26 @@
+//! A few numbers in a small file, with a checksum. One that is torn or damaged reads as absent.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+pub fn line<const N: usize>(numbers: [u64; N]) -> String {
+    let text = numbers.map(|number| format!("{number:020}")).join(" ");
+    format!("{text} {:08x}\n", crc32c::crc32c(text.as_bytes()))
+}
+
+pub fn read<const N: usize>(path: &Path) -> Option<[u64; N]> {
+    let text = fs::read_to_string(path).ok()?;
+    let numbers: Option<Vec<_>> = text.split(' ').take(N).map(|word| word.parse().ok()).collect();
+    numbers?.try_into().ok().filter(|&numbers| line(numbers) == text)
+}
+
+/// Updates the file in place, without a sync. It is for numbers whose earlier values stay true.
+pub fn update<const N: usize>(path: &Path, numbers: [u64; N]) -> io::Result<()> {
+    if read(path) == Some(numbers) {
+        return Ok(());
+    }
+    let (file, line) = (File::options().write(true).create(true).truncate(false).open(path)?, line(numbers));
+    file.write_all_at(line.as_bytes(), 0).and_then(|()| file.set_len(line.len() as u64))
+}
