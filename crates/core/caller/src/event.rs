@@ -121,6 +121,8 @@ pub enum EndReason {
     Refused,
     /// No edge, or no other party, could be reached for too long.
     Lost,
+    /// This party has joined again elsewhere, and the call goes on there.
+    Superseded,
 }
 
 /// A call's statistics, at the receiving end.
@@ -196,8 +198,20 @@ pub enum ControlError {
         /// The last of them.
         seq: u64,
     },
-    /// This party resumed from old state, so it would use numbers again. It sends no more messages.
-    #[error("the other party has messages that the saved state knows nothing of; join without it")]
+    /// This party resumed from old state, so the messages after [`crate::Checkpoint::sent`] may have left after all.
+    /// The call goes on.
+    #[error("the saved state was out of date: messages that it knows nothing of may have been sent")]
+    OldState,
+    /// The call's name was used before, with another secret. Only receipts acknowledge messages.
+    #[error(
+        "the mailbox belongs to another call with this name, so messages can't be stored; use a new name for each call"
+    )]
+    NameInUse,
+    /// This party resumed from old state that held unacknowledged messages. They would now come out of order, so it
+    /// sends neither those nor any more.
+    #[error(
+        "this party has joined without the saved state since, so its messages can't be sent; join without it"
+    )]
     StaleState,
 }
 

@@ -76,7 +76,7 @@ impl Relay {
 
     /// A mailbox's reply is for the leg's library session, or else for its page.
     pub(super) fn deliver_mail(&mut self, now: Instant, leg: Leg, reply: mail::Reply) {
-        if self.parts.ports.get(&leg).is_some_and(|port| !port.is_webrtc) {
+        if self.parts.ports.get(&leg).map_or(self.edge.parting(leg).is_some(), |port| !port.is_webrtc) {
             self.edge.on_mail(now, &mut self.parts, leg, reply);
         } else {
             self.parts.out.events.push_back(Event::Page(leg, ForPage::Mail(reply)));

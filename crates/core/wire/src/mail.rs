@@ -8,6 +8,17 @@ pub const MAX_FRAGMENT: usize = 1_150;
 /// The most fragments in the answer to one fetch: two messages of the largest size, and a little more.
 pub const FETCH_LIMIT: usize = 32;
 
+/// A put with this number and a [`Claim`] replaces the party's [`Record`], if the claim's `after` is the present version.
+pub const RECORD: u64 = 0;
+
+/// The largest record. Two fit in one packet.
+pub const MAX_RECORD: usize = 448;
+
+/// The first byte of a record: its party is still in the call.
+pub const OPEN: u8 = 0;
+/// The first byte of a record: its party has said goodbye.
+pub const CLOSING: u8 = 1;
+
 /// A party's request to its call's mailbox. The token, and not the request, identifies the party.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -28,6 +39,16 @@ impl Request {
         Self::Put(fragment, None)
     }
 
+    /// Whether it only records a goodbye or collects what was stored, as even a party that is denied must.
+    pub fn is_parting(&self) -> bool {
+        match self {
+            Self::Put(fragment, claim) => {
+                claim.is_some() && fragment.number == RECORD && fragment.body.first() == Some(&CLOSING)
+            }
+            _ => true,
+        }
+    }
+
     /// A fetch from the nearest copy.
     pub fn fetch(from: u64) -> Self {
         Self::Fetch { from, copy: 0 }
@@ -41,7 +62,28 @@ pub struct Claim {
     /// The ID of the writer's message stream.
     pub stream: u32,
     /// The highest number that it believes earlier streams have stored. It takes over only if that is right.
+    /// For a [`Record`], the version that it replaces.
     pub after: u64,
+}
+
+/// What a party keeps in the mailbox about itself. Once it has one, only the stream that wrote it can store fragments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// How many times it has been written.
+    pub version: u64,
+    /// [`OPEN`] or [`CLOSING`], and then sealed bytes.
+    pub body: Vec<u8>,
+}
+
+/// Both parties' records, as they were when a fetch's fragments were read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Records {
+    /// The requester's.
+    pub own: Option<Record>,
+    /// The other party's.
+    pub theirs: Option<Record>,
+    /// If that party has one: the first number from the fetch's `from` on that it has ever stored, or 0.
+    pub next: u64,
 }
 
 /// One numbered piece of a party's control messages.
@@ -94,6 +136,9 @@ pub enum Reply {
         /// How far this answer can be relied on.
         #[serde(default)]
         assurance: Assurance,
+        /// The parties' records.
+        #[serde(default)]
+        records: Records,
     },
     /// As `Stored`, from a store whose [`Assurance`] is not `Replicated`. The other party can fetch the fragment, but
     /// only its receipt acknowledges it.

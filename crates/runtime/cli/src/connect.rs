@@ -47,6 +47,9 @@ pub struct Args {
     /// After a hang-up, how long to try to settle messages while neither the other party nor the mailbox answers
     #[arg(long, value_name = "SECONDS", default_value_t = Config::default().linger.as_secs())]
     linger: u64,
+    /// This party has never joined this call, so messages need not wait for the mailbox to say so. If that is untrue, they can be lost or repeated
+    #[arg(long)]
+    first_join: bool,
 }
 
 #[derive(Deserialize)]
@@ -78,10 +81,12 @@ impl Args {
             state_file: self.state.clone(),
             linger: Duration::from_secs(self.linger),
             video: self.video_kbps.map(VideoRate),
+            is_first_join: self.first_join,
         };
         let session = Arc::new(Session { call: Call::join(&credential, config)?, bridge });
         let resumed = session.call.resumed_from();
-        let printer = self.state.map(|state| Printer::open(&state, &session.call)).transpose()?;
+        let printer =
+            self.state.map(|state| Printer::open(&state, &session.call, io::stdout())).transpose()?;
         if let Some((saved, printer)) = resumed.zip(printer.as_ref()) {
             let (sent, acked, received) =
                 (saved.sent(), saved.acked(), printer.unrecorded().unwrap_or(saved.received()));
@@ -104,7 +109,8 @@ impl Args {
         let mut ended = tagged("ended", json!(summary));
         ended["stale_input"] = bridge.stale_input().into();
         print(&ended)?;
-        Ok(Exit::passed(matches!(summary.reason, EndReason::HungUp | EndReason::PeerHungUp)))
+        let has_hung_up = matches!(summary.reason, EndReason::HungUp | EndReason::PeerHungUp);
+        Ok(Exit::passed(has_hung_up && summary.settled))
     }
 }
 
@@ -160,7 +166,7 @@ impl Session {
         let (mut next_quality, mut reported) = (Instant::now() + QUALITY_EVERY, Quality::default());
         while let Some(event) = self.next_event(&mut next_quality, &mut reported) {
             let seq = if let Event::Message { seq, .. } = event { Some(seq) } else { None };
-            let printed = describe(event).map(|event| match printer.as_mut().zip(seq) {
+            let printed = describe(event, &self.call).map(|event| match printer.as_mut().zip(seq) {
                 Some((printer, seq)) => {
                     printer.print(&mut io::stdout().lock(), &self.call, seq, line(&event).as_bytes())
                 }
@@ -205,7 +211,7 @@ fn describe_quality(quality: Quality) -> Value {
     })
 }
 
-fn describe(event: Event) -> Option<Value> {
+fn describe(event: Event, call: &Call) -> Option<Value> {
     let placed = |name, placement: Placement| tagged(name, json!(placement));
     Some(match event {
         Event::Admitted(placement) => placed("admitted", placement),
@@ -224,7 +230,8 @@ fn describe(event: Event) -> Option<Value> {
         Event::Acked(seq) => json!({"event": "acked", "seq": seq}),
         Event::Delivered(seq) => json!({"event": "delivered", "seq": seq}),
         Event::Message { seq, body } => {
-            json!({"event": "control", "seq": seq, "body": String::from_utf8_lossy(&body)})
+            let (stream, body) = (call.stream_in_hand(), String::from_utf8_lossy(&body));
+            json!({"event": "control", "stream": stream, "seq": seq, "body": body})
         }
         Event::ControlFailed(error) => complaint(&error.to_string()),
         Event::SaveFailed(error) => {

@@ -4,7 +4,7 @@
 //! caller's memory before it returns, and that memory can be a mapped file, which outlives the process.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
@@ -32,6 +32,40 @@ struct Progress {
     printed: AtomicU64,
     /// The sender's message stream.
     origin: AtomicU64,
+    /// One more than the size of the output before the line, if that is a file; else 0.
+    place: AtomicU64,
+}
+
+impl Progress {
+    /// `sendfile` can't append, so a kill may have come between a plain write and its record. But a file can be read back.
+    fn look_in(&self, out: BorrowedFd) {
+        let (len, Some(start)) = (self.len.load(SeqCst), self.place.load(SeqCst).checked_sub(1)) else {
+            return;
+        };
+        if self.printed.load(SeqCst) == len || size_of_file(out).is_none() {
+            return;
+        }
+        let Ok(mut file) = File::open(format!("/proc/self/fd/{}", out.as_raw_fd())) else { return };
+        let mut rest = Vec::new();
+        file.seek(SeekFrom::Start(start)).and_then(|_| file.read_to_end(&mut rest)).ok();
+        // Other programs may have appended lines too.
+        if rest
+            .split_inclusive(|&byte| byte == b'\n')
+            .any(|line| fingerprint(line) == self.fingerprint.load(SeqCst))
+        {
+            self.printed.store(len, SeqCst);
+        }
+    }
+}
+
+fn fingerprint(line: &[u8]) -> u64 {
+    u64::from_le_bytes(*digest(&SHA256, line).as_ref().first_chunk().expect("32 bytes"))
+}
+
+/// The size of `out`, if it is an ordinary file.
+fn size_of_file(out: BorrowedFd) -> Option<u64> {
+    let metadata = File::from(out.try_clone_to_owned().ok()?).metadata().ok()?;
+    metadata.is_file().then_some(metadata.len())
 }
 
 /// Identifies a message. The number alone does not, since a sender that restarts without its state reuses numbers.
@@ -50,10 +84,11 @@ pub struct Printer {
 }
 
 impl Printer {
-    /// Opens the file beside the `state` with which the `call` was joined.
-    pub fn open(state: &Path, call: &Call) -> Result<Self, Error> {
+    /// Opens the file beside the `state` with which the `call` was joined. Lines will go to `out`.
+    pub fn open(state: &Path, call: &Call, out: impl AsFd) -> Result<Self, Error> {
         let path = state.with_added_extension("printed");
         let progress = map(&path).map_err(|error| Error::State { path, what: error.to_string() })?;
+        progress.look_in(out.as_fd());
         let received = |origin| call.resumed_from().map(|saved| saved.received_in(origin));
         Ok(Self::after(progress, received))
     }
@@ -91,8 +126,7 @@ impl Printer {
     }
 
     fn print_once(&mut self, out: &mut (impl Write + AsFd), label: Label, line: &[u8]) -> io::Result<()> {
-        let fingerprint =
-            u64::from_le_bytes(*digest(&SHA256, line).as_ref().first_chunk().expect("32 bytes"));
+        let (fingerprint, size) = (fingerprint(line), size_of_file(out.as_fd()));
         if self.repeat.take_if(|last| *last == (label, fingerprint)).is_some() {
             return Ok(());
         }
@@ -103,6 +137,7 @@ impl Printer {
             (&progress.origin, label.origin.into()),
             (&progress.fingerprint, fingerprint),
             (&progress.printed, 0),
+            (&progress.place, size.map_or(0, |size| size + 1)),
             (&progress.len, len),
         ] {
             field.store(value, SeqCst);
@@ -112,6 +147,11 @@ impl Printer {
         self.send(out.as_fd(), line).ok();
         out.write_all(&line[progress.printed.load(SeqCst) as usize..])?;
         progress.printed.store(len, SeqCst);
+        if size.is_some() {
+            // A receipt follows, so the line must survive a power cut.
+            out.flush()?;
+            File::from(out.as_fd().try_clone_to_owned()?).sync_data()?;
+        }
         Ok(())
     }
 
@@ -199,6 +239,22 @@ mod tests {
         second.print_once(&mut writer, label(7, 1), b"one\n").unwrap();
         drop(writer);
         assert_eq!(io::read_to_string(reader).unwrap(), "one\nONE\n");
+    }
+
+    #[test]
+    fn a_line_that_was_appended_but_not_recorded_is_found_in_the_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut out = OpenOptions::new().append(true).create(true).open(folder.path().join("out")).unwrap();
+        let progress = map(&folder.path().join("printed")).unwrap();
+        let mut first = Printer::after(progress, |_| None);
+        first.print_once(&mut out, label(7, 1), b"same\n").unwrap();
+        first.print_once(&mut out, label(7, 2), b"same\n").unwrap();
+        for (size, unrecorded) in [(10, Some(2)), (9, None), (5, None)] {
+            out.set_len(size).unwrap();
+            progress.printed.store(0, SeqCst);
+            progress.look_in(out.as_fd());
+            assert_eq!(Printer::after(progress, |_| Some(1)).unrecorded(), unrecorded);
+        }
     }
 
     /// A pipe that refuses the plain writes after which a kill would repeat a line.

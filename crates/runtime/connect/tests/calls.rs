@@ -45,7 +45,7 @@ fn the_first_message_of_each_incarnation_of_its_sender_is_printed_once() {
     let receiver = || {
         let call =
             Call::join(&for_b, Config { state_file: Some(state.clone()), ..Config::default() }).unwrap();
-        (Printer::open(&state, &call).unwrap(), call)
+        (Printer::open(&state, &call, &reader).unwrap(), call)
     };
     let (mut printer, mut b) = receiver();
     for _ in 0..2 {

@@ -83,6 +83,8 @@ typedef enum MeshlineEndReason {
   MESHLINE_END_REASON_REFUSED,
   // No edge, or no other party, could be reached for too long.
   MESHLINE_END_REASON_LOST,
+  // This party has joined again elsewhere, and the call goes on there.
+  MESHLINE_END_REASON_SUPERSEDED,
 } MeshlineEndReason;
 
 // One party's end of a call. Any thread may use it; media and events are each taken by one at a time.
@@ -222,6 +224,10 @@ enum MeshlineStatus meshline_next_event(const struct MeshlineCall *call,
 
 // How many messages the party had sent before it restarted, by its state file. It sends later ones again.
 uint64_t meshline_sent_before(const struct MeshlineCall *call);
+
+// Which incarnation of the other party wrote the message that was just taken. With the message's number this
+// identifies it, so an app can tell when one comes again after a restart.
+uint32_t meshline_message_stream(const struct MeshlineCall *call);
 
 // The call's figures so far.
 struct MeshlineSummary meshline_summary(const struct MeshlineCall *call);

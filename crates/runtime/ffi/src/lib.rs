@@ -190,6 +190,13 @@ pub extern "C" fn meshline_sent_before(call: Option<&Call>) -> u64 {
     call.and_then(|call| call.call.resumed_from()).map_or(0, sdk::Checkpoint::sent)
 }
 
+/// Which incarnation of the other party wrote the message that was just taken. With the message's number this
+/// identifies it, so an app can tell when one comes again after a restart.
+#[unsafe(no_mangle)]
+pub extern "C" fn meshline_message_stream(call: Option<&Call>) -> u32 {
+    call.and_then(|call| call.call.stream_in_hand()).unwrap_or(0)
+}
+
 /// The call's figures so far.
 #[unsafe(no_mangle)]
 pub extern "C" fn meshline_summary(call: Option<&Call>) -> Summary {

@@ -207,6 +207,8 @@ pub enum EndReason {
     Refused,
     /// No edge, or no other party, could be reached for too long.
     Lost,
+    /// This party has joined again elsewhere, and the call goes on there.
+    Superseded,
 }
 
 /// A call's figures, at the receiving end.
@@ -232,6 +234,7 @@ impl From<sdk::Summary> for Summary {
             sdk::EndReason::PeerHungUp => EndReason::PeerHungUp,
             sdk::EndReason::Refused => EndReason::Refused,
             sdk::EndReason::Lost => EndReason::Lost,
+            sdk::EndReason::Superseded => EndReason::Superseded,
         };
         Self { reason, received, late_dropped, duplicates_dropped, settled }
     }

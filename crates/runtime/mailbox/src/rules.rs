@@ -1,11 +1,17 @@
 //! The mailbox's rules, shared by all backends: which puts are accepted, and how a fetch is answered.
 
 use serde::{Deserialize, Serialize};
-use wire::mail::{Assurance, Claim, MAX_FRAGMENT, MessageFragment, Rejection, Reply};
+use wire::mail::{
+    Assurance, Claim, MAX_FRAGMENT, MAX_RECORD, MessageFragment, RECORD, Record, Records, Rejection, Reply,
+};
 
 /// Most ranges in a ledger, which keeps it under 10 KiB even for a hostile sender. Beyond this the oldest gap is
 /// closed: a thousand fragments later, the missing fragment was delivered directly and is no longer in flight.
 const MAX_RUNS: usize = 512;
+
+/// In a ledger with a record, a gap this wide lies between two streams. Closing it would make the end of the earlier
+/// one look expired, and stop its receiver there.
+const BETWEEN_STREAMS: u64 = 1 << 27;
 
 /// The set of fragment numbers that a sender has stored. It outlives the fragments, so that an expired fragment can be
 /// told from one that was delivered directly or has yet to arrive.
@@ -16,6 +22,9 @@ pub struct Ledger {
     /// The claim under which the last fragment was stored. It fences writers: another claim is accepted only if it
     /// starts at or after the highest stored number.
     writer: Option<Claim>,
+    /// With a record, `writer` is the claim that wrote it, and no other stream can store a fragment.
+    #[serde(default)]
+    record: Option<Record>,
 }
 
 impl Ledger {
@@ -32,8 +41,13 @@ impl Ledger {
     }
 
     fn contains(&self, number: u64) -> bool {
+        self.next(number) == Some(number)
+    }
+
+    /// The first number that was stored, from `number` on.
+    fn next(&self, number: u64) -> Option<u64> {
         let at = self.runs.partition_point(|&(_, last)| last < number);
-        self.runs.get(at).is_some_and(|&(first, _)| first <= number)
+        self.runs.get(at).map(|&(first, _)| first.max(number))
     }
 
     fn highest(&self) -> u64 {
@@ -54,8 +68,29 @@ impl Ledger {
             touch
         });
         if self.runs.len() > MAX_RUNS {
-            self.runs[0].0 = self.runs.remove(0).0;
+            let at = self.oldest_gap().unwrap_or(0);
+            self.runs[at].0 = self.runs.remove(at).0;
         }
+    }
+
+    /// The run before the oldest gap that may be closed.
+    fn oldest_gap(&self) -> Option<usize> {
+        self.runs.windows(2).position(|pair| self.record.is_none() || pair[1].0 - pair[0].1 < BETWEEN_STREAMS)
+    }
+
+    /// Compare-and-swap. A repeat of the last write is accepted too.
+    fn replace_record(&mut self, body: &[u8], claim: Claim) -> Result<(), Rejection> {
+        let record = Record { version: claim.after.wrapping_add(1), body: body.to_vec() };
+        if body.len() > MAX_RECORD {
+            return Err(Rejection::TooLarge);
+        } else if self.record.as_ref().map_or(0, |it| it.version) != claim.after
+            && self.record.as_ref() != Some(&record)
+        {
+            return Err(Rejection::Overtaken(claim));
+        }
+        self.record(RECORD);
+        (self.record, self.writer) = (Some(record), Some(claim));
+        Ok(())
     }
 
     /// Whether the fragment `from` was stored, and yet is not among the first `fragments` at or after it.
@@ -80,6 +115,11 @@ impl Ledger {
             own_highest: own.highest(),
             found,
             assurance: Assurance::Replicated,
+            records: Records {
+                own: own.record.clone(),
+                theirs: self.record.clone(),
+                next: self.record.as_ref().and(self.next(from)).unwrap_or(0),
+            },
         };
         fragments.into_iter().map(Reply::MessageFragment).chain([fetched]).collect()
     }
@@ -108,15 +148,32 @@ impl Account {
         quota: u64,
     ) -> Result<(), Rejection> {
         check_size(fragment)?;
-        if let Some((claim, writer)) = claim.zip(self.ledger.writer)
-            && claim != writer
-            && claim.after < self.ledger.highest()
-        {
-            return Err(Rejection::Overtaken(claim));
+        if let Some(claim) = claim.filter(|_| fragment.number == RECORD) {
+            self.ledger.replace_record(&fragment.body, claim)?;
+            self.waiting += u64::from(present.is_none());
+            return Ok(());
         }
+        let has_record = self.ledger.record.is_some();
+        match (claim, self.ledger.writer) {
+            (None, _) if has_record => return Err(Rejection::Conflict),
+            (Some(claim), Some(writer)) if has_record && claim.stream != writer.stream => {
+                return Err(Rejection::Overtaken(claim));
+            }
+            (Some(claim), Some(writer))
+                if !has_record && claim != writer && claim.after < self.ledger.highest() =>
+            {
+                return Err(Rejection::Overtaken(claim));
+            }
+            _ => {}
+        }
+        // Backends keep a copy of the record among the fragments.
+        let quota = quota.saturating_add(has_record.into());
         match present {
             Some(body) if body != fragment.body => return Err(Rejection::Conflict),
             Some(_) => {}
+            None if self.ledger.runs.len() >= MAX_RUNS && self.ledger.oldest_gap().is_none() => {
+                return Err(Rejection::MailboxFull);
+            }
             None if self.waiting >= quota => return Err(Rejection::MailboxFull),
             None => self.waiting += 1,
         }
@@ -156,8 +213,44 @@ mod tests {
     }
 
     #[test]
+    fn a_record_is_replaced_only_by_who_knows_its_version_and_shuts_out_earlier_streams() {
+        let mut account = Account::default();
+        let mut put = |number, body: &str, stream, after| {
+            let fragment = MessageFragment { number, body: body.into() };
+            account.admit(&fragment, Some(Claim { stream, after }), None, 100).is_ok()
+        };
+        assert!(put(RECORD, "first", 1, 0) && put(RECORD, "first", 1, 0) && put(10, "hello", 1, 0));
+        assert!(!put(RECORD, "rival", 2, 0) && !put(RECORD, "rival", 2, 2) && !put(20, "early", 2, 10));
+        assert!(put(RECORD, "second", 2, 1) && put(20, "hello", 2, 0));
+        assert!(!put(11, "late", 1, 0) && !put(RECORD, "first", 1, 0) && !put(RECORD, "update", 1, 1));
+        assert!(!put(RECORD, &"x".repeat(MAX_RECORD + 1), 2, 2));
+
+        let answer = account.ledger.answer(11, Vec::new(), &Ledger::default());
+        let theirs = Some(Record { version: 2, body: "second".into() });
+        let expected = Records { own: None, theirs, next: 20 };
+        assert!(matches!(&answer[..], [Reply::Fetched { records, .. }] if *records == expected));
+    }
+
+    #[test]
+    fn a_ledger_that_is_full_of_streams_refuses_another_and_hides_the_end_of_none() {
+        let mut account = Account::default();
+        let mut put = |number| {
+            let (fragment, claim) =
+                (MessageFragment { number, body: vec![0] }, Claim { stream: 1, after: 0 });
+            account.admit(&fragment, Some(claim), None, 4_096).is_ok()
+        };
+        assert!(put(RECORD));
+        assert_eq!((1..1_000).filter(|stream| put((stream << 28) + 1)).count(), MAX_RUNS - 1);
+        assert!((0..1_000).all(|stream| !account.ledger.contains((stream << 28) + 2)));
+    }
+
+    #[test]
     fn a_ledger_is_not_read_with_a_bit_flipped() {
-        let ledger = Ledger { runs: vec![(1, 25), (300, 301)], writer: Some(Claim { stream: 7, after: 25 }) };
+        let ledger = Ledger {
+            runs: vec![(1, 25), (300, 301)],
+            writer: Some(Claim { stream: 7, after: 25 }),
+            record: None,
+        };
         assert_eq!(Ledger::decode(&ledger.encode()).as_ref(), Some(&ledger));
         for bit in 0..8 * ledger.encode().len() {
             let mut bytes = ledger.encode();

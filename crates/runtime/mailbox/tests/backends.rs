@@ -121,6 +121,7 @@ async fn each_party_fetches_only_the_others_fragments(store: &Subject, a: Leg) {
         own_highest: u64::MAX,
         found: false,
         assurance: store.assurance(),
+        records: Default::default(),
     };
     assert_eq!(store.ask(a, Request::fetch(2)).await, [both]);
 }

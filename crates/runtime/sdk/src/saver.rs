@@ -13,7 +13,10 @@ use crate::{Checkpoint, Credential, Error, Event};
 /// The pause before a disk that failed is tried again.
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
 
-pub struct Saver(Mutex<StateFile>);
+pub struct Saver {
+    file: Mutex<StateFile>,
+    syncing: Mutex<()>,
+}
 
 impl Saver {
     /// Opens the state file, and reads what there is to resume from.
@@ -29,7 +32,7 @@ impl Saver {
             // The last incarnation may have died before syncing it, and this one is about to rely on it.
             file.append(wire::encode(checkpoint)).map_err(|error| wrong(&error))?;
         }
-        Ok((Self(Mutex::new(file)), saved))
+        Ok((Self { file: file.into(), syncing: Mutex::default() }, saved))
     }
 
     /// Writes a checkpoint at once, and has it synced soon.
@@ -38,6 +41,17 @@ impl Saver {
         self.write(shared).ok();
         shared.lock().must_save = true;
         shared.news_came.notify_all();
+    }
+
+    /// Writes a checkpoint and waits for the disk, so that even a power cut repeats only the next message.
+    pub fn sync(&self, shared: &Shared) {
+        if let Ok(checkpoint) = self.write_and_sync(shared) {
+            shared.feed(|caller, now| caller.saved(now, &checkpoint));
+        } else {
+            // The saver's thread tries again, and reports the error.
+            shared.lock().must_save = true;
+            shared.news_came.notify_all();
+        }
     }
 
     /// Returns when the call is over.
@@ -49,20 +63,28 @@ impl Saver {
             if shared.lock().over {
                 return;
             }
-            let synced =
-                self.write(shared).and_then(|(checkpoint, file)| file.sync_data().map(|()| checkpoint));
+            let synced = self.write_and_sync(shared);
             let was_failing = std::mem::replace(&mut failing, synced.is_err());
             match synced {
                 Ok(checkpoint) => shared.feed(|caller, now| caller.saved(now, &checkpoint)),
                 Err(error) => {
-                    self.file().distrust();
                     let mut inner = shared.lock();
-                    inner.cannot_save = true;
                     inner.events.extend((!was_failing).then(|| Event::SaveFailed(error.to_string())));
                     shared.news_came.notify_all();
                 }
             }
         }
+    }
+
+    fn write_and_sync(&self, shared: &Shared) -> io::Result<Checkpoint> {
+        // The system reports a failed write to only one of two syncs that overlap.
+        let _turn = self.syncing.lock().expect("no thread panics while saving");
+        let synced = self.write(shared).and_then(|(checkpoint, file)| file.sync_data().map(|()| checkpoint));
+        if synced.is_err() {
+            self.file().distrust();
+            shared.lock().cannot_save = true;
+        }
+        synced
     }
 
     fn write(&self, shared: &Shared) -> io::Result<(Checkpoint, Arc<File>)> {
@@ -77,6 +99,6 @@ impl Saver {
     }
 
     fn file(&self) -> MutexGuard<'_, StateFile> {
-        self.0.lock().expect("no thread panics while saving")
+        self.file.lock().expect("no thread panics while saving")
     }
 }

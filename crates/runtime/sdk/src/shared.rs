@@ -8,7 +8,7 @@ use caller::Caller;
 
 use crate::clock::uptime;
 use crate::event::HANDED_OVER_WITHIN;
-use crate::{Event, Packet, Stream, Summary};
+use crate::{EndReason, Event, Packet, Stream, Summary};
 
 /// The caller's state machine, and its output that the app has not taken yet.
 pub struct Inner {
@@ -30,6 +30,10 @@ pub struct Inner {
 impl Inner {
     /// The next event for the app. Deliveries that could not be recorded wait, and the rest overtake them.
     pub fn take_event(&mut self) -> Option<Event> {
+        if self.caller.summary().reason == EndReason::Superseded {
+            // They have had no receipt, so the later incarnation gets them.
+            self.events.retain(|event| !event.is_delivery());
+        }
         let next = self.events.iter().position(|event| !(self.cannot_save && event.is_delivery()))?;
         let event = self.events.remove(next)?;
         if matches!(event, Event::Ended(_)) {

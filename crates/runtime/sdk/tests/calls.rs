@@ -34,12 +34,17 @@ fn a_call_carries_media_and_messages_and_ends_at_both_ends() {
     assert_eq!((packet.stream, packet.payload), (Stream::Video, vec![3; 1_472]));
 
     // More than the window, so that sending has to wait.
-    (1..=10).for_each(|seq| assert_eq!(a.send_message(&[seq as u8; MAX_MESSAGE]), Ok(seq)));
-    a.hang_up();
-    (1..=10).for_each(|seq| assert_eq!(next_message(&b), (seq, vec![seq as u8; MAX_MESSAGE])));
     let ending =
         |call| until(call, |event| if let Event::Ended(it) = event { Some(it.reason) } else { None });
-    assert_eq!([ending(&a), ending(&b)], [EndReason::HungUp, EndReason::PeerHungUp]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            (1..=10).for_each(|seq| assert_eq!(next_message(&b), (seq, vec![seq as u8; MAX_MESSAGE])));
+            assert_eq!(ending(&b), EndReason::PeerHungUp);
+        });
+        (1..=10).for_each(|seq| assert_eq!(a.send_message(&[seq as u8; MAX_MESSAGE]), Ok(seq)));
+        a.hang_up();
+        assert_eq!(ending(&a), EndReason::HungUp);
+    });
     assert_eq!((a.next_event(None), b.next_media(None)), (None, None));
     assert_eq!(b.send_message(b"late"), Err(SendError::Ended));
 }
@@ -99,4 +104,19 @@ fn a_party_has_state_to_resume_from_before_it_hears_anything() {
     let _first = Call::join(&for_a, config("a")).unwrap();
     std::fs::copy(folder.path().join("a"), folder.path().join("as-if-killed")).unwrap();
     assert!(Call::join(&for_a, config("as-if-killed")).unwrap().resumed_from().is_some());
+}
+
+#[test]
+fn without_a_state_file_no_message_is_receipted_before_the_app_has_dealt_with_it() {
+    let fleet = Fleet::start();
+    let [for_a, for_b] = fleet.call("call");
+    let join = |credential| Call::join(credential, Config::default()).unwrap();
+    let (a, b) = (join(&for_a), join(&for_b));
+    (1..=5).for_each(|seq| assert_eq!(a.send_message(b"hello"), Ok(seq)));
+    assert_eq!([next_message(&b).0, next_message(&b).0], [1, 2]);
+    until(&a, |event| (event == Event::Delivered(1)).then_some(()));
+    drop(b);
+
+    let b = join(&for_b);
+    assert_eq!([(); 4].map(|()| next_message(&b).0), [2, 3, 4, 5]);
 }

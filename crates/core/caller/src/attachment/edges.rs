@@ -70,6 +70,8 @@ pub struct Edge {
     pub redial: Backoff,
     /// When the caller last left it because it failed.
     pub failed_over_at: Option<Instant>,
+    /// When the caller last left it for packet loss.
+    pub left_for_loss_at: Option<Instant>,
     /// Why it refused the call.
     pub refused: Option<Reason>,
 }
@@ -84,6 +86,7 @@ impl Edge {
             session: None,
             redial: Backoff::default(),
             failed_over_at: None,
+            left_for_loss_at: None,
             refused: None,
         };
         hints.iter().enumerate().map(edge).collect()

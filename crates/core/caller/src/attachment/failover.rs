@@ -40,6 +40,10 @@ const LOSS_MOVE_BACKOFF: [Span; 2] = [Span::from_secs(2), Span::from_secs(30)];
 /// How long an edge that was left for packet loss is avoided.
 const LOSSY_HOLD_DOWN: Span = Span::from_secs(10);
 
+/// The same when all that it has to offer is a better priority. An idle trunk can't show that the loss has ended, so
+/// going back is a gamble, and a sibling serves as well meanwhile.
+const LOSSY_SIBLING_HOLD_DOWN: Span = Span::from_secs(120);
+
 /// The most RTT that a farther site may add for the sake of less loss: the time of two retransmissions.
 const MAX_EXTRA_RTT: Span = Span::from_millis(50);
 
@@ -207,7 +211,9 @@ impl Attachment {
             REVERT_AFTER + REVERT_JITTER.scaled(self.jitter)
         };
         // A better priority among siblings is not worth more loss.
-        let is_no_worse = candidate.distance < edge.distance || self.loss(next) <= self.loss(active);
+        let was_lossy = candidate.left_for_loss_at.is_some_and(|at| now - at < LOSSY_SIBLING_HOLD_DOWN);
+        let is_no_worse =
+            candidate.distance < edge.distance || !was_lossy && self.loss(next) <= self.loss(active);
         candidate.preference() < edge.preference() && is_no_worse && now - self.session(next).since >= wait
     }
 
@@ -266,6 +272,7 @@ impl Attachment {
             let is_lossy = self.session(old).health == Health::Lossy;
             if is_lossy {
                 self.session_mut(old).avoided_until = now + LOSSY_HOLD_DOWN;
+                self.candidates[old].left_for_loss_at = Some(now);
                 self.loss_move_backoff.tried(now, LOSS_MOVE_BACKOFF);
             }
             self.trunks.reclaim(now, Peer::Access(id), &mut unacknowledged);

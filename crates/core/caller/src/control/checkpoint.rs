@@ -5,38 +5,52 @@ use wire::access::{Refusal, Ticket};
 use wire::{Credential, Leg};
 
 use super::fragment::{Cursor, MessageFragment, MessageStreamId};
-use super::slot::Base;
+use super::incoming::Progress;
 
-/// All that a party needs to resume. It holds the text of undelivered messages, but no key.
+/// All that a party needs to resume. It holds the text of unacknowledged messages, but no key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
+    format: Format,
     pub(crate) leg: Leg,
     pub(crate) ticket: Option<Ticket>,
     pub(crate) sent: Sent,
-    pub(crate) received: Vec<Cursor>,
+    pub(crate) received: Progress,
     /// The refusal that its goodbye carried, if it was not a hang-up.
     pub(crate) refusal: Option<Refusal>,
-    /// The base of its own message stream, once it has been learned from the mailbox.
-    pub(crate) base: Option<u64>,
-    /// The bases of the message streams in `received`.
-    pub(crate) bases: Vec<Base>,
+    /// The marks of the incarnations that have handed this state down, the latest last.
+    pub(crate) lineage: Vec<MessageStreamId>,
+    /// The latest of its party's streams that it knew.
+    pub(crate) stream: u64,
+}
+
+/// A checkpoint of another format does not decode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Format {
+    Lineage,
 }
 
 /// The sender's part of a [`Checkpoint`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sent {
-    pub written: Cursor,
-    pub acked: Cursor,
-    pub delivered: Cursor,
+    /// The numbers of the last messages that were written, acknowledged and delivered.
+    pub written: u64,
+    pub acked: u64,
+    pub delivered: u64,
+    /// The goodbye was written.
+    pub closed: bool,
+    /// See [`crate::ControlError::StaleState`].
+    pub stale: bool,
+    /// The latest receipt.
+    pub receipt: Cursor,
+    /// Those of the messages that are not acknowledged.
     pub fragments: Vec<MessageFragment>,
 }
 
 impl Checkpoint {
     /// The checkpoint of a party that has done nothing yet.
-    pub(crate) fn blank(leg: Leg, stream: MessageStreamId) -> Self {
-        let start = Cursor::start(stream);
-        let sent = Sent { written: start, acked: start, delivered: start, fragments: Vec::new() };
-        Self { leg, ticket: None, sent, received: Vec::new(), refusal: None, base: None, bases: Vec::new() }
+    pub(crate) fn blank(leg: Leg) -> Self {
+        let (ticket, sent, received, refusal, lineage, stream) = Default::default();
+        Self { format: Format::Lineage, leg, ticket, sent, received, refusal, lineage, stream }
     }
 
     /// Whether it was made by the party that `credential` is for. No other can resume from it.
@@ -46,21 +60,21 @@ impl Checkpoint {
 
     /// How many messages the party had sent. Any that it sent later never left, and must be sent again.
     pub fn sent(&self) -> u64 {
-        self.sent.written.seq
+        self.sent.written
     }
 
     /// How many of those it knew to be acknowledged. The rest will be, as events.
     pub fn acked(&self) -> u64 {
-        self.sent.acked.seq
+        self.sent.acked
     }
 
     /// The number of the last message that it had dealt with.
     pub fn received(&self) -> u64 {
-        self.received.last().map_or(0, |cursor| cursor.seq)
+        self.received.cursor.last.1
     }
 
-    /// The same, among the messages of one `stream`.
+    /// The same, among the messages that one incarnation of the other party wrote.
     pub fn received_in(&self, stream: MessageStreamId) -> u64 {
-        self.received.iter().find(|cursor| cursor.stream == stream).map_or(0, |cursor| cursor.seq)
+        self.received.last_by(stream)
     }
 }

@@ -1,60 +1,40 @@
-//! How fragments are numbered in the mailbox, which has one number space for all of a party's message streams.
+//! How message streams are named and ordered, and how their fragments are numbered in the mailbox.
 //!
-//! A fragment's *slot* is its number plus its stream's *base*. The first stream to store anything has base 0. A later
-//! one starts one *sequence range* beyond the highest slot in use. Streams therefore never overlap, and each base shows
-//! where the previous stream ended.
+//! ```text
+//! turn(17 bits) | tag(16) | number(28)
+//! ```
+//!
+//! Each incarnation of a party writes one stream, whose *turn* is higher than that of any before it. The *tag* is part
+//! of the incarnation's mark. A stream is named by its slot 0, so slots sort in the order of delivery.
 
-use serde::{Deserialize, Serialize};
+/// Fragments in one stream: over 3,000 a second, for the longest call.
+pub const STREAM_SLOTS: u64 = 1 << 28;
 
-/// The size of a sequence range. At the policed rate, a stream needs years to fill it.
-const SEQ_RANGE: u64 = 1 << 32;
+const TAGS: u64 = 1 << 16;
 
-/// No honest number, slot or base gets near this, and sums of those below it don't overflow.
-pub const LAST: u64 = 1 << 48;
+/// No slot reaches this, and sums of those below it don't overflow.
+pub const LAST: u64 = 1 << 61;
 
-/// The base for a stream that begins when the party's highest slot in use is `end`.
-pub fn base_after(end: u64) -> u64 {
-    if end == 0 { 0 } else { end.min(LAST) + SEQ_RANGE }
+/// The turn of an incarnation that its app declares to be the first.
+pub const DECLARED_FIRST: u64 = 1;
+
+/// The turn of an incarnation that found no record in the mailbox. Nothing was stored before it.
+pub const FOUND_FIRST: u64 = 2;
+
+/// The stream that the incarnation `mark` writes in its `turn`.
+pub fn stream(turn: u64, mark: u32) -> u64 {
+    (turn * TAGS + u64::from(mark) % TAGS) * STREAM_SLOTS
 }
 
-/// The inverse of [`base_after`].
-pub fn end_before(base: u64) -> u64 {
-    base.saturating_sub(SEQ_RANGE)
+pub fn stream_of(slot: u64) -> u64 {
+    slot - slot % STREAM_SLOTS
 }
 
-pub fn seq_range(slot: u64) -> u64 {
-    slot / SEQ_RANGE
+pub fn turn(slot: u64) -> u64 {
+    slot / STREAM_SLOTS / TAGS
 }
 
-/// What a receiver knows of a stream's base.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Base {
-    Unknown,
-    /// Reported by the sender. A stream that stores nothing has the same base as the next.
-    Told(u64),
-    /// Confirmed by a fragment of this stream in the mailbox.
-    Seen(u64),
-}
-
-impl Base {
-    pub fn known(self) -> Option<u64> {
-        match self {
-            Self::Unknown => None,
-            Self::Told(base) | Self::Seen(base) => Some(base),
-        }
-    }
-
-    /// Adopts `news` if it is better evidence, and returns whether it was.
-    pub fn learn(&mut self, news: Self) -> bool {
-        let is_better = match (*self, news) {
-            (Self::Seen(_), _) | (_, Self::Unknown) => false,
-            // A stream moves to a higher base if it finds its sequence range taken.
-            (Self::Told(before), Self::Told(base)) => base > before,
-            _ => true,
-        };
-        if is_better {
-            *self = news;
-        }
-        is_better
-    }
+/// Whether `slot` has the tag of the incarnation `mark`.
+pub fn is_by(slot: u64, mark: u32) -> bool {
+    stream_of(slot) == stream(turn(slot), mark)
 }

@@ -1,8 +1,9 @@
 //! The program around one caller: it talks, keeps a record, and has a disk.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use meshline_caller::{Caller, Checkpoint, Event, Options, Placement, Stream, Summary};
+use meshline_caller::{Caller, Checkpoint, EndReason, Event, Options, Placement, Stream, Summary};
 use wire::{Credential, Instant, Span};
 
 const PACKET_TIME: Span = Span::from_millis(20);
@@ -15,6 +16,10 @@ pub struct App {
     pub offline: bool,
     pub talks: bool,
     pub durable: bool,
+    /// If present, events queue for the app, which takes this long over each message.
+    pub pace: Option<Span>,
+    queue: VecDeque<Event>,
+    reads_at: Instant,
     /// Everything but media and saves, over all incarnations.
     pub events: Vec<(Instant, Event)>,
     pub media: Vec<(Instant, Vec<u8>)>,
@@ -34,6 +39,9 @@ impl App {
             offline: false,
             talks: true,
             durable: false,
+            pace: None,
+            queue: VecDeque::new(),
+            reads_at: Instant::default(),
             events: Vec::new(),
             media: Vec::new(),
             spoken: 0,
@@ -46,16 +54,29 @@ impl App {
 
     /// Starts a new incarnation, from what is on the disk.
     pub fn start(&mut self, now: Instant, options: Options, seed: [u8; 32]) {
-        let options = Options { durable: self.durable, resume: self.disk.clone(), ..options };
+        let options = Options {
+            durable: self.durable,
+            confirms: self.pace.is_some(),
+            resume: self.disk.clone(),
+            ..options
+        };
         self.caller = Some(Caller::new(now, &self.credential, options, seed));
         self.address.set_port(self.address.port() + 1);
         (self.syncing, self.must_save) = (None, false);
+        self.queue.clear();
+    }
+
+    /// Takes the running incarnation away, with its disk and its record, as if its process were stopped.
+    pub fn pause(&mut self) -> Self {
+        let idle = Self { talks: self.talks, ..Self::new(self.credential.clone(), self.address) };
+        std::mem::replace(self, idle)
     }
 
     pub fn deadline(&self) -> Instant {
         let Some(caller) = &self.caller else { return Instant::NEVER };
         let synced = self.syncing.as_ref().map_or(Instant::NEVER, |(at, _)| *at);
-        caller.deadline().min(synced).min(if self.talks { self.speaks_at } else { Instant::NEVER })
+        let reads = if self.queue.is_empty() { Instant::NEVER } else { self.reads_at };
+        caller.deadline().min(synced).min(reads).min(if self.talks { self.speaks_at } else { Instant::NEVER })
     }
 
     pub fn give_input(&mut self, now: Instant) {
@@ -77,15 +98,22 @@ impl App {
             match event {
                 Event::Media { payload, .. } => self.media.push((now, payload)),
                 Event::Save => self.must_save = true,
-                event => {
-                    if self.durable && matches!(event, Event::Control { .. } | Event::PeerHungUp) {
-                        // The record and the cursor change as one, as in an app with a database.
-                        caller.handled();
-                        (self.disk, self.syncing, self.must_save) = (Some(caller.checkpoint()), None, true);
-                    }
-                    self.events.push((now, event));
+                event => self.queue.push_back(event),
+            }
+        }
+        while let Some(event) = self.queue.pop_front_if(|_| now >= self.reads_at) {
+            if matches!(event, Event::Control { .. } | Event::PeerHungUp) {
+                if self.pace.is_some() && caller.summary().reason == EndReason::Superseded {
+                    continue;
+                }
+                caller.handled();
+                self.reads_at = now + self.pace.unwrap_or(Span::ZERO);
+                if self.durable {
+                    // The record and the cursor change as one, as in an app with a database.
+                    (self.disk, self.syncing, self.must_save) = (Some(caller.checkpoint()), None, true);
                 }
             }
+            self.events.push((now, event));
         }
         if self.syncing.is_none() && std::mem::take(&mut self.must_save) {
             self.syncing = Some((now + DISK_TIME, caller.checkpoint()));

@@ -29,7 +29,7 @@ fn a_healthy_call_is_acknowledged_in_a_round_trip_and_leaves_the_store_alone() {
         world.run(ms(5_000));
     }
     assert_eq!(world.apps[B].messages(), bodies);
-    assert_eq!((requests, world.store.requests), (2, 2));
+    assert_eq!((requests, world.store.requests), (4, 4), "each party writes and reads once, as it joins");
 }
 
 #[test]
@@ -94,7 +94,8 @@ fn a_receiver_that_comes_after_retention_is_told_and_given_no_hole() {
     [b"1", b"2", b"3"].iter().for_each(|body| world.send(A, *body));
     world.run(ms(1_000));
     world.apps[A].caller = None;
-    world.store.fragments[A].insert(2, Vec::new());
+    let second = world.store.slot(A, 2);
+    world.store.fragments[A].insert(second, Vec::new());
     world.join(B);
     world.run(ms(3_000));
     assert_eq!(world.apps[B].messages(), [b"1"]);
@@ -184,7 +185,7 @@ fn what_a_sender_stored_after_forgetting_its_state_is_found_before_the_end() {
 }
 
 #[test]
-fn a_sender_that_resumes_from_old_state_gets_an_error_and_no_acknowledgement() {
+fn a_sender_that_resumes_from_old_state_gets_an_error_and_no_false_acknowledgement() {
     let mut world = durable(1).joined();
     let old = world.apps[A].disk.clone();
     world.send(A, b"forgotten");
@@ -193,8 +194,29 @@ fn a_sender_that_resumes_from_old_state_gets_an_error_and_no_acknowledgement() {
     world.join(A);
     world.send(A, b"in its place");
     world.run(ms(3_000));
+    assert!(world.apps[A].saw(&failed(ControlError::OldState)));
+    assert_eq!(world.apps[A].acked(), 1);
+    assert_eq!(world.apps[B].messages(), [&b"forgotten"[..], b"in its place"]);
+}
+
+#[test]
+fn messages_that_another_incarnation_has_passed_over_are_neither_sent_nor_acknowledged() {
+    let mut world = durable(1).joined();
+    world.apps[A].offline = true;
+    world.send(A, b"passed over");
+    world.run(ms(500));
+    let old = world.apps[A].disk.take();
+    world.apps[A].offline = false;
+    world.join(A);
+    world.send(A, b"later");
+    world.run(ms(2_000));
+    (world.apps[A].disk, world.apps[A].events) = (old, Vec::new());
+    world.join(A);
+    world.run(ms(3_000));
     assert!(world.apps[A].saw(&failed(ControlError::StaleState)));
-    assert_eq!(world.apps[A].acked(), 0);
+    let now = world.now;
+    assert_eq!(world.caller(A).send_control(now, b"more"), Err(SendError::StaleState));
+    assert_eq!((world.apps[A].acked(), world.apps[B].messages()), (0, vec![b"later".to_vec()]));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use trunk::{AccessId, Endpoint, Health, Payload, Payloads, Peer};
 use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up, VideoStatus};
-use wire::mail::{Assurance, Claim, MessageFragment, Rejection, Reply, Request};
+use wire::mail::{Assurance, Claim, MessageFragment, RECORD, Record, Records, Rejection, Reply, Request};
 use wire::{Claims, Directory, Identity, Instant, Kind, LIFETIME, Party, RelayId, Secret, Span, Timestamp};
 
 pub fn identity(id: RelayId) -> Identity {
@@ -27,15 +27,19 @@ pub struct Fleet {
     /// Each party's edge and standby.
     pub locations: [Option<(RelayId, Option<RelayId>)>; 2],
     pub hung_up: [bool; 2],
+    pub denied: [bool; 2],
     pub packets: Vec<Packet>,
     pub requests: Vec<(Party, Request)>,
 }
 
+const STREAM_SLOTS: u64 = 1 << 28;
+
 /// Each party's fragments. A fragment with no body has expired.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Store {
     pub fragments: [BTreeMap<u64, Vec<u8>>; 2],
-    writers: [Option<Claim>; 2],
+    /// Each party's record, and the stream that wrote it.
+    records: [Option<(Record, u32)>; 2],
     /// Fragments that have a bit flipped, each in one of the three copies.
     pub damaged: Vec<(u8, u64)>,
     /// Only the ends of its answers get through.
@@ -47,16 +51,26 @@ pub struct Store {
 }
 
 impl Store {
+    /// The slot of the fragment `number` in the first stream that `party` has stored.
+    pub fn slot(&self, party: usize, number: u64) -> u64 {
+        let first = self.fragments[party].keys().next().expect("a fragment is stored");
+        first - first % STREAM_SLOTS + number
+    }
+
     fn put(&mut self, party: Party, fragment: &MessageFragment, claim: Claim) -> Result<(), Rejection> {
-        let (fragments, writer) = (&mut self.fragments[party as usize], &mut self.writers[party as usize]);
+        let (fragments, record) = (&mut self.fragments[party as usize], &mut self.records[party as usize]);
         if let Some(why) = self.rejects {
             return Err(why);
-        } else if *writer != Some(claim)
-            && fragments.keys().last().is_some_and(|&highest| highest > claim.after)
-        {
+        } else if fragment.number == RECORD {
+            let next = Some((Record { version: claim.after + 1, body: fragment.body.clone() }, claim.stream));
+            if record.as_ref().map_or(0, |(it, _)| it.version) != claim.after && *record != next {
+                return Err(Rejection::Overtaken(claim));
+            }
+            *record = next;
+            return Ok(());
+        } else if record.as_ref().is_some_and(|&(_, writer)| writer != claim.stream) {
             return Err(Rejection::Overtaken(claim));
         }
-        *writer = Some(claim);
         let is_same = *fragments.entry(fragment.number).or_insert(fragment.body.clone()) == fragment.body;
         is_same.then_some(()).ok_or(Rejection::Conflict)
     }
@@ -75,15 +89,18 @@ impl Store {
                     .map(|it| self.fragments[it as usize].keys().last().copied().unwrap_or(0));
                 let expired = fragments.get(&from).is_some_and(Vec::is_empty);
                 let found = fragments.contains_key(&from) && !expired;
-                let end =
-                    Reply::Fetched { from, highest, expired, own_highest, found, assurance: self.assurance };
+                let [own, theirs] = [party, party.other()]
+                    .map(|it| self.records[it as usize].clone().map(|(record, _)| record));
+                let next = fragments.range(from..).next().map_or(0, |(&number, _)| number);
+                let (assurance, records) = (self.assurance, Records { own, theirs, next });
+                let end = Reply::Fetched { from, highest, expired, own_highest, found, assurance, records };
                 let found = fragments
                     .range(from..)
                     .filter(|(_, body)| !body.is_empty() && !self.drops_fragments)
                     .take(8);
                 let fragment = |(&number, body): (_, &Vec<u8>)| {
                     let mut body = body.clone();
-                    body[0] ^= u8::from(self.damaged.contains(&(copy % 3, number)));
+                    body[0] ^= u8::from(self.damaged.contains(&(copy % 3, number % STREAM_SLOTS)));
                     Reply::MessageFragment(MessageFragment { number, body })
                 };
                 found.map(fragment).chain([end]).collect()
@@ -147,6 +164,7 @@ impl Edge {
                 self.handle_signal(now, id, wire::decode(&payload[1..]).unwrap(), fleet);
             } else if client.epoch.is_none() {
                 self.tell(now, id, &Down::Detached);
+            } else if fleet.denied[client.party as usize] {
             } else if client.admitted || payload[0] == Kind::Control as u8 {
                 fleet.packets.push(Packet { to: client.party.other(), sent_at, payload: payload.to_vec() });
             }
@@ -189,6 +207,7 @@ impl Edge {
                 self.clients.remove(&id);
                 self.trunks.close(id);
             }
+            Up::Mail { request, .. } if fleet.denied[client.party as usize] && !request.is_parting() => {}
             Up::Mail { request, .. } => fleet.requests.push((client.party, request)),
         }
     }
@@ -201,6 +220,10 @@ impl Edge {
             let client = self.clients.get_mut(&id).unwrap();
             if self.mood == Mood::Elsewhere && connected && !std::mem::replace(&mut client.dismissed, true) {
                 self.tell(now, id, &Down::Elsewhere);
+            } else if fleet.denied[client.party as usize] {
+                if client.epoch.is_some() && !std::mem::replace(&mut client.dismissed, true) {
+                    self.tell_status(now, id, fleet);
+                }
             } else if self.mood == Mood::Willing
                 && client.epoch.is_some()
                 && !client.admitted
@@ -215,6 +238,9 @@ impl Edge {
         let client = self.clients.get_mut(&id).unwrap();
         client.admitted |= self.mood == Mood::Willing && fleet.can_admit();
         let state = match self.mood {
+            _ if fleet.denied[client.party as usize] => {
+                State::Refused(Refusal { reason: Reason::Denied, retry_after: Span::ZERO })
+            }
             Mood::Refusing(reason) => State::Refused(Refusal { reason, retry_after: Span::from_secs(3) }),
             _ if !client.admitted || fleet.hung_up[client.party as usize] => State::Waiting,
             _ => {

@@ -11,23 +11,50 @@ fn reasons(world: &World) -> [Option<EndReason>; 2] {
 const A_HUNG_UP: [Option<EndReason>; 2] = [Some(EndReason::HungUp), Some(EndReason::PeerHungUp)];
 
 #[test]
-fn an_ordinary_hang_up_takes_two_round_trips_with_or_without_a_mailbox() {
+fn an_ordinary_hang_up_takes_two_round_trips_and_one_more_with_a_mailbox() {
     for has_mailbox in [true, false] {
         let mut world = World::new(2, has_mailbox, 1).joined();
         let requests = world.store.requests;
         world.send(A, b"bye");
         world.send(B, b"wait");
         world.hang_up(A);
-        world.run(ms(250));
+        world.run(ms(if has_mailbox { 350 } else { 250 }));
         assert_eq!(reasons(&world), A_HUNG_UP);
         assert_eq!((world.apps[A].messages(), world.apps[A].acked()), (vec![b"wait".to_vec()], 1));
         assert_eq!((world.apps[B].messages(), world.apps[B].acked()), (vec![b"bye".to_vec()], 1));
         assert_eq!(world.apps[B].ended().unwrap().received, world.apps[A].spoken);
-        assert_eq!(world.store.requests, requests);
+        // Each records its goodbye and then reads. Messages that cross the goodbyes add to that.
+        assert_eq!(world.store.requests, requests + if has_mailbox { 7 } else { 0 });
         assert!(world.edges.values().all(|edge| edge.clients() == 0));
         let now = world.now;
         assert_eq!(world.caller(B).send_control(now, b"hello?"), Err(SendError::Ended));
     }
+}
+
+#[test]
+fn a_quiet_hang_up_costs_each_party_a_write_and_a_read() {
+    let mut world = World::talking(2);
+    [A, B].into_iter().for_each(|party| world.send(party, b"hello"));
+    world.run(ms(1_000));
+    let requests = world.store.requests;
+    world.hang_up(A);
+    world.run(ms(300));
+    assert_eq!((reasons(&world), world.store.requests), (A_HUNG_UP, requests + 4));
+    assert!(world.apps.iter().all(|app| app.ended().unwrap().settled));
+}
+
+#[test]
+fn a_hang_up_reaches_the_other_party_though_messages_wait_for_the_mailbox() {
+    let mut world = World::new(2, true, 1);
+    world.store.down = true;
+    let mut world = world.joined();
+    world.hang_up(A);
+    world.run(ms(100));
+    let now = world.now;
+    assert_eq!(world.caller(B).send_control(now, b"hello?"), Err(SendError::Ended));
+    world.store.down = false;
+    world.run(ms(2_500));
+    assert_eq!(reasons(&world), A_HUNG_UP);
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! A sender that restarts without its state: every acknowledged message arrives, those of earlier incarnations first.
 
-use meshline_caller::Event;
+use meshline_caller::{EndReason, Event};
 use proptest::prelude::*;
+use wire::mail::Assurance;
 
 use crate::world::{A, B, Weather, World, ms};
 
@@ -43,17 +44,76 @@ fn a_later_incarnation_that_hangs_up_does_not_cut_off_what_an_earlier_one_stored
 fn a_later_incarnation_does_not_wait_for_ever_for_a_fragment_that_was_never_stored() {
     let mut world = World::new(2, true, 1);
     live(&mut world, 1, 3, 1_000);
-    world.store.fragments[A].remove(&2);
+    let second = world.store.slot(A, 2);
+    world.store.fragments[A].remove(&second);
     world.join(B);
     live(&mut world, 2, 1, 10_000);
     assert_eq!(world.apps[B].messages(), [[1, 1], [2, 1]]);
 }
 
+/// Without the mailbox, this can't be told from a history in which another incarnation has stored messages meanwhile.
 #[test]
-fn a_later_incarnation_is_heard_while_the_store_is_down() {
+fn a_later_incarnation_is_heard_as_soon_as_the_store_is_back_and_its_media_at_once() {
     let mut world = World::talking(2);
     world.store.down = true;
-    assert_eq!(live(&mut world, 2, 1, 3_000), [[2, 1]]);
+    let heard = world.apps[B].media.len();
+    assert!(live(&mut world, 2, 1, 3_000).is_empty());
+    assert!(world.apps[B].media.len() > heard + 140);
+    world.store.down = false;
+    world.run(ms(2_000));
+    assert_eq!((world.apps[A].acked(), world.apps[B].messages()), (1, vec![vec![2, 1]]));
+}
+
+#[test]
+fn a_later_incarnation_is_heard_without_a_store_that_acknowledges_nothing() {
+    for has_mailbox in [true, false] {
+        let mut world = World::new(2, has_mailbox, 1);
+        world.store.assurance = Assurance::OneCopy;
+        let mut world = world.joined();
+        world.store.down = true;
+        assert_eq!(live(&mut world, 2, 1, 3_000), [[2, 1]]);
+    }
+}
+
+#[test]
+fn parties_that_know_that_they_join_for_the_first_time_are_heard_while_the_store_is_down() {
+    let mut world = World::new(2, true, 1);
+    (world.options.is_first_join, world.store.down) = (true, true);
+    let mut world = world.joined();
+    world.send(A, b"direct");
+    world.run(ms(200));
+    assert_eq!(world.apps[A].acked(), 1);
+
+    (world.apps[B].caller, world.store.down, world.options.is_first_join) = (None, false, false);
+    world.send(A, b"stored");
+    world.run(ms(5_000));
+    assert_eq!(world.apps[A].acked(), 2);
+    world.apps[A].caller = None;
+    world.join(B);
+    world.run(ms(2_000));
+    assert_eq!(world.apps[B].messages(), [b"direct", b"stored"]);
+}
+
+#[test]
+fn an_incarnation_that_wakes_after_a_later_one_took_over_is_told_and_gets_nothing_more() {
+    for is_peer_there in [true, false] {
+        let mut world = World::talking(2);
+        let earlier = (world.apps[A].caller.take(), world.apps[A].address);
+        world.send(B, b"for the later one");
+        world.run(ms(2_000));
+        live(&mut world, 2, 1, 2_000);
+        assert_eq!(world.apps[A].messages().len(), 1);
+        (world.apps[A].caller, world.apps[A].address) = earlier;
+        (world.apps[A].events, world.apps[B].offline) = (Vec::new(), !is_peer_there);
+        world.send(A, b"too late");
+        world.run(ms(5_000));
+        assert_eq!(
+            world.apps[A].ended().map(|it| (it.reason, it.settled)),
+            Some((EndReason::Superseded, false))
+        );
+        assert_eq!((world.apps[A].acked(), world.apps[A].messages().len()), (0, 0));
+        assert_eq!((world.apps[B].messages(), world.apps[B].ended()), (vec![vec![2, 1]], None));
+    }
 }
 
 proptest! {
@@ -113,10 +173,12 @@ fn a_hang_up_while_the_store_is_down_does_not_cut_off_what_an_earlier_incarnatio
         live(&mut world, 2, 1, 0);
         world.hang_up(A);
         world.run(if is_collected { ms(10_000) } else { world.options.linger + ms(10_000) });
-        assert!(world.apps[B].saw(&Event::PeerHungUp));
+        assert_eq!(world.caller(B).summary().reason, EndReason::PeerHungUp);
         world.store.down = false;
         world.run(ms(5_000));
-        assert_eq!(world.apps[B].messages().ends_with(&earlier), is_collected);
+        let all = [earlier, vec![vec![2, 1]]].concat();
+        assert_eq!(world.apps[B].messages(), if is_collected { all } else { Vec::new() });
+        assert_eq!(world.apps[B].saw(&Event::PeerHungUp), is_collected);
         assert_eq!(world.apps[B].ended().map(|summary| summary.settled), Some(is_collected));
     }
 }

@@ -155,6 +155,10 @@ impl World {
         self.caller(party).hang_up(now);
     }
 
+    pub fn deny(&mut self, party: usize) {
+        self.fleet.denied[party] = true;
+    }
+
     pub fn start_relay(&mut self, id: RelayId) {
         self.edges.insert(id, Edge::new(self.now, id, self.directory.clone(), self.random.random()));
     }
@@ -286,6 +290,9 @@ impl World {
 
     fn deliver(&mut self, packet: &Packet) {
         let Some((edge, standby)) = self.fleet.locations[packet.to as usize] else { return };
+        if self.fleet.denied[packet.to as usize] && packet.payload[0] != wire::Kind::Signal as u8 {
+            return;
+        }
         for id in [edge].into_iter().chain(standby) {
             if self.edges.get_mut(&id).is_some_and(|edge| edge.deliver(self.now, packet)) {
                 return;

@@ -171,6 +171,9 @@ impl ClientSession {
     pub fn depart(mut self, cx: &mut Context, ending: Ending) {
         self.detach(cx, ending);
         self.close_port(cx);
+        if cx.edge_state.parting.get(&self.pass.leg) == Some(&self.id) {
+            cx.edge_state.parting.remove(&self.pass.leg);
+        }
         if let Some(leg) = cx.webrtc.legs.remove(&self.id) {
             cx.webrtc.agent.close(leg);
             cx.neighbours.endpoint.release(self.id);
@@ -371,7 +374,13 @@ impl ClientSession {
     }
 
     fn post(&self, cx: &mut Context, attempt: u8, request: mail::Request) {
-        if let Some((cell, validity)) = self.pass.cell.filter(|_| !self.is_void(cx))
+        // A party that is denied must still record its goodbye, or the mailbox would go on acknowledging messages for
+        // it, and must collect those that it has acknowledged.
+        let is_parting = self.objection(cx, true) == Some(Reason::Denied) && request.is_parting();
+        if is_parting {
+            cx.edge_state.parting.insert(self.pass.leg, self.id);
+        }
+        if let Some((cell, validity)) = self.pass.cell.filter(|_| is_parting || !self.is_void(cx))
             && let Some(proxy) = cx.view.store_proxy(cell, self.pass.leg.call, attempt)
         {
             cx.out.tell(

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use routing::LocalReservations;
 use rustc_hash::FxHashMap;
+use trunk::AccessId;
 use wire::{Instant, Leg, Rate, RelayId, Secret, Span, WallClock, mix};
 
 use super::policer::Allowance;
@@ -28,6 +29,8 @@ pub(super) struct EdgeState {
     pub shortages: Shortages,
     /// The token buckets of legs that have just left, kept until they have refilled.
     pub debts: FxHashMap<Leg, Allowance>,
+    /// The sessions of denied parties that are settling their messages. They have no port, and get only mail.
+    pub parting: FxHashMap<Leg, AccessId>,
     /// The best paths from here, for calls without video and for those with it.
     pub best_paths: [Cached; 2],
     pub seal: TicketSealer,
@@ -49,6 +52,7 @@ impl EdgeState {
             load: EdgeLoad::default(),
             shortages: Shortages::default(),
             debts: FxHashMap::default(),
+            parting: FxHashMap::default(),
             best_paths: Default::default(),
             seal: TicketSealer::new(fleet_secrets),
             wall_clock,

@@ -182,9 +182,14 @@ impl Edge {
     }
 
     pub fn on_mail(&mut self, now: Instant, parts: &mut Parts, leg: Leg, reply: mail::Reply) {
-        if let Some(&Port { id, .. }) = parts.ports.get(&leg) {
+        if let Some(id) = parts.ports.get(&leg).map(|port| port.id).or(self.parting(leg)) {
             self.with(now, parts, id, |client, cx| client.on_mail(cx, reply));
         }
+    }
+
+    /// The session of a party that is denied, and is settling its messages.
+    pub fn parting(&self, leg: Leg) -> Option<AccessId> {
+        self.edge_state.parting.get(&leg).copied()
     }
 
     pub fn on_answer(

@@ -2,8 +2,8 @@
 
 use attack::{World, address, directory, relay};
 use wire::access::{Down, Up};
-use wire::mail::{MAX_FRAGMENT, MessageFragment, Reply, Request};
-use wire::{CallId, Cell, CellId, Directory, RelayId, SiteId, Span, VideoRate};
+use wire::mail::{CLOSING, Claim, MAX_FRAGMENT, MessageFragment, OPEN, RECORD, Reply, Request};
+use wire::{CallId, Cell, CellId, Denied, Directory, RelayId, SiteId, Span, VideoRate};
 
 use crate::ms;
 
@@ -28,6 +28,7 @@ fn answer(world: &mut World, count: u64) {
             own_highest: 0,
             found: count > 0,
             assurance: Default::default(),
+            records: Default::default(),
         };
         let now = world.now;
         fragments.chain([end]).for_each(|reply| world.relay(PROXY).handle_mail(now, job.reply_to, reply));
@@ -122,4 +123,25 @@ fn a_credential_outlasts_its_home_site() {
         fleet.sites.remove(&SiteId(0));
         fleet.sites.values_mut().for_each(|site| site.neighbours.retain(|&it| it != SiteId(0)));
     }));
+}
+
+#[test]
+fn a_party_that_is_denied_can_record_its_goodbye_and_collect_but_store_nothing_else() {
+    let mut world = World::new(fleet());
+    let [credential, _] = world.mint(VideoRate::NONE, [0, 1]);
+    let denied = Denied { calls: [CallId::named(&credential.call)].into(), ..Denied::default() };
+    world.reload(Directory { denied, ..(*world.directory).clone() });
+    world.run(ms(1_100));
+    let caller = world.intrude(credential.edges[0].id, &credential.token);
+    for (number, head, passes) in [(1, CLOSING, 0), (RECORD, OPEN, 0), (RECORD, CLOSING, 1)] {
+        let (fragment, claim) = (MessageFragment { number, body: vec![head] }, Claim { stream: 1, after: 0 });
+        world.rogue(caller).tell(&Up::Mail { attempt: 0, request: Request::Put(fragment, Some(claim)) });
+        world.run(ms(50));
+        assert_eq!(std::mem::take(&mut world.mail).len(), passes);
+    }
+    world.rogue(caller).tell(&FETCH);
+    world.run(ms(50));
+    answer(&mut world, 1);
+    world.run(ms(50));
+    assert_eq!(world.rogue(caller).messages().filter(|down| matches!(down, Down::Mail(_))).count(), 2);
 }

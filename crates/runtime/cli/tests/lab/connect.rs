@@ -35,7 +35,9 @@ fn a_ring_outlives_its_sender_and_bad_input_is_explained() {
     assert!(a.process.0.wait().unwrap().success());
 
     let b = Party::connect(&for_b, &[]);
-    assert_eq!(b.event("control"), json!({"event": "control", "seq": 1, "body": offer}));
+    let control = b.event("control");
+    let stream = control["stream"].as_u64().unwrap();
+    assert_eq!(control, json!({"event": "control", "stream": stream, "seq": 1, "body": offer}));
     assert_eq!(b.event("ended")["reason"], "peer_hung_up");
 }
 

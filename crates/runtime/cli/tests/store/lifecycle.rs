@@ -209,6 +209,7 @@ fn what_is_damaged_on_the_nearest_disk_is_read_from_another() {
             own_highest: 0,
             found: true,
             assurance: Default::default(),
+            records: Default::default(),
         };
         assert_eq!(ask((call, number), copy), [Reply::MessageFragment(fragment(call, number)), end]);
     }

@@ -109,9 +109,9 @@ impl Down {
             ForPage::Mail(Reply::MessageFragment(MessageFragment { number, body })) => {
                 Self::MessageFragment { number, body: Sealed(body) }
             }
-            ForPage::Mail(Reply::Fetched { from, highest, expired, own_highest, found, assurance }) => {
-                Self::Fetched { from, highest, own_highest, found, expired, assurance }
-            }
+            ForPage::Mail(Reply::Fetched {
+                from, highest, expired, own_highest, found, assurance, ..
+            }) => Self::Fetched { from, highest, own_highest, found, expired, assurance },
         })
     }
 }

@@ -1,0 +1,403 @@
+//! What call control asks of the mailbox, and what it concludes from the answers.
+//!
+//! Each answer to a fetch is a snapshot of both parties' records and ledgers. All conclusions are drawn from one
+//! snapshot, and stay true afterwards, so an answer that is late, or was meant for another incarnation, does no harm.
+
+use wire::Instant;
+use wire::mail::{self, Assurance, Records, Rejection, Reply};
+
+use super::fragment::Cursor;
+use super::incoming::Progress;
+use super::record::{Goodbye, Record};
+use super::storing::{self, Fence};
+use super::{Control, Envelopes, Mailbox, Post, WAIT_FOR_MAILBOX, slot};
+use crate::event::{ControlError, Event, Events};
+
+/// What the mailbox has shown so far.
+#[derive(Default)]
+pub struct Findings {
+    /// The least that it has promised.
+    pub assurance: Assurance,
+    /// It has taken a put without vouching for it.
+    has_carried: bool,
+    /// This party's record is that of another call with the same name. So this one has none, and can store nothing.
+    pub is_ours_foreign: bool,
+    /// The same of the other party's.
+    pub is_theirs_foreign: bool,
+    /// A fetch has been answered.
+    is_read: bool,
+    /// The last try to write our record found no space.
+    is_full: bool,
+    /// The other party's record has a goodbye.
+    is_theirs_closed: bool,
+    /// After our goodbye was recorded, it held nothing more for us.
+    is_drained: bool,
+}
+
+impl Findings {
+    /// Whether nothing is gained by waiting for the mailbox: it acknowledges none of this call's messages, or it may
+    /// have lost them anyway.
+    pub fn acknowledges_nothing(&self) -> bool {
+        self.assurance != Assurance::Replicated
+    }
+
+    /// Whether it is sure to hold nothing more that was, or ever will be, acknowledged.
+    pub fn has_everything(&self) -> bool {
+        match self.assurance {
+            Assurance::Replicated => self.is_drained,
+            Assurance::OneCopy => true,
+            Assurance::Unknown => false,
+        }
+    }
+}
+
+/// The end of the answer to a fetch.
+struct Snapshot {
+    from: u64,
+    highest: u64,
+    /// The first slot in use at or after `from`, or 0.
+    next: u64,
+    expired: bool,
+    theirs: Option<Record>,
+    /// Our record was this incarnation's.
+    is_ours: bool,
+    /// The other party can't have been acknowledged since, because of our record.
+    is_closed: bool,
+    /// The other party would still come for what we had stored.
+    is_peer_open: bool,
+}
+
+impl Control {
+    pub fn handle_mail(&mut self, now: Instant, reply: Reply, envelopes: &Envelopes, events: &mut Events) {
+        if self.mailbox == Mailbox::Absent || self.is_superseded() {
+            return;
+        }
+        let handled = self.incoming.handled.cursor;
+        self.deadline = now;
+        match reply {
+            Reply::Stored(at, stamp) => self.handle_stored(now, at, stamp, events),
+            Reply::Carried(at, stamp) => {
+                self.findings.has_carried = true;
+                self.handle_stored(now, at, Some(stamp), events);
+            }
+            Reply::Rejected(at, why) => self.handle_rejection(now, at, why, events),
+            Reply::MessageFragment(envelope) => self.handle_envelope(now, envelope, envelopes, events),
+            Reply::Fetched { from, highest, expired, own_highest, assurance, records, .. } => {
+                self.handle_assurance(assurance, events);
+                self.outgoing.put_through = self.outgoing.put_through.max(own_highest);
+                let snapshot = self.read_records(now, (from, highest, expired), records, envelopes, events);
+                if !self.is_superseded() {
+                    self.handle_snapshot(now, snapshot, events);
+                }
+            }
+        }
+        self.deliver(now, handled, events);
+    }
+
+    pub(super) fn handle_assurance(&mut self, assurance: Assurance, events: &mut Events) {
+        if assurance == Assurance::Replicated || self.findings.assurance == Assurance::Unknown {
+            return;
+        }
+        self.findings.assurance = assurance;
+        if assurance == Assurance::Unknown {
+            self.outgoing.disown_earlier();
+            events.push_back(Event::ControlFailed(ControlError::Forgotten));
+        }
+    }
+
+    fn handle_stored(&mut self, now: Instant, at: u64, stamp: Option<u32>, events: &mut Events) {
+        if at != mail::RECORD {
+            storing::handle_stored(&mut self.outgoing, at, stamp);
+        } else if self.recorder.handle_stored(stamp) {
+            self.findings.is_full = false;
+            self.heed_own_record(now, events);
+        }
+    }
+
+    fn handle_rejection(&mut self, now: Instant, at: u64, why: Rejection, events: &mut Events) {
+        match why {
+            // A node that lags may say so wrongly. Only a fetch shows who has taken over.
+            Rejection::Overtaken(claim) if claim.stream == self.outgoing.mark => self.doubt_record(),
+            Rejection::Overtaken(_) => {}
+            _ if at == mail::RECORD => {
+                self.recorder.pause(now);
+                self.findings.is_full = true;
+                let seq = self.outgoing.acked.seq + 1;
+                if self.own_record().is_none() {
+                    storing::report_rejection(&mut self.outgoing, seq, why, events);
+                }
+            }
+            _ => storing::handle_rejection(now, &mut self.outgoing, at, why, events),
+        }
+    }
+
+    fn doubt_record(&mut self) {
+        self.recorder.doubt();
+        self.collecting.owe();
+    }
+
+    fn handle_envelope(
+        &mut self,
+        now: Instant,
+        envelope: mail::MessageFragment,
+        envelopes: &Envelopes,
+        events: &mut Events,
+    ) {
+        let at = envelope.number;
+        let Some(fragment) = envelopes.open(envelope) else {
+            return self.collecting.handle_damage(at, &self.incoming, events);
+        };
+        if at >= self.incoming.wanted() {
+            self.collecting.handle_fragment(now);
+        }
+        if self.incoming.handle_fragment(slot::stream_of(at), fragment) {
+            self.collecting.handle_news(now);
+            (self.owes_note, self.patient_until) = (true, now + WAIT_FOR_MAILBOX);
+        }
+    }
+
+    /// Opens both records, and takes in our own.
+    fn read_records(
+        &mut self,
+        now: Instant,
+        (from, highest, expired): (u64, u64, bool),
+        records: Records,
+        envelopes: &Envelopes,
+        events: &mut Events,
+    ) -> Snapshot {
+        let open = |writer, sealed: &Option<_>| envelopes.open_record(writer, sealed.as_ref()?);
+        let (ours, theirs) =
+            (open(envelopes.party, &records.own), open(envelopes.party.other(), &records.theirs));
+        let [is_ours_foreign, is_theirs_foreign] = [(&records.own, &ours), (&records.theirs, &theirs)]
+            .map(|(sealed, it)| sealed.is_some() && it.is_none());
+        let findings = &mut self.findings;
+        if (is_ours_foreign || is_theirs_foreign) && !findings.is_ours_foreign && !findings.is_theirs_foreign
+        {
+            events.push_back(Event::ControlFailed(ControlError::NameInUse));
+        }
+        findings.is_read = true;
+        findings.is_ours_foreign |= is_ours_foreign;
+        findings.is_theirs_foreign |= is_theirs_foreign;
+        if !is_ours_foreign
+            && self.recorder.handle_read(records.own.map_or(0, |it| it.version), ours.as_ref())
+        {
+            self.heed_own_record(now, events);
+        }
+        // Mail without a record that we can read is another call's, or a web page's.
+        let is_peer_open =
+            theirs.as_ref().map_or(!is_theirs_foreign && highest == 0, |it| it.goodbye.is_none());
+        Snapshot {
+            from,
+            highest: theirs.as_ref().map_or(0, |_| highest),
+            next: records.next,
+            expired,
+            theirs,
+            is_ours: ours.as_ref().is_some_and(|it| it.mark == self.outgoing.mark),
+            is_closed: is_ours_foreign || ours.is_some_and(|it| it.goodbye.is_some()),
+            is_peer_open,
+        }
+    }
+
+    /// Acts on a new version of this party's record.
+    fn heed_own_record(&mut self, now: Instant, events: &mut Events) {
+        let Some(record) = self.recorder.stored.clone() else { return };
+        let own = self.outgoing.stream;
+        if record.mark == self.outgoing.mark {
+            self.succession.is_recorded = true;
+            if Some(record.stream) > own && record.stream > self.succession.rival {
+                self.begin_stream(now, record.stream, events);
+                // Whatever was found before this incarnation was live has to be looked at again.
+                self.collecting.reset();
+            } else if record.goodbye.is_some() && !self.findings.is_drained {
+                self.collecting.reset();
+            }
+            return;
+        }
+        let is_declared_first = own.is_some_and(|own| slot::turn(own) == slot::DECLARED_FIRST);
+        self.succession.meet(record.stream, own, self.succession.is_recorded || is_declared_first);
+        if self.is_superseded() {
+            return;
+        }
+        self.incoming.adopt(&record.received, events);
+        self.outgoing.receipt = self.outgoing.receipt.max(record.delivered);
+        if let Some(Goodbye { refusal, .. }) = record.goodbye {
+            self.goodbye.get_or_insert(refusal);
+            if own.is_none() {
+                // No message may follow a goodbye. Those that were carried over came before it.
+                let mark = self.outgoing.mark;
+                self.restart_outgoing(now, |writer| writer != mark, events);
+            }
+        }
+    }
+
+    fn handle_snapshot(&mut self, now: Instant, snapshot: Snapshot, events: &mut Events) {
+        if let Some(theirs) = &snapshot.theirs {
+            self.meet_stream(now, theirs.stream);
+            self.incoming.adopt(&Progress { cursor: theirs.delivered, earlier: Vec::new() }, events);
+            self.handle_receipt(theirs.received.cursor, &theirs.received.earlier, events);
+            self.findings.is_theirs_closed |= theirs.goodbye.is_some();
+        }
+        match Fence::after(&self.outgoing, snapshot.from) {
+            Some(number) if snapshot.is_ours => {
+                self.fence.pass(number);
+                if snapshot.is_peer_open
+                    && !self.findings.acknowledges_nothing()
+                    && !self.findings.has_carried
+                {
+                    self.outgoing.ack_through(number, events);
+                }
+            }
+            Some(_) => self.recorder.doubt(),
+            None => {}
+        }
+        self.begin_latest(now, events);
+        self.collecting.handle_fetched(now, snapshot.highest, &self.incoming);
+        if self.hand_over(events) {
+            self.read_on(now, &snapshot, events);
+        }
+    }
+
+    /// Concludes what it can about the next fragment, once all before it has been read.
+    fn read_on(&mut self, now: Instant, snapshot: &Snapshot, events: &mut Events) {
+        let (wanted, reading) = (self.incoming.wanted(), self.incoming.stream());
+        let recorded = snapshot.theirs.as_ref().map_or(0, |theirs| theirs.stream);
+        let is_exhausted = snapshot.highest < wanted;
+        let is_about_wanted = !is_exhausted && snapshot.from == wanted;
+        if is_about_wanted && snapshot.expired {
+            let will_resend = now < self.present_until && reading == self.incoming.latest;
+            self.collecting.handle_expiry(will_resend, &self.incoming, events);
+        }
+        let mut is_dry = is_exhausted || is_about_wanted && snapshot.next != wanted;
+        if is_dry && reading < recorded {
+            // A later incarnation has taken over, so the gap will never be filled, and nothing beyond it was acknowledged.
+            let next = if is_exhausted { recorded } else { slot::stream_of(snapshot.next) };
+            self.incoming.begin(
+                next.clamp(reading + slot::STREAM_SLOTS, recorded.max(reading + slot::STREAM_SLOTS)),
+                events,
+            );
+            self.collecting.reset();
+            self.patient_until = now + WAIT_FOR_MAILBOX;
+            is_dry = is_exhausted;
+        } else if is_dry {
+            self.collecting.handle_dry(wanted, snapshot.highest);
+        }
+        self.findings.is_drained |= is_dry && snapshot.is_closed;
+        if let Some(goodbye) = snapshot.theirs.as_ref().and_then(|theirs| theirs.goodbye) {
+            let after = if goodbye.is_denial() && is_dry { 0 } else { goodbye.after };
+            self.incoming.close(after, goodbye.refusal, events);
+        }
+    }
+
+    /// This party's record, if the mailbox is taken to hold one with this incarnation's stream.
+    fn own_record(&self) -> Option<&Record> {
+        let is_ours = |it: &&Record| it.mark == self.outgoing.mark && Some(it.stream) == self.outgoing.stream;
+        self.recorder.stored.as_ref().filter(is_ours).filter(|_| self.is_live())
+    }
+
+    /// Whether the record has been read, but can't be written. What was acknowledged is collected all the same.
+    pub(super) fn cannot_record(&self) -> bool {
+        self.findings.is_ours_foreign || self.findings.is_full && self.findings.is_read
+    }
+
+    /// The slot up to which the next message need not wait for the record.
+    pub(super) fn recorded_slot(&self) -> u64 {
+        let recorded = self.own_record().map_or(0, |record| record.received.cursor.slot);
+        if self.cannot_record() { self.incoming.saved.cursor.slot } else { recorded }
+    }
+
+    fn own_goodbye(&self, stream: u64) -> Option<Goodbye> {
+        let after = stream + self.outgoing.written.number - u64::from(self.outgoing.written.closed);
+        self.goodbye.map(|refusal| Goodbye { after, refusal })
+    }
+
+    /// Whether the record lacks something that another incarnation, of either party, could need.
+    fn is_record_behind(&self) -> bool {
+        let Some(record) = self.own_record() else { return true };
+        let goodbye = self.own_goodbye(record.stream);
+        let (recorded, delivered) = (record.delivered.slot, self.outgoing.receipt.slot);
+        let passes_stored = recorded < delivered.min(self.outgoing.put_through);
+        // With no message in the stream, its beginning is its end, and takes no receipt to reach.
+        let passes_end =
+            goodbye.is_some_and(|it| it.after > record.stream.max(recorded) && it.after <= delivered);
+        let took_stored = record.received.cursor.last != self.incoming.saved.cursor.last
+            && (goodbye.is_some() || record.received.cursor.slot < self.collecting.highest);
+        record.goodbye != goodbye || passes_stored || passes_end || took_stored
+    }
+
+    fn keep_record(&mut self, now: Instant, post: &mut Post) -> Instant {
+        if self.findings.is_ours_foreign || !self.succession.is_saved {
+            return Instant::NEVER;
+        }
+        if self.recorder.is_idle() && self.is_record_behind() {
+            let stream = self.outgoing.stream.filter(|_| self.is_live());
+            let stream = stream.unwrap_or_else(|| self.succession.bid(self.recorder.stored.is_some()));
+            self.recorder.write(Record {
+                stream,
+                mark: self.outgoing.mark,
+                goodbye: self.own_goodbye(stream),
+                delivered: self.outgoing.receipt,
+                received: self.incoming.latest_saved(self.recorder.stored.as_ref().map(|it| &it.received)),
+            });
+        }
+        self.recorder.send(now, post)
+    }
+
+    fn is_denied(&self) -> bool {
+        self.own_goodbye(0).is_some_and(|goodbye| goodbye.is_denial())
+    }
+
+    /// Whether fragments can go to the mailbox, and somebody may come for them.
+    pub(super) fn may_store(&self) -> bool {
+        self.own_record().is_some() && !self.incoming.is_closed() && !self.is_denied()
+    }
+
+    /// The number up to which every fragment is acknowledged or stored.
+    pub(super) fn safe(&self) -> u64 {
+        self.outgoing.safe(self.own_record().map_or(Cursor::default(), |record| record.delivered))
+    }
+
+    /// Sends what is due to the mailbox, and returns when more will be.
+    pub(super) fn use_mailbox(&mut self, now: Instant, present: bool, post: &mut Post) -> Instant {
+        if self.mailbox == Mailbox::Absent {
+            return Instant::NEVER;
+        }
+        let mut deadline = Instant::NEVER;
+        if let Some(stream) = self.outgoing.stream.filter(|_| self.may_store()) {
+            if self.mailbox == Mailbox::Always || !present || self.direct.is_stalled() {
+                deadline = storing::put(now, &mut self.outgoing, post);
+            }
+            if self.safe() > self.outgoing.acked.number {
+                deadline = deadline.min(self.fence.send(now, stream, self.safe(), post));
+            }
+        }
+        let is_closed = self.findings.is_ours_foreign && self.goodbye.is_some()
+            || self.own_record().is_some_and(|record| record.goodbye.is_some());
+        let is_done = self.findings.is_drained && self.incoming.is_closed();
+        let insists = !is_done && (!present || self.incoming.stream() < self.incoming.latest)
+            || is_closed && !self.findings.is_drained;
+        deadline.min(self.keep_record(now, post)).min(self.collecting.fetch(
+            now,
+            &self.incoming,
+            insists,
+            post,
+        ))
+    }
+
+    /// Whether the mailbox can do no more for this party's messages and its goodbye.
+    pub(super) fn has_stored_all(&self) -> bool {
+        let Findings { is_ours_foreign, is_theirs_closed, .. } = self.findings;
+        let last = self.outgoing.written.number;
+        self.fence.passed.max(self.outgoing.acked.number) == last
+            || is_ours_foreign
+            || is_theirs_closed
+            || self.is_denied()
+    }
+
+    /// Whether there is no more to wait for from the mailbox, and the record says all that it should.
+    pub(super) fn has_collected_all(&self) -> bool {
+        let is_recorded = self.findings.is_ours_foreign || !self.is_record_behind();
+        let has_no_need = self.findings.assurance == Assurance::OneCopy && self.incoming.is_closed();
+        has_no_need
+            || is_recorded && (self.findings.is_drained || self.collecting.has_given_up(&self.incoming))
+    }
+}

@@ -1,0 +1,131 @@
+//! A party's *record* in the mailbox: which incarnation is live, whether it has hung up, and how far receipts have come.
+//!
+//! It is written by compare-and-swap. An incarnation takes over by writing its own stream there, and from then on the
+//! store refuses whatever an earlier one puts. Every fetch returns both parties' records.
+
+use serde::{Deserialize, Serialize};
+use wire::Instant;
+use wire::access::{Reason, Refusal};
+use wire::mail::{Claim, Request};
+
+use super::fragment::Cursor;
+use super::incoming::Progress;
+use super::storing::AFTER_REJECTION;
+use super::{MAIL_RETRY, Post, slot};
+use crate::backoff::Backoff;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The live incarnation's stream, and its mark.
+    pub stream: u64,
+    pub mark: u32,
+    /// Once it is here, the mailbox acknowledges nothing more to the other party. Later incarnations keep it.
+    pub goodbye: Option<Goodbye>,
+    /// The other party has had this party's messages up to here. What is acknowledged beyond it is in the mailbox.
+    pub delivered: Cursor,
+    /// How far this party has dealt with the other's messages.
+    pub received: Progress,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Goodbye {
+    /// The slot that ends the party's last message.
+    pub after: u64,
+    pub refusal: Option<Refusal>,
+}
+
+impl Record {
+    /// Whether an honest party could have written it.
+    pub fn is_sane(&self) -> bool {
+        self.stream < slot::LAST && self.delivered.is_sane() && self.received.cursor.is_sane()
+    }
+}
+
+impl Goodbye {
+    /// Edges pass on no fragment of a party that is denied, so its messages end with what is stored.
+    pub fn is_denial(&self) -> bool {
+        self.refusal.is_some_and(|refusal| refusal.reason == Reason::Denied)
+    }
+}
+
+/// Writes this party's record, one version at a time.
+pub struct Recorder {
+    /// The version that the mailbox is taken to hold, 0 for none. Without it the mailbox has to be read first.
+    version: Option<u64>,
+    /// That version's content.
+    pub stored: Option<Record>,
+    /// The next version, and its stamp once it has been sent.
+    writing: Option<(Record, Option<u32>)>,
+    retry: Backoff,
+    /// The mailbox may hold another version, even an earlier one.
+    is_in_doubt: bool,
+}
+
+impl Recorder {
+    /// An incarnation that `may_be_first` tries to write without reading, which saves a round trip if it is.
+    pub fn new(may_be_first: bool) -> Self {
+        let version = may_be_first.then_some(0);
+        Self { version, stored: None, writing: None, retry: Backoff::default(), is_in_doubt: false }
+    }
+
+    /// Whether [`Self::write`] may be called.
+    pub fn is_idle(&self) -> bool {
+        self.version.is_some() && self.writing.is_none()
+    }
+
+    pub fn write(&mut self, record: Record) {
+        (self.writing, self.retry) = (Some((record, None)), Backoff::default());
+    }
+
+    /// Sends the write if it is due, and returns when to try again.
+    pub fn send(&mut self, now: Instant, post: &mut Post) -> Instant {
+        let (Some(version), Some((record, stamp))) = (self.version, &mut self.writing) else {
+            return Instant::NEVER;
+        };
+        if self.retry.is_due(now) {
+            let sealed = post.envelopes.seal_record(version + 1, record);
+            *stamp = Some(sealed.stamp());
+            let claim = Claim { stream: record.mark, after: version };
+            post.mail(now, Request::Put(sealed, Some(claim)), self.retry.was_tried());
+            self.retry.tried(now, MAIL_RETRY);
+        }
+        self.retry.at
+    }
+
+    /// Handles the store's answer, and returns whether it was for the present write.
+    pub fn handle_stored(&mut self, stamp: Option<u32>) -> bool {
+        let Some((record, _)) = self.writing.take_if(|(_, sent)| stamp.is_some() && *sent == stamp) else {
+            return false;
+        };
+        (self.version, self.stored) = (self.version.map(|version| version + 1), Some(record));
+        self.is_in_doubt = false;
+        true
+    }
+
+    /// Handles the record as a fetch found it, and returns whether that is news. An earlier version is most likely a
+    /// late answer, but a store with one disk can also go back.
+    pub fn handle_read(&mut self, version: u64, record: Option<&Record>) -> bool {
+        let is_same = self.version == Some(version) && self.stored.as_ref() == record;
+        if is_same || version >= slot::LAST || Some(version) < self.version && !self.is_in_doubt {
+            return false;
+        }
+        (self.version, self.stored, self.writing) = (Some(version), record.cloned(), None);
+        self.is_in_doubt = false;
+        true
+    }
+
+    /// Makes it believe the next fetch.
+    pub fn doubt(&mut self) {
+        self.is_in_doubt = true;
+    }
+
+    /// Waits for a store that has no space.
+    pub fn pause(&mut self, now: Instant) {
+        self.retry.at = now + AFTER_REJECTION;
+    }
+
+    /// Resets the retry timer, because the mailbox is reachable again.
+    pub fn hurry(&mut self) {
+        self.retry = Backoff::default();
+    }
+}

@@ -1,0 +1,73 @@
+//! Which incarnation of this party is the live one.
+//!
+//! An incarnation sends and takes no message until it has a stream that is later than all before it. It gets one by
+//! writing its party's record. Where the mailbox acknowledges nothing, the other party's word on the latest stream will do.
+
+use super::fragment::MessageStreamId;
+use super::slot;
+
+/// How many incarnations a checkpoint names. More restarts than this in a row, none of which got a stream, make it stale.
+const LINEAGE_KEPT: usize = 64;
+
+pub struct Succession {
+    /// The marks of the incarnations that have handed the state down, ending with our own.
+    pub lineage: Vec<MessageStreamId>,
+    mark: MessageStreamId,
+    /// The latest stream that another incarnation is known to have begun.
+    pub rival: u64,
+    /// A checkpoint names this incarnation, or none is kept. Were it to take over before that, its checkpoints would
+    /// look out of date.
+    pub is_saved: bool,
+    /// The record has named this incarnation.
+    pub is_recorded: bool,
+    /// The other party has taken this incarnation for the live one.
+    pub is_accepted: bool,
+    /// The other party has told us the latest stream that it knows.
+    pub has_heard: bool,
+    pub is_superseded: bool,
+}
+
+impl Succession {
+    pub fn new(mut lineage: Vec<MessageStreamId>, mark: MessageStreamId, rival: u64, durable: bool) -> Self {
+        lineage.push(mark);
+        lineage.drain(..lineage.len().saturating_sub(LINEAGE_KEPT));
+        let (is_recorded, is_accepted, has_heard, is_superseded) = Default::default();
+        Self { lineage, mark, rival, is_saved: !durable, is_recorded, is_accepted, has_heard, is_superseded }
+    }
+
+    pub fn is_resumed(&self) -> bool {
+        self.lineage.len() > 1
+    }
+
+    /// Whether `stream` is ours, and no later one is known.
+    pub fn is_latest(&self, stream: Option<u64>) -> bool {
+        stream.is_some_and(|stream| stream > self.rival) && !self.is_superseded
+    }
+
+    /// The stream to ask for. Its turn tells the other party whether an earlier incarnation `was_recorded`.
+    pub fn bid(&self, was_recorded: bool) -> u64 {
+        slot::stream((slot::turn(self.rival) + 1).max(slot::FOUND_FIRST + u64::from(was_recorded)), self.mark)
+    }
+
+    /// Whether the state was handed down by the last incarnation that had a stream, if any had.
+    pub fn is_heir(&self) -> bool {
+        self.rival == 0 || self.lineage.iter().any(|&mark| slot::is_by(self.rival, mark))
+    }
+
+    /// Handles the other party's word that `latest` is the latest stream, while ours is `own`.
+    pub fn handle_word(&mut self, latest: u64, own: Option<u64>) {
+        self.has_heard = true;
+        if latest == 0 || slot::is_by(latest, self.mark) {
+            self.is_accepted |= Some(latest) == own;
+        } else {
+            self.meet(latest, own, self.is_accepted);
+        }
+    }
+
+    /// Handles the `stream` of another incarnation. If it is later than ours, it supersedes us only if it is known to
+    /// have `come_after` us. Otherwise we ask for a later one still, and the record will show who is right.
+    pub fn meet(&mut self, stream: u64, own: Option<u64>, came_after: bool) {
+        self.rival = self.rival.max(stream.min(slot::LAST));
+        self.is_superseded |= came_after && own.is_some_and(|own| stream > own);
+    }
+}

@@ -1,0 +1,483 @@
+//! Random histories, judged only by what the two apps sent and saw.
+//!
+//! `MESHLINE_HISTORIES=FIRST..END` chooses other seeds. A single seed also prints its history.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshline_caller::{Checkpoint, ControlError, EndReason, Event};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use wire::Instant;
+use wire::access::Reason;
+use wire::mail::Assurance;
+
+use crate::app::App;
+use crate::edge::{Mood, Store};
+use crate::world::{A, B, Weather, World, ms};
+
+/// A message is its number in the history, padded to some size.
+type Id = u32;
+
+fn body(id: Id) -> Vec<u8> {
+    id.to_be_bytes().repeat([1, 1, 1, 1, 1, 275, 276, 700][id as usize % 8])
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Stores {
+    Absent,
+    /// One disk, which may come back old or empty.
+    OneCopy,
+    Replicated,
+    /// Replicated, until it loses its disks.
+    Doomed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum State {
+    Kept,
+    Old,
+    Missing,
+}
+
+/// One incarnation of a party, as its app knows it.
+struct Life {
+    party: usize,
+    born: Instant,
+    state: State,
+    /// Its messages by number, including those of the state that it resumed from.
+    sent: Vec<Id>,
+    events: Vec<(Instant, Event)>,
+}
+
+impl Life {
+    fn own(&self, pick: impl Fn(&Event) -> Option<u64>) -> Vec<(Instant, Id)> {
+        self.events
+            .iter()
+            .filter_map(|(at, event)| Some((*at, self.sent[pick(event)? as usize - 1])))
+            .collect()
+    }
+
+    fn acked(&self) -> Vec<(Instant, Id)> {
+        self.own(|event| if let Event::Acked { seq } = event { Some(*seq) } else { None })
+    }
+
+    fn got(&self) -> Vec<(Instant, Id)> {
+        let read = |(at, event): &(Instant, Event)| {
+            let Event::Control { body: text, .. } = event else { return None };
+            let id = Id::from_be_bytes(*text.first_chunk().expect("a message came that nobody sent"));
+            assert!(*text == body(id), "a message came that nobody sent");
+            Some((*at, id))
+        };
+        self.events.iter().filter_map(read).collect()
+    }
+
+    fn settled_at(&self) -> Option<Instant> {
+        self.events
+            .iter()
+            .find(|(_, it)| matches!(it, Event::Ended(summary) if summary.settled))
+            .map(|it| it.0)
+    }
+}
+
+struct History {
+    world: World,
+    random: ChaCha8Rng,
+    stores: Stores,
+    lives: Vec<Life>,
+    /// Each party's running incarnation, and one that is paused.
+    running: [usize; 2],
+    paused: [Option<(usize, App)>; 2],
+    /// Every state that each party has had on its disk, and whose it was.
+    backups: [Vec<(usize, Checkpoint)>; 2],
+    store_backup: Store,
+    /// Each message's sender and time.
+    sent: Vec<(usize, Instant)>,
+    /// Parties that have ever restarted without their latest state, or had two incarnations at once.
+    is_forgetful: [bool; 2],
+    /// When all began to be well for a while, and when that ended.
+    calms: Vec<(Instant, Instant)>,
+    is_denied: bool,
+    is_loud: bool,
+}
+
+impl History {
+    fn new(seed: u64, is_loud: bool) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let stores = match random.random_range(0..10) {
+            0 => Stores::Absent,
+            1 => Stores::OneCopy,
+            2 => Stores::Doomed,
+            _ => Stores::Replicated,
+        };
+        let mut world = World::new(1, stores != Stores::Absent, seed);
+        let loss = [0.0, 0.03, 0.25][random.random_range(0..3)];
+        world.weather =
+            Weather { delay: ms(20), jitter: ms(random.random_range(0..200)), loss, duplication: 0.1 };
+        (world.options.linger, world.options.is_first_join) = (ms(12_000), random.random_bool(0.2));
+        world.options.always_store = random.random_bool(0.05);
+        if stores == Stores::OneCopy {
+            world.store.assurance = Assurance::OneCopy;
+        }
+        let (lives, running, paused, backups, sent, is_forgetful, calms) = Default::default();
+        let store_backup = world.store.clone();
+        let mut history = Self {
+            world,
+            random,
+            stores,
+            lives,
+            running,
+            paused,
+            backups,
+            store_backup,
+            sent,
+            is_forgetful,
+            calms,
+            is_denied: false,
+            is_loud,
+        };
+        history
+            .say(format_args!("{stores:?}, loss {loss}, first join {}", history.world.options.is_first_join));
+        for party in [A, B] {
+            history.start(party, State::Kept);
+        }
+        history.world.options.is_first_join = false;
+        history
+    }
+
+    fn say(&self, what: std::fmt::Arguments) {
+        if self.is_loud {
+            println!("{:>8} {what}", self.world.now.0 / 1_000);
+        }
+    }
+
+    fn start(&mut self, party: usize, state: State) {
+        let is_first = self.lives.len() < 2;
+        let backups = &self.backups[party];
+        let disk = match state {
+            State::Kept => self.world.apps[party].disk.clone().map(|disk| (self.running[party], disk)),
+            State::Old if !backups.is_empty() => {
+                Some(backups[self.random.random_range(0..backups.len())].clone())
+            }
+            _ => None,
+        };
+        let state = if disk.is_none() && !is_first { State::Missing } else { state };
+        self.is_forgetful[party] |= state != State::Kept;
+        let sent = disk.as_ref().map(|(life, disk)| self.lives[*life].sent[..disk.sent() as usize].to_vec());
+        let app = &mut self.world.apps[party];
+        (app.talks, app.durable) = (false, disk.is_some() || self.random.random_bool(0.7));
+        (app.pace, app.disk) =
+            (Some(ms([0, 0, 5, 300][self.random.random_range(0..4)])), disk.map(|it| it.1));
+        app.address.set_port(5_000 + self.lives.len() as u16);
+        let durable = app.durable;
+        self.world.join(party);
+        self.running[party] = self.lives.len();
+        let (born, sent) = (self.world.now, sent.unwrap_or_default());
+        self.say(format_args!(
+            "{party} starts life {}: {state:?}, durable {durable}, {sent:?}",
+            self.lives.len()
+        ));
+        self.lives.push(Life { party, born, state, sent, events: Vec::new() });
+    }
+
+    fn run(&mut self, millis: u64) {
+        self.world.run(ms(millis));
+        for party in [A, B] {
+            let (life, app) = (self.running[party], &mut self.world.apps[party]);
+            self.backups[party].extend(app.disk.clone().map(|disk| (life, disk)));
+            for (at, event) in app.events.iter().filter(|_| self.is_loud) {
+                println!("{:>8}     life {life}: {:.90}", at.0 / 1_000, format!("{event:?}"));
+            }
+            self.lives[life].events.append(&mut app.events);
+        }
+    }
+
+    fn has_ended(&self, party: usize) -> bool {
+        self.lives[self.running[party]].events.iter().any(|(_, event)| matches!(event, Event::Ended(_)))
+    }
+
+    fn is_up(&self, party: usize) -> bool {
+        self.world.apps[party].caller.is_some() && !self.has_ended(party)
+    }
+
+    fn send(&mut self, party: usize) {
+        let (now, id) = (self.world.now, self.sent.len() as Id);
+        let Some(caller) = &mut self.world.apps[party].caller else { return };
+        if let Ok(seq) = caller.send_control(now, &body(id)) {
+            self.say(format_args!("{party} sends {id} as {seq}"));
+            let sent = &mut self.lives[self.running[party]].sent;
+            sent.push(id);
+            assert_eq!(sent.len() as u64, seq);
+            self.sent.push((self.running[party], now));
+        }
+    }
+
+    fn heal(&mut self) {
+        self.world.store.down = false;
+        self.world.apps.iter_mut().for_each(|app| app.offline = false);
+        self.world.edges.values_mut().for_each(|edge| edge.mood = Mood::Willing);
+        self.world.weather.loss = 0.0;
+    }
+
+    fn step(&mut self) {
+        let (party, kind, is_on) = (
+            self.random.random_range(A..=B),
+            self.random.random_range(0..200),
+            self.random.random_bool(0.45),
+        );
+        match kind {
+            0..80 => (0..[1, 1, 2, 12][kind % 4]).for_each(|_| self.send(party)),
+            80..100 => self.start(party, State::Kept),
+            100..108 => self.start(party, State::Old),
+            108..116 => self.start(party, State::Missing),
+            116..126 => {
+                self.say(format_args!("{party} is killed"));
+                self.world.apps[party].caller = None;
+            }
+            126..138 => self.pause_or_wake(party),
+            138..158 => {
+                self.say(format_args!("{party} is offline: {is_on}"));
+                self.world.apps[party].offline = is_on;
+            }
+            158..174 => {
+                self.say(format_args!("the store is down: {is_on}"));
+                self.world.store.down = is_on;
+            }
+            174..179 if self.world.apps[party].caller.is_some() => {
+                self.say(format_args!("{party} hangs up"));
+                self.world.hang_up(party);
+            }
+            179 => {
+                self.say(format_args!("{party} is denied"));
+                self.is_denied = true;
+                self.world.deny(party);
+            }
+            180..182 => {
+                self.say(format_args!("edges refuse calls: {is_on}"));
+                let mood = if is_on { Mood::Refusing(Reason::Capacity) } else { Mood::Willing };
+                self.world.edges.values_mut().for_each(|edge| edge.mood = mood);
+            }
+            182..186 => self.world.start_relay(self.world.ranked(party)),
+            186..190 => self.store_backup = self.world.store.clone(),
+            190..195 if matches!(self.stores, Stores::OneCopy | Stores::Doomed) => {
+                self.say(format_args!("the store's disk is old, or else empty: {is_on}"));
+                self.world.store = if is_on { self.store_backup.clone() } else { Store::default() };
+                let is_one_copy = self.stores == Stores::OneCopy;
+                self.world.store.assurance =
+                    if is_one_copy { Assurance::OneCopy } else { Assurance::Unknown };
+            }
+            195..200 => self.calm(),
+            _ => {}
+        }
+        let longest = [50, 50, 400, 400, 1_500, 4_000][self.random.random_range(0..6)];
+        let pause = self.random.random_range(0..longest);
+        self.run(pause);
+    }
+
+    /// Stops the running incarnation, and wakes the one that was stopped before or else starts another.
+    fn pause_or_wake(&mut self, party: usize) {
+        let stopped = (self.running[party], self.world.apps[party].pause());
+        self.say(format_args!("life {} is paused", stopped.0));
+        self.is_forgetful[party] = true;
+        match self.paused[party].replace(stopped) {
+            Some((life, app)) => (self.running[party], self.world.apps[party]) = (life, app),
+            None => self
+                .start(party, if self.lives.len().is_multiple_of(2) { State::Old } else { State::Missing }),
+        }
+    }
+
+    fn calm(&mut self) {
+        self.say(format_args!("all is well for a while"));
+        let (since, loss) = (self.world.now, self.world.weather.loss);
+        self.heal();
+        self.run(12_000);
+        self.world.weather.loss = loss;
+        if self.is_up(A) && self.is_up(B) && !self.is_denied {
+            self.calms.push((since, self.world.now));
+        }
+    }
+
+    /// Heals everything, and has each party in turn come back if it must, and hang up.
+    fn finish(&mut self) {
+        self.say(format_args!("the end"));
+        self.heal();
+        self.world.options.linger = ms(60_000);
+        if self.random.random_bool(0.5) {
+            self.check_that_messages_flow();
+        }
+        let first = self.random.random_range(A..=B);
+        if self.random.random_bool(0.5) {
+            self.world.apps[1 - first].caller = None;
+        }
+        for party in [first, 1 - first] {
+            for _ in 0..2 {
+                if self.lives[self.running[party]].settled_at().is_some() {
+                    break;
+                } else if !self.is_up(party) {
+                    self.start(party, State::Kept);
+                }
+                self.say(format_args!("{party} hangs up"));
+                self.world.hang_up(party);
+                for _ in 0..100 {
+                    if !self.has_ended(party) {
+                        self.run(1_000);
+                    }
+                }
+                assert!(self.has_ended(party), "party {party} never ends");
+            }
+            let is_settled = self.lives[self.running[party]].settled_at().is_some();
+            assert!(is_settled || self.has_lost_disks(), "party {party} can't settle though all is well");
+        }
+    }
+
+    /// Doing nothing is no way to keep the promise.
+    fn check_that_messages_flow(&mut self) {
+        let first = self.sent.len();
+        self.run(8_000);
+        [A, B].into_iter().for_each(|party| self.send(party));
+        self.run(8_000);
+        for (id, &(life, _)) in self.sent.iter().enumerate().skip(first) {
+            let (life, peer) = (&self.lives[life], 1 - self.lives[life].party);
+            let is_busy =
+                |it: &Life| it.events.last().is_some_and(|(at, _)| self.world.now - *at < ms(1_000));
+            let is_over = [A, B].iter().any(|&it| !self.is_up(it)) || self.is_denied;
+            let is_stale =
+                life.events.iter().any(|it| it.1 == Event::ControlFailed(ControlError::StaleState));
+            let is_acked = life.acked().iter().any(|it| it.1 == id as Id);
+            let is_excused = is_over || is_stale || is_busy(&self.lives[self.running[peer]]);
+            assert!(is_acked || is_excused, "message {id} is not acknowledged though all is well");
+        }
+    }
+
+    fn has_lost_disks(&self) -> bool {
+        self.world.store.assurance == Assurance::Unknown
+    }
+
+    /// Judges what `party` got, and returns how many of the other's messages were acknowledged.
+    fn judge(&self, party: usize) -> usize {
+        let of = |party| self.lives.iter().filter(move |life| life.party == party);
+        let mut acked = BTreeMap::new();
+        for (at, id) in of(1 - party).flat_map(Life::acked) {
+            acked.entry(id).and_modify(|first| *first = at.min(*first)).or_insert(at);
+        }
+        let mut all: Vec<_> =
+            of(party).flat_map(|life| life.got().into_iter().map(move |it| (it, life))).collect();
+        all.sort_by_key(|((at, _), _)| *at);
+        let mut got = BTreeMap::new();
+        for (place, &((at, id), life)) in all.iter().enumerate() {
+            assert_eq!(self.lives[self.sent[id as usize].0].party, 1 - party, "message {id} came back");
+            let &mut (first_place, first_at) = got.entry(id).or_insert((place, at));
+            if first_place < place {
+                assert!(self.is_forgetful[party], "message {id} came twice, to a party that kept its state");
+                assert!(
+                    life.got().iter().filter(|it| it.1 == id).count() == 1,
+                    "message {id} came twice in a life"
+                );
+                // Its sender has had the receipt, and the mailbox knows. Only if both forget can it come again.
+                let was_known = self.calms.iter().any(|&(from, to)| first_at < from && to < life.born);
+                let has_forgotten =
+                    of(1 - party).any(|it| it.state == State::Old) || self.paused[1 - party].is_some();
+                let is_safe = self.stores == Stores::Replicated && !has_forgotten;
+                assert!(!(was_known && is_safe), "message {id} came again long after its receipt");
+            }
+        }
+
+        let has_by = |id: &Id, time: Instant| got.get(id).is_some_and(|&(_, at)| at <= time);
+        for settled in of(party).filter_map(Life::settled_at) {
+            let lacking: Vec<_> = acked
+                .keys()
+                .filter(|id| !has_by(id, settled) && !self.is_by_receipt(id, &acked, &got))
+                .collect();
+            assert!(lacking.is_empty(), "party {party} ended settled without the acknowledged {lacking:?}");
+        }
+        for life in of(1 - party).filter(|_| !self.has_lost_disks()) {
+            for (at, id) in life.own(|it| if let Event::Delivered { seq } = it { Some(*seq) } else { None }) {
+                assert!(has_by(&id, at), "message {id} was said to be delivered, and was not");
+            }
+        }
+        if matches!(self.stores, Stores::Absent | Stores::OneCopy) {
+            assert!(acked.iter().all(|(id, &at)| has_by(id, at)), "only a receipt can acknowledge here");
+        }
+        if !self.has_lost_disks() {
+            assert!(acked.keys().all(|id| got.contains_key(id)), "an acknowledged message was lost");
+            self.judge_order(&acked, &got);
+        }
+        if self.stores == Stores::Replicated {
+            self.judge_succession(1 - party, &acked);
+        }
+        acked.len()
+    }
+
+    /// A party that has left can be started again, and give a receipt for a message that nothing had acknowledged.
+    fn is_by_receipt(
+        &self,
+        id: &Id,
+        acked: &BTreeMap<Id, Instant>,
+        got: &BTreeMap<Id, (usize, Instant)>,
+    ) -> bool {
+        got.get(id).is_some_and(|&(_, at)| at <= acked[id])
+    }
+
+    /// Of two acknowledged messages, one comes first if it was before the other in a sender's list, or was
+    /// acknowledged before the other was sent.
+    fn judge_order(&self, acked: &BTreeMap<Id, Instant>, got: &BTreeMap<Id, (usize, Instant)>) {
+        for (earlier, &acked_at) in acked {
+            for later in acked.keys().filter(|&later| later > earlier) {
+                let (life, sent_at) = self.sent[*later as usize];
+                if acked_at < sent_at || self.lives[life].sent.contains(earlier) {
+                    assert!(got[earlier].0 < got[later].0, "message {later} overtook {earlier}");
+                }
+            }
+        }
+    }
+
+    /// Once a later incarnation is at work, nothing more that an earlier one sends is acknowledged.
+    fn judge_succession(&self, party: usize, acked: &BTreeMap<Id, Instant>) {
+        let at_work = |life: &Life| life.acked().into_iter().chain(life.got()).map(|it| it.0).min();
+        for id in acked.keys() {
+            let (life, sent_at) = self.sent[*id as usize];
+            let Some(since) = at_work(&self.lives[life]) else { continue };
+            let mut later = self.lives.iter().filter(|it| it.party == party && it.born > since);
+            let is_superseded = later.any(|it| at_work(it).is_some_and(|at| at < sent_at));
+            assert!(!is_superseded, "message {id} of a superseded incarnation was acknowledged");
+        }
+    }
+}
+
+/// Returns how many messages were acknowledged, and the ways in which incarnations ended.
+fn play(seed: u64, is_loud: bool) -> (usize, Vec<EndReason>) {
+    let mut history = History::new(seed, is_loud);
+    for _ in 0..history.random.random_range(5..60) {
+        history.step();
+    }
+    history.finish();
+    let events = history.lives.iter().flat_map(|life| &life.events);
+    let endings = events.filter_map(|(_, it)| if let Event::Ended(it) = it { Some(it.reason) } else { None });
+    (history.judge(A) + history.judge(B), endings.collect())
+}
+
+#[test]
+fn nothing_that_was_acknowledged_is_lost_repeated_or_reordered() {
+    let chosen = std::env::var("MESHLINE_HISTORIES").unwrap_or("0..1500".into());
+    let (first, end) = chosen.split_once("..").expect("the seeds are given as FIRST..END");
+    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    let count = seeds.clone().count();
+    let (mut acked, mut endings, mut broken) = (0, BTreeSet::new(), Vec::new());
+    for seed in seeds {
+        match std::panic::catch_unwind(|| play(seed, count == 1)) {
+            Ok((more, ways)) => {
+                acked += more;
+                endings.extend(ways.into_iter().map(|way| way as u8));
+            }
+            Err(_) => {
+                println!("that was seed {seed}");
+                broken.push(seed);
+            }
+        }
+    }
+    println!("{count} histories, with {acked} messages acknowledged");
+    assert!(broken.is_empty(), "the promise broke with {} seeds: {broken:?}", broken.len());
+    assert!(
+        count < 1_000 || acked > 10 * count && endings.len() == 5,
+        "{acked} acknowledged; endings {endings:?}"
+    );
+}

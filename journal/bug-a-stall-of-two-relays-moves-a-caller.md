@@ -1,0 +1,11 @@
+# A short stall of both its relays moved a caller onto a full link
+
+Status: open
+
+**How it showed.** A change of timing in call control made one case of `a_stall_costs_its_own_delay_and_neither_a_packet_nor_a_move` fail. A caller moved from Toronto to New York for two seconds, and 477 packets were lost. Of 12 seeds it shows in one; before the change, in none.
+
+**Cause.** Not traced to the end. Relays stall for up to 100 ms there. If the edge and its standby do so together, the caller takes its site for dead, and the link to its fallback site is full.
+
+**Tried.** Nothing. The change that exposed it mends lost messages, which is worse.
+
+**Test.** `known_issue_a_stall_of_relays_costs_neither_a_packet_nor_a_move` in `crates/testing/sim/tests/full_links/main.rs`.

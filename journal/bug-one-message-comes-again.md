@@ -1,0 +1,14 @@
+# A receiver without state can get one message again
+
+Status: no fix is possible
+
+**How it shows.** A receiver without a state file crashes after it has handed a message over, and before the receipt has left. Its next incarnation is given that message again.
+
+**Why.** A crash just before the hand-over leaves the same traces at the sender and in the mailbox. Skipping the message would lose it in that case. The same holds with a state file for the message in hand, unless the app saves the checkpoint in its own transaction.
+
+**What was done.** The message has the same `stream` and `seq` both times, in the library, in C and in `connect`. Without a state file, the next message is handed over only once the sender has echoed the last receipt or the record has it, so only one comes again.
+More can if the receiver restores an old copy of its state, or if the sender forgets the receipts too.
+
+**Cost.** Without a state file, one message for each round trip to the sender or the store. Each that comes from the mailbox costs a write.
+
+**Test.** `known_issue_a_receiver_without_state_is_given_one_message_again`, and the two `…at_most_one…` stories, in `crates/core/caller/tests/stories/promise.rs`.
