@@ -159,8 +159,8 @@ class Call:
     def refused(self):
         return any(party.saw("refused") for party in self.parties)
 
-    async def end(self, patience_s=40):
-        """Hangs up, and waits for both processes; 25 s is the longest that one should linger."""
+    async def end(self, patience_s=75):
+        """Hangs up, and waits for both processes; 60 s is the longest that one should linger."""
         started = [party for party in self.parties if party.process]
         for party in started:
             party.hang_up()

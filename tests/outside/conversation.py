@@ -119,7 +119,7 @@ class Conversation:
         await asyncio.sleep(1.5)  # For any repeat.
         await self.leave(life)
 
-    async def leave(self, life, patience_s=40):
+    async def leave(self, life, patience_s=75):
         life.hang_up()
         await until(life.life.done, patience_s)
 

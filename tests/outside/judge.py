@@ -169,7 +169,7 @@ def judge(call, stalls, verdicts):
         clean = ends and all(end["reason"] in fair and end["at"] >= (call.since and call.until or 0) for end in ends)
         verdicts.expect("P25: a call ends only by a hang-up, and then does end", clean, f"{party.name}: {ends}, exits {party.exits[-3:]}")
         verdicts.expect("P62: connect accepts our credentials, ports and state files", 2 not in party.exits, party.name)
-        status = [int(end["reason"] in ("refused", "lost")) for end in ends]
+        status = [int(end["reason"] not in ("hung_up", "peer_hung_up") or not end["settled"]) for end in ends]
         verdicts.hold("P62: connect's exit status matches `ended`", [party.name] * (status not in ([], party.exits[-1:])))
         told = [event["event"] for event in party.saw("admitted", "refused")]
         verdicts.expect("P6 P25: no party is admitted and then refused", ("admitted", "refused") not in zip(told, told[1:]), f"{party.name}: {party.saw('refused')}")

@@ -17,10 +17,11 @@ async def costs_and_pace(testbed, world, loadgen):
     call.a.start(), call.b.start()
     await until(lambda: call.since, 5)
     await asyncio.sleep(1)
-    call.says_per_s = 5
+    call.says_per_s, on_joining = 5, await world.count("mailbox_stored")
     await asyncio.sleep(3)
     stored, fetches = await world.count("mailbox_stored"), await world.count("mailbox_fetches")
     expect("P61: a healthy call costs the store no write", not stored, stored)
+    expect("P61: nor do its messages", stored == on_joining, stored - on_joining)
     testbed.verdicts.figures["reads that a healthy call cost the store"].append(fetches)
     call.says_per_s, start = 0, time.time()
     for _ in range(12):  # More than may be unacknowledged, so `connect` must stop reading.

@@ -49,11 +49,10 @@ async def old_copy(testbed, loadgen):
     await asyncio.sleep(3)
     await loadgen.withdraw(call)
     last = [event for event in a.events if event["life"] == 2]
-    told, acked = any(e["event"] == "error" for e in last), [e["seq"] for e in last if e["event"] == "acked" and e["seq"] > 5]
-    testbed.verdicts.expect("P57: an old state file gets an error, and no acknowledgement", told and not acked, f"{call.name}: {last}")
-    numbers = [event["seq"] for event in call.b.saw("control")]
-    once = bodies(call.b)[:10] == first_story and numbers == list(range(1, len(numbers) + 1))
-    testbed.verdicts.expect("P57: an old state file makes the other party repeat no number", once, f"{call.name}: {numbers}")
+    testbed.verdicts.expect("P57: an old state file gets an error", any(event["event"] == "error" for event in last), f"{call.name}: {last}")
+    acked, new = max([event["seq"] - 5 for event in last if event["event"] == "acked"], default=0), bodies(call.b)[10:]
+    right = bodies(call.b)[:10] == first_story and new == a.said[5 : 5 + len(new)] and len(new) >= acked
+    testbed.verdicts.expect("P5 P57: what is said from an old state file comes in order, with no hole, or is not acknowledged", right, f"{call.name}: {acked} acknowledged; {bodies(call.b)}")
 
 
 async def damaged(testbed, loadgen, suffix):
