@@ -20,21 +20,22 @@ from judge import Verdicts
 from saboteur import blind_spots, sabotage
 from testbed import Testbed
 from stories import abuse, ages, admission, commands, details, disks, failures, lanes, limits, mayhem, memory, messages, networks, operators
-from stories import overload, pages, partial, power, publishing, rates, readers, records, runbook, shedding, starving, states, stock, strangers, tls, turn
+from stories import overload, pages, partial, power, publishing, rates, readers, records, runbook, shedding, starving, states, stock, storms, strangers, tls, turn
 from world import Skipped
 
-# By the cores that each keeps busy at its peaks, and then the longest first. The first two wait for over ten minutes.
+# By the cores that each keeps busy at its peaks, and then the longest first. Those that need none wait for over ten minutes.
 BY_CORES = {
     0: [details.patience, memory.kept_while_the_token_is_good],
+    4: [storms.link_state_storm],
     1.8: [failures.one_at_a_time, overload.full_links, overload.full_relays, mayhem.mayhem, messages.parties, readers.slow_readers],
-    1.3: [pages.pages, failures.edge_gone, shedding.way_round],
+    1.3: [pages.pages, states.state_files, failures.edge_gone, shedding.way_round],
     0.9: [
         messages.stores, failures.late_or_twice, starving.starved, networks.real_queues, shedding.only_link, failures.stopped_while_writing,
         admission.full_fleet_restarts, admission.leaders_cut_off, admission.full_site_splits, strangers.strangers, abuse.turn_churn, shedding.one_gateway,
         abuse.turn_on_four_lanes, readers.stuck_and_orphaned, power.power_cuts, commands.simulator, abuse.turn_backlog,
     ],
     0.5: [
-        operators.returning_alone, lanes.mixed_lanes, failures.thin_and_far, partial.cut_in_a_large_site, partial.private_network, states.state_files,
+        operators.returning_alone, lanes.mixed_lanes, failures.thin_and_far, partial.cut_in_a_large_site, partial.private_network,
         records.records, ages.slow_and_jittery, operators.two_operators, networks.shared_cable,
     ],
     0.3: [
@@ -42,7 +43,7 @@ BY_CORES = {
         runbook.rotating_keys, publishing.denials, runbook.changing_the_fleet, stock.stock_failures, memory.lost_state, stock.paused_edges, disks.restored,
         partial.cut_from_relays, operators.wrong_clocks, operators.confirmed_denials, turn.turn, rates.changing_rates, ages.uneven_last_miles,
         limits.etcd_on_full_disks, strangers.roaming, networks.bad_routes, admission.asking_together, limits.etcd_at_its_quota,
-        limits.etcd_at_its_quota_with_short_leases, publishing.joining, tls.store_with_tls, sabotage,
+        limits.etcd_at_its_quota_with_short_leases, publishing.joining, operators.publisher_missed, networks.behind_a_firewall, tls.store_with_tls, sabotage,
     ],
     0.15: [
         operators.secret_then_upgrade, memory.lone_mailbox, partial.cut_for_good, memory.sites_come_and_go, stock.stale_standby, partial.unstarted_relays,

@@ -29,7 +29,7 @@ class Loopback(World):
         self.network = self.network or f"127.{100 + os.getpid() // 256 % 100}.{os.getpid() % 256}"  # Apart from other checkers' and from labs'.
         for site in self.sites:
             for number in range(self.settings.get("relays", {}).get(site, self.settings["relays_per_site"])):
-                self.enlist(f"{site}/{number}", f"{site} {self.settings.get('extra', '')}".strip())
+                self.enlist(f"{site}/{number}", f"{site} {self.settings.get('extra', '')} {self.settings.get('places', {}).get(site, '')}".strip())
         self.stores = [f"store-0-{number}" for number in range(self.settings["stores"])]
         for name in self.stores:
             self.enlist(name, f"{self.sites[0]} store=0")

@@ -107,7 +107,7 @@ async def thin_and_far(testbed):
     async with testbed.world("--redb", sites=sites, loss_percent=1, **layout) as (world, loadgen):
         for turn in range(9):
             pair = [("london", "new-york"), ("singapore", "frankfurt"), ("tokyo", "toronto")][turn % 3]
-            call = await loadgen.place("young", *pair, video=turn < 2)
+            call = await loadgen.place("young", *pair, video=turn < 2, about="P28")
             route = testbed.dice.choice(call.parties).route()
             if turn < 3:
                 await world.pause([route["edge"]], 1.5)

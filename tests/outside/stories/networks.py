@@ -2,11 +2,16 @@
 
 import asyncio
 import itertools
+import json
+import re
 import time
 
 from judge import AFTERMATH_S, LATE_S
+from loopback import replace
 from media import AUDIO, VIDEO
+from stories.runbook import crash
 from stories.shedding import delivered, squeeze
+from stories.tls import certify
 
 LINK = ["london", "new-york"]
 QUEUES = [{"queue_ms": 10}, {"queue_ms": 2000}, {"queue": "policer", "queue_ms": 10}]
@@ -53,3 +58,22 @@ async def shared_cable(testbed):
         await asyncio.sleep(2)
         await world.fault("cut", 3, target="risk:cable")
         await asyncio.sleep(3 + AFTERMATH_S)
+
+
+async def behind_a_firewall(testbed):
+    """Callers can send no UDP to any relay, and so use TLS. Their edge is killed, and then the next is paused."""
+    async with testbed.fleet(relays_per_site=3, extra="tcp=7443") as (fleet, loadgen):
+        line = certify(fleet).replace("ca = " + json.dumps(str(fleet.folder.resolve() / "ca.pem")) + ", ", "")
+        for file in map(fleet.configuration, fleet.hosts):
+            replace(file, re.sub(r"(?m)^\[tcp\]$", f"[tcp]\n{line}", re.sub(r"(?m)^tls = .*\n", "", file.read_text())))
+        await fleet.start_all()
+        async with fleet.dropping("a firewall", f"ip saddr 127.0.0.1 ip daddr {fleet.network}.0/24 meta l4proto udp") as firewall:
+            fleet.faults.remove(firewall)
+            calls = [await loadgen.place("firewalled", "london", "paris", about="P34") for _ in range(4)]
+            testbed.verdicts.hold("P34: callers without UDP are admitted", [call.name for call in calls if not call.since], len(calls))
+            await asyncio.sleep(3)
+            await crash(fleet, calls[0].a.route()["edge"])
+            await asyncio.sleep(2)
+            await fleet.pause([calls[0].b.route()["edge"]], 2)
+            await asyncio.sleep(AFTERMATH_S)
+            await asyncio.gather(*(call.end() for call in calls))

@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 
 from calls import until
 from judge import AFTERMATH_S
@@ -16,7 +17,7 @@ from smalldisk import SmallDisk
 from stock_clients import StockCall, Turn
 from stories.memory import background
 from stories.publishing import silenced, spoil
-from stories.runbook import RELOAD_S, directory
+from stories.runbook import RELOAD_S, directory, unheard
 from testbed import needs
 
 ALONE_S = 35  # Longer than any timeout that the documents name.
@@ -250,3 +251,25 @@ async def secret_then_upgrade(testbed):
             await fleet.stop(relay, signal.SIGTERM)
             await fleet.start_all()
             await asyncio.sleep(5)
+
+
+async def publisher_missed(testbed):
+    """The publisher's key is rotated under calls, while one relay's host is down. It returns among healthy neighbours, and can't check what they hold."""
+    async with testbed.fleet(relays_per_site=3) as (fleet, loadgen):
+        await fleet.start_all()
+        await fleet.stop("paris/2")
+        await asyncio.sleep(AFTERMATH_S)
+        async with unheard(testbed, loadgen, "P91: rotating the publisher's key harms no call"):
+            old = (fleet.fleet / "publisher.pub").read_text().strip()
+            [new] = tomllib.loads(await fleet.run("keygen", "--kind", "publisher", fleet.folder / "next.key"))["publishers"]
+            fleet.configure(fleet.relays(), publishers=json.dumps([old, new]))
+            await asyncio.sleep(RELOAD_S)
+            (fleet.folder / "next.key").rename(fleet.fleet / "publisher.key")
+            await fleet.run("publish", "--directory", fleet.backend, "--wait")
+            (fleet.fleet / "publisher.pub").write_text(new)
+            fleet.configure(fleet.relays(), publishers=json.dumps([new]))
+            await asyncio.sleep(RELOAD_S)
+            await fleet.run("deny", "--directory", fleet.backend, "--user", "eve", "--wait")
+        fleet.start("paris/2")
+        await asyncio.sleep(12)
+        testbed.verdicts.expect("P8 P91: a relay that missed the rotation admits no denied user", not await admits(testbed, loadgen, "eve", "paris/2"), "it did")

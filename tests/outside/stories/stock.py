@@ -95,7 +95,7 @@ async def turn_burst(testbed):
         call.away.append((time.time() - 1.02, start := time.time()))
         await asyncio.sleep(5)
     gap = longest_gap(call, start + 0.5, call.until)
-    testbed.verdicts.expect("P107: a burst of audio through TURN does not stop the audio", gap < 1, f"no audio for {gap:.1f} s")
+    testbed.verdicts.expect("P23 P107: a burst of audio through TURN does not stop the audio", gap < 1, f"no audio for {gap:.1f} s")
 
 
 async def address_reused(testbed):
