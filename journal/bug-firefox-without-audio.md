@@ -6,8 +6,10 @@ Status: mended
 
 **Cause.** `clients/js` watched only incoming audio. It also counted a restart as tried when an open offer had prevented it.
 
-**Fix.** While no audio comes, the page asks its edge for its status every 80 ms, and leaves it when an answer is 500 ms overdue. A restart that an
+**Fix.** While no audio comes, the page asks its edge for its status every 80 ms, and leaves it when an answer is 350 ms overdue. A restart that an
 offer prevents is tried again.
+
+The silent party, whose edge could not say that it heard it, used to move at the same moment, and then the two new edges took longer to meet. It now waits as any other does.
 
 **Cost.** Twelve small requests a second from such a page.
 

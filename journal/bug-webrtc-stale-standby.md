@@ -8,6 +8,8 @@ simulator.
 **Cause.** Checks that had waited in the standby's socket were dated when they were read. So it offered itself for a party that had forgotten it, and
 other sites left the takeover to it.
 
-**Fix.** A check is dated by its arrival. It is still answered.
+**Fix.** A check that has waited for a second is answered, but does not count as hearing the party, and draws no challenge. Dating it by its arrival
+cured the simulator and not Chromium, which goes on checking for a while after it has stopped following.
 
-**Test.** `stale-standby` in `crates/testing/sim/tests/found/webrtc_recovery.rs`.
+**Test.** `a_late_check_of_a_standby_that_was_paused_does_not_hold_up_a_failover` in the relay's stories, and
+`stale-standby` in `crates/testing/sim/tests/found/webrtc_recovery.rs`.

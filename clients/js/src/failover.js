@@ -21,8 +21,8 @@ const DOUBT_MS = 100;
  */
 const FAR_END_MS = 600;
 
-/** With no audio to watch, Firefox leaves an edge whose socket has owed an answer for this long. */
-const UNANSWERED_MS = 500;
+/** With no audio to watch, Firefox leaves an edge whose socket has owed an answer for this long: under `FAR_END_MS`. */
+const UNANSWERED_MS = 350;
 
 /** Time for a restart to take effect, before the next is tried. */
 const RESTART_MS = 2000;

@@ -348,6 +348,23 @@ fn gap(world: &mut World, parties: [Handle; 2]) -> Span {
     if is_flowing { longest } else { Span::from_secs(3) }
 }
 
+/// Chromium goes on checking a candidate for 30 s, though it follows none that has been silent for 15.
+#[test]
+fn a_late_check_of_a_standby_that_was_paused_does_not_hold_up_a_failover() {
+    let mut world = World::new(directory(&[2, 2], 100.0));
+    let (credentials, parties) = call(&mut world, VideoRate::NONE);
+    let edge = edge_of(&mut world, parties[0]);
+    let standby = RelayId { index: 1 - edge.index, ..edge };
+    world.pause(address(standby));
+    world.run(Span::from_secs(40));
+    world.wake(address(standby));
+    let (now, mut check) = (world.now, Signer::new(&ice(&credentials[0]), 1).check(1, false).to_vec());
+    world.relay(standby).handle_waited(now, now - Span::from_secs(10), parties[0], &mut check);
+    world.run(Span::from_secs(4));
+    world.kill(address(edge));
+    assert!(gap(&mut world, parties) < Span::from_secs(1));
+}
+
 #[test]
 fn a_party_is_moved_when_only_its_own_path_to_its_edge_or_its_home_fails() {
     for (count, is_both_ways) in [(1, true), (1, false), (2, true)] {
