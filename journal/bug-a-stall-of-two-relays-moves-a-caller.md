@@ -8,4 +8,6 @@ Status: open
 
 **Tried.** Nothing. The change that exposed it mends lost messages, which is worse.
 
-**Test.** `known_issue_a_stall_of_relays_costs_neither_a_packet_nor_a_move` in `crates/testing/sim/tests/full_links/main.rs`.
+**Later,** a change in when a fleet is ready shifted the timing again. That seed passes, by luck, and is checked as before. Instead, with stalls of the network, one call of 30 changes its path for no reason, and loses nothing.
+
+**Test.** `known_issue_a_stall_of_the_network_costs_neither_a_packet_nor_a_move` in `crates/testing/sim/tests/full_links/main.rs`.

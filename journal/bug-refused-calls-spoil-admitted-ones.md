@@ -19,3 +19,4 @@ on the link of 8 Mbit/s, half were still unanswered after 4 s. If the one relay 
 Callers would have to spread their pings over a time that grows with their number, which they don't know.
 
 **Tests.** `refused_calls_take_nothing_from_admitted_ones` and `the_first_signals_on_a_link_are_shaped`, in `sim/tests/found/admission.rs`.
+`known_issue_the_pings_of_thousands_of_callers_fill_a_thin_link` is expected to fail.

@@ -9,4 +9,7 @@ In `last-mile-taken-for-a-queue`, one call's video stops for 1,131 ms as an isol
 
 **Tried.** Nothing. The change that exposed them mends lost messages, which is worse. The first world's other two seeds, and the second's audio, are still checked.
 
-**Test.** `known_issue_a_nearly_empty_fleet_refuses_nobody_whenever_its_calls_come` and `known_issue_video_flows_when_an_isolated_relay_returns_to_a_full_link` in `crates/testing/sim/tests/found`.
+**Later,** a change in when a fleet is ready shifted the timing again. Both seeds pass, and are checked as before. The first world refused nobody on 40 seeds; the second may only be lucky.
+Instead `late-for-waiting-in-a-bundle`, whose path is only just in time, has a gap of 1,019 ms while its only link is 217 ms slower, and already broke promise 1 on 2 of 10 other seeds.
+
+**Test.** `known_issue_a_packet_that_is_only_just_in_time_waits_for_no_others` in `crates/testing/sim/tests/found`.

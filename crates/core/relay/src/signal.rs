@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
-use routing::{Delta, Lsa, Reading, Refresh, Requester, ReservationRequest, Resource, Shortage};
+use routing::{
+    Delta, Holdings, Lsa, Overbooking, Reading, Refresh, Requester, ReservationRequest, Resource, Shortage,
+};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Lane, LaneId, Leg, RelayId, SiteId, TrafficClass, mail};
 
@@ -92,6 +94,30 @@ pub(crate) enum Signal {
     UnknownToken { leg: Leg, token: TokenDigest },
     /// The answer, if it is.
     Vouch { leg: Leg, token: TokenDigest },
+
+    /// For when a site leader's ledgers may not be the truth.
+    Audit(Audit),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Audit {
+    /// A site leader that misses a sibling, to a far gateway, and from there to that leader's siblings: "I lead, and
+    /// these of my ledgers are over half full."
+    Leading { leader: RelayId, tight: BTreeSet<Resource> },
+    /// To a site leader, by any relay: "your site has another, and these of its ledgers are over half full."
+    Rival { of: RelayId, tight: BTreeSet<Resource> },
+
+    /// Site leader to edge: "what do your callers have of this?"
+    Overbooked(Overbooking),
+    /// The answer.
+    Holdings(Overbooking, Holdings),
+    /// Site leader to edge: "this leg must give up what it has there."
+    Revoke(Overbooking, Leg),
+
+    /// Edge to the caller's standby and the other party's edge: "this caller is silent here."
+    Missing(Leg),
+    /// The answer, if it is so: "it has another edge."
+    Found(Leg),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,6 +136,8 @@ pub(crate) enum Local {
     Tight(BTreeSet<Resource>),
     /// Gateway to the other gateways of the link to this site.
     Bandwidth(SiteId, Report),
+    /// To a sibling that has just started: "this site has been serving callers all along."
+    Warm,
 }
 
 /// The start of an encoded [`Envelope`].
@@ -138,6 +166,7 @@ impl Envelope {
             | Signal::UnknownToken { leg, .. }
             | Signal::Vouch { leg, .. }
             | Signal::Ice(ice::Message::UnknownPassword { leg, .. } | ice::Message::Password { leg, .. })
+            | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
             | Signal::Ice(ice::Message::Offer { leg, .. } | ice::Message::Lead { leg, .. }) => {
                 only(leg.call.lane_key())
             }
@@ -146,7 +175,9 @@ impl Envelope {
                 self.lane.keys()
             }
             Signal::Ice(ice::Message::Ping(_)) => only(*self.lane.keys().start()),
-            Signal::Local(Local::Look(_) | Local::Bandwidth(..)) => 0..=u16::MAX,
+            Signal::Local(Local::Look(_) | Local::Bandwidth(..)) | Signal::Audit(Audit::Overbooked(_)) => {
+                0..=u16::MAX
+            }
             // Link state and reservation tables are kept by the first lane.
             _ => only(0),
         }
@@ -194,6 +225,7 @@ impl Signal {
             | Self::UnknownToken { .. }
             | Self::Vouch { .. }
             | Self::Ice(ice::Message::UnknownPassword { .. })
+            | Self::Audit(Audit::Missing(_) | Audit::Found(_))
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {
@@ -248,6 +280,6 @@ mod tests {
     fn the_fuzzer_can_spell_every_signal() {
         assert_eq!(Signal::SignedLsa { lsa: vec![], signature: vec![] }.variant(), 2);
         let beyond = Signal::deserialize(U32Deserializer::<Error>::new(u32::MAX)).unwrap_err();
-        assert!(beyond.to_string().ends_with("0 <= i < 19"), "{beyond}");
+        assert!(beyond.to_string().ends_with("0 <= i < 22"), "{beyond}");
     }
 }

@@ -26,6 +26,7 @@ impl Relay {
         let is_warm = || {
             uptime >= WARM_UP
                 && !self.leader.is_resync(self.now)
+                && !self.leader.is_cold()
                 && (uptime >= LONGEST_WARM_UP || sites().all(|from| sites().all(|to| is_known(from, to))))
         };
         self.draining_since.is_none()

@@ -2,7 +2,7 @@
 
 use wire::{Directory, Rate, SiteId, Span, VideoRate};
 
-use crate::{Demand, Gateways, Load, Resource, Table};
+use crate::{Demand, Gateways, LinkMetrics, Load, Resource, Table};
 
 /// The share of a link or relay that can be reserved. The rest is headroom for key frames, repair, replays and signals.
 pub(crate) const FILL: f64 = 0.88;
@@ -90,13 +90,26 @@ impl SiteBandwidthModel {
 
 impl BandwidthModel {
     pub(crate) fn of(resource: Resource, directory: &Directory, table: &Table) -> Self {
+        Self::measured(resource, directory, |from, to| table.said(from, to))
+    }
+
+    /// The model of all that `resource` may ever hold: without loss, and with a site's loan.
+    pub(crate) fn nominal(resource: Resource, directory: &Directory) -> Self {
+        let model = Self::measured(resource, directory, |_, _| LinkMetrics::up(Span::ZERO, 0.0, 0.0));
+        Self { capacity: model.capacity + model.loan, loan: Rate::ZERO, ..model }
+    }
+
+    fn measured(
+        resource: Resource,
+        directory: &Directory,
+        said: impl Fn(SiteId, SiteId) -> LinkMetrics,
+    ) -> Self {
         let (from, to) = match resource {
             Resource::Site(site) => return SiteBandwidthModel::of(directory, site).site,
             Resource::Link(from, to) => (from, to),
         };
-        let repair = REPAIR_PER_LOSS * f64::from(table.said(from, to).loss());
-        let parity =
-            if table.said(from, to).delay() > NO_TIME_TO_RESEND { PARITY_HEADROOM } else { Rate::ZERO };
+        let repair = REPAIR_PER_LOSS * f64::from(said(from, to).loss());
+        let parity = if said(from, to).delay() > NO_TIME_TO_RESEND { PARITY_HEADROOM } else { Rate::ZERO };
         let whole = directory.capacity(from, to);
         let trunks = directory.relays_at(from).count() * directory.relays_at(to).count();
         let share = whole.scaled(FILL.min(0.96 / (1.0 + repair)));

@@ -49,6 +49,15 @@ pub struct Reservation {
     pub video: VideoRate,
 }
 
+impl Reservation {
+    /// Which of its paths uses `resource`, if either does.
+    pub fn role_on(&self, resource: Resource) -> Option<Role> {
+        let uses = |path| resources(path).any(|it| it == resource);
+        let in_reserve = || self.route.backup.as_ref().is_some_and(uses).then_some(Role::Backup);
+        uses(&self.route.primary).then_some(Role::Primary).or_else(in_reserve)
+    }
+}
+
 /// A count of one-way streams. It is not kept as bandwidth, so that sums stay correct when a reload changes the
 /// bandwidth model.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -41,6 +41,7 @@ pub struct LocalReservations {
 #[derive(Debug, Default)]
 struct AtSite {
     refreshes_made: u32,
+    is_urgent: bool,
     demands: BTreeMap<Resource, Demand>,
     settled: Vec<Leg>,
     parted: Vec<(Leg, Reservation)>,
@@ -73,6 +74,8 @@ impl LocalReservations {
             }
         }
         here.settled.extend(new.map(|_| leg));
+        // A party that goes home needs the same link again, for its route.
+        here.is_urgent |= old.is_some() && new.is_none();
     }
 
     /// Tells the site leaders to keep a reservation just released, until the edge that `leg` may have moved to
@@ -83,9 +86,19 @@ impl LocalReservations {
         }
     }
 
-    /// The sites to refresh now: those whose turn it is, and those that must be told of a handover.
+    /// Tells the site leaders at once of a reservation that is held without their grant.
+    pub fn hurry(&mut self, held: Reservation) {
+        for &site in held.route.primary.sites() {
+            self.sites.entry(site).or_default().is_urgent = true;
+        }
+    }
+
+    /// The sites to refresh now: those whose turn it is, and those that must be told of a handover or a failover.
     pub fn sites_to_tell(&self, has_turn: impl Fn(SiteId) -> bool) -> Vec<SiteId> {
-        let due = self.sites.iter().filter(|&(&site, held)| has_turn(site) || !held.parted.is_empty());
+        let due = self
+            .sites
+            .iter()
+            .filter(|&(&site, held)| has_turn(site) || held.is_urgent || !held.parted.is_empty());
         due.map(|(&site, _)| site).collect()
     }
 
@@ -93,6 +106,7 @@ impl LocalReservations {
     pub fn refreshes(&mut self, site: SiteId) -> Vec<Refresh> {
         let Some(held) = self.sites.get_mut(&site) else { return Vec::new() };
         let mut pages = Pages::default();
+        held.is_urgent = false;
         for (&resource, demand) in &held.demands {
             let demand = abridged(demand);
             pages.with_space_for(demand.backups.len() + 1).demands.push((resource, demand));

@@ -85,10 +85,14 @@ impl ReservationRequest {
         }
     }
 
-    /// The sites whose leaders must agree.
+    /// The resources that it needs, in their true direction.
+    pub fn resources(&self) -> impl Iterator<Item = Resource> {
+        self.streams().flat_map(|(_, route, stream)| stream.needs(route)).map(|(resource, ..)| resource)
+    }
+
+    /// The sites whose leaders must agree, in order.
     pub fn sites(&self) -> Vec<SiteId> {
-        let needs = self.streams().flat_map(|(_, route, stream)| stream.needs(route));
-        let mut sites: Vec<_> = needs.map(|(resource, ..)| resource.owner()).collect();
+        let mut sites: Vec<_> = self.resources().map(Resource::owner).collect();
         sites.sort_unstable();
         sites.dedup();
         sites

@@ -52,6 +52,8 @@ pub struct World {
     paused: BTreeSet<Handle>,
     /// They run and send, but nothing reaches them.
     deaf: BTreeSet<Handle>,
+    /// The pairs of hosts that can't reach each other.
+    severed: BTreeSet<[Handle; 2]>,
     network: Network,
     serial: u32,
 }
@@ -71,6 +73,7 @@ impl World {
             hosts,
             paused,
             deaf,
+            severed: BTreeSet::new(),
             network,
             serial: 0,
         }
@@ -81,7 +84,7 @@ impl World {
         let mut world = Self::empty(directory);
         let relays: Vec<_> = world.directory.relays().collect();
         relays.iter().for_each(|&id| world.start(id));
-        world.run(Span::from_secs(3));
+        world.run(Span::from_secs(5));
         assert!(relays.iter().all(|&id| world.relay(id).is_ready()));
         world
     }
@@ -120,6 +123,13 @@ impl World {
     pub fn wake(&mut self, host: Handle) {
         self.deaf.remove(&host);
         self.paused.remove(&host);
+    }
+
+    /// Loses all that two hosts send each other, or stops doing so.
+    pub fn sever(&mut self, a: Handle, b: Handle, is_severed: bool) {
+        for pair in [[a, b], [b, a]] {
+            _ = if is_severed { self.severed.insert(pair) } else { self.severed.remove(&pair) };
+        }
     }
 
     /// Gives a new directory to those that it lists, one by one, and starts those that are new.
@@ -265,7 +275,9 @@ impl World {
     /// Puts a datagram on the network, with any source.
     pub fn inject(&mut self, from: SocketAddr, to: SocketAddr, datagram: &[u8]) {
         self.tap.iter_mut().for_each(|tap| tap.push((from, to, datagram.to_vec())));
-        self.network.send(self.now, self.directory.link_rate, (from, to, datagram.to_vec()));
+        if !self.severed.contains(&[from, to]) {
+            self.network.send(self.now, self.directory.link_rate, (from, to, datagram.to_vec()));
+        }
     }
 
     /// Lets time pass.

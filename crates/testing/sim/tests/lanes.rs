@@ -66,7 +66,7 @@ fn a_thin_link_takes_as_many_calls_however_they_fall_among_the_lanes() {
         calls = [{ name = 'all', count = 30, from = 'london', to = 'new-york', video_share = 1 }]";
     let [one, mixed] = [ONE, MIXED].map(|lanes| run(story, 20, lanes));
     assert!(figure(&one, "calls.refused") > 0.0);
-    assert_eq!(figure(&mixed, "calls.refused"), figure(&one, "calls.refused"));
+    assert_eq!(figure(&mixed, "calls.admitted"), figure(&one, "calls.admitted"));
     assert_eq!(figure(&mixed, "calls.usable_share"), 1.0, "{mixed}");
 }
 

@@ -2,6 +2,10 @@
 //!
 //! A call is admitted when the leader of every site on both paths has granted its reservation request. If a resource is
 //! full the edge tries the next best route, and it refuses the call when none is left.
+//!
+//! All leaders are asked at once. Requests that come together can so each be granted a part and denied the rest, and all
+//! be withdrawn. So before it is refused, a request that was granted in part is made once more, to one leader after
+//! another in the order of their sites. Those can't block each other, as with locks that are taken in a fixed order.
 
 use routing::{Requester, Reservation, ReservationRequest, Stream, Trip};
 use wire::access::{Reason, Refusal};
@@ -40,11 +44,23 @@ pub(super) struct RequestState {
     denials: u8,
     /// No request is sent before this time.
     pub not_before: Instant,
+    last_try: LastTry,
+}
+
+/// The request that is made once more before a refusal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LastTry {
+    Unearned,
+    /// The first route that was granted in part, and when the grants that were in its way will have been withdrawn.
+    Due(Route, Instant),
+    Made,
 }
 
 struct Open {
     request: ReservationRequest,
     unanswered: Vec<SiteId>,
+    /// Only the first of those has been asked.
+    is_in_order: bool,
     sent: Instant,
     until: Instant,
 }
@@ -67,6 +83,7 @@ impl RequestState {
             silences: 0,
             denials: 0,
             not_before: cx.now,
+            last_try: LastTry::Unearned,
         }
     }
 
@@ -101,6 +118,11 @@ impl RequestState {
 
     pub fn forgive(&mut self) {
         self.denials = 0;
+    }
+
+    /// Forgets the denials of an increase that is over.
+    pub fn start_afresh(&mut self) {
+        (self.denials, self.last_try) = (0, LastTry::Unearned);
     }
 
     pub fn abandon(&mut self, cx: &mut Context) {
@@ -153,15 +175,28 @@ impl CallLeg {
                     .for_each(|route| self.admit(cx, Reservation { route, video }));
             }
         };
+        let [stream, back] = [video, far].map(|video| Stream { video, held: None });
         match route {
+            Err(Reason::Capacity) if !is_out_of_time && self.try_in_order(cx, stream, Some(back)) => {}
             Err(Reason::Capacity) => self.refuse_for_capacity(cx),
             _ if is_out_of_time => self.refuse(cx, Reason::Unreachable),
             Err(_) => self.requests.not_before = cx.now + NO_PATH_RETRY,
-            Ok(route) => {
-                let [stream, back] = [video, far].map(|video| Stream { video, held: None });
-                self.request_as_new(cx, route, stream, Some(back));
-            }
+            Ok(route) => self.request_as_new(cx, route, stream, Some(back)),
         }
+    }
+
+    /// Makes the last try when no route is left, or waits to. Returns false if there is none to make.
+    pub fn try_in_order(&mut self, cx: &mut Context, stream: Stream, back: Option<Stream>) -> bool {
+        let LastTry::Due(route, at) = self.requests.last_try else { return false };
+        if route.primary.sites().last() != self.contact.peer.map(|peer| peer.location.edge.site).as_ref() {
+            return false;
+        } else if cx.now < at {
+            self.requests.not_before = at;
+        } else {
+            self.requests.last_try = LastTry::Made;
+            self.send_request(cx, route, (stream, back), Requester::New, true);
+        }
+        true
     }
 
     /// What the planner needs to route this leg. Until it is admitted, a leg plans for both directions.
@@ -199,7 +234,7 @@ impl CallLeg {
         {
             self.requests.turn = Turn::Unwanted;
             let stream = Stream { video, held: Some(Reservation { route: held, video }) };
-            self.send_request(cx, route, stream, None, requester);
+            self.send_request(cx, route, (stream, None), requester, false);
         }
     }
 
@@ -214,16 +249,16 @@ impl CallLeg {
 
     /// Requests new bandwidth, for a new call or an increase. It has lower priority than all that is admitted.
     pub fn request_as_new(&mut self, cx: &mut Context, route: Route, stream: Stream, back: Option<Stream>) {
-        self.send_request(cx, route, stream, back, Requester::New);
+        self.send_request(cx, route, (stream, back), Requester::New, false);
     }
 
     fn send_request(
         &mut self,
         cx: &mut Context,
         route: Route,
-        stream: Stream,
-        back: Option<Stream>,
+        (stream, back): (Stream, Option<Stream>),
         requester: Requester,
+        is_in_order: bool,
     ) {
         let requests = &mut self.requests;
         requests.attempt = requests.attempt.wrapping_add(1);
@@ -242,8 +277,11 @@ impl CallLeg {
         let paths: Vec<_> = unanswered.iter().map(|&site| cx.view.path_to(site)).collect();
         let farthest = paths.iter().map(|path| cx.view.table.delay(path)).max().unwrap_or_default();
         let wait = LONGEST_WAIT.min(farthest * 2 + ANSWER_SLACK * (u64::from(requests.silences) + 1));
-        unanswered.iter().for_each(|&site| cx.out.tell_leader(site, Signal::ReservationRequest(request)));
-        requests.open = Some(Box::new(Open { request, unanswered, sent: cx.now, until: cx.now + wait }));
+        let (asked, wait) =
+            if is_in_order { (&unanswered[..1], LONGEST_WAIT) } else { (&unanswered[..], wait) };
+        asked.iter().for_each(|&site| cx.out.tell_leader(site, Signal::ReservationRequest(request)));
+        requests.open =
+            Some(Box::new(Open { request, unanswered, is_in_order, sent: cx.now, until: cx.now + wait }));
         if requester != Requester::New {
             cx.edge_state.window.on_sent();
         }
@@ -258,12 +296,20 @@ impl CallLeg {
     ) {
         self.on_remote_access_answer(cx, request, is_granted);
         let Some(open) = self.requests.open.as_mut().filter(|open| open.request == *request) else { return };
+        let is_next = open.is_in_order && open.unanswered.first() == Some(&from);
         open.unanswered.retain(|&site| site != from);
         let path = cx.view.path_to(from);
         cx.edge_state
             .window
             .on_answer(cx.now - open.sent - cx.view.table.delay(&path) * 2, open.unanswered.is_empty());
+        self.is_homecoming &= is_granted && !open.unanswered.is_empty();
         if !is_granted {
+            let is_partial =
+                request.requester == Requester::New && open.unanswered.len() + 1 < request.sites().len();
+            if is_partial && self.requests.last_try == LastTry::Unearned {
+                let wait = open.until - open.sent - ANSWER_SLACK / 2;
+                self.requests.last_try = LastTry::Due(request.route, cx.now + wait);
+            }
             self.requests.denials = self.requests.denials.saturating_add(1);
             self.requests.abandon(cx);
         } else if open.unanswered.is_empty() {
@@ -273,6 +319,9 @@ impl CallLeg {
             }
             self.requests.close(cx);
             self.on_grant(cx, request);
+        } else if is_next {
+            open.sent = cx.now;
+            cx.out.tell_leader(open.unanswered[0], Signal::ReservationRequest(*request));
         }
     }
 
@@ -291,6 +340,7 @@ impl CallLeg {
     /// Admits the leg. If the party wants more than was `granted`, the rest is requested as an increase.
     fn admit(&mut self, cx: &mut Context, granted: Reservation) {
         self.requests.abandon(cx);
+        self.requests.last_try = LastTry::Unearned;
         cx.out.counters.admitted += 1;
         self.rates.increase.take_if(|wanted| wanted.video <= granted.video);
         self.enter(cx, Stage::Admitted(granted.route));

@@ -90,6 +90,7 @@ impl CallLeg {
     /// Limits the leg's video to the minimum while the edge lacks the bandwidth or the CPU time for it.
     fn throttle(&mut self, cx: &mut Context) {
         let saving = self.load.reserved - self.reserved_at_most(cx, VideoRate::LEAST);
+        let lacks_time = cx.load.cpu_overload.sheds(self.pass.leg.call, self.has_lost_edge());
         let (leg, edge) = (&mut self.load, &mut cx.edge_state.load);
         let before = leg.withheld.take();
         edge.withheld -= before.unwrap_or_default();
@@ -99,7 +100,7 @@ impl CallLeg {
         // Calls can't be divided, so a full site's may not fit its survivors exactly. The headroom takes the odd one.
         let limit = cx.view.rate.min(cx.view.bandwidth_model.each + leg.reserved);
         let is_short = leg.is_surplus && stays && edge.reserved - edge.withheld > limit;
-        if saving > Rate::ZERO && (is_short || cx.load.cpu_overload.sheds(self.pass.leg.call)) {
+        if saving > Rate::ZERO && (is_short || lacks_time) {
             leg.withheld = Some(saving);
             edge.withheld += saving;
         }

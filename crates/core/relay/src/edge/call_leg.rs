@@ -53,6 +53,13 @@ pub(super) struct CallLeg {
     /// The reservation that this edge refreshes for the leg, and when it may begin to.
     pub refreshed: Option<Reservation>,
     pub refresh_from: Instant,
+    /// Its reservation is another call's, so all its media ranks below theirs until it is granted one again.
+    pub has_given_way: bool,
+    /// A party has just gone home, which frees what it had of the link to its fallback site. So until this leg has an
+    /// answer of its own, it does not give up its video because others were denied.
+    pub is_homecoming: bool,
+    /// When to ask next whether the caller has moved, if it is silent.
+    pub next_inquiry: Instant,
     /// The caller's status and ticket are out of date.
     pub has_news: bool,
     pub reroutes: u32,
@@ -107,6 +114,9 @@ impl CallLeg {
             route_state: None,
             refreshed: None,
             refresh_from: cx.now,
+            has_given_way: admission.as_ref().is_some_and(|it| it.has_lapsed(cx.unix_time())),
+            is_homecoming: false,
+            next_inquiry: cx.now,
             has_news: true,
             reroutes: 0,
             is_refusal_in_doubt: false,
@@ -132,6 +142,7 @@ impl CallLeg {
         } else {
             call_leg.want_video(cx, video, false);
         }
+        call_leg.end_absence(cx);
         call_leg
     }
 
@@ -172,6 +183,13 @@ impl CallLeg {
         (self.stage, self.stage_since, self.has_news) = (stage, cx.now, true);
         self.is_refusal_in_doubt = matches!(stage, Stage::Refused(_));
         self.contact.changed(cx.now);
+    }
+
+    /// Whether it was admitted here so lately that its caller may not have a ticket yet.
+    pub fn is_newly_admitted(&self, now: Instant) -> bool {
+        matches!(self.stage, Stage::Admitted(_))
+            && !self.load.has_fled
+            && now < self.stage_since + crate::switch::SIGNAL_PATIENCE * 2
     }
 
     /// Lets the other party know of a refusal that was being hidden from it.
@@ -216,6 +234,7 @@ impl CallLeg {
         self.balance(cx);
         self.review_receivable(cx);
         self.review_history(cx);
+        self.ask_after_caller(cx);
         let next = self
             .keep_in_touch(cx)
             .min(self.requests.deadline(cx.now))
@@ -294,11 +313,12 @@ impl CallLeg {
         if kind.is_media() {
             let Some(class) = self.police(cx, allowance, kind, bytes) else { return };
             if is_assured {
-                header.class = if class == TrafficClass::Video && !route_state.is_reserved {
-                    class.protection()
-                } else {
-                    class
-                };
+                header.class =
+                    if self.has_given_way || (class == TrafficClass::Video && !route_state.is_reserved) {
+                        class.max(TrafficClass::VideoProtection)
+                    } else {
+                        class
+                    };
             }
             cx.out.census.saw(&header, true, None);
         }

@@ -316,8 +316,13 @@ impl ClientSession {
     /// Tells the caller to move to another edge.
     ///
     /// Not while it awaits admission: it might give up on a call that the other party is being told is admitted. Nor if
-    /// it has nowhere to go, since a relay that drains may be only restarting.
+    /// it has nowhere to go, since a relay that drains may be only restarting. One that has only just been admitted may
+    /// have missed that, and is told again in the same breath.
     pub fn send_away(&mut self, cx: &mut Context) {
+        if let Some(call_leg) = self.call_leg.as_mut().filter(|it| it.is_newly_admitted(cx.now)) {
+            call_leg.has_news = true;
+            call_leg.news(cx).into_iter().for_each(|state| self.tell(cx, state));
+        }
         if self
             .call_leg
             .as_ref()

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use trunk::AccessId;
 use wire::{Instant, Leg, Rate, RelayId, Secret, Span, WallClock, mix};
 
+use super::absence::Absentee;
 use super::policer::Allowance;
 use super::request_window::RequestWindow;
 use super::shortages::Shortages;
@@ -25,6 +26,7 @@ use crate::view::{Cached, View};
 /// What all legs share.
 pub(super) struct EdgeState {
     pub local_reservations: LocalReservations,
+    pub absentees: BTreeMap<Leg, Absentee>,
     pub load: EdgeLoad,
     pub shortages: Shortages,
     /// The token buckets of legs that have just left, kept until they have refilled.
@@ -49,6 +51,7 @@ impl EdgeState {
     pub fn new(now: Instant, wall_clock: WallClock, fleet_secrets: &[Secret], random: u64) -> Self {
         Self {
             local_reservations: LocalReservations::default(),
+            absentees: BTreeMap::new(),
             load: EdgeLoad::default(),
             shortages: Shortages::default(),
             debts: FxHashMap::default(),

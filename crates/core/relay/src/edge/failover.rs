@@ -67,7 +67,7 @@ impl CallLeg {
 
     /// Continues with a route state that was set here or at another edge.
     pub fn resume(&mut self, cx: &mut Context, route_state: RouteState) {
-        let is_reserved = route_state.is_reserved && !self.pass.is_stray;
+        let is_reserved = route_state.is_reserved && !self.pass.is_stray && !self.has_given_way;
         self.set_route_state(
             cx,
             Some(RouteState { is_reserved, stay_until: cx.now + route_state.stay(), ..route_state }),
@@ -93,7 +93,7 @@ impl CallLeg {
     pub fn take_granted(&mut self, cx: &mut Context, Reservation { route, video }: Reservation) {
         let Some(route_state) = self.route_state else { return };
         // Grants are settled oldest first, and a handover may have left one.
-        self.refresh_from = cx.now;
+        (self.refresh_from, self.has_given_way) = (cx.now, false);
         self.update_refresh(cx);
         cx.edge_state.local_reservations.settle(self.pass.leg, Reservation { route, video });
         let home = route_state.home.filter(|_| route.primary == route_state.route.primary);
@@ -144,7 +144,21 @@ impl CallLeg {
 
     /// Leaves the leg's reservation to the edge that the party is moving to. If both refreshed it, it would count twice.
     pub fn hand_over(&mut self, cx: &mut Context) {
-        self.refreshed.inspect(|&held| cx.edge_state.local_reservations.hand_over(self.pass.leg, held));
+        self.renew_handover(cx);
+        self.stop_refreshing(cx);
+    }
+
+    /// Has the site leaders keep what the leg holds now, although this edge does not refresh it.
+    fn renew_handover(&self, cx: &mut Context) {
+        if let Some(route_state) =
+            self.route_state.filter(|_| !self.pass.is_stray && self.refresh_from != Instant::NEVER)
+        {
+            cx.edge_state.local_reservations.hand_over(self.pass.leg, route_state.held(cx.view.me.site));
+        }
+    }
+
+    /// Releases the leg's reservation until its caller attaches again.
+    pub fn stop_refreshing(&mut self, cx: &mut Context) {
         self.requests.abandon(cx);
         (self.refresh_from, self.requests.not_before) = (Instant::NEVER, Instant::NEVER);
         self.update_refresh(cx);
@@ -194,6 +208,8 @@ impl CallLeg {
         } else if !route_state.suits(trip) || is_lost {
             // With no path at all, one that ends in the right place still lets gateways try detours.
             let direct = || Path::new([trip.from, trip.to]).filter(|_| !route_state.suits(trip));
+            let is_home = !self.pass.is_away(cx) && trip.to == self.pass.homes[1];
+            self.is_homecoming = is_home && route_state.is_reserved && !route_state.suits(trip);
             match planner.any_path(trip).or_else(direct) {
                 Some(path) => self.displace(cx, RouteState { is_reserved: false, ..route_state }, path),
                 None => self.set_route_state(cx, Some(route_state)),
@@ -215,6 +231,12 @@ impl CallLeg {
         route_state.displacements = route_state.displacements.saturating_add(1);
         route_state.stay_until = cx.in_about(STAY[0]) + (route_state.stay() - STAY[0]);
         self.follow(cx, route_state, Route { primary, backup: None });
+        // Backups share their bandwidth, so the leaders must not go on lending what this one now uses.
+        match self.refreshed {
+            Some(held) if route_state.is_reserved => cx.edge_state.local_reservations.hurry(held),
+            None if route_state.is_reserved => self.renew_handover(cx),
+            _ => {}
+        }
     }
 
     fn follow(&mut self, cx: &mut Context, route_state: RouteState, route: Route) {
@@ -315,7 +337,9 @@ impl CallLeg {
     }
 
     fn is_full(&self, cx: &Context, path: &Path) -> bool {
-        routing::resources(path).any(|resource| cx.edge_state.shortages.of(self.video())(resource, None))
+        !self.is_homecoming
+            && routing::resources(path)
+                .any(|resource| cx.edge_state.shortages.of(self.video())(resource, None))
     }
 
     fn cost(&self, cx: &Context, path: Option<Path>) -> Span {

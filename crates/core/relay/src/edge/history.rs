@@ -102,6 +102,15 @@ impl CallLeg {
         !self.recorder.history.moves.is_empty()
     }
 
+    pub fn has_lost_edge(&self) -> bool {
+        self.recorder.history.has_lost_edge
+    }
+
+    /// When it was admitted, in seconds since 1970.
+    pub fn admitted_at(&self) -> u64 {
+        self.recorder.history.began
+    }
+
     /// Takes up the history from the ticket that the edge `before` wrote.
     pub fn inherit_history(&mut self, cx: &Context, mut history: History, before: RelayId, path: Path) {
         let here = cx.view.me.site;

@@ -5,6 +5,8 @@
 //! - `edge_state`: what all legs share
 //! - `admission`, `shortages`: admitting or refusing a new call, and its first primary and backup
 //! - `failover`, `route_state`: switching to the backup path, choosing a new one, and moving back
+//! - `absence`: the reservations of callers that have fallen silent
+//! - `preemption`: giving way when more is reserved than fits
 //! - `policer`: rate limits on what a leg may send
 //! - `contact`, `leg_state`: signalling with the other party's edge
 //! - `request_window`: flow control for the reservation requests of admitted calls
@@ -20,6 +22,7 @@
 //! - `ticket`: proof of admission, with which another edge resumes a call
 //! - `vouching`: the tokens of admitted calls whose issuer has been removed
 
+mod absence;
 mod admission;
 mod balance;
 mod call_leg;
@@ -33,6 +36,7 @@ mod history;
 mod leg_state;
 mod pass;
 mod policer;
+mod preemption;
 mod rate;
 mod remote_access;
 mod request_window;
@@ -47,7 +51,7 @@ mod webrtc;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
-use routing::{Change, ReservationRequest, Shortage};
+use routing::{Change, Reservation, ReservationRequest, Shortage};
 use trunk::AccessId;
 use wire::access::Down;
 use wire::prefetch::Pass;
@@ -59,6 +63,7 @@ use self::edge_state::{Context, EdgeState};
 pub(crate) use self::history::History;
 pub(crate) use self::leg_state::LegState;
 pub(crate) use self::vouching::TokenDigest;
+use crate::load::CpuOverload;
 use crate::parts::Parts;
 use crate::signal::Signal;
 use crate::switch::Port;
@@ -200,7 +205,11 @@ impl Edge {
         request: &ReservationRequest,
         short: &[Shortage],
     ) {
-        self.edge_state.shortages.note(now, request, short);
+        self.edge_state.shortages.note(
+            now,
+            Reservation { route: request.route, video: request.video() },
+            short,
+        );
         if let Some(&Port { id, .. }) = parts.ports.get(&request.leg) {
             self.with_call_leg(now, parts, id, |call_leg, cx| {
                 call_leg.on_answer(cx, from, request, short.is_empty())
@@ -218,8 +227,10 @@ impl Edge {
     }
 
     /// Wakes the legs whose video must now fall to the minimum, for lack of CPU time.
-    pub fn on_overload(&mut self, now: Instant, sheds: impl Fn(CallId) -> bool) {
-        self.wake(now, |call_leg| call_leg.has_full_video() && sheds(call_leg.pass.leg.call));
+    pub fn on_overload(&mut self, now: Instant, cpu_overload: &CpuOverload) {
+        self.wake(now, |call_leg| {
+            call_leg.has_full_video() && cpu_overload.sheds(call_leg.pass.leg.call, call_leg.has_lost_edge())
+        });
     }
 
     fn wake(&mut self, now: Instant, is_concerned: impl Fn(&CallLeg) -> bool) {
@@ -308,6 +319,7 @@ impl Edge {
         if phase == 0 {
             self.give_notice(parts);
             self.review_watches(now, parts);
+            self.expire_absentees(now, parts);
         }
     }
 

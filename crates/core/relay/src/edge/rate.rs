@@ -160,10 +160,10 @@ impl CallLeg {
         let is_feasible =
             self.can_carry(cx, video) && far.is_none_or(|joint_request| joint_request.is_feasible);
         let greater = video.max(back.map_or(VideoRate::NONE, |back| back.video));
+        let stream = Stream { video, held: Some(route_state.reservation()) };
         match self.route_for_increase(cx, route_state, greater).filter(|_| is_feasible) {
-            Some(route) => {
-                self.request_as_new(cx, route, Stream { video, held: Some(route_state.reservation()) }, back)
-            }
+            Some(route) => self.request_as_new(cx, route, stream, back),
+            None if is_feasible && self.try_in_order(cx, stream, back) => {}
             None => self.refuse_increase(cx),
         }
     }
@@ -213,7 +213,7 @@ impl CallLeg {
     /// Ends the pending increase, and reports the present rate to the caller and to the other party's edge.
     fn end_increase(&mut self, cx: &Context) {
         (self.rates.increase, self.has_news) = (None, true);
-        self.requests.forgive();
+        self.requests.start_afresh();
         self.contact.changed(cx.now);
     }
 }

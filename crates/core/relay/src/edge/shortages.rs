@@ -1,6 +1,6 @@
 //! The resources that site leaders have lately refused, so that the next routes avoid them (crankback).
 
-use routing::{ReservationRequest, Resource, Role, Shortage};
+use routing::{Reservation, Resource, Role, Shortage};
 use rustc_hash::FxHashMap;
 use wire::{Instant, Path, Span, VideoRate};
 
@@ -13,12 +13,12 @@ const SHORTAGE_LIFETIME: Span = Span::from_millis(700);
 pub(super) struct Shortages(FxHashMap<(Resource, bool, Option<Path>), (VideoRate, Instant)>);
 
 impl Shortages {
-    pub fn note(&mut self, now: Instant, request: &ReservationRequest, short: &[Shortage]) {
-        let (video, until) = (request.video(), now + SHORTAGE_LIFETIME);
+    pub fn note(&mut self, now: Instant, Reservation { route, video }: Reservation, short: &[Shortage]) {
+        let until = now + SHORTAGE_LIFETIME;
         for &Shortage { resource, role } in short {
             self.0.insert((resource, video.is_some(), None), (video, until));
             if role == Role::Backup {
-                self.0.insert((resource, video.is_some(), Some(request.route.primary)), (video, until));
+                self.0.insert((resource, video.is_some(), Some(route.primary)), (video, until));
             }
         }
     }

@@ -27,11 +27,19 @@ pub(super) struct TicketContents {
     pub history: History,
 }
 
-/// How long a ticket is valid. A caller gets a new one every ten seconds, and its reservation is kept for thirty; the
-/// rest allows for clock skew. Without a limit, tickets could be collected now and used when the network is full.
+/// How long a ticket is good for its reservation. A caller gets a new one every ten seconds, and may be away for sixty.
+pub(super) const RESERVED_FOR_S: u64 = 72;
+
+/// How long a ticket is valid at all, which allows for clock skew. Without a limit, tickets could be collected now and
+/// used when the network is full.
 const FRESH_FOR_S: u64 = 300;
 
 impl TicketContents {
+    /// Whether its reservation may have been given to another call.
+    pub fn has_lapsed(&self, unix_time: u64) -> bool {
+        unix_time.saturating_sub(self.written) > RESERVED_FOR_S
+    }
+
     pub fn is_stale(&self, unix_time: u64) -> bool {
         unix_time.saturating_sub(self.written) > FRESH_FOR_S
     }

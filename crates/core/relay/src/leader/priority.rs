@@ -73,19 +73,27 @@ impl Priority {
         let is_new = request.requester == Requester::New;
         let is_listed = |list: &BTreeMap<_, _>, own| list.get(&own).is_some_and(|&until| now < until);
         let needed: Vec<_> = request.primary_needs_at(cx.view.me.site).collect();
+        // A ledger's capacity is the configured one. A link that is known to carry less takes only what fits in that.
+        let exceeds_estimate = |own, to| {
+            let limited =
+                cx.links.get(to).and_then(|link| link.bandwidth.as_deref()).filter(|it| it.is_limited());
+            limited.is_some_and(|it| reservation_table.exceeds(own, it.available(), &cx.view.directory))
+        };
         let is_taken = |own| {
             (is_new && is_listed(&self.wanted, own))
-                || matches!(own, Resource::Link(_, to) if cx.load.is_full_towards(now, to, cx.view, cx.neighbours, cx.links))
+                || matches!(own, Resource::Link(_, to) if exceeds_estimate(own, to) || cx.load.is_full_towards(now, to, cx.view, cx.neighbours, cx.links))
         };
         let must_wait = |own| {
             is_listed(&self.unsettled, own)
                 || (now < self.hold_down_until && reservation_table.tight().contains(&own))
         };
+        // A call that is well where it is loses nothing by waiting for the verdict on a link.
+        let is_suspect = |own| matches!(own, Resource::Link(_, to) if cx.links.get(to).and_then(|link| link.bandwidth.as_deref()).is_some_and(|it| it.is_suspect()));
         let taken = needed.iter().filter(|&&(_, own)| is_taken(own));
         let short: Vec<_> = taken.map(|&(resource, _)| Shortage { resource, role: Role::Primary }).collect();
         if !short.is_empty() {
             Turn::Never(short)
-        } else if is_new && needed.iter().any(|&(_, own)| must_wait(own)) {
+        } else if needed.iter().any(|&(_, own)| if is_new { must_wait(own) } else { is_suspect(own) }) {
             Turn::Later
         } else {
             Turn::Now

@@ -181,6 +181,11 @@ impl Bandwidth {
         self.estimator.is_limited()
     }
 
+    /// Whether a queue or loss has been seen that may be congestion.
+    pub fn is_suspect(&self) -> bool {
+        self.estimator.is_suspicious()
+    }
+
     /// While the link is limited: this gateway's rate, and whether it pads up to that.
     pub fn pace(&self) -> Option<(Rate, bool)> {
         self.pace

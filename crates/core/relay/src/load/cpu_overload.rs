@@ -4,7 +4,7 @@
 //! then finds this relay silent, and sends it all again. So a relay that is falling further behind sheds load, as a
 //! congested link does: handshakes wait, replayed video is dropped, and some calls, chosen by hash, lose their video.
 //! Its own callers are told to fall to the minimum rate, which also saves reading their packets. Video in transit is
-//! dropped, until its receivers request the minimum too.
+//! dropped, until its receivers request the minimum too. If a sibling has failed, the callers that came from it go first.
 
 use trunk::Endpoint;
 use wire::{Address, CallId, Instant, Kind, RelayId, Span, TrafficClass};
@@ -30,6 +30,9 @@ const EACH_LOOK: f64 = 0.06;
 /// The factor by which the integral term decays at each sample with no wait, so that video soon returns after a burst.
 const FADE: f64 = 0.7;
 
+/// After a sibling's failure, the first so many percent of shedding fall on its callers alone. They are at most half.
+const SPARED_UNTIL: f64 = 50.0;
+
 /// Shedding hides the load that caused it. It takes this long for the senders to speed up again and be measured.
 const HOLD_DOWN: Span = Span::from_secs(2);
 
@@ -39,6 +42,8 @@ pub(crate) struct CpuOverload {
     next_look: Instant,
     /// Input has been left unread since the last sample.
     pub has_backlog: bool,
+    /// A sibling has failed or has only just returned, so its callers may be here.
+    pub is_standing_in: bool,
     /// The input wait at the last sample, and at the one before.
     waits: [Span; 2],
     /// The percentage of calls whose video is shed, and its integral term: the part that is needed just to keep up.
@@ -55,15 +60,20 @@ impl CpuOverload {
         self.is_on()
             && header.kind == Kind::Video
             && match header.class {
-                TrafficClass::Video => is_transit && self.sheds(leg.call),
+                TrafficClass::Video => is_transit && self.sheds(leg.call, false),
                 TrafficClass::BestEffort => is_transit,
                 class => class == TrafficClass::VideoProtection,
             }
     }
 
-    /// Whether this call's video is limited to the minimum for lack of CPU time.
-    pub fn sheds(&self, call: CallId) -> bool {
-        f64::from(call.hash_bucket()) < self.percent
+    /// Whether this call's video is limited to the minimum for lack of CPU time, given whether it has `lost_its_edge`.
+    pub fn sheds(&self, call: CallId, lost_its_edge: bool) -> bool {
+        let percent = match (self.is_standing_in, lost_its_edge) {
+            (false, _) => self.percent,
+            (true, true) => self.percent * 100.0 / SPARED_UNTIL,
+            (true, false) => (self.percent - SPARED_UNTIL) * 100.0 / (100.0 - SPARED_UNTIL),
+        };
+        f64::from(call.hash_bucket()) < percent
     }
 
     /// Whether video is being shed, or was so recently that the overload may return.
@@ -86,7 +96,8 @@ impl CpuOverload {
         let before = self.percent;
         self.next_look = now + LOOK;
         self.look(now, wait);
-        if self.is_on() && wait > BEARABLE {
+        // Handshakes come in bursts, as when every caller replaces a dead standby, and must give way before video does.
+        if wait > BEARABLE {
             endpoint.defer_hellos(self.next_look);
         }
         (self.percent > before).then_some(wait)

@@ -17,7 +17,7 @@ pub(crate) use self::lane_shares::LaneShares;
 pub(crate) use self::report::{LoadReport, REPEAT};
 use crate::Notice;
 use crate::links::Links;
-use crate::neighbours::Neighbours;
+use crate::neighbours::{Neighbours, Tier};
 use crate::outputs::Outputs;
 use crate::signal::Signal;
 use crate::view::View;
@@ -39,7 +39,26 @@ pub(crate) const LOAD_STEP: f64 = 0.025;
 pub const BUSY_EVERY: Span = Span::from_millis(250);
 
 /// The share of a core that periodic wake-ups cost, however many calls there are.
-const WAKING: f64 = 0.15;
+pub const WAKING: f64 = 0.15;
+
+/// A reading says nothing of a load that has grown by more than this many times itself.
+const MOST_GROWTH: f64 = 2.0;
+
+/// One reading of CPU use, with what was then reserved for the relay's callers, and what it sent.
+#[derive(Clone, Copy, Default)]
+struct Busy {
+    share: f64,
+    callers: Rate,
+    sending: Rate,
+}
+
+impl Busy {
+    /// What it will be with these `callers`. Those admitted since are taken to cost as much for their bandwidth.
+    fn with(self, callers: Rate) -> f64 {
+        let growth = share(callers - self.callers, self.sending.max(self.callers)).min(MOST_GROWTH);
+        self.share + (self.share - WAKING).max(0.0) * growth
+    }
+}
 
 /// This relay's load.
 #[derive(Default)]
@@ -50,7 +69,7 @@ pub(crate) struct Load {
     /// The bytes sent by the last tick, when that was, and the rate over about the last four.
     sent: (u64, Instant),
     sending: Rate,
-    processor: [f64; 4],
+    processor: [Busy; 4],
     /// The greater of bandwidth use and CPU use, as a load.
     measured: f64,
 }
@@ -59,7 +78,7 @@ impl Load {
     /// Takes the share of its time for which this relay has lately been busy.
     pub fn note_busy(&mut self, share: f64) {
         self.processor.rotate_right(1);
-        self.processor[0] = share;
+        self.processor[0] = Busy { share, callers: self.own.callers, sending: self.sending };
     }
 
     /// The greater of the shares of this lane's bandwidth that it sends, and that are reserved for its own callers.
@@ -70,6 +89,8 @@ impl Load {
     /// Measures the use of bandwidth and of the processor.
     pub fn measure(&mut self, now: Instant, view: &View, neighbours: &Neighbours, out: &mut Outputs) {
         let (bytes, processor) = (neighbours.endpoint.bytes_sent(), self.processor_needed(now, neighbours));
+        self.cpu_overload.is_standing_in =
+            neighbours.siblings.iter().any(|&it| neighbours.tier(now, it) != Tier::Settled);
         let (before, since) = std::mem::replace(&mut self.sent, (bytes, now));
         self.sending = (self.sending * 3 + Rate::of(bytes - before, now - since)) / 4;
         let bandwidth = share(self.sending, view.rate);
@@ -88,7 +109,8 @@ impl Load {
         if self.cpu_overload.is_recent(now) {
             return f64::MAX;
         }
-        let busy = self.processor.into_iter().fold(f64::MAX, f64::min);
+        let busy =
+            self.processor.into_iter().map(|busy| busy.with(self.own.callers)).fold(f64::MAX, f64::min);
         match neighbours.siblings.iter().filter(|&&sibling| neighbours.tier(now, sibling).answers()).count() {
             0 => busy,
             siblings => busy + (busy - WAKING).max(0.0) / siblings as f64,

@@ -5,7 +5,7 @@ use wire::{RelayId, SiteId, Span, VideoRate};
 
 use crate::{ms, streams_held, three_sites};
 
-fn leader(world: &mut World, site: u8) -> RelayId {
+pub fn leader(world: &mut World, site: u8) -> RelayId {
     let relays: Vec<_> = world.directory.relays_at(SiteId(site)).collect();
     relays.into_iter().find(|&id| world.status(id).leader).unwrap()
 }
@@ -30,6 +30,31 @@ fn a_leader_that_goes_deaf_does_not_tell_the_world_that_its_links_are_down() {
     assert_eq!((reroutes, calls.map(|call| world.lost(call))), (0, [0; 8]));
 }
 
+/// A last datagram from afar arrives after all its trunks have fallen silent.
+#[test]
+fn a_leader_that_is_cut_off_does_not_take_a_straggler_for_proof_that_its_links_are_down() {
+    let mut world = World::new(directory(&[3, 2, 2], 100.0));
+    let calls = [1, 2, 1, 2, 1, 2, 1, 2].map(|far| world.call(VideoRate::USUAL, [0, far]));
+    world.run(Span::from_secs(6));
+    let alone = address(leader(&mut world, 0));
+    let others: Vec<_> = world.directory.relays().filter(|&relay| address(relay) != alone).collect();
+    world.tap = Some(Vec::new());
+    others.iter().for_each(|&other| world.sever(alone, address(other), true));
+    world.run(ms(300));
+    let is_from_afar = |from| others.iter().any(|&it| it.site.0 == 2 && address(it) == from);
+    let straggler =
+        world.tap.take().unwrap().into_iter().find(|&(from, to, _)| to == alone && is_from_afar(from));
+    let ((from, _, mut datagram), now) = (straggler.unwrap(), world.now);
+    let id = world.directory.relays().find(|&it| address(it) == alone).unwrap();
+    world.relay(id).handle_datagram(now, from, &mut datagram);
+    world.run(ms(1_000));
+    others.iter().for_each(|&other| world.sever(alone, address(other), false));
+    world.run(Span::from_secs(2));
+    let reroutes: u64 = others.into_iter().map(|relay| world.status(relay).counters.reroutes).sum();
+    assert_eq!(reroutes, 0);
+    assert!(calls.iter().flatten().all(|&party| world.phone(party).has_heard()));
+}
+
 #[test]
 fn bandwidth_is_returned_soon_after_a_hang_up() {
     let mut world = three_sites(100.0);
@@ -46,11 +71,12 @@ fn bandwidth_is_returned_soon_after_a_hang_up() {
 fn bandwidth_is_kept_for_callers_that_vanish_until_they_can_not_be_coming_back() {
     let mut world = three_sites(100.0);
     world.call(VideoRate::USUAL, [0, 1]).into_iter().for_each(|party| world.kill(party));
-    world.run(Span::from_secs(29));
-    assert_eq!(streams_held(&world), 2.0);
-    world.run(Span::from_secs(3));
-    assert!(has_empty_ledgers(&world));
+    world.run(Span::from_secs(32));
     assert_eq!(world.total(|status| status.callers + status.standbys), 0);
+    world.run(Span::from_secs(41));
+    assert_eq!(streams_held(&world), 2.0);
+    world.run(Span::from_secs(4));
+    assert!(has_empty_ledgers(&world));
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! so the bandwidth of a failed edge or call is freed.
 
 mod gateways;
+mod overbooking;
 #[cfg(test)]
 mod tests;
 mod warm_up;
@@ -15,8 +16,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wire::{Directory, Instant, LaneId, Leg, Rate, SiteId, Span};
 
+pub use self::overbooking::{Holdings, Overbooking};
+use crate::bandwidth_model::FILL;
 use crate::sequence::Sequence;
-use crate::{BandwidthModel, Demand, REFRESH, Refresh, ReservationRequest, Resource, Shortage, Table};
+use crate::{
+    BandwidthModel, Demand, REFRESH, Refresh, Requester, ReservationRequest, Resource, Role, Shortage, Table,
+};
 
 /// How long a refresh is valid. Three in a row may be lost before the reservation expires.
 const REFRESH_LIFETIME: Span = Span(REFRESH.0 * 9 / 2);
@@ -120,7 +125,10 @@ impl ReservationTable {
                 if !self.tight.contains(&resource) && bandwidth_model.is_tight(total) {
                     self.tight.insert(resource);
                 }
-                if !bandwidth_model.allows(total, &demand) {
+                // A call that has no reservation at all comes before other calls' backups, which can be revoked.
+                let primaries = (request.requester == Requester::Stranded && role == Role::Primary)
+                    .then(|| Demand { primary: total.primary, backups: Vec::new() });
+                if !bandwidth_model.allows(primaries.as_ref().unwrap_or(total), &demand) {
                     short.push(Shortage { resource: request.on_own_way(leg, resource), role });
                 }
                 demands.push((resource, net));
@@ -191,6 +199,12 @@ impl ReservationTable {
         for leg in lapsing.map(|(&leg, _)| leg).collect::<Vec<_>>() {
             self.revoke(leg, |_, grant| grant.until <= now);
         }
+    }
+
+    /// Whether the primaries on `link` need more than could be reserved if it had only this `rate`.
+    pub fn exceeds(&self, link: Resource, rate: Rate, directory: &Directory) -> bool {
+        let needed = |total: &Demand| BandwidthModel::nominal(link, directory).price(total.primary);
+        self.totals.get(&link).is_some_and(|total| needed(total) > rate.scaled(FILL))
     }
 
     /// The ledgers that are not empty.

@@ -15,7 +15,7 @@ pub fn datagram(input: &[u8]) {
     let mut world = World::empty(directory(&[2], 100.0));
     world.tap = Some(Vec::new());
     (0..2).for_each(|index| world.start(relay(0, index)));
-    world.run(Span::from_millis(2_500));
+    world.run(Span::from_millis(4_800));
     let call = world.mint(VideoRate::NONE, [0, 0]).map(|credential| world.join(&credential, VideoRate::NONE));
     world.run(Span::from_millis(100));
     let tap = world.tap.replace(Vec::new()).unwrap_or_default();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 
 use emulation::Clock;
-use relay::{Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo};
+use relay::{BUSY_EVERY, Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo, WAKING};
 use wire::{Instant, Outbox, Purpose, RelayId, Span};
 
 use super::{Cores, Costs, SOCKET_BUFFER};
@@ -39,6 +39,8 @@ pub struct Thread {
     /// How many of them do its other work.
     control_cores: u64,
     busy_until: Instant,
+    /// The work on all but handshakes since the relay was last told how busy it is, and when that was.
+    worked: (Span, Instant),
     /// Work that is too little to share among those cores.
     owed: Span,
     /// Its questions to stores that have not been answered, and how many it has put.
@@ -69,6 +71,7 @@ impl Thread {
             cores,
             control_cores,
             busy_until: now,
+            worked: (Span::ZERO, now),
             owed: Span::ZERO,
             asked: BTreeMap::new(),
             // An answer to the last process on this host must not be taken for one to this.
@@ -91,6 +94,7 @@ impl Thread {
     }
 
     pub fn spend(&mut self, now: Instant, time: Span) {
+        self.worked.0 += time;
         self.owed += self.cores.stretch(time);
         let whole = self.owed / self.control_cores;
         self.owed -= whole * self.control_cores;
@@ -116,6 +120,10 @@ impl Thread {
         let Costs { datagram, handshake, .. } = self.costs;
         let has_key = |sent: &[u8]| Purpose::of(sent) == Purpose::Handshake && sent.len() > KEY_BYTES;
         self.spend(now, out.iter().map(|(_, sent)| if has_key(sent) { handshake } else { datagram }).sum());
+        if self.costs.is_starved {
+            self.worked.0 -= handshake * out.iter().filter(|(_, sent)| has_key(sent)).count() as u64;
+            self.tell_busy(now);
+        }
         while let Some(event) = self.relay.poll_event() {
             match event {
                 Event::Mail(job) => {
@@ -133,6 +141,17 @@ impl Thread {
         let next_read =
             self.socket.arrivals().next().map(|at| self.busy_until.max(at.time() + self.cores.wait(now)));
         self.clock.when(self.relay.deadline()).min(next_read.unwrap_or(Instant::NEVER))
+    }
+
+    /// Tells the relay how busy it has been, if it is time, as the daemon does. A real core spends a part of its time on
+    /// waking, which the relay allows for, and the modelled work has the rest.
+    fn tell_busy(&mut self, now: Instant) {
+        let (worked, since) = self.worked;
+        if now >= since + BUSY_EVERY {
+            let share = (worked.0 as f64 / (now - since).0 as f64).min(1.0);
+            self.relay.note_busy(WAKING + (1.0 - WAKING) * share);
+            self.worked = (Span::ZERO, now);
+        }
     }
 
     /// Reads the other lanes' messages, and then its socket. Says whether it will read more before it does anything else.

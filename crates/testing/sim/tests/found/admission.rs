@@ -59,13 +59,7 @@ fn refuses_nobody_after_congestion(seed: u64) {
 /// One way round was cut, and the other still shed calls although its congestion was over. The direct link was idle.
 #[test]
 fn a_nearly_empty_fleet_refuses_nobody_just_after_congestion() {
-    [3, 6].into_iter().for_each(refuses_nobody_after_congestion);
-}
-
-#[test]
-#[should_panic(expected = "nobody is refused")]
-fn known_issue_a_nearly_empty_fleet_refuses_nobody_whenever_its_calls_come() {
-    refuses_nobody_after_congestion(1);
+    [1, 3, 6].into_iter().for_each(refuses_nobody_after_congestion);
 }
 
 /// Each of a narrow link's trunks sent parity of its own. It did not fit, so it was stopped, and loss went unrepaired.
@@ -155,4 +149,54 @@ fn refused_calls_take_nothing_from_admitted_ones() {
 #[test]
 fn the_first_signals_on_a_link_are_shaped() {
     assert_eq!(failures(include_str!("signals-before-any-media.toml")), [""; 0]);
+}
+
+/// Each leader granted the calls of its own site, and denied the other's.
+#[test]
+fn cameras_that_come_on_together_get_all_that_fits() {
+    let report = run(include_str!("cameras-at-once.toml"));
+    assert_eq!(report.get("calls.upgrades_admitted").unwrap(), 2, "{report}");
+}
+
+/// Its first packets were on their way to that edge as it was cut off.
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_a_call_that_is_admitted_as_its_edge_fails_is_degraded() {
+    for report in on_more_seeds(include_str!("admitted-as-its-edge-fails.toml"), 40) {
+        assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
+    }
+}
+
+/// The denials of others shed its video before it had asked, and then their backups filled the link.
+#[test]
+fn a_call_that_began_away_from_home_keeps_its_video_when_it_goes_home() {
+    for report in on_more_seeds(include_str!("going-home-without-a-reservation.toml"), 4) {
+        assert_eq!(report.promises.admission, Verdict::Held, "{report}");
+    }
+}
+
+/// No relay can know of the fault yet.
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_a_call_that_is_admitted_as_its_link_narrows_is_degraded() {
+    let report = run(include_str!("admitted-as-a-link-narrows.toml"));
+    assert_eq!(report.promises.admission, Verdict::Held, "an admitted call was degraded: {report}");
+}
+
+/// Callers ping the other site over the same link, where no scheduler ranks what they send.
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_the_pings_of_thousands_of_callers_fill_a_thin_link() {
+    let text = include_str!("refused-calls-fill-a-thin-link.toml");
+    let report =
+        run(&text.replace("count = 100", "count = 4000").replace("duration_s = 8", "duration_s = 6"));
+    assert_eq!(report.promises.admission, Verdict::Held, "an admitted call was degraded: {report}");
+}
+
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_webrtc_video_overfills_a_small_relay() {
+    for report in on_more_seeds(include_str!("webrtc-fills-a-small-relay.toml"), 20) {
+        assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
+    }
 }

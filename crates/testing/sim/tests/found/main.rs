@@ -27,6 +27,13 @@ fn run_with_half_the_last_miles(text: &str) -> Report {
     })
 }
 
+/// The same world on its own seed, and then on so many others.
+fn on_more_seeds(text: &str, seeds: u64) -> impl Iterator<Item = Report> {
+    let own = text.lines().find(|line| line.starts_with("seed =")).unwrap();
+    let others = (1..=seeds).map(move |seed| text.replace(own, &format!("seed = {seed}")));
+    [text.to_owned()].into_iter().chain(others).map(|text| run(&text))
+}
+
 fn failures(text: &str) -> Vec<String> {
     pinned::failures(&pinned::parse("found", text))
 }

@@ -68,3 +68,16 @@ fn a_crew_with_no_trunk_left_passes_its_packets_to_another() {
     let report = run(include_str!("a-whole-crew-dies.toml"));
     assert!(report.get("gap_ms.max").unwrap().as_f64().unwrap() < 200.0, "{report}");
 }
+
+/// The far link of a path of 284 ms grows slower. Audio lives by its copies, but video waits 1.2 s for the news.
+#[test]
+#[should_panic(expected = "media did not flow again within a second")]
+fn known_issue_video_waits_for_news_that_takes_a_second() {
+    for report in on_more_seeds(include_str!("news-too-slow-for-video.toml"), 20) {
+        assert_ne!(
+            report.promises.recovery,
+            Verdict::Broken,
+            "media did not flow again within a second: {report}"
+        );
+    }
+}

@@ -5,7 +5,8 @@ mod pinned;
 
 use std::path::Path;
 
-use check::Report;
+use check::{Report, Verdict};
+use relay::Policy;
 use scenario::{Atlas, Scenario};
 
 /// The busiest edge dies, and each relay has this `share` of a core.
@@ -13,14 +14,21 @@ fn lose_an_edge(share: f64) -> Report {
     lose_an_edge_with(share, "")
 }
 
+/// The relays admit all that comes before it, so that what they do when overloaded can be seen.
 fn lose_an_edge_with(share: f64, more_calls: &str) -> Report {
+    let policy = Policy { most_busy: 10.0, ..Policy::default() };
+    let (run, recordings) = meshline_sim::run(&scenario(share, more_calls, 1), policy, 2, &mut ());
+    check::judge(&run, &recordings)
+}
+
+fn scenario(share: f64, more_calls: &str, seed: u64) -> Scenario {
     let world =
         include_str!("three-sites.toml").replace("[world]", &format!("[world]\ncore_share = {share}"));
     let text = format!(
-        "seed = 1\n{world}\n{more_calls}\n[[fault]]\nat_s = 8\nkind = 'crash'\ntarget = 'busiest-edge'\nfor_s = 3"
+        "seed = {seed}\n{world}\n{more_calls}\n[[fault]]\nat_s = 8\nkind = 'crash'\ntarget = 'busiest-edge'\nfor_s = 3"
     );
     let name = format!("three-sites-at-{share}.toml");
-    pinned::run(&Scenario::parse(&text, Path::new(&name), Atlas::built_in()).unwrap())
+    Scenario::parse(&text, Path::new(&name), Atlas::built_in()).unwrap()
 }
 
 fn figure(report: &Report, key: &str) -> f64 {
@@ -36,7 +44,7 @@ fn a_failure_that_the_survivors_have_just_enough_time_for_goes_unheard() {
 
 #[test]
 fn one_that_they_have_not_costs_some_video_and_no_audio() {
-    let report = lose_an_edge(0.07);
+    let report = lose_an_edge(0.068);
     assert!(figure(&report, "groups.video.media.lost") > 0.0, "they had time enough: {report}");
     assert_eq!(figure(&report, "groups.audio.calls.usable_share"), 1.0, "{report}");
     assert!(figure(&report, "gap_ms.max") < 300.0, "{report}");
@@ -49,4 +57,25 @@ fn calls_are_refused_as_soon_as_an_admitted_one_goes_without_video() {
     let report = lose_an_edge_with(0.06, late);
     assert!(figure(&report, "groups.video.media.lost") > 0.0, "they had time enough: {report}");
     assert!(figure(&report, "groups.late.calls.refused") > 0.0, "{report}");
+}
+
+/// The calls that are offered would fit on three relays, but not on two.
+fn admits_what_two_relays_can_carry(seed: u64) {
+    let late =
+        "[[calls]]\nname = 'late'\ncount = 8\nfrom = 'london'\nto = 'new-york'\nstart_s = 9.2\nramp_s = 0.2";
+    let report = pinned::run(&scenario(0.06, late, seed));
+    assert!(figure(&report, "calls.admitted") >= 65.0, "{report}");
+    assert_eq!(report.promises.admission, Verdict::Held, "an admitted call was degraded: {report}");
+}
+
+#[test]
+fn relays_keep_the_time_to_take_over_from_a_sibling_and_refuse_the_rest() {
+    (1..=2).for_each(admits_what_two_relays_can_carry);
+}
+
+/// One survivor gets twice as many of the dead edge's callers as the other.
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_a_relay_has_no_time_for_more_than_an_equal_share_of_a_siblings_callers() {
+    (3..=20).for_each(admits_what_two_relays_can_carry);
 }

@@ -1,0 +1,55 @@
+//! The edge's side of pre-emption: it tells a site leader what its callers have of an overbooked ledger, and makes the
+//! legs that the leader chooses give way.
+
+use routing::{Overbooking, Role, Shortage};
+use wire::{Instant, Leg, RelayId, Route};
+
+use super::route_state::RouteState;
+use super::{CallLeg, Context, Edge};
+use crate::parts::Parts;
+use crate::signal::{Audit, Signal};
+use crate::switch::Port;
+
+impl Edge {
+    /// Answers for the callers that are really here. One that has moved is counted by its new edge.
+    pub fn on_overbooked(
+        &mut self,
+        now: Instant,
+        parts: &mut Parts,
+        leader: RelayId,
+        overbooking: Overbooking,
+    ) {
+        let cx = Context::new(now, parts, &mut self.edge_state);
+        let legs = self.clients.iter().flatten().filter_map(|client| {
+            let call_leg = client.call_leg.as_deref()?;
+            let held = call_leg.refreshed.filter(|held| held.role_on(overbooking.resource).is_some())?;
+            (call_leg.silence(&cx) < routing::HANDOVER)
+                .then(|| (call_leg.admitted_at(), call_leg.pass.leg, held))
+        });
+        let holdings = overbooking.holdings(legs, &cx.view.directory);
+        cx.out.tell(leader, Signal::Audit(Audit::Holdings(overbooking, holdings)));
+    }
+
+    pub fn on_revoke(&mut self, now: Instant, parts: &mut Parts, overbooking: Overbooking, leg: Leg) {
+        if let Some(&Port { id, .. }) = parts.ports.get(&leg) {
+            self.with_call_leg(now, parts, id, |call_leg, cx| call_leg.give_way(cx, overbooking));
+        }
+    }
+}
+
+impl CallLeg {
+    /// Gives up its backup, or else its whole reservation. It then looks for another, as after a failure.
+    fn give_way(&mut self, cx: &mut Context, overbooking: Overbooking) {
+        let (resource, role) = (overbooking.resource, overbooking.role());
+        let is_meant = |it: &RouteState| it.is_reserved && it.reservation().role_on(resource) == Some(role);
+        let Some(route_state) = self.route_state.filter(is_meant) else { return };
+        let route = Route { backup: None, ..route_state.route };
+        self.requests.abandon(cx);
+        cx.edge_state.shortages.note(cx.now, route_state.reservation(), &[Shortage { resource, role }]);
+        self.has_given_way = role == Role::Primary;
+        self.set_route_state(
+            cx,
+            Some(RouteState { route, is_reserved: role == Role::Backup, ..route_state }),
+        );
+    }
+}

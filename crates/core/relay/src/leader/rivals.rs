@@ -1,0 +1,92 @@
+//! A split site: relays that can't hear each other, but still hear the world, follow different leaders.
+//!
+//! Each leader then knows only some of the reservations. To tell that from a sibling's death, a leader that misses a
+//! sibling announces itself to its own site by way of another. Leaders that so learn of each other grant only up to half
+//! of a ledger, and nothing of one that the other has half filled.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use routing::{ReservationRequest, Resource};
+use wire::{Instant, RelayId, Span};
+
+use super::{Leader, RESYNC};
+use crate::parts::Control;
+use crate::signal::{Audit, Signal};
+
+/// The time between announcements. By the first, all siblings have replaced a leader that has really died.
+const ANNOUNCE_EVERY: Span = Span::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Rivals {
+    /// Until when there may be another leader, or reservations that only it has heard of.
+    until: Instant,
+    /// The same, for each ledger that it has half filled.
+    tight: BTreeMap<Resource, Instant>,
+    next_announcement: Option<Instant>,
+    announcements: usize,
+}
+
+impl Rivals {
+    /// Whether `request` might be given what another leader has granted. The ledgers that are `tight` here include it.
+    pub fn may_clash(&self, now: Instant, request: &ReservationRequest, tight: &BTreeSet<Resource>) -> bool {
+        let is_tight = |it| tight.contains(&it) || self.tight.get(&it).is_some_and(|&until| now < until);
+        now < self.until && request.resources().any(is_tight)
+    }
+
+    /// Announces this leader if that is due, through each far gateway in turn.
+    pub fn announce(&mut self, now: Instant, cx: &mut Control, tight: &BTreeSet<Resource>) {
+        let neighbours = cx.neighbours;
+        if neighbours.siblings.iter().all(|&sibling| neighbours.tier(now, sibling).answers()) {
+            self.next_announcement = None;
+        } else if now >= *self.next_announcement.get_or_insert(now + ANNOUNCE_EVERY) {
+            (self.next_announcement, self.announcements) =
+                (Some(now + ANNOUNCE_EVERY), self.announcements + 1);
+            let witnesses = neighbours.far_gateways.iter().filter(|&&it| neighbours.tier(now, it).answers());
+            if let Some(&witness) = witnesses.clone().nth(self.announcements % witnesses.count().max(1)) {
+                let leading = Audit::Leading { leader: cx.view.me, tight: tight.clone() };
+                cx.out.tell_neighbour(witness, Signal::Audit(leading));
+            }
+        }
+    }
+}
+
+impl Leader {
+    /// Passes on the announcement of another site's `leader`. If it is this site's, and not the one that this relay
+    /// follows, tells both.
+    pub fn on_leading(
+        &mut self,
+        now: Instant,
+        cx: &mut Control,
+        from: RelayId,
+        leader: RelayId,
+        tight: BTreeSet<Resource>,
+    ) {
+        let own = cx.neighbours.leader(now);
+        if leader.site != own.site {
+            let others =
+                cx.neighbours.far_gateways.iter().filter(|it| it.site == leader.site && **it != leader);
+            for &other in others.filter(|_| from == leader) {
+                cx.out.tell_neighbour(other, Signal::Audit(Audit::Leading { leader, tight: tight.clone() }));
+            }
+        } else if leader != own {
+            cx.out.tell(own, Signal::Audit(Audit::Rival { of: own, tight }));
+            let known = match &self.term {
+                Some(term) if !self.is_resync(now) => Some(term.reservation_table.tight()),
+                _ => self.graceful_restart.tight(now),
+            };
+            if let Some(tight) = known.cloned() {
+                cx.out.tell_neighbour(from, Signal::Audit(Audit::Rival { of: leader, tight }));
+            }
+        }
+    }
+
+    /// Notes that this leader has a rival, or passes that on to the one that has.
+    pub fn on_rival(&mut self, now: Instant, cx: &mut Control, of: RelayId, tight: BTreeSet<Resource>) {
+        if of != cx.view.me {
+            cx.out.tell_neighbour(of, Signal::Audit(Audit::Rival { of, tight }));
+        } else if let Some(term) = &mut self.term {
+            term.rivals.until = now + RESYNC;
+            term.rivals.tight.extend(tight.into_iter().map(|resource| (resource, now + RESYNC)));
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! No more calls are admitted than fit, whatever the site leaders have missed. If there are too many all the same, the
+//! last give way.
+
+use attack::{Handle, World, address, directory, relay};
+use wire::{Rate, RelayId, SiteId, Span, VideoRate};
+
+use crate::reservations::leader;
+use crate::{Plot, ms, streams_held};
+
+type Call = [Handle; 2];
+
+/// The video calls that the link of [`two_sites`] can carry.
+const FIT: usize = 5;
+
+fn two_sites() -> World {
+    World::new(directory(&[3, 3], 12.0))
+}
+
+/// Places so many video calls, a quarter of a second apart, from each end in turn.
+fn place(world: &mut World, calls: usize) -> Vec<Call> {
+    let place = |n| {
+        let call =
+            world.mint(VideoRate::USUAL, [[0, 1], [1, 0]][n % 2]).map(|it| world.join(&it, VideoRate::USUAL));
+        world.run(ms(250));
+        call
+    };
+    (0..calls).map(place).collect()
+}
+
+fn admitted(world: &mut World, calls: &[Call]) -> Vec<Call> {
+    calls.iter().copied().filter(|call| world.phone(call[0]).placement.is_some()).collect()
+}
+
+fn fill(world: &mut World) -> Vec<Call> {
+    let calls = place(world, FIT + 1);
+    world.run(Span::from_secs(2));
+    assert_eq!(admitted(world, &calls), calls[..FIT]);
+    calls[..FIT].to_vec()
+}
+
+/// For each call, whether both parties may send their full video, and get all of the other's, for the next two seconds.
+fn are_whole(world: &mut World, calls: &[Call]) -> Vec<bool> {
+    let received = |world: &mut World, party| world.phone(party).caller.summary().received;
+    let before: Vec<_> = calls.iter().map(|call| call.map(|party| received(world, party))).collect();
+    world.run(Span::from_secs(2));
+    let mut is_whole = |(&party, before): (&Handle, u64)| {
+        received(world, party) >= before + 396 && world.phone(party).allowed == VideoRate::USUAL
+    };
+    calls.iter().zip(before).map(|(call, before)| call.iter().zip(before).all(&mut is_whole)).collect()
+}
+
+/// Checks that the `old` calls have the link to themselves, and that it takes another when one of them ends.
+fn only_the_old_are_admitted(world: &mut World, old: &[Call], new: &[Call]) {
+    world.run(Span::from_secs(10));
+    assert_eq!(admitted(world, new).len(), 0);
+    assert_eq!(are_whole(world, old), [true; FIT]);
+    let now = world.now;
+    world.phone(old[0][0]).caller.hang_up(now);
+    world.run(Span::from_secs(3));
+    let next = place(world, 1);
+    assert_eq!(admitted(world, &next), next);
+}
+
+fn restart_all(world: &mut World, down_for: Span) {
+    let relays: Vec<_> = world.directory.relays().collect();
+    relays.iter().for_each(|&id| world.kill(address(id)));
+    world.run(down_for);
+    relays.iter().for_each(|&id| world.start(id));
+}
+
+/// Cuts the leader of each site from its siblings, or mends that.
+fn split(world: &mut World, leaders: [RelayId; 2], is_split: bool) {
+    for leader in leaders {
+        for sibling in world.directory.clone().relays_at(leader.site) {
+            world.sever(address(leader), address(sibling), is_split);
+        }
+    }
+}
+
+#[test]
+fn a_fleet_that_restarts_keeps_its_links_for_the_calls_that_come_back() {
+    for down_for in [1_000, 2_000, 4_000, 7_000, 11_000] {
+        let mut world = two_sites();
+        let old = fill(&mut world);
+        restart_all(&mut world, ms(down_for));
+        let new = place(&mut world, 24);
+        only_the_old_are_admitted(&mut world, &old, &new);
+    }
+}
+
+#[test]
+fn a_leader_that_restarts_beside_working_siblings_does_not_start_cold() {
+    let mut world = two_sites();
+    let leader = leader(&mut world, 0);
+    world.start(leader);
+    world.run(Span::from_secs(3));
+    assert!(world.relay(leader).is_ready());
+}
+
+#[test]
+fn a_link_is_kept_for_parties_that_are_away_for_most_of_their_minute() {
+    let mut world = two_sites();
+    let old = fill(&mut world);
+    old.iter().flatten().for_each(|&party| world.pause(party));
+    world.run(Span::from_secs(51));
+    let mut new = place(&mut world, 16);
+    old.iter().flatten().for_each(|&party| world.wake(party));
+    new.extend(place(&mut world, 16));
+    only_the_old_are_admitted(&mut world, &old, &new);
+}
+
+#[test]
+fn the_two_leaders_of_a_split_site_do_not_both_grant_the_link() {
+    let mut world = two_sites();
+    let old = fill(&mut world);
+    let leaders = [0, 1].map(|site| leader(&mut world, site));
+    split(&mut world, leaders, true);
+    let new = place(&mut world, 48);
+    world.run(Span::from_secs(8));
+    split(&mut world, leaders, false);
+    only_the_old_are_admitted(&mut world, &old, &new);
+}
+
+#[test]
+fn a_split_site_still_admits_what_is_sure_to_fit() {
+    let mut world = two_sites();
+    let leaders = [0, 1].map(|site| leader(&mut world, site));
+    split(&mut world, leaders, true);
+    world.run(Span::from_secs(4));
+    let calls = place(&mut world, 24);
+    world.run(Span::from_secs(8));
+    let admitted = admitted(&mut world, &calls).len();
+    assert!((2..=FIT).contains(&admitted), "{admitted} were admitted");
+}
+
+/// The fleet restarts while the first calls are away, so nothing can know of them when the next are admitted.
+#[test]
+fn when_there_are_too_many_the_calls_that_were_admitted_last_give_way() {
+    let mut world = two_sites();
+    let old = fill(&mut world);
+    old.iter().flatten().for_each(|&party| world.pause(party));
+    restart_all(&mut world, Span::from_secs(1));
+    world.run(Span::from_secs(6));
+    let new = fill(&mut world);
+    old.iter().flatten().for_each(|&party| world.wake(party));
+    world.run(Span::from_secs(8));
+    assert_eq!(are_whole(&mut world, &old), [true; FIT]);
+    assert_eq!(streams_held(&world), 2.0 * FIT as f64);
+    new.iter().flatten().for_each(|&party| world.phone(party).longest_gap = Span::ZERO);
+    world.run(Span::from_secs(2));
+    assert!(
+        new.iter().flatten().all(|&party| world.phone(party).longest_gap < ms(200)),
+        "they keep their audio"
+    );
+
+    let now = world.now;
+    old.iter().for_each(|call| world.phone(call[0]).caller.hang_up(now));
+    world.run(Span::from_secs(20));
+    assert_eq!(are_whole(&mut world, &new), [true; FIT]);
+}
+
+#[test]
+fn a_party_that_comes_back_after_its_reservation_has_lapsed_takes_nothing_from_others() {
+    let mut world = World::new(directory(&[2, 2], 3.0));
+    let credentials = world.mint(VideoRate::USUAL, [0, 1]);
+    let old = credentials.each_ref().map(|it| world.join(it, VideoRate::USUAL));
+    world.run(Span::from_secs(1));
+    let saved = old.map(|party| world.phone(party).caller.checkpoint());
+    old.into_iter().for_each(|party| world.kill(party));
+    world.run(Span::from_secs(100));
+    let new = world.call(VideoRate::USUAL, [0, 1]);
+    let back: Vec<_> =
+        credentials.iter().zip(saved).map(|(it, saved)| world.resume(it, VideoRate::USUAL, saved)).collect();
+    world.run(Span::from_secs(5));
+    assert_eq!((world.lost(new), streams_held(&world)), (0, 2.0));
+    assert!(back.into_iter().all(|party| world.phone(party).has_heard()));
+}
+
+/// Its callers could not tell it that they had left.
+#[test]
+fn an_edge_that_was_paused_soon_gives_back_the_bandwidth_of_the_callers_that_left_it() {
+    let mut world = World::new(directory(&[3, 3], 100.0));
+    let calls = place(&mut world, 12);
+    let edge = world.directory.relays_at(SiteId(0)).next().unwrap();
+    assert!(world.status(edge).callers > 0);
+    world.pause(address(edge));
+    world.run(Span::from_secs(10));
+    world.wake(address(edge));
+    world.run(Span::from_secs(4));
+    assert_eq!(streams_held(&world), 2.0 * calls.len() as f64);
+}
+
+/// Each site's leader hears the requests of its own site first.
+#[test]
+fn of_calls_that_come_together_from_both_ends_as_many_are_admitted_as_fit() {
+    let mut world = two_sites();
+    let mut call = |n: usize| {
+        world.mint(VideoRate::USUAL, [[0, 1], [1, 0]][n % 2]).map(|it| world.join(&it, VideoRate::USUAL))
+    };
+    let calls: Vec<_> = (0..4 * FIT).map(&mut call).collect();
+    world.run(Span::from_secs(3));
+    assert_eq!(admitted(&mut world, &calls).len(), FIT);
+    assert_eq!(calls.iter().filter(|call| world.phone(call[0]).is_refused).count(), 3 * FIT);
+}
+
+/// The link is configured for 100 Mbit/s, but carries 3. The first two calls find that out.
+#[test]
+fn a_link_that_is_known_to_carry_less_takes_only_what_fits_in_that() {
+    let mut fleet = directory(&[1, 1], 3.0);
+    fleet.links.insert((SiteId(0), SiteId(1)), Rate::from_mbps(100.0));
+    let mut world = World::new(fleet);
+    let first =
+        [0; 2].map(|_| world.mint(VideoRate::USUAL, [0, 1]).map(|it| world.join(&it, VideoRate::USUAL)));
+    world.run(Span::from_secs(3));
+    let now = world.now;
+    first.iter().for_each(|call| world.phone(call[0]).caller.hang_up(now));
+    world.run(Span::from_secs(3));
+    let [audio, video, another] =
+        [VideoRate::NONE, VideoRate::USUAL, VideoRate::USUAL].map(|video| world.call(video, [0, 1]));
+    assert_eq!(admitted(&mut world, &[audio, video, another]), [audio, video]);
+}
+
+/// Until they do, they lend the same bandwidth to other backups.
+#[test]
+fn the_leaders_hear_at_once_that_a_backup_has_become_a_primary() {
+    for phase in (0..1_000).step_by(250) {
+        let mut world = World::new(directory(&[2, 1, 2], 100.0));
+        let [a, _] = world.call(VideoRate::USUAL, [0, 2]);
+        world.run(ms(2_000 + phase));
+        world.kill(address(relay(1, 0)));
+        while world.phone(a).placement.as_ref().unwrap().path.len() > 2 {
+            world.run(ms(10));
+        }
+        world.run(ms(110));
+        let leader = leader(&mut world, 0);
+        let direct = world.status(leader).ledgers.into_iter().find(|it| it.to.as_deref() == Some("madrid"));
+        assert!(direct.unwrap().primary_mbps > 1.5, "at phase {phase}");
+    }
+}
+
+#[test]
+fn a_party_that_keeps_changing_edge_stays_in_the_ledgers() {
+    let mut world = World::new(directory(&[2, 2], 100.0));
+    let plot = Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
+    let mut session = plot.parties[0];
+    for hop in 1..20 {
+        world.rogue(session).stand_by();
+        session = plot.resume(&mut world, plot.edge(hop % 2));
+        world.run(ms(400));
+    }
+    assert_eq!(streams_held(&world), 2.0);
+}

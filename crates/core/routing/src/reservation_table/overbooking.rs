@@ -1,0 +1,130 @@
+//! Pre-emption: finds the links that hold more than they can, and chooses the calls that must give way.
+//!
+//! Admitted calls move and resume without a grant, so a ledger can be over its capacity. It holds only sums, and may
+//! count a leg at an edge that it has left. So the edges are asked what their callers really use, and which came last.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wire::{Directory, LaneId, Leg, RelayId, VideoRate};
+
+use super::ReservationTable;
+use crate::{BandwidthModel, Demand, Load, Reservation, Resource, Risk, Role};
+
+/// The most legs that an edge names. They fit in one packet.
+const MOST_NAMED: usize = 40;
+
+/// A ledger that holds more than its capacity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Overbooking {
+    /// The link or site.
+    pub resource: Resource,
+    /// The failure whose backups would not fit, or `None` if the primaries themselves do not.
+    pub risk: Option<Risk>,
+}
+
+/// What one edge's callers have of an overbooked ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// Their primaries, and their backups for that risk.
+    load: Load,
+    /// The legs that could give way, newest first.
+    newest: Vec<Holder>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Holder {
+    /// When it was admitted, in seconds since 1970.
+    admitted: u64,
+    leg: Leg,
+    video: VideoRate,
+}
+
+impl Overbooking {
+    /// The kind of path that must be given up.
+    pub fn role(self) -> Role {
+        if self.risk.is_some() { Role::Backup } else { Role::Primary }
+    }
+
+    /// An edge's answer, given each of its `legs` with the time of its admission and its reservation.
+    pub fn holdings(
+        self,
+        legs: impl Iterator<Item = (u64, Leg, Reservation)>,
+        directory: &Directory,
+    ) -> Holdings {
+        let mut holdings = Holdings::default();
+        for (admitted, leg, held) in legs {
+            let Some(role) = held.role_on(self.resource) else { continue };
+            let is_triggered = || {
+                let here = Demand::of(held).filter(|(resource, ..)| *resource == self.resource);
+                let mut risks =
+                    here.flat_map(|(it, _, demand)| demand.with_shared_risks(it, directory).backups);
+                risks.any(|(risk, _)| Some(risk) == self.risk)
+            };
+            if role == Role::Primary || is_triggered() {
+                holdings.load.adjust(Load::of(held.video), 1);
+                holdings.newest.extend((role == self.role()).then_some(Holder {
+                    admitted,
+                    leg,
+                    video: held.video,
+                }));
+            }
+        }
+        holdings.newest.sort_unstable_by_key(|&holder| Reverse(holder));
+        holdings.newest.truncate(MOST_NAMED);
+        holdings
+    }
+
+    /// The legs that must give way, with their edges. An answer that is missing can only make them fewer.
+    pub fn choose(self, answers: &BTreeMap<LaneId, Holdings>, directory: &Directory) -> Vec<(RelayId, Leg)> {
+        let bandwidth_model = BandwidthModel::nominal(self.resource, directory);
+        let mut load = Load::default();
+        answers.values().for_each(|holdings| load.adjust(holdings.load, 1));
+        if bandwidth_model.price(load) <= bandwidth_model.capacity {
+            return Vec::new();
+        }
+        // An edge may have more that are newer than another's, and will name them the next time.
+        let oldest = answers.values().filter_map(|holdings| holdings.newest.get(MOST_NAMED - 1)).max();
+        let named =
+            answers.iter().flat_map(|(edge, holdings)| holdings.newest.iter().map(|it| (it, edge.relay)));
+        let mut named: Vec<_> = named.filter(|&(holder, _)| Some(holder) >= oldest).collect();
+        named.sort_unstable_by_key(|&it| Reverse(it));
+        let does_not_fit = |&(holder, _): &(&Holder, RelayId)| {
+            let [total, own] =
+                [load, Load::of(holder.video)].map(|primary| Demand { primary, backups: Vec::new() });
+            load.adjust(own.primary, -1);
+            !bandwidth_model.allows(&total, &own)
+        };
+        named.into_iter().take_while(does_not_fit).map(|(holder, edge)| (edge, holder.leg)).collect()
+    }
+}
+
+impl ReservationTable {
+    /// The ledgers that are over their capacity. A site's primaries are left to its edges, which limit their own load.
+    pub fn overbookings(&self, directory: &Directory) -> Vec<Overbooking> {
+        let mut found = Vec::new();
+        for (&resource, total) in &self.totals {
+            let bandwidth_model = BandwidthModel::nominal(resource, directory);
+            let is_over = |backup| {
+                bandwidth_model.peak(total.primary, Option::into_iter(backup)) > bandwidth_model.capacity
+            };
+            if matches!(resource, Resource::Link(..)) && is_over(None) {
+                found.push(Overbooking { resource, risk: None });
+            } else {
+                let risks = total.backups.iter().filter(|(_, load)| is_over(Some(load)));
+                found.extend(risks.map(|&(risk, _)| Overbooking { resource, risk: Some(risk) }));
+            }
+        }
+        found
+    }
+
+    /// The edges that hold any of `resource`.
+    pub fn holders(&self, resource: Resource) -> Vec<RelayId> {
+        let holding =
+            self.refresh.iter().filter(|((_, it), (demand, _))| *it == resource && !demand.is_empty());
+        let mut edges: Vec<_> = holding.map(|((edge, _), _)| edge.relay).collect();
+        edges.dedup();
+        edges
+    }
+}

@@ -1,0 +1,20 @@
+# Relays had no processor time for a dead sibling's calls
+
+Status: partly mended
+
+**How it showed.** In the `starved` world, with 6% of a core for each relay, all 130 calls were admitted. When an edge died, calls that it had never carried lost their video, on every seed.
+
+**Cause.** There were four.
+- The simulator never told a relay with a `core_share` how busy it was, so the rule that keeps time for a sibling was not in play.
+- That rule took the least of a second's readings, and so missed the calls admitted during that second.
+- After an edge dies, its callers and those whose standby it was all dial again. Handshakes were put off only once video was already being dropped.
+- Video was dropped by hash, from bystanders as much as from the calls that had fled.
+
+**Fix.** The simulator reports as the daemon does. Each reading is scaled by the bandwidth reserved since. Handshakes wait whenever input is 70 ms behind. While a sibling is down or only just back,
+the first half of all shedding falls on callers that lost their edge.
+
+**What it cost.** That world now admits about 85 calls, where it admitted 130. A relay that is 70 ms behind answers no hello until it has caught up.
+
+**What is left.** A survivor that gets 20 callers where the other gets 11 can still fall behind: on one seed of four, audio had gaps of 220 ms. A relay could count the callers whose standby it is. The rule still takes a site's relays to be equally busy, and keeps no time for backups or for callers that flee a dark site.
+
+**Test.** `relays_keep_the_time_to_take_over_from_a_sibling_and_refuse_the_rest`, in `sim/tests/starved`. `known_issue_a_relay_has_no_time_for_more_than_an_equal_share_of_a_siblings_callers` is expected to fail. The older tests there now raise `most_busy`, so that they still overload their relays.
