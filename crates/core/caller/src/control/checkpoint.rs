@@ -19,7 +19,7 @@ pub struct Checkpoint {
     pub(crate) refusal: Option<Refusal>,
     /// The marks of the incarnations that have handed this state down, the latest last.
     pub(crate) lineage: Vec<MessageStreamId>,
-    /// The latest of its party's streams that it knew.
+    /// The last stream that one of them had, or 0.
     pub(crate) stream: u64,
 }
 

@@ -15,6 +15,8 @@ pub struct Succession {
     mark: MessageStreamId,
     /// The latest stream that another incarnation is known to have begun.
     pub rival: u64,
+    /// The last stream that the lineage had, or 0.
+    pub inherited: u64,
     /// A checkpoint names this incarnation, or none is kept. Were it to take over before that, its checkpoints would
     /// look out of date.
     pub is_saved: bool,
@@ -28,11 +30,27 @@ pub struct Succession {
 }
 
 impl Succession {
-    pub fn new(mut lineage: Vec<MessageStreamId>, mark: MessageStreamId, rival: u64, durable: bool) -> Self {
+    pub fn new(
+        mut lineage: Vec<MessageStreamId>,
+        mark: MessageStreamId,
+        inherited: u64,
+        durable: bool,
+    ) -> Self {
         lineage.push(mark);
         lineage.drain(..lineage.len().saturating_sub(LINEAGE_KEPT));
+        let rival = inherited;
         let (is_recorded, is_accepted, has_heard, is_superseded) = Default::default();
-        Self { lineage, mark, rival, is_saved: !durable, is_recorded, is_accepted, has_heard, is_superseded }
+        Self {
+            lineage,
+            mark,
+            rival,
+            inherited,
+            is_saved: !durable,
+            is_recorded,
+            is_accepted,
+            has_heard,
+            is_superseded,
+        }
     }
 
     pub fn is_resumed(&self) -> bool {
@@ -49,9 +67,10 @@ impl Succession {
         slot::stream((slot::turn(self.rival) + 1).max(slot::FOUND_FIRST + u64::from(was_recorded)), self.mark)
     }
 
-    /// Whether the state was handed down by the last incarnation that had a stream, if any had.
+    /// Whether the state was handed down by the last incarnation that had a stream. A lineage that never had one is as
+    /// new as a party without state.
     pub fn is_heir(&self) -> bool {
-        self.rival == 0 || self.lineage.iter().any(|&mark| slot::is_by(self.rival, mark))
+        self.inherited == 0 || self.lineage.iter().any(|&mark| slot::is_by(self.rival, mark))
     }
 
     /// Handles the other party's word that `latest` is the latest stream, while ours is `own`.

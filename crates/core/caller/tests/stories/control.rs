@@ -220,6 +220,19 @@ fn messages_that_another_incarnation_has_passed_over_are_neither_sent_nor_acknow
 }
 
 #[test]
+fn a_party_that_loses_its_state_and_crashes_before_it_has_taken_over_still_resumes() {
+    let mut world = durable(1).joined();
+    (world.apps[A].disk, world.store.down) = (None, true);
+    world.join(A);
+    world.send(A, b"saved");
+    world.run(ms(500));
+    world.store.down = false;
+    world.join(A);
+    world.run(ms(2_000));
+    assert_eq!((world.apps[A].acked(), world.apps[B].messages()), (1, vec![b"saved".to_vec()]));
+}
+
+#[test]
 fn a_call_can_store_every_message() {
     let mut world = World::new(2, true, 1);
     world.options.always_store = true;

@@ -326,6 +326,11 @@ impl History {
             }
             let is_settled = self.lives[self.running[party]].settled_at().is_some();
             assert!(is_settled || self.has_lost_disks(), "party {party} can't settle though all is well");
+            if self.random.random_bool(0.3) {
+                self.start(party, State::Missing);
+                self.run(4_000);
+                self.world.apps[party].caller = None;
+            }
         }
     }
 
@@ -372,6 +377,11 @@ impl History {
                     life.got().iter().filter(|it| it.1 == id).count() == 1,
                     "message {id} came twice in a life"
                 );
+                let was_stored = acked.get(&id).is_some_and(|&acked_at| acked_at < first_at);
+                let mut ends =
+                    of(party).filter(|it| it.got().contains(&(first_at, id))).filter_map(Life::settled_at);
+                let is_recorded = was_stored && ends.any(|end| end < life.born) && !self.has_lost_disks();
+                assert!(!is_recorded, "message {id} came again after its receiver had ended settled");
                 // Its sender has had the receipt, and the mailbox knows. Only if both forget can it come again.
                 let was_known = self.calms.iter().any(|&(from, to)| first_at < from && to < life.born);
                 let has_forgotten =
