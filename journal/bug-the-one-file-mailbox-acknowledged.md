@@ -14,4 +14,4 @@ A relay whose file could not be opened did not start at all.
 **Cost.** Without three stores, nothing is acknowledged while the other party is away, and a sender can leave only its window (128 KiB).
 
 **Tests.** `one_copy_carries_a_message_but_only_a_receipt_acknowledges_it` (caller), `redb_keeps_the_rules` and `a_file_that_cannot_be_opened_…` (mailbox), `a_message_waits_in_the_mailbox_while_its_proxy_is_killed` (fleet),
-`the_one_file_mailbox_is_warned_of_and_is_retired_by_a_cell` (daemon).
+`the_one_file_mailbox_is_warned_of_and_is_retired_by_a_cell` (daemon), `a_store_fault_empties_the_disk_…` (lab).

@@ -108,3 +108,17 @@ fn a_fault_that_can_not_start_says_why() {
     std::thread::sleep(Duration::from_millis(200));
     assert!(complaint(&lab, r#"kind = "crash", target = "any""#).contains("no lab is up"));
 }
+
+#[test]
+fn a_store_fault_empties_the_disk_that_the_one_file_mailbox_is_on() {
+    let _turn = take_turn();
+    let lab = Lab::start(&["--redb"]);
+    lab.cluster();
+    let hosts = std::fs::read_dir(lab.dir.join("hosts")).unwrap();
+    let mut files = hosts.map(|host| host.unwrap().path().join("disk/cell-0.redb"));
+    let file = files.find(|file| file.exists()).expect("the file is on a relay's disk");
+    let neighbour = file.with_extension("neighbour");
+    std::fs::write(&neighbour, "").unwrap();
+    lab.fault(r#"kind = "store-crash", target = "all", disk = "empty", for_s = 1"#);
+    eventually("a new file", || (!neighbour.exists() && file.exists()).then_some(()));
+}

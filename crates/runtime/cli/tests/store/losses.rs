@@ -213,6 +213,10 @@ const ROTTEN: u64 = 0x0123_4567_89ab_cdef;
 /// Stores a fragment, flips a bit in the key of its ledger on the first disk, and starts that store again.
 fn flip_a_ledgers_key(rig: &mut Rig) {
     store(&rig.proxy(0, 3), &[(ROTTEN, 1)].into());
+    flip_its_key(rig);
+}
+
+fn flip_its_key(rig: &mut Rig) {
     let database = crash_with_database(rig, 0);
     // The key's field number and length come first, and a fragment's key is longer.
     let key = [&b"\n\nm"[..], &ROTTEN.to_be_bytes()].concat();
@@ -238,6 +242,20 @@ fn a_node_that_has_lost_a_ledger_decides_neither_a_fence_nor_a_put() {
     store(&proxy, &[(ROTTEN, 2)].into());
     rig.crash(0, Disk::Kept);
     assert_eq!(count_lost(&proxy, &[(ROTTEN, 1), (ROTTEN, 2)].into()), 0);
+}
+
+#[test]
+fn a_node_that_has_lost_a_ledger_does_not_refuse_a_put_by_itself() {
+    let mut rig = Rig::serving(quick);
+    let replace_record = |proxy: &Mailbox, after: u64| {
+        let record = MessageFragment { number: wire::mail::RECORD, body: after.to_le_bytes().into() };
+        let put = Request::Put(record.clone(), Some(wire::mail::Claim { stream: 1, after }));
+        assert_eq!(ask(proxy, sender(ROTTEN), token(), put), [record.stored()]);
+    };
+    replace_record(&rig.proxy(0, 3), 0);
+    flip_its_key(&mut rig);
+    let proxy = rig.proxy(0, 3);
+    (1..10).for_each(|version| replace_record(&proxy, version));
 }
 
 #[test]

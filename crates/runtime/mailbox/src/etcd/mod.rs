@@ -88,6 +88,14 @@ struct Draft {
     jobs: Vec<usize>,
 }
 
+/// A put that one node's database would refuse, and the keys and values on which that rests.
+struct Refusal {
+    job: usize,
+    replies: Vec<Reply>,
+    keys: [Vec<u8>; 2],
+    values: [Option<Vec<u8>>; 2],
+}
+
 impl Proxy {
     async fn worker(self: Arc<Self>, mut queue: mpsc::Receiver<Job>) {
         let mut batch = Vec::new();
@@ -167,7 +175,18 @@ impl Proxy {
 
     /// Stores a batch of puts. If another proxy has meanwhile written a sender's ledger, that sender's jobs stay open.
     async fn store(&self, nodes: &Nodes, jobs: &mut [Job]) -> Result<(), Status> {
-        let mut drafts = self.draft(&nodes.chosen, jobs).await?;
+        let (drafts, refusals) = self.draft(&nodes.chosen, jobs).await?;
+        let refused = refuse(nodes, jobs, refusals).await;
+        self.commit(nodes, jobs, drafts).await.and(refused)
+    }
+
+    /// Writes the drafts, and answers the jobs of those that another node has too.
+    async fn commit(
+        &self,
+        nodes: &Nodes,
+        jobs: &mut [Job],
+        mut drafts: BTreeMap<Leg, Draft>,
+    ) -> Result<(), Status> {
         if drafts.is_empty() {
             return Ok(());
         }
@@ -199,8 +218,12 @@ impl Proxy {
         Ok(())
     }
 
-    /// Reads the senders' accounts, answers the puts that the rules refuse, and drafts the others.
-    async fn draft(&self, client: &Client, jobs: &mut [Job]) -> Result<BTreeMap<Leg, Draft>, Status> {
+    /// Reads the senders' accounts, and drafts the puts that the rules do not refuse.
+    async fn draft(
+        &self,
+        client: &Client,
+        jobs: &mut [Job],
+    ) -> Result<(BTreeMap<Leg, Draft>, Vec<Refusal>), Status> {
         let ranges = jobs.iter().filter_map(Job::put).map(|(sender, fragment, _)| {
             let account = Range {
                 key: keys::ledger(sender),
@@ -219,14 +242,16 @@ impl Proxy {
             ]
         });
         let found = read(client.clone(), ranges.collect()).await?.items;
-        let mut drafts = BTreeMap::new();
+        let (mut drafts, mut refusals) = (BTreeMap::new(), Vec::new());
         for (place, (job, [account, stored])) in jobs.iter_mut().zip(found).enumerate() {
             let Some((sender, fragment, claim)) = job.put() else { continue };
             let draft = drafts.entry(sender).or_insert(Draft::new(sender, &account)?);
             let stored = stored.found.first().map(|entry| &entry.value);
             let present = stored.or(draft.fragments.get(&fragment.number)).map(Vec::as_slice);
             if let Err(why) = draft.account.admit(fragment, claim, present, self.quota) {
-                job.finish(receipt(fragment, Err(why)));
+                let keys = [keys::ledger(sender), keys::fragment(sender, fragment.number)];
+                let values = [value_at(&keys[0], &account), stored.cloned()];
+                refusals.push(Refusal { job: place, replies: receipt(fragment, Err(why)), keys, values });
             } else {
                 draft.fragments.insert(fragment.number, fragment.body.clone());
                 draft.token_s = draft.token_s.max(job.token_s());
@@ -234,7 +259,7 @@ impl Proxy {
             }
         }
         drafts.retain(|_, draft| !draft.jobs.is_empty());
-        Ok(drafts)
+        Ok((drafts, refusals))
     }
 
     /// Writes the drafts, and keeps those that this node says are now on a quorum of disks.
@@ -299,6 +324,30 @@ impl Proxy {
         }
         outcome
     }
+}
+
+/// Answers the `refusals` for which another node has the same grounds. A damaged or lagging one may have false ones.
+async fn refuse(nodes: &Nodes, jobs: &mut [Job], refusals: Vec<Refusal>) -> Result<(), Status> {
+    if refusals.is_empty() {
+        return Ok(());
+    }
+    let mut others =
+        Opinions::ask(&nodes.others, refusals.iter().map(|it| it.keys.clone().map(Range::of)).collect());
+    let mut left: Vec<_> = refusals.into_iter().map(Some).collect();
+    while left.iter().any(Option::is_some) {
+        let second = others.next().await.ok_or(Status::data_loss("no other node would refuse the put"))?;
+        for (refusal, found) in left.iter_mut().zip(second.items) {
+            let is_shared = |it: &mut Refusal| [0, 1].map(|n| value_at(&it.keys[n], &found[n])) == it.values;
+            if let Some(Refusal { job, replies, .. }) = refusal.take_if(is_shared) {
+                jobs[job].finish(replies);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn value_at(key: &[u8], range: &Ranged) -> Option<Vec<u8>> {
+    range.found.first().filter(|entry| entry.key == key).map(|entry| entry.value.clone())
 }
 
 /// Answers `job` from a cell that has lost nothing `since` that time. If the cell can't say yet, a caller gets no answer.
