@@ -100,9 +100,9 @@ fn reaches_its_mailbox_after(change: impl FnOnce(&mut Directory)) -> bool {
     fleet.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(2)];
     let mut world = World::new(fleet.clone());
     let [credential, _] = world.mint(VideoRate::NONE, [0, 1]);
-    world.kill(address(relay(0, 0)));
     change(&mut fleet);
     world.reload(fleet);
+    world.kill(address(relay(0, 0)));
     world.run(ms(3_000));
     world.join(&credential, VideoRate::NONE);
     world.run(ms(5_000));
