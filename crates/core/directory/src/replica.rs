@@ -154,6 +154,17 @@ impl Replica {
         self.doubted.is_some() && self.voters.as_ref().is_none_or(|it| others(it) * 2 > it.len())
     }
 
+    /// Whether the voters that it can't reach are too few to confirm a change without its hearing of it.
+    pub fn reaches_enough(&self, is_reached: impl Fn(RelayId) -> bool) -> bool {
+        self.voters.as_ref().is_none_or(|voters| {
+            is_quorum(
+                voters.iter().filter(|&&id| id == self.me || is_reached(id)).count(),
+                voters.len(),
+                true,
+            )
+        })
+    }
+
     /// Notes the directory that is both in force and on disk.
     pub fn set_kept(&mut self, version: Version) {
         self.kept = version;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::{TcpStream, UdpSocket};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use daemon::secrets;
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
@@ -122,13 +122,14 @@ fn a_relay_that_wakes_from_a_pause_starts_no_call_until_it_is_answered() {
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
 }
 
-/// London is cut off by having no links and no seeds. Its relays hear each other, and so go on starting calls.
-#[test]
-#[should_panic(expected = "a confirmed denial is in force at every relay that serves")]
-fn known_issue_a_running_site_that_is_cut_off_admits_a_denied_user() {
+/// London is cut off by having no links and no seeds, under a call of Eve's there. Eve is then denied at Paris.
+fn deny_behind_a_cut() -> (Deployment, [sdk::Call; 2]) {
     let mut fleet = Deployment::plan(&["london", "london", "paris", "paris", "paris"], ipv4, "");
     fleet.names().iter().for_each(|relay| fleet.configure(relay, |config| config.seeds.clear()));
     fleet.start();
+    let parties =
+        fleet.mint_at("london/0", "eve").map(|it| sdk::Call::join(&it, sdk::Config::default()).unwrap());
+    assert!(sees(&parties[0], |event| matches!(event, sdk::Event::Admitted(_))));
     let mut listing = fleet.listing();
     let link = (listing.site("london").unwrap(), listing.site("paris").unwrap());
     listing.directory.links.insert(link, wire::Rate::ZERO);
@@ -137,8 +138,34 @@ fn known_issue_a_running_site_that_is_cut_off_admits_a_denied_user() {
     sleep(LONG_ENOUGH);
 
     fleet.run(&format!("deny --user eve --to {}", fleet.url("paris/0")));
-    sleep(LONG_ENOUGH);
-    assert!(!fleet.admits("london/0", "eve"), "a confirmed denial is in force at every relay that serves");
+    (fleet, parties)
+}
+
+/// Whether such an event comes in the next few seconds.
+fn sees(party: &sdk::Call, is_it: impl FnMut(sdk::Event) -> bool) -> bool {
+    let deadline = Instant::now() + 2 * LONG_ENOUGH;
+    std::iter::from_fn(|| party.next_event(Some(deadline.checked_duration_since(Instant::now())?))).any(is_it)
+}
+
+#[test]
+fn a_running_site_that_is_cut_off_from_most_relays_starts_no_call() {
+    let (fleet, _admitted) = deny_behind_a_cut();
+    let [eve, mut bob] = fleet.mint_at("london/0", "eve");
+    bob.edges.clone_from(&eve.edges);
+    let parties = [eve, bob].map(|it| sdk::Call::join(&it, sdk::Config::default()).unwrap());
+    assert!(
+        !sees(&parties[0], |event| matches!(event, sdk::Event::Admitted(_))),
+        "a denied user was admitted"
+    );
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("paris/0", user)), [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "a denial ends its user's calls")]
+fn known_issue_a_denial_ends_no_call_at_a_site_that_is_cut_off() {
+    let (_fleet, [eve, _bob]) = deny_behind_a_cut();
+    let is_denied = |event| matches!(event, sdk::Event::Refused(it) if it.reason == sdk::Reason::Denied);
+    assert!(sees(&eve, is_denied), "a denial ends its user's calls");
 }
 
 /// Sets the wall clock two hours back, while there is a file called `behind`.

@@ -1,11 +1,12 @@
 //! The lease under which a running relay starts calls and makes TURN allocations. It runs out by itself, so a relay that
-//! wakes from a pause, or hears no other, starts none until it has checked its directory again.
+//! wakes from a pause, or is cut off from most others, starts none until it has checked its directory again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use wire::{Instant, Span};
+use wire::{Instant, RelayId, Span};
 
 use super::State;
 use crate::node::Node;
@@ -23,33 +24,38 @@ pub(super) struct Lease {
     /// When the relay last looked for a pause or a cut.
     looked: Instant,
     until: Instant,
+    /// Whether it then found that it reaches too few voters.
+    pub is_cut_off: bool,
 }
 
 /// Looks out for pauses and cuts, and renews the lease.
 pub(crate) async fn keep(node: Arc<Node>) {
-    let (spread, mut had_heard) = (&node.spread, true);
+    let spread = &node.spread;
     loop {
-        let heard = node.lanes.first().ask(|lane, _| lane.relay.hears_neighbours()).await.unwrap_or_default();
+        let reach = node.lanes.first().ask(|lane, _| lane.relay.within_reach()).await.unwrap_or_default();
+        let (siblings, sites) = (reach.0, BTreeSet::from_iter(reach.1));
         {
             let (now, mut state) = (node.services.clock.now(), spread.state());
-            let hears = heard.contains(&Some(true)) || heard == [None; 2] || !state.is_serving;
-            // It also asks when a trunk returns, rather than wait for the next announcement.
-            if state.is_serving && (hears != had_heard || now >= state.lease.looked + PAUSE) {
+            let is_reached = |relay: RelayId| sites.contains(&relay.site) || siblings.contains(&relay);
+            let is_cut_off = state.is_serving && !state.replica.reaches_enough(is_reached);
+            let has_healed = state.lease.is_cut_off && !is_cut_off;
+            if has_healed || state.is_serving && now >= state.lease.looked + PAUSE {
                 state.replica.doubt(now);
             }
             // Announcements that a doubt calls for are sent at once.
             spread.has_input.notify_one();
-            (state.lease.looked, had_heard) = (now, hears);
+            (state.lease.looked, state.lease.is_cut_off) = (now, is_cut_off);
             renew(&node, &mut state);
         }
         sleep(RENEW_EVERY).await;
     }
 }
 
-/// Renews the lease as of the last look, unless the relay is in doubt or has a directory to put in force.
+/// Renews the lease as of the last look, unless the relay is cut off, is in doubt, or has a directory to put in force.
 pub(super) fn renew(node: &Node, state: &mut State) {
     let until = state.lease.looked + LEASE;
     if until > state.lease.until
+        && !state.lease.is_cut_off
         && !state.replica.is_in_doubt()
         && state.applied == state.replica.held().version()
     {
