@@ -14,6 +14,6 @@ That includes a fleet of two sites that loses the larger.
 **What has no fix.** A call that was admitted goes on at relays that are cut off, though its user is denied meanwhile. They can't know whom, and ending every call would break the first promise.
 
 **What is open.** A lease lasts 2 s, and nothing makes `deny` wait for that. Voters at a site within reach count even if they are dead. Web pages' sockets need no lease.
-A relay that returns with an old disk is misled by two siblings that are cut off with it, by a majority that all lack the change, or by a disk so old that it lists no other relay.
+A relay that returns with an old disk is misled by two siblings that are cut off with it, or by [a majority that all lack the change](bug-most-relays-start-without-a-change.md).
 
 **Tests.** `a_relay_that_wakes_from_a_pause_starts_no_call_until_it_is_answered`, `a_running_site_that_is_cut_off_from_most_relays_starts_no_call` and `known_issue_a_denial_ends_no_call_at_a_site_that_is_cut_off`, in `cli/tests/fleet/returning.rs`.

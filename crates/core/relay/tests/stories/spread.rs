@@ -207,3 +207,14 @@ fn a_relay_in_doubt_that_hears_of_a_newer_directory_stays_in_doubt_until_it_has_
     fleet.run(Span::from_secs(4));
     assert!(fleet.all_hold(&next) && !fleet.honest[&me].is_in_doubt());
 }
+
+/// Two of three confirmed the change. One of those falls silent, and the other returns with an old disk, together with
+/// the one that missed it.
+#[test]
+#[should_panic(expected = "no relay serves without a confirmed directory")]
+fn known_issue_most_relays_start_together_without_a_confirmed_directory() {
+    let mut fleet = Replicas::new(World::new(directory(&[1, 1, 1], 20.0)), &version(2), FAR);
+    [relay(0, 0), relay(1, 0)].into_iter().for_each(|id| fleet.restart(id, &version(1)));
+    fleet.run(Span::from_secs(5));
+    assert!(fleet.caught_up.is_empty(), "no relay serves without a confirmed directory");
+}
