@@ -41,7 +41,7 @@ pub struct Collecting {
     is_expiry_reported: bool,
     /// When a fetch last showed this incarnation to be the live one.
     checked: Option<Instant>,
-    /// Fragments have come from the mailbox, and wait for the end of the answer to show that.
+    /// Messages wait for a fetch to show that: they have come from the mailbox, or after a pause.
     pub is_unchecked: bool,
 }
 
