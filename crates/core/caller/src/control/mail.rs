@@ -218,6 +218,9 @@ impl Control {
         if self.is_superseded() {
             return;
         }
+        if own.is_none() {
+            self.judge_lineage(now, events);
+        }
         self.incoming.adopt(&record.received, events);
         self.outgoing.receipt = self.outgoing.receipt.max(record.delivered);
         if let Some(Goodbye { refusal, .. }) = record.goodbye {

@@ -220,6 +220,27 @@ fn messages_that_another_incarnation_has_passed_over_are_neither_sent_nor_acknow
 }
 
 #[test]
+fn a_crash_while_it_takes_over_does_not_make_stale_state_good() {
+    for millis in (100..300).step_by(10) {
+        let mut world = durable(1).joined();
+        world.apps[A].offline = true;
+        world.send(A, b"passed over");
+        world.run(ms(500));
+        let old = world.apps[A].disk.take();
+        world.apps[A].offline = false;
+        world.join(A);
+        world.send(A, b"later");
+        world.run(ms(2_000));
+        world.apps[A].disk = old;
+        for millis in [millis, 3_000] {
+            world.join(A);
+            world.run(ms(millis));
+        }
+        assert_eq!(world.apps[B].messages(), [b"later"], "after {millis} ms");
+    }
+}
+
+#[test]
 fn a_party_that_loses_its_state_and_crashes_before_it_has_taken_over_still_resumes() {
     let mut world = durable(1).joined();
     (world.apps[A].disk, world.store.down) = (None, true);

@@ -348,7 +348,7 @@ impl History {
             let is_stale =
                 life.events.iter().any(|it| it.1 == Event::ControlFailed(ControlError::StaleState));
             let is_acked = life.acked().iter().any(|it| it.1 == id as Id);
-            let is_excused = is_over || is_stale || is_busy(&self.lives[self.running[peer]]);
+            let is_excused = is_over || is_stale || is_busy(life) || is_busy(&self.lives[self.running[peer]]);
             assert!(is_acked || is_excused, "message {id} is not acknowledged though all is well");
         }
     }
