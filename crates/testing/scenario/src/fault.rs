@@ -57,6 +57,7 @@ impl Action {
             Self::Relay(_, RelayHarm::Pause) => "pause",
             Self::Relay(_, RelayHarm::Drain) => "drain",
             Self::Relay(_, RelayHarm::Isolate) => "isolate",
+            Self::Relay(_, RelayHarm::Sever(_)) => "sever",
             Self::Relay(_, RelayHarm::Lossy(_)) => "lossy",
             Self::Relay(_, RelayHarm::Clock(_)) => "clock",
             Self::Link(_, LinkHarm::Cut { .. }) | Self::CutRisk(_) => "cut",
@@ -103,6 +104,45 @@ pub enum RelayHarm {
     Lossy(f64),
     /// Its wall clock jumps by so many seconds.
     Clock(f64),
+    /// It is cut off from other relays, but not from callers or stores.
+    Sever(Severance),
+}
+
+/// Which of a relay's datagrams to and from other relays are lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Severance {
+    /// The relays that it is cut off from.
+    pub from: Peers,
+    /// What they send to it is lost.
+    pub inbound: bool,
+    /// What it sends to them is lost.
+    pub outbound: bool,
+}
+
+/// Some of the other relays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Peers {
+    /// All of them.
+    Relays,
+    /// Those of its own site.
+    Siblings,
+    /// Those of other sites.
+    OtherSites,
+    /// Every second one, at every site.
+    Half,
+}
+
+impl Severance {
+    /// Whether a datagram between two relays is lost, when this is done to `victim`.
+    pub fn loses(self, victim: RelayId, from: RelayId, to: RelayId) -> bool {
+        let includes = |other: RelayId| match self.from {
+            Peers::Relays => true,
+            Peers::Siblings => other.site == victim.site,
+            Peers::OtherSites => other.site != victim.site,
+            Peers::Half => (other.site.0 ^ other.index).is_multiple_of(2),
+        };
+        self.outbound && from == victim && includes(to) || self.inbound && to == victim && includes(from)
+    }
 }
 
 /// What a crashed process finds when it comes back.

@@ -30,6 +30,7 @@ const KINDS: &[(&str, &[&str], Read)] = &[
     ("pause", &["target"], |keys| keys.on_relay(RelayHarm::Pause)),
     ("drain", &["target"], |keys| keys.on_relay(RelayHarm::Drain)),
     ("isolate", &["target"], |keys| keys.on_relay(RelayHarm::Isolate)),
+    ("sever", &["target", "from", "direction"], |keys| keys.on_relay(keys.sever()?)),
     ("lossy", &["target", "loss_percent"], |keys| keys.on_relay(keys.lossy()?)),
     ("clock", &["target", "offset_s"], |keys| keys.on_relay(keys.clock()?)),
     ("cut", &["target", "one_way"], |keys| keys.cut()),
@@ -241,6 +242,28 @@ impl Keys<'_> {
     fn lossy(&self) -> Result<RelayHarm, Mistake> {
         let percent = *self.needed("loss_percent", &self.file.loss_percent)?;
         self.key.at("loss_percent").percent(percent).map(RelayHarm::Lossy)
+    }
+
+    fn sever(&self) -> Result<RelayHarm, Mistake> {
+        let from = match self.file.from.as_deref() {
+            None | Some("relays") => Peers::Relays,
+            Some("siblings") => Peers::Siblings,
+            Some("other-sites") => Peers::OtherSites,
+            Some("half") => Peers::Half,
+            Some(other) => {
+                let known = ["relays", "siblings", "other-sites", "half"];
+                return Err(self.key.at("from").unknown("set of relays", other, known));
+            }
+        };
+        let (inbound, outbound) = match self.file.direction.as_deref() {
+            None | Some("both") => (true, true),
+            Some("in") => (true, false),
+            Some("out") => (false, true),
+            Some(other) => {
+                return Err(self.key.at("direction").unknown("direction", other, ["both", "in", "out"]));
+            }
+        };
+        Ok(RelayHarm::Sever(Severance { from, inbound, outbound }))
     }
 
     fn clock(&self) -> Result<RelayHarm, Mistake> {

@@ -142,6 +142,8 @@ pub struct Fault {
     pub loss_percent: Option<f64>,
     pub offset_s: Option<f64>,
     pub one_way: Option<bool>,
+    pub from: Option<String>,
+    pub direction: Option<String>,
     pub burst_ms: Option<f64>,
     pub add_delay_ms: Option<f64>,
     pub jitter_ms: Option<f64>,

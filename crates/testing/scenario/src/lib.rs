@@ -31,8 +31,8 @@ pub use city::City;
 pub use error::Error;
 pub use expect::{Comparison, Expectation, Wanted, report_keys};
 pub use fault::{
-    Action, CallerHarm, Capacity, Degradation, Disk, Fault, LinkHarm, LinkTarget, RelayHarm, RelayTarget,
-    SiteTarget, StoreHarm, StoreTarget,
+    Action, CallerHarm, Capacity, Degradation, Disk, Fault, LinkHarm, LinkTarget, Peers, RelayHarm,
+    RelayTarget, Severance, SiteTarget, StoreHarm, StoreTarget,
 };
 pub use file::{Client, Stalled};
 pub use stall::Stall;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use scenario::Atlas;
 use scenario::file::File;
-use sim::sweep::{Summary, Trial, Worlds, sweep, with_mixed_lanes};
+use sim::sweep::{Summary, Trial, Worlds, sweep, with_mixed_lanes, with_severed_relays};
 
 use super::{Common, progress_bar};
 use crate::outcome::{Exit, Outcome};
@@ -29,6 +29,9 @@ pub struct Args {
     /// Give the relays different numbers of lanes, from 1 to 8
     #[arg(long)]
     lanes: bool,
+    /// Replace the faults with relays that lose other relays, but not their callers
+    #[arg(long)]
+    severed: bool,
     /// Where to write seeds.tsv, with a line for each seed, and the scenarios that fail
     #[arg(long, value_name = "DIR", default_value = "target/sweep")]
     out: PathBuf,
@@ -72,6 +75,7 @@ impl Args {
 
     fn invent(&self, seed: u64, atlas: &Atlas) -> (File, &'static str) {
         let invented = self.worlds().0.invent(seed, atlas);
+        let invented = if self.severed { with_severed_relays(invented) } else { invented };
         if self.lanes { with_mixed_lanes(invented, atlas) } else { invented }
     }
 
@@ -104,10 +108,11 @@ impl Args {
         println!("  replay: meshline sim run {} --out {}{world} --notices", path.display(), stem.display());
         if trial.failures.iter().any(|failure| failure.starts_with("ledgers")) {
             println!(
-                "  audit:  meshline sim sweep --first {} --seeds 1{}{}{world}",
+                "  audit:  meshline sim sweep --first {} --seeds 1{}{}{}{world}",
                 trial.seed,
                 self.worlds().1,
-                if self.lanes { " --lanes" } else { "" }
+                if self.lanes { " --lanes" } else { "" },
+                if self.severed { " --severed" } else { "" }
             );
         }
         Ok(())

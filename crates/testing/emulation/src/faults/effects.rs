@@ -37,6 +37,7 @@ impl Action {
                 }
                 Harm::Risk(ref risk) => format!("{fault} begins: {} is cut", risk.name),
                 Harm::Partition(_) => format!("{fault} begins: partition"),
+                Harm::Sever(relay, how) => format!("{fault} begins: {} {how:?}", world.relay_name(relay)),
                 Harm::Relay(relay, share) => {
                     format!("{fault} begins: {} loses {share}", world.relay_name(relay))
                 }
@@ -161,6 +162,7 @@ impl Effects {
                 RelayHarm::Drain => self.hold(relay, Hold::Drain, begins),
                 RelayHarm::Pause => self.hold(relay, Hold::Pause, begins),
                 RelayHarm::Isolate => network(Harm::Relay(relay, 1.0)),
+                RelayHarm::Sever(how) => network(Harm::Sever(relay, how)),
                 RelayHarm::Lossy(share) => network(Harm::Relay(relay, share)),
                 RelayHarm::Clock(seconds) => {
                     let offset = self.clocks.entry(relay).or_default();

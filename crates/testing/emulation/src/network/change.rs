@@ -1,6 +1,6 @@
 //! What faults do to the network, and how each part of it remembers the ones that concern it.
 
-use scenario::{LinkHarm, Risk};
+use scenario::{LinkHarm, Risk, Severance};
 use wire::{Instant, RelayId, SiteId};
 
 /// A fault on the network begins or is undone. Every part is told, and ignores what is not its business.
@@ -23,6 +23,8 @@ pub enum Harm {
     Partition([Vec<SiteId>; 2]),
     /// A relay loses this share of what it sends and receives. At 1 it is isolated.
     Relay(RelayId, f64),
+    /// A relay is cut off from other relays.
+    Sever(RelayId, Severance),
 }
 
 impl Harm {
@@ -38,7 +40,7 @@ impl Harm {
                 let parts = |a, b| one.contains(&a) && other.contains(&b);
                 (parts(from, to) || parts(to, from)).then_some(LinkHarm::Cut { one_way: false })
             }
-            Self::Relay(..) => None,
+            Self::Relay(..) | Self::Sever(..) => None,
         }
     }
 }

@@ -110,6 +110,9 @@ impl SiteNet {
                 _ => return Arrivals::NEVER,
             }
         }
+        if matches!((from, to), (Host::Relay(from), Host::Relay(to)) if self.lossy.is_severed(from, to)) {
+            return Arrivals::NEVER;
+        }
         let arrivals = match (from, to) {
             _ if to.site() != self.site => self.links[to.site().index()].carry(now, flow, datagram),
             (Host::Caller(_), _) | (_, Host::Caller(_)) => Arrivals::once(now),

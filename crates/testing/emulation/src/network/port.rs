@@ -1,7 +1,7 @@
 //! A relay's network port: its egress queue, and any loss that a fault adds.
 
 use check::Meter;
-use scenario::{Buffer, Scenario};
+use scenario::{Buffer, Scenario, Severance};
 use wire::{IP_UDP_OVERHEAD, Instant, Rate, RelayId, Span};
 
 use super::gauge::Gauge;
@@ -12,26 +12,35 @@ use crate::{Dice, Use};
 #[derive(Debug)]
 pub struct LossyRelays {
     troubles: Vec<(usize, RelayId, f64)>,
+    severed: Vec<(usize, RelayId, Severance)>,
     dice: Dice,
 }
 
 impl LossyRelays {
     /// None so far. Each `owner` gets dice of its own.
     pub fn new(scenario: &Scenario, owner: u64) -> Self {
-        Self { troubles: Vec::new(), dice: Dice::new(scenario.seed, Use::Ports, owner) }
+        Self { troubles: Vec::new(), severed: Vec::new(), dice: Dice::new(scenario.seed, Use::Ports, owner) }
     }
 
     /// Begins or undoes a fault, if it is on a relay.
     pub fn apply(&mut self, change: &Change) {
         match *change {
             Change::Begin(fault, Harm::Relay(relay, share), _) => self.troubles.push((fault, relay, share)),
+            Change::Begin(fault, Harm::Sever(relay, how), _) => self.severed.push((fault, relay, how)),
             Change::Begin(..) => {}
-            Change::Undo(fault) => self.troubles.retain(|trouble| trouble.0 != fault),
+            Change::Undo(fault) => {
+                self.troubles.retain(|trouble| trouble.0 != fault);
+                self.severed.retain(|cut| cut.0 != fault);
+            }
         }
     }
 
     pub(super) fn is_isolated(&self, relay: RelayId) -> bool {
         self.troubles.iter().any(|&(_, lossy, share)| lossy == relay && share >= 1.0)
+    }
+
+    pub(super) fn is_severed(&self, from: RelayId, to: RelayId) -> bool {
+        self.severed.iter().any(|&(_, victim, how)| how.loses(victim, from, to))
     }
 
     /// Whether a datagram to or from `relay` is lost.

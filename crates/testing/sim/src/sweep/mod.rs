@@ -5,6 +5,7 @@ mod invent;
 mod lanes;
 mod last_miles;
 mod realistic;
+mod severed;
 mod summary;
 mod trial;
 
@@ -65,6 +66,12 @@ impl Worlds {
 pub fn with_mixed_lanes((mut file, shape): (File, &'static str), atlas: &Atlas) -> (File, &'static str) {
     let sites = parse(&file, atlas).world.sites.into_iter().map(|site| site.city.name);
     lanes::mix(&mut file, &sites.collect::<Vec<_>>());
+    (file, shape)
+}
+
+/// The same scenario with other faults: relays lose other relays, while their callers still reach them.
+pub fn with_severed_relays((mut file, shape): (File, &'static str)) -> (File, &'static str) {
+    severed::sever(&mut file);
     (file, shape)
 }
 
