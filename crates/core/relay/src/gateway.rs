@@ -74,13 +74,16 @@ impl Gateway {
         let (link, neighbours) = (&cx.links[far], cx.neighbours);
         let trunks = || link.far.ranked.iter().filter_map(|&relay| neighbours.quality(relay));
         let best = trunks().map(|trunk| trunk.health).min().filter(|&best| best < trunk::Health::Silent);
+        // Behind a deep queue every trunk is silent, yet the link works, and senders must be told to send less.
+        let best = best.or_else(|| trunks().map(|trunk| trunk.health).min().filter(|_| link.is_braking()));
         // A draining relay reports its links down, so that calls leave its site if it was the only gateway.
         let Some(best) = best.filter(|_| !neighbours.is_leaving(now, cx.view.me)) else {
             let down = Reading { far, link_metrics: LinkMetrics::DOWN, sent: Rate::ZERO };
             return (now >= self.started + GRACE).then_some(down);
         };
         // The delay and loss of a congested link are its queue's. If they were reported, all calls would leave.
-        let is_congested = link.is_limited() || cx.view.table.said(far, cx.view.me.site).shed > 0;
+        let is_congested =
+            link.is_limited() || link.is_braking() || cx.view.table.said(far, cx.view.me.site).shed > 0;
         let uncongested = self.reported.get(&far).filter(|before| before.works() && is_congested);
         let bandwidth = link.bandwidth.as_deref();
         let read = |trunk: Quality| {

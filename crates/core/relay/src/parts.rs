@@ -35,7 +35,7 @@ pub(crate) struct Control<'a> {
 
 impl Parts {
     pub fn new(now: Instant, view: View, endpoint: Endpoint, webrtc: WebRtc) -> Self {
-        let (neighbours, directory) = (Neighbours::new(view.me, endpoint), view.directory.clone());
+        let (neighbours, directory) = (Neighbours::new(now, view.me, endpoint), view.directory.clone());
         let (links, ports, load, out) = Default::default();
         let mut parts = Self { view, neighbours, links, ports, webrtc, load, out };
         parts.follow(now, directory);
@@ -45,8 +45,19 @@ impl Parts {
     /// Works out this relay's links and trunks from `directory`.
     pub fn follow(&mut self, now: Instant, directory: Arc<Directory>) {
         self.view.follow(directory);
-        self.links.follow(&self.view);
+        self.links.follow(now, &self.view, &self.neighbours);
         self.neighbours.endpoint.set_rate(now, self.view.rate);
+        self.link_neighbours(now);
+    }
+
+    /// Keeps substitutes for the gateways that are listed but not yet running.
+    pub fn review_gateways(&mut self, now: Instant) {
+        if self.links.review_gateways(now, &self.view, &self.neighbours) {
+            self.link_neighbours(now);
+        }
+    }
+
+    fn link_neighbours(&mut self, now: Instant) {
         let served = self.links.iter().map(|(_, link)| link).filter(|link| link.is_served);
         let served =
             served.map(|link| ServedLink { near: &link.near, far: &link.far, capacity: link.capacity });

@@ -30,6 +30,7 @@ impl Relay {
                 && (uptime >= LONGEST_WARM_UP || sites().all(|from| sites().all(|to| is_known(from, to))))
         };
         self.draining_since.is_none()
+            && !self.isolation.is_total()
             && !parts.view.is_catching_up
             && (!parts.view.lane.is_first() || is_warm())
     }

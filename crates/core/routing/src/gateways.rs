@@ -61,7 +61,7 @@ impl Gateways {
     }
 
     fn avoiding(directory: &Directory, site: SiteId, other: SiteId, taken: &[RelayId]) -> Self {
-        let key = mix(site.0.min(other.0).into(), site.0.max(other.0).into());
+        let key = link_key(site, other);
         let mut ranked: Vec<_> = directory.relays_at(site).collect();
         let links_served = |relay: &RelayId| taken.iter().filter(|&other| other == relay).count();
         ranked.sort_by_cached_key(|relay| (links_served(relay), Reverse(relay.weight(key))));
@@ -83,6 +83,26 @@ impl Gateways {
         }
     }
 
+    /// The relays of their site that stand in, while fewer than two of these gateways for the link with `other`
+    /// have been seen to run. They are the next in rank that are running, which served the link before its site grew.
+    pub fn substitutes(
+        &self,
+        directory: &Directory,
+        other: SiteId,
+        has_run: impl Fn(RelayId) -> bool,
+        is_running: impl Fn(RelayId) -> bool,
+    ) -> Vec<RelayId> {
+        let missing = CREW - self.ranked.iter().filter(|&&relay| has_run(relay)).take(CREW).count();
+        let Some(site) = self.ranked.first().map(|it| it.site).filter(|_| missing > 0) else {
+            return Vec::new();
+        };
+        let mut others: Vec<_> =
+            directory.relays_at(site).filter(|it| !self.ranked.contains(it) && is_running(*it)).collect();
+        others.sort_by_key(|relay| Reverse(relay.weight(link_key(site, other))));
+        others.truncate(missing);
+        others
+    }
+
     /// Whether two gateways are of one crew, and so keep trunks to the same far gateways.
     pub fn are_one_crew(&self, a: RelayId, b: RelayId) -> bool {
         self.in_crews && self.ranked.chunks(CREW).any(|crew| crew.contains(&a) && crew.contains(&b))
@@ -99,6 +119,10 @@ impl Gateways {
     pub(crate) fn in_use(&self) -> impl Iterator<Item = RelayId> + '_ {
         self.ranked.iter().copied().take(self.width)
     }
+}
+
+fn link_key(a: SiteId, b: SiteId) -> u64 {
+    mix(a.0.min(b.0).into(), a.0.max(b.0).into())
 }
 
 /// How many relays a site needs to give each link its own gateways.

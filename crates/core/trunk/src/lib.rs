@@ -34,6 +34,7 @@ use wire::{Instant, Rate, RelayId, Span};
 pub use endpoint::Endpoint;
 pub use estimator::{Estimator, Feedback, Load, SharedEstimate};
 pub use format::{is_ping, ping_and_pong, session_of};
+pub use measure::Overflow;
 pub use measure::{ClockFilter, Meter};
 pub use payloads::{Payload, Payloads};
 pub use scheduler::{LinkId, LinkLoad, Queued};
@@ -133,6 +134,10 @@ pub struct Quality {
     pub awaited: Instant,
     /// The smoothed RTT above its recent minimum. A queue in either direction raises it, as does a longer path.
     pub queueing_delay: Span,
+    /// A queue is growing on the way to a relay, or on the way back.
+    pub is_delay_rising: bool,
+    /// That queue fills so fast that the sender must not wait for its link's [`Estimator`].
+    pub overflow: Option<Overflow>,
 }
 
 /// What an [`Endpoint`] tells its owner.
@@ -153,6 +158,8 @@ pub enum Event {
     Closed(AccessId),
     /// Delay and loss from an acknowledgement, for the link's [`Estimator`]. Not given for [`LinkId::LOCAL`].
     Feedback(Peer, Feedback),
+    /// [`Quality::overflow`] has begun, or has proved deep.
+    Overflow(Peer),
     /// [`Endpoint::video_limit`] has changed.
     VideoLimit(AccessId),
 }

@@ -111,6 +111,22 @@ pub enum Down {
         /// The port of the call's lane there.
         port: u16,
     },
+    /// "I have lost other relays, or have them back." It is valid for [`ISOLATED_FOR`].
+    Isolated(Isolation),
+}
+
+/// How far a relay is cut off from the others, least first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Isolation {
+    /// Not at all.
+    #[default]
+    None,
+    /// It has lost its siblings, but can carry the call. A sibling that still works is the better edge.
+    Siblings,
+    /// It has no way to the other party.
+    Relay,
+    /// No relay of its site has.
+    Site,
 }
 
 /// Where a call stands.
@@ -252,3 +268,6 @@ impl Epoch {
 /// Proof of admission, written and read only by edges.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket(pub Vec<u8>);
+
+/// How long a [`Down::Isolated`] is valid. It is repeated every second while the isolation lasts.
+pub const ISOLATED_FOR: Span = Span::from_millis(2_500);

@@ -34,6 +34,11 @@ pub fn address(relay: RelayId) -> SocketAddr {
     (Ipv4Addr::new(198, 51, relay.site.0, relay.index), 7_400).into()
 }
 
+/// Its address on its site's own network, if the directory lists that.
+pub fn private_address(relay: RelayId) -> SocketAddr {
+    (Ipv4Addr::new(172, 16, relay.site.0, relay.index), 7_400).into()
+}
+
 /// Sites of these many relays, each the neighbour of the next, with links of `link_mbps`.
 pub fn directory(relays: &[u8], link_mbps: f64) -> Directory {
     let member = |id| Member::new(address(id), &identity(id), Rate::from_mbps(1_000.0));

@@ -31,7 +31,8 @@ pub struct Phone {
     last_heard: Option<Instant>,
     /// The send time of each packet that it has sent, and the packet's index in its frame.
     pub(crate) said: Vec<(Instant, u8)>,
-    pub(crate) heard: BTreeSet<(Instant, u8)>,
+    /// The packets that it has been given.
+    pub heard: BTreeSet<(Instant, u8)>,
     /// Which frames of the other party's audio a stolen relay passed off as new, and when.
     lies: Vec<(u32, Instant)>,
     leg: Leg,

@@ -13,7 +13,9 @@ use wire::{
 };
 
 use crate::network::{Datagram, Network};
-use crate::{APP_KEY, Browser, FLEET_SECRET, Phone, Rogue, START, UNIX_START, address, identity};
+use crate::{
+    APP_KEY, Browser, FLEET_SECRET, Phone, Rogue, START, UNIX_START, address, identity, private_address,
+};
 
 /// A host is known by its address.
 pub type Handle = SocketAddr;
@@ -54,6 +56,8 @@ pub struct World {
     deaf: BTreeSet<Handle>,
     /// The pairs of hosts that can't reach each other.
     severed: BTreeSet<[Handle; 2]>,
+    /// The sites' private networks deliver nothing.
+    pub is_private_network_down: bool,
     network: Network,
     serial: u32,
 }
@@ -74,6 +78,7 @@ impl World {
             paused,
             deaf,
             severed: BTreeSet::new(),
+            is_private_network_down: false,
             network,
             serial: 0,
         }
@@ -297,7 +302,12 @@ impl World {
     /// Does all that is due now, and says when more will be.
     fn turn(&mut self) -> Instant {
         let (now, mut woken) = (self.now, Vec::new());
-        while let Some((from, to, mut datagram)) = self.network.poll(now) {
+        while let Some((mut from, mut to, mut datagram)) = self.network.poll(now) {
+            if let Some(receiver) = self.directory.relays().find(|&id| private_address(id) == to) {
+                let sender = self.directory.relays().find(|&id| address(id) == from);
+                let Some(sender) = sender.filter(|_| !self.is_private_network_down) else { continue };
+                (from, to) = (private_address(sender), address(receiver));
+            }
             if self.broken_paths.contains(&[from, to]) {
                 continue;
             }

@@ -54,8 +54,10 @@ pub enum Need {
 impl Attachment {
     /// Opens and closes trunks according to the current [`Need`].
     pub(super) fn tend_sessions(&mut self, now: Instant) {
-        let runner_up =
-            self.runner_up(now).map(|index| &self.candidates[index]).filter(|it| !it.has_rejected());
+        let runner_up = self
+            .runner_up(now)
+            .map(|index| &self.candidates[index])
+            .filter(|it| !it.has_rejected() && !it.is_isolated(now));
         let reach = runner_up.map_or(NOWHERE, |it| match it.fitness(now) {
             Fitness::Fit => it.preference(),
             Fitness::Poor | Fitness::Dead => (it.distance + 1, 0),
@@ -132,7 +134,9 @@ impl Attachment {
         }
         let urgent = self.need >= Need::Successor;
         let has_more_abroad = self.candidates.iter().any(|it| it.distance > 0 && it.session.is_none());
-        let is_wanted = |edge: &Edge| edge.preference() < reach && (urgent || edge.redial.is_due(now));
+        let is_wanted = |edge: &Edge| {
+            edge.preference() < reach && !edge.is_isolated(now) && (urgent || edge.redial.is_due(now))
+        };
         self.dial_first(now, |edge| {
             is_wanted(edge) && (!is_cut_off || edge.distance > 0 || !has_more_abroad)
         });

@@ -4,13 +4,14 @@ use trunk::{AccessId, Health};
 use wire::access::Reason;
 use wire::{BaseRtt, EdgeHint, Instant, RelayId};
 
+use super::isolation::Report;
 use crate::backoff::Backoff;
 
 /// How well a relay works at present, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fitness {
     Fit,
-    /// It works, but is lossy, was lately left for loss, or has rejected us.
+    /// It works, but is lossy, was lately left for loss, has rejected us, or is cut off from the other relays.
     Poor,
     /// It does not answer, or was not dialled.
     Dead,
@@ -74,6 +75,7 @@ pub struct Edge {
     pub left_for_loss_at: Option<Instant>,
     /// Why it refused the call.
     pub refused: Option<Reason>,
+    pub report: Report,
 }
 
 impl Edge {
@@ -88,6 +90,7 @@ impl Edge {
             failed_over_at: None,
             left_for_loss_at: None,
             refused: None,
+            report: Report::default(),
         };
         hints.iter().enumerate().map(edge).collect()
     }
@@ -95,7 +98,7 @@ impl Edge {
     pub fn fitness(&self, now: Instant) -> Fitness {
         match &self.session {
             Some(session) if session.health == Health::Good => match session.rejected_at {
-                None if now >= session.avoided_until => Fitness::Fit,
+                None if now >= session.avoided_until && !self.is_isolated(now) => Fitness::Fit,
                 _ => Fitness::Poor,
             },
             Some(session) if session.health == Health::Lossy => Fitness::Poor,

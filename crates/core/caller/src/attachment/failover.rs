@@ -65,7 +65,9 @@ impl Attachment {
             let edge = &self.candidates[index];
             (
                 edge.has_rejected(),
+                edge.is_isolated(now),
                 edge.distance,
+                edge.isolation(now),
                 edge.fitness(now),
                 edge.preference(),
                 Some(index) != self.standby,
@@ -148,6 +150,7 @@ impl Attachment {
             _ if edge.has_rejected() => {
                 !candidate.has_rejected() && (as_near || self.has_waited_for_siblings(now, active))
             }
+            _ if let Some(should_escape) = self.should_escape(now, active, next) => should_escape,
             // Media is late anyway, so take a nearer relay whatever its record.
             _ if self.admission.is_late
                 && candidate.distance < edge.distance

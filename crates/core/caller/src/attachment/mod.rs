@@ -10,11 +10,12 @@ mod edges;
 mod failover;
 mod failure_detection;
 mod fallback;
+mod isolation;
 mod nearest_site;
 mod rate;
 
 use trunk::{AccessId, Endpoint, Health, Payload, Peer};
-use wire::access::{Down, Greeting, Reason, Up};
+use wire::access::{Down, Greeting, Isolation, Reason, Up};
 use wire::prefetch::Pass;
 use wire::reception::Meter;
 use wire::{BaseRtt, Credential, Instant, Kind, Span, TrafficClass, mail};
@@ -215,6 +216,7 @@ impl Attachment {
             {
                 self.handle_report(now);
             }
+            Down::Isolated(isolation) => self.handle_isolation(now, index, isolation),
             Down::Resized { relay, port } if from_edge => self.change_port(now, relay, port),
             Down::Prefer(_) | Down::FallbackSite(_) | Down::Failing(_) | Down::Resized { .. } => {}
         }
@@ -233,6 +235,7 @@ impl Attachment {
             self.set_idle_probes(now);
             self.appoint_witness(now);
             self.probe_witnesses(now);
+            self.probe_escape(now);
             self.review_at = now + self.next_review(now);
         }
         let dropped = self.trunks.expired(TrafficClass::Video);
@@ -321,7 +324,8 @@ impl Attachment {
         let calm = self.need == Need::Nothing
             && self.active.is_some_and(|index| self.candidates[index].preference() == (0, 0))
             && connected.clone().count() == roles
-            && connected.all(|edge| edge.fitness(now) == Fitness::Fit);
+            && connected
+                .all(|edge| edge.fitness(now) == Fitness::Fit && edge.isolation(now) == Isolation::None);
         if calm { CALM_REVIEW } else { REVIEW }
     }
 

@@ -30,6 +30,8 @@ pub(super) struct ClientSession {
     pub watches: Option<RelayId>,
     /// The caller has yet to be told that this relay is lossy.
     pub owes_report: bool,
+    /// It has yet to be told how far this relay is cut off from the others.
+    pub owes_isolation: bool,
     /// Its token is void, and its session is about to be closed.
     is_evicted: bool,
     pass: Pass,
@@ -95,6 +97,7 @@ impl ClientSession {
             alarm: Instant::NEVER,
             watches: None,
             owes_report: false,
+            owes_isolation: false,
             is_evicted: false,
             pass,
             token: None,
@@ -153,6 +156,13 @@ impl ClientSession {
         link.inspect(|link| cx.webrtc.agent.set_link(self.pass.leg, link.shortest));
         cx.neighbours.endpoint.describe_path(cx.now, self.id, link.unwrap_or_default(), last_mile);
         link
+    }
+
+    /// The other party's site, and its edge if that is known.
+    pub fn other_party(&self) -> (wire::SiteId, Option<RelayId>) {
+        let known = self.call_leg.as_ref().map_or(self.overheard.as_deref().copied(), |it| it.contact.peer);
+        let edge = known.map(|peer| peer.location.edge);
+        (edge.map_or(self.pass.homes[1], |edge| edge.site), edge)
     }
 
     /// Takes over the token buckets of the leg's previous session.

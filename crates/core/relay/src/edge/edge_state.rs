@@ -6,6 +6,7 @@ use std::ops::Range;
 use routing::LocalReservations;
 use rustc_hash::FxHashMap;
 use trunk::AccessId;
+use wire::access::Isolation;
 use wire::{Instant, Leg, Rate, RelayId, Secret, Span, WallClock, mix};
 
 use super::absence::Absentee;
@@ -40,6 +41,7 @@ pub(super) struct EdgeState {
     pub vouched: Vouched,
     random: u64,
     pub is_draining: bool,
+    pub isolation: Isolation,
     /// From when the relay had caught up with its last stall, until its next tick would be so late as to show another.
     pub on_time: Range<Instant>,
     pub window: RequestWindow,
@@ -62,6 +64,7 @@ impl EdgeState {
             vouched: Vouched::default(),
             random,
             is_draining: false,
+            isolation: Isolation::None,
             on_time: now..now,
             window: RequestWindow::default(),
             next_startup_copies: now,

@@ -150,6 +150,12 @@ impl Edge {
             self.on_closed(now, parts, earlier, Ending::Moved);
         }
         self.with(now, parts, id, |client, cx| client.inherit(cx));
+        if self.edge_state.isolation != wire::access::Isolation::None {
+            self.with(now, parts, id, |client, cx| {
+                client.owes_isolation = true;
+                client.report_on_edge(cx);
+            });
+        }
     }
 
     pub fn on_closed(&mut self, now: Instant, parts: &mut Parts, id: AccessId, ending: Ending) {

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use trunk::Peer;
-use wire::access::{Down, FAILING_FOR};
+use wire::access::{Down, FAILING_FOR, Isolation};
 use wire::{Instant, RelayId, Span};
 
 use super::{ClientSession, Context, Edge};
@@ -41,6 +41,15 @@ impl Edge {
         }
     }
 
+    /// Tells every caller, standbys' too, how far this relay is cut off from the others.
+    pub fn on_isolation(&mut self, now: Instant, isolation: Isolation) {
+        self.edge_state.isolation = isolation;
+        for client in self.clients.iter_mut().flatten() {
+            (client.alarm, client.owes_isolation) = (now, true);
+            self.alarms.push(Reverse((now, client.id)));
+        }
+    }
+
     /// Stops probing the siblings that no caller wants watched any more.
     pub(super) fn review_watches(&self, now: Instant, parts: &mut Parts) {
         parts.neighbours.watch_only(now, self.clients.iter().flatten().filter_map(ClientSession::watched));
@@ -64,6 +73,17 @@ impl ClientSession {
     pub(super) fn report_on_edge(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.owes_report) {
             cx.out.tell_caller(self.id, Down::Failing(cx.view.me));
+        }
+        if std::mem::take(&mut self.owes_isolation) {
+            let (isolation, (site, edge)) = (cx.edge_state.isolation, self.other_party());
+            let isolation = match isolation {
+                _ if self.call_leg.is_some() && edge == Some(cx.view.me) => Isolation::None,
+                // A call inside the site needs no link.
+                Isolation::Site if site == cx.view.me.site => Isolation::None,
+                Isolation::Relay if site == cx.view.me.site => Isolation::Siblings,
+                _ => isolation,
+            };
+            cx.out.tell_caller(self.id, Down::Isolated(isolation));
         }
         if let Some(edge) = self.watched().filter(|&edge| cx.neighbours.has_failed(edge)) {
             cx.out.tell_caller(self.id, Down::Failing(edge));

@@ -6,7 +6,7 @@
 //! Each lane of a gateway takes part in that as a gateway of its own.
 
 use routing::{BANDS, Offered, Pressure, Shedding};
-use trunk::{Estimator, Feedback, LinkLoad, Load, Meter};
+use trunk::{Estimator, Feedback, LinkLoad, Load, Meter, Overflow};
 use wire::{Instant, LaneId, Rate, RelayId, Span, TrafficClass};
 
 use super::Report;
@@ -33,6 +33,13 @@ const LEAST_HEADROOM: Rate = Rate::from_kbps(2_000);
 /// A link whose rate falls below this share of its load has been dropping or delaying too much to repair by itself.
 const OVERFLOW: f64 = 0.75;
 
+/// While a queue overflows, a gateway sends this share of what the link kept up with, and at least `TRICKLE`.
+const BRAKED: f64 = 0.15;
+const TRICKLE: Rate = Rate::from_kbps(16);
+
+/// After a deep queue has drained, video stays at the minimum until the estimate is confirmed, or for this long.
+const THINNED_FOR: Span = Span::from_secs(1);
+
 /// What a packet costs on a trunk beyond its body: its own header and the payload's.
 const PACKET_HEADERS: usize = 24;
 
@@ -46,6 +53,8 @@ pub(crate) struct Situation<'a> {
     pub acknowledged: Instant,
     /// Whether there is a quick way round the link. It is needed only while the link is limited.
     pub can_leave: bool,
+    /// Its queue overflows, and there is no such way.
+    pub overflow: Option<Overflow>,
 }
 
 /// What the relay must do after a review.
@@ -84,6 +93,11 @@ pub(crate) struct Bandwidth {
     pub offload: Option<Box<Offload>>,
     /// At the last review, while the link is limited: this gateway's rate, and whether it pads up to that.
     pace: Option<(Rate, bool)>,
+    /// While a queue overflows: what this gateway was sending before, which the estimator's feedback is about, and its
+    /// admitted load then.
+    brake: Option<(LinkLoad, Rate)>,
+    /// All calls are shed until then, whatever the estimate.
+    thinned_until: Option<Instant>,
 }
 
 impl Bandwidth {
@@ -118,6 +132,7 @@ impl Bandwidth {
         load: impl FnOnce() -> LinkLoad,
     ) -> bool {
         let offloaded = self.offloaded();
+        let load = || self.brake.map_or_else(load, |(before, _)| before);
         let load = || {
             let (LinkLoad { sent, sent_to_callers, .. }, fresh) = (load(), fresh(&self.heard, now));
             let unheard = unheard(active, self.lanes, fresh.clone().map(|(from, _)| from)) as u64;
@@ -158,11 +173,13 @@ impl Bandwidth {
     pub fn review(&mut self, now: Instant, situation: &Situation) -> Decision {
         self.heard
             .retain(|(from, ..)| from.relay == situation.me || situation.siblings.contains(&from.relay));
+        let most = self.brake(now, situation);
         let has_overflowed = self.shed(now, situation);
         let report = self.report(now, situation);
         let rate = self.share(now, situation);
-        let probes = self.estimator.is_probing(now);
-        self.pace = self.is_limited().then_some((rate, probes));
+        let rate = most.map_or(rate, |most| rate.min(most));
+        let probes = self.estimator.is_probing(now) && most.is_none();
+        self.pace = (self.is_limited() || most.is_some()).then_some((rate, probes));
         match &self.offload {
             Some(offload) => {
                 // The packets that it does carry have reservations too, and so their part of the rate.
@@ -203,7 +220,12 @@ impl Bandwidth {
 
     /// The shedding threshold to advertise in the link state.
     pub fn shed_percent(&self) -> u8 {
-        self.shedding.percent()
+        if self.thinned_until.is_some() { 100 } else { self.shedding.percent() }
+    }
+
+    /// Whether this gateway sends little, so that a queue drains.
+    pub fn is_braking(&self) -> bool {
+        self.brake.is_some()
     }
 
     /// The threshold that this gateway applies itself. It is the higher while the link's queue is being drained.
@@ -216,6 +238,25 @@ impl Bandwidth {
     pub fn utilisation(&self, now: Instant) -> Option<f64> {
         let needed = || self.own_load(now, 0.0).0.total().0 as f64 / self.available.0.max(1) as f64;
         (self.is_limited() && self.shed_percent() == 0).then(needed)
+    }
+
+    /// The most that may be sent while a queue overflows. The estimate comes too late for that.
+    fn brake(&mut self, now: Instant, situation: &Situation) -> Option<Rate> {
+        self.thinned_until.take_if(|until| now >= *until || self.estimator.is_confirmed(now));
+        let Some(Overflow { pace, is_deep }) = situation.overflow else {
+            self.brake = None;
+            return None;
+        };
+        if is_deep {
+            self.thinned_until = Some(now + THINNED_FOR);
+        }
+        self.has_news |= self.estimator.note_overflow(now);
+        if self.brake.is_none() {
+            self.shedding.note_load(self.pressure(now, situation).offered);
+        }
+        let now_admitted = self.own_load(now, situation.load.overhead).0.total().min(situation.load.sent);
+        let (_, admitted) = *self.brake.get_or_insert((situation.load, now_admitted));
+        Some(admitted.scaled(f64::from(pace) * BRAKED).max(TRICKLE))
     }
 
     /// Sets both thresholds, and says whether the link has just overflowed.
@@ -237,7 +278,9 @@ impl Bandwidth {
                 return self.available < before.min(pressure.offered.total()).scaled(OVERFLOW);
             }
         }
-        (self.shedding, self.diverted) = Default::default();
+        if self.brake.is_none() {
+            (self.shedding, self.diverted) = Default::default();
+        }
         false
     }
 
@@ -290,7 +333,7 @@ impl Bandwidth {
         self.declared.declare(now, load.needs);
         Some(Report {
             needs: load.needs,
-            sent: load.sent + self.offloaded(),
+            sent: self.brake.map_or(load.sent, |(before, _)| before.sent) + self.offloaded(),
             estimate: self.estimator.share(now),
             load: is_alert.then(|| Box::new(self.own_load(now, load.overhead))),
             wants_answer,

@@ -60,10 +60,12 @@ impl Link {
 
     /// The gateway at this site, other than `me`, for a flow. A gateway asks only when it has no trunk over the link,
     /// and then neither has the rest of its crew.
-    pub fn near_gateway(&self, flow: u64, me: RelayId) -> Option<RelayId> {
+    pub fn near_gateway(&self, flow: u64, me: RelayId, neighbours: &Neighbours) -> Option<RelayId> {
         let near = &self.choice.near;
+        let answers = |&relay: &RelayId| neighbours.health(relay) < trunk::Health::Silent;
         (0..near.len())
             .map(|step| near[(flow as usize + step) % near.len()])
+            .chain(self.near.ranked.iter().copied().filter(answers))
             .find(|&relay| relay != me && !(self.is_served && self.near.are_one_crew(me, relay)))
     }
 

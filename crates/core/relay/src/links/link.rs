@@ -1,8 +1,8 @@
 //! One link out of this site, as one relay sees it.
 
 use routing::{Gateways, SiteBandwidthModel};
-use trunk::Quality;
-use wire::{Instant, Rate, RelayId, SiteId};
+use trunk::{Health, Overflow, Quality};
+use wire::{Instant, Rate, RelayId, SiteId, Span};
 
 use super::Bandwidth;
 use super::round_robin::RoundRobin;
@@ -12,10 +12,21 @@ use crate::view::{Cached, View};
 /// How many different detours a link's traffic is spread over.
 pub(crate) const DETOURS: usize = 4;
 
+/// The time that a relay which has just started is given to connect its trunks.
+const GRACE: Span = Span::from_secs(2);
+
+/// How long substitutes stay once the listed gateways run, in which the far end's next hello reaches those.
+const HANDOVER: Span = Span::from_secs(5);
+
+/// An acknowledgement that is this much later than the RTT is overdue.
+const OVERDUE: Span = Span::from_millis(30);
+
 #[derive(Default)]
 pub(crate) struct Link {
     pub near: Gateways,
     pub far: Gateways,
+    /// How many of the near gateways, and of the far, are substitutes. They come last.
+    substitutes: [usize; 2],
     pub capacity: Rate,
     /// How many lanes this relay has.
     lanes: u8,
@@ -38,15 +49,46 @@ impl Link {
             self.near = Gateways::of(directory, me.site, far);
             let rank = self.near.ranked.iter().position(|&near| near == me);
             self.far = Gateways::of(directory, far, me.site).facing(rank.unwrap_or(0));
+            self.substitutes = [0; 2];
             self.capacity = directory.capacity(me.site, far);
             if self.far.whole_site {
                 self.far_capacity = SiteBandwidthModel::of(directory, far).for_lane(self.lanes).each;
             }
-            self.is_served = rank.is_some() && !self.far.ranked.is_empty();
-            self.bandwidth.take_if(|_| !self.is_served);
             self.bandwidth.iter_mut().for_each(|bandwidth| bandwidth.set_capacity(self.capacity));
-            self.reconsider();
         }
+    }
+
+    /// Adds substitutes for the gateways that are listed but have never run, and works out whether this relay serves
+    /// the link. Returns whether anything has changed.
+    pub(super) fn review_gateways(
+        &mut self,
+        now: Instant,
+        view: &View,
+        far: SiteId,
+        neighbours: &Neighbours,
+    ) -> bool {
+        let (me, mut has_changed) = (view.me, false);
+        for (gateways, other, end) in [(&mut self.near, far, 0), (&mut self.far, me.site, 1)] {
+            let before = gateways.ranked.split_off(gateways.ranked.len() - self.substitutes[end]);
+            let wait = if before.is_empty() { Span::ZERO } else { HANDOVER };
+            let has_run =
+                |it| it == me || neighbours.quality(it).is_some_and(|trunk| now >= trunk.since + wait);
+            let is_running = |it| neighbours.health(it) < Health::Down;
+            let is_needed = if end == 0 { now >= neighbours.started + GRACE } else { self.is_served };
+            let substitutes = if is_needed {
+                gateways.substitutes(&view.directory, other, has_run, is_running)
+            } else {
+                Vec::new()
+            };
+            (self.substitutes[end], has_changed) = (substitutes.len(), has_changed || substitutes != before);
+            gateways.ranked.extend(substitutes);
+            if end == 0 {
+                self.is_served = gateways.ranked.contains(&me);
+            }
+        }
+        self.is_served &= !self.far.ranked.is_empty();
+        self.bandwidth.take_if(|_| !self.is_served);
+        has_changed
     }
 
     pub(super) fn siblings(&self) -> &[RelayId] {
@@ -67,6 +109,27 @@ impl Link {
     /// Whether it is taken to carry less than its configured capacity.
     pub fn is_limited(&self) -> bool {
         self.bandwidth.as_ref().is_some_and(|bandwidth| bandwidth.is_limited())
+    }
+
+    /// The overflow of its queue, if a trunk has seen one. It begins only if most of what is sent is overdue, since a
+    /// queue at one far gateway is not the link's. It ends when any trunk is answered promptly.
+    pub(super) fn overflow(&self, now: Instant, neighbours: &Neighbours) -> Option<Overflow> {
+        let trunks = trunks(&self.far, neighbours);
+        let overflow = trunks.clone().filter_map(|it| it.overflow).max_by_key(|it| it.is_deep)?;
+        let overdue = trunks.clone().filter(|it| now - it.awaited > it.rtt + OVERDUE).map(|it| it.sent);
+        let is_shared = overdue.sum::<Rate>() * 2 > trunks.clone().map(|it| it.sent).sum();
+        let is_prompt = |it: Quality| it.overflow.is_none() && now - it.confirmed < it.rtt + OVERDUE;
+        (is_shared || self.is_braking() && !trunks.clone().any(is_prompt)).then_some(overflow)
+    }
+
+    /// Whether a queue is growing on it, either way.
+    pub fn is_delay_rising(&self, neighbours: &Neighbours) -> bool {
+        trunks(&self.far, neighbours).any(|trunk| trunk.is_delay_rising)
+    }
+
+    /// Whether this gateway sends it little, so that its queue drains.
+    pub fn is_braking(&self) -> bool {
+        self.bandwidth.as_ref().is_some_and(|bandwidth| bandwidth.is_braking())
     }
 
     /// Whether this gateway sends the calls in this hash `bucket` round it.

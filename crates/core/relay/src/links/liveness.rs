@@ -4,7 +4,7 @@
 //! An acknowledgement from any of them clears it. If none answers for longer than a stall, it is cut.
 
 use trunk::Peer;
-use wire::{Instant, RelayId, Span};
+use wire::{Instant, RelayId, STALL, Span};
 
 use super::link::{Link, trunks};
 use crate::neighbours::{Neighbours, Tier};
@@ -58,6 +58,11 @@ impl Link {
 
     fn is_given_up(&self, now: Instant) -> bool {
         self.choice.cut_at.is_some_and(|at| now >= at)
+    }
+
+    /// Whether it has been cut for so long that the site would have declared it down, if no gateway could cross it.
+    pub fn is_long_cut(&self, now: Instant) -> bool {
+        self.is_cut() && self.is_given_up(now - STALL / 2)
     }
 
     /// Whether this relay has no trunk at all over a link that it serves, as when it has just started.

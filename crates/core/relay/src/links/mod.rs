@@ -47,12 +47,26 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub fn follow(&mut self, view: &View) {
+    pub fn follow(&mut self, now: Instant, view: &View, neighbours: &Neighbours) {
         // It never shrinks: packets may still be waiting for the link to a site that has been removed.
         self.by_site.resize_with(view.table.lsas().len().max(self.by_site.len()), Link::default);
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut self.by_site) {
             link.follow(view, far);
+            link.review_gateways(now, view, far, neighbours);
+            link.reconsider();
         }
+    }
+
+    /// Follows the gateways that have begun to run. Returns whether any link's gateways have changed.
+    pub fn review_gateways(&mut self, now: Instant, view: &View, neighbours: &Neighbours) -> bool {
+        let mut has_changed = false;
+        for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut self.by_site) {
+            if link.review_gateways(now, view, far, neighbours) {
+                link.reconsider();
+                has_changed = true;
+            }
+        }
+        has_changed
     }
 
     pub fn get(&self, far: SiteId) -> Option<&Link> {
@@ -135,6 +149,7 @@ impl Links {
         }
         let load = || neighbours.endpoint.link_load(now, LinkId::to_site(far));
         link.bandwidth.as_mut().is_some_and(|it| it.handle_feedback(now, &feedback, active, load))
+            || neighbours.quality(gateway).is_some_and(|trunk| trunk.overflow.is_some())
     }
 
     /// The links that are limited or have packets `waiting`, if it is time to review them.
@@ -170,6 +185,9 @@ impl Links {
         };
         link.refresh(now, view.me, neighbours);
         let can_leave = link.is_limited() && view.policy.makes_detours() && self.has_way_round(view, far);
+        let is_rising = self[far].is_delay_rising(neighbours);
+        // With a way round, the calls leave a link whose acknowledgements are overdue, and need no brake.
+        let overflow = self[far].overflow(now, neighbours).filter(|_| !self.has_way_round(view, far));
 
         let link = &mut self.by_site[far.index()];
         let (siblings, probed) = (link.siblings().to_vec(), link.gateway_to_probe(view.me));
@@ -182,6 +200,7 @@ impl Links {
             siblings: &siblings,
             acknowledged,
             can_leave,
+            overflow,
         };
         let Some(bandwidth) = link.bandwidth() else { return false };
         let shed_before = bandwidth.shed_percent();
@@ -197,7 +216,7 @@ impl Links {
         neighbours
             .endpoint
             .space_probes(id, bandwidth.available() / ((siblings.len() as u64 + 1) * view.lanes()));
-        let is_limited = bandwidth.is_limited();
+        let is_limited = bandwidth.is_limited() || is_rising;
         self.limited.extend(is_limited.then_some(far));
         self.changed.extend((bandwidth.shed_percent() != shed_before).then_some(far));
         for (&sibling, report) in siblings.iter().zip(decision.report.iter().cycle()) {

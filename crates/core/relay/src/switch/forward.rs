@@ -139,9 +139,14 @@ impl Switch<'_> {
         if !link.is_served {
             return self.pass_to_gateway(now, packet, next).or_else(|| self.detour(now, packet, next));
         }
-        let is_cut_off = link.is_unconnected() && self.view.table.said(self.view.me.site, next).works();
-        if is_cut_off && self.pass_to_gateway(now, packet, next).is_sent() {
-            return Fate::Sent;
+        let (is_unconnected, is_long_cut) = (link.is_unconnected(), link.is_long_cut(now));
+        if (is_unconnected || is_long_cut) && self.view.table.said(self.view.me.site, next).works() {
+            // Only this gateway has lost the link. If link state is merely late, the next one takes a detour.
+            let once = packet.diverted().filter(|_| packet.header.detours == 0);
+            let passed = if is_unconnected { Some(packet) } else { once };
+            if passed.is_some_and(|packet| self.pass_to_gateway(now, packet, next).is_sent()) {
+                return Fate::Sent;
+            }
         }
         let (Header { to, class, .. }, bytes) = (packet.header, packet.body.len());
         // A link has no shaper until it is first reviewed, and the signals of new calls come before any media.
@@ -206,7 +211,10 @@ impl Switch<'_> {
     }
 
     fn pass_to_gateway(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
-        let gateway = self.links[next].near_gateway(packet.flow(), self.view.me);
+        let gateway = self.links[next].near_gateway(packet.flow(), self.view.me, self.neighbours);
+        if gateway.is_some_and(|gateway| self.pass_round(now, gateway, packet).is_sent()) {
+            return Fate::Sent;
+        }
         // Relays can disagree on who the gateways are while a new directory spreads.
         let packet = if packet.is_second_hand(self.view.me) { packet.diverted() } else { Some(packet) };
         match (gateway.filter(|&gateway| self.neighbours.health(gateway) < Health::Down), packet) {
@@ -214,6 +222,28 @@ impl Switch<'_> {
                 self.pass(now, gateway, packet, packet.deadline(now, &self.view.table, 0))
             }
             _ => Fate::Stranded,
+        }
+    }
+
+    /// Hands a packet to a third relay of the site, if the `sibling` that it is for has been given up. Only the way
+    /// between the two may have failed. That is tried once.
+    fn pass_round(&mut self, now: Instant, sibling: RelayId, packet: Packet) -> Fate {
+        let neighbours = &*self.neighbours;
+        if neighbours.health(sibling) < Health::Silent
+            || now < neighbours.given_up_at(sibling)
+            || packet.header.detours > 1
+            || packet.is_second_hand(self.view.me) && packet.header.detours > 0
+            || packet.header.kind == Kind::Signal && Envelope::first_hand_author(packet.body).is_some()
+        {
+            return Fate::Stranded;
+        }
+        let third = neighbours
+            .siblings
+            .iter()
+            .filter(|&&it| it != packet.via && neighbours.health(it) < Health::Silent);
+        match third.max_by_key(|it| it.weight(packet.flow())).copied().zip(packet.diverted()) {
+            Some((third, packet)) => self.pass(now, third, packet, packet.deadline(now, &self.view.table, 0)),
+            None => Fate::Stranded,
         }
     }
 
@@ -245,6 +275,9 @@ impl Switch<'_> {
             return self.deliver(now, packet, leg).or_else(|| self.turn(now, packet));
         }
         let health = |relay: RelayId| self.neighbours.health(relay);
+        // A standby that has been given up too is no better, whichever has been silent for longer.
+        let is_lost = |it: RelayId| health(it) >= Health::Silent && now >= self.neighbours.given_up_at(it);
+        let standby = standby.filter(|&it| it.site != self.view.me.site || !is_lost(it));
         let standby_is_fitter = standby.is_some_and(|standby| {
             let elsewhere = standby.site != self.view.me.site;
             if elsewhere { health(edge) >= Health::Silent } else { health(standby) < health(edge) }
@@ -252,7 +285,12 @@ impl Switch<'_> {
         if standby_is_fitter && self.turn(now, packet).is_sent() {
             return Fate::Sent;
         }
-        self.pass(now, edge, packet, packet.deadline(now, &self.view.table, 0))
+        self.pass_to_sibling(now, edge, packet)
+    }
+
+    fn pass_to_sibling(&mut self, now: Instant, sibling: RelayId, packet: Packet) -> Fate {
+        let round = self.pass_round(now, sibling, packet);
+        round.or_else(|| self.pass(now, sibling, packet, packet.deadline(now, &self.view.table, 0)))
     }
 
     fn deliver(&mut self, now: Instant, packet: Packet, leg: Leg) -> Fate {
@@ -301,7 +339,7 @@ impl Switch<'_> {
 
     fn reach_relay(&mut self, now: Instant, packet: Packet, relay: RelayId) -> Fate {
         if relay != self.view.me {
-            return self.pass(now, relay, packet, packet.deadline(now, &self.view.table, 0));
+            return self.pass_to_sibling(now, relay, packet);
         }
         match wire::decode(packet.body) {
             Ok(envelope) if packet.header.kind == Kind::Signal => self.out.inbox.push_back(envelope),

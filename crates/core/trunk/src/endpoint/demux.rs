@@ -91,6 +91,9 @@ impl Endpoint {
             self.shared.counters.roams += 1;
             session.roam(from, self.rng.bytes(), datagram.len());
         }
+        if let Some(way) = trunk.public_way.as_mut().filter(|_| arrival.is_newest) {
+            way.note_heard(now, session, from);
+        }
         if let Peer::Relay(_) = peer {
             self.last_heard = now;
             self.least_held_up =
@@ -106,6 +109,7 @@ impl Endpoint {
         });
         trunk.report_health(now, &mut self.events);
         self.events.extend(news);
+        self.events.extend(arrival.shows_overflow.then_some(Event::Overflow(peer)));
         let has_roamed = arrival.is_challenge && trunk.side == Side::Caller;
         self.schedule(now, slot);
         // The caller has a new address. Its standby would not learn that until the next idle probe.

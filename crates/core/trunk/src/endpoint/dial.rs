@@ -80,6 +80,7 @@ impl Endpoint {
         }
         let relay = if let Peer::Relay(relay) = trunk.peer { Some(relay) } else { None };
         let introduction = self.introduction(relay);
+        let public = self.trunks[slot].public_way.as_ref().map(|way| way.address);
         let dial = self.trunks[slot].dial.get_or_insert_default();
         if let Some(stale) = dial.attempt.take_if(|attempt| now - attempt.began >= lifetime) {
             self.sessions.remove(&stale.session);
@@ -107,7 +108,11 @@ impl Endpoint {
             // A cookie is valid for one source port and shows that the port works, so no others are tried.
             let may_search = relay.is_some() && attempt.cookie.is_none();
             let port = if may_search { nth_try(dial.tries) } else { SourcePort::LISTENING };
-            out.push_from(port, address, &attempt.datagram());
+            out.push_from(
+                port,
+                public.filter(|_| dial.tries % 2 == 1).unwrap_or(address),
+                &attempt.datagram(),
+            );
             dial.tries += 1;
         }
         dial.wait = (dial.wait * 2).clamp(FIRST_WAIT, longest_wait);

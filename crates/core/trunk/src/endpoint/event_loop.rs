@@ -68,6 +68,9 @@ impl Endpoint {
         let trunk = &mut self.trunks[slot];
         trunk.ready = false;
         if let Some(session) = &mut trunk.session {
+            if let Some((way, (private, _))) = trunk.public_way.as_mut().zip(trunk.target) {
+                way.advance(now, session, private);
+            }
             session.advance(now, trunk.closing, out, &mut self.shared);
         }
         if trunk.closing {

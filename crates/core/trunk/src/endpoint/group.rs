@@ -53,6 +53,8 @@ impl Quality {
             sent: self.sent + other.sent,
             heard: self.heard.max(other.heard),
             confirmed: self.confirmed.max(other.confirmed),
+            is_delay_rising: self.is_delay_rising || other.is_delay_rising,
+            overflow: self.overflow.or(other.overflow),
             ..path
         }
     }

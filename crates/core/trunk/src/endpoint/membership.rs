@@ -43,6 +43,10 @@ impl Membership {
         self.directory.trunk_address(self.me, relay, lane.index())
     }
 
+    pub(super) fn public_address(&self, LaneId { relay, lane }: LaneId) -> Option<SocketAddr> {
+        Some(self.directory.member(relay)?.lane_address(lane.index()))
+    }
+
     /// The time between probes on a healthy, idle trunk to a `far` lane, if it is `idle_probe` between the first lanes.
     fn healthy_probe(&self, far: Lane, idle_probe: Span) -> Span {
         if self.lane.is_first() && far.is_first() {
@@ -108,6 +112,7 @@ impl Endpoint {
                 Some((member, address)) => {
                     trunk.target = Some((address, member.exchange_key));
                     trunk.session.iter_mut().for_each(|session| session.address = address);
+                    trunk.set_public_address(Some(member.lane_address(trunk.lane.index())));
                 }
                 None => {
                     let (linked, idle_probe) = (trunk.linked, trunk.idle_probe);
@@ -142,6 +147,7 @@ impl Endpoint {
             let target = own.address(LaneId { relay, lane }).zip(own.key(relay));
             let mut trunk = Trunk::new(now, peer, own.side(relay), target);
             trunk.lane = lane;
+            trunk.set_public_address(own.public_address(LaneId { relay, lane }));
             self.trunks.insert_relay(relay, trunk);
         }
     }

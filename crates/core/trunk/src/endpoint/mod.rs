@@ -9,6 +9,7 @@ mod dial;
 mod event_loop;
 mod group;
 mod membership;
+mod public_way;
 mod random;
 mod responder;
 mod sending;

@@ -206,7 +206,9 @@ impl Endpoint {
                     self.shared.counters.strangers += 1;
                     return Some(());
                 };
-                (theirs, address)
+                // A sibling that dials by the public way may have no other.
+                let public = own.public_address(LaneId { relay, lane: theirs.lane });
+                (theirs, public.filter(|it| it.ip() == pending_hello.from.ip()).unwrap_or(address))
             }
             None => (Introduction::default(), pending_hello.from),
         };

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use wire::{Instant, Lane, PublicKey, STALL, Span};
 
 use super::dial::Dial;
+use super::public_way::PublicWay;
 use crate::session::{DOWN_AFTER, Session, Side, Store};
 use crate::{Event, Health, LinkId, Peer};
 
@@ -27,6 +28,8 @@ pub struct Trunk {
     pub link: LinkId,
     /// The address and public key to dial. An edge never dials.
     pub target: Option<(SocketAddr, PublicKey)>,
+    /// The other way to a sibling, if that address is a private one.
+    pub public_way: Option<Box<PublicWay>>,
     /// The time between probes while it is idle; and while it is healthy too, if that is longer.
     pub idle_probe: Span,
     pub healthy_probe: Span,
@@ -61,6 +64,7 @@ impl Trunk {
             side,
             link: LinkId::LOCAL,
             target,
+            public_way: None,
             idle_probe,
             healthy_probe: Span::ZERO,
             linked: false,
@@ -75,6 +79,14 @@ impl Trunk {
             stranded: None,
             closing: false,
             ready: false,
+        }
+    }
+
+    /// Notes the peer's `public` address, which is a second way to it unless it is the target.
+    pub fn set_public_address(&mut self, public: Option<SocketAddr>) {
+        let public = public.filter(|&it| self.target.is_some_and(|(address, _)| address != it));
+        if public != self.public_way.as_ref().map(|way| way.address) {
+            self.public_way = public.map(|it| Box::new(PublicWay::new(it)));
         }
     }
 
@@ -149,7 +161,8 @@ impl Trunk {
             } else {
                 session.silent_since() + DOWN_AFTER
             };
-            session.deadline(now).min(down)
+            let other_way = self.public_way.as_ref().map_or(Instant::NEVER, |way| way.deadline(session));
+            session.deadline(now).min(down).min(other_way)
         });
         dial.min(session).min(self.expiry())
     }

@@ -28,6 +28,10 @@ const RANDOM_LOSS_MEMORY: Span = Span::from_secs(4);
 /// A link that delivers this share of its configured capacity is not congested. It was only sent a burst.
 const FULL_RATE: f64 = 0.97;
 
+/// A queue that is counted in bytes drops large packets and passes small ones, so a sender of video can lose nearly
+/// all on a link that carries plenty. The other senders are taken to get at least this share through.
+const LEAST_SHARE_OF_OTHERS: f32 = 0.4;
+
 /// No estimate is lower than one audio stream.
 const LEAST_RATE: Rate = Rate::from_kbps(80);
 
@@ -185,6 +189,20 @@ impl Estimator {
         }
     }
 
+    /// Notes that the sender is draining a queue by itself. That confirms a cut, which could not be tested now, and
+    /// postpones probing. Returns whether the estimate has changed.
+    pub fn note_overflow(&mut self, now: Instant) -> bool {
+        let Some(limit) = self.limit.as_mut().filter(|_| self.test.is_none_or(|test| test.load.is_none()))
+        else {
+            return false;
+        };
+        limit.drain = now - limit.found + LEAST_DRAIN;
+        let is_news = !std::mem::replace(&mut limit.is_tested, true);
+        (self.test, self.changed, self.version) = (None, now, self.version.wrapping_add(is_news.into()));
+        self.detector.restart();
+        is_news
+    }
+
     /// Moves the probing curve back by `elapsed`, a time in which the sender could not use its rate.
     pub(crate) fn postpone_probing(&mut self, now: Instant, elapsed: Span) {
         if let Some(limit) = &mut self.limit {
@@ -321,7 +339,9 @@ impl Estimator {
         } else {
             Rate::ZERO
         };
-        let delivered = overuse.delivered.max(at_least) + load.others.scaled(overuse.share.into());
+        let pace = overuse.share / (1.0 - overuse.loss).max(f32::EPSILON);
+        let others_share = overuse.share.max(pace * LEAST_SHARE_OF_OTHERS);
+        let delivered = overuse.delivered.max(at_least) + load.others.scaled(others_share.into());
         delivered.scaled(f64::from(1.0 / (1.0 - self.random_loss(now)))).max(LEAST_RATE)
     }
 

@@ -3,6 +3,7 @@
 mod bursts;
 mod clock;
 mod clock_filter;
+mod deep_queue;
 mod longer_route;
 mod loss;
 mod round_trip;
@@ -11,6 +12,7 @@ mod standing_queue;
 pub use bursts::Bursts;
 pub use clock::{Clock, Hop};
 pub use clock_filter::ClockFilter;
+pub use deep_queue::{DeepQueue, Overflow};
 pub use longer_route::Rise;
 pub use loss::Loss;
 pub use round_trip::RoundTrip;

@@ -74,6 +74,11 @@ impl RoundTrip {
         timely
     }
 
+    /// The minimum of the last several seconds, which no queue has had time to raise.
+    pub fn floor(&self) -> Span {
+        self.floor.0
+    }
+
     pub fn queueing_delay(&self) -> Span {
         self.usual - self.floor.0
     }

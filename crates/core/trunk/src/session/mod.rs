@@ -32,7 +32,7 @@ use wire::{Instant, MAX_DATAGRAM, Purpose, Span};
 use crate::cipher::Cipher;
 use crate::estimator::Sampler;
 use crate::format::{MAX_BUNDLE, MAX_PAYLOAD_AGE};
-use crate::measure::{Clock, Hop, Loss, Meter, RoundTrip};
+use crate::measure::{Clock, DeepQueue, Hop, Loss, Meter, Overflow, RoundTrip};
 use crate::noise::Keys;
 use crate::path::{Mtu, Ports, Reassembly};
 use crate::repair::{Budget, Decoder, Encoder};
@@ -163,6 +163,8 @@ pub struct Session {
     liveness: Liveness,
     pub clock: Clock,
     rtt: RoundTrip,
+    /// Only a trunk over a link has one.
+    deep_queue: Option<Box<DeepQueue>>,
     loss: Loss,
     /// The sending rate over six video frames, so that one key frame does not look like a surge.
     meter: Meter<200>,
@@ -222,6 +224,7 @@ impl Session {
             liveness: Liveness::new(now, margin, Span::from_secs(1)),
             clock: Clock::new(if side.is_relay() { Hop::LINK } else { Hop::LAST_MILE }),
             rtt: RoundTrip::at_most(MAX_PAYLOAD_AGE),
+            deep_queue: None,
             loss: Loss::default(),
             meter: Meter::default(),
             steady_meter: Meter::default(),
@@ -350,6 +353,10 @@ impl Session {
         self.rtt = RoundTrip::at_most(self.rtt.path.min(old.rtt.path));
     }
 
+    fn overflow(&self, now: Instant) -> Option<Overflow> {
+        self.deep_queue.as_ref()?.overflow(now)
+    }
+
     /// Whether the session has yet to measure its first RTTs.
     fn is_new(&self) -> bool {
         self.clock.samples < FIRST_ROUND_TRIPS
@@ -366,6 +373,8 @@ impl Session {
             loss: self.loss.proven(),
             sent: self.steady_meter.rate(now),
             queueing_delay: self.rtt.queueing_delay(),
+            is_delay_rising: self.deep_queue.as_ref().is_some_and(|it| it.is_rising(now)),
+            overflow: self.overflow(now),
             heard: self.heard,
             confirmed: self.flight.confirmed,
             awaited: self.flight.oldest_awaited(),

@@ -38,6 +38,8 @@ pub struct Arrival {
     pub held_up: Span,
     /// The feedback from its acknowledgement.
     pub feedback: Option<Feedback>,
+    /// It has shown that a queue overflows.
+    pub shows_overflow: bool,
 }
 
 impl Session {
@@ -88,7 +90,7 @@ impl Session {
         // Process the acknowledgement first, since it may give the clock offset that these payloads need.
         let (ack, answered) = (Ack::read(&mut Reader(header.ack)).ok(), self.flight.unanswered().start);
         self.has_missed |= number != newest + 1;
-        let feedback = ack.and_then(|ack| self.take_ack(now, &ack, stamp, shared));
+        let feedback = ack.as_ref().and_then(|ack| self.take_ack(now, ack, stamp, shared));
         if self.flight.unanswered().start > answered
             && (header.ack_now || header.body_kind != BodyKind::Nothing)
         {
@@ -99,6 +101,19 @@ impl Session {
         self.heard_promptly = self.heard_promptly.max(now - held_up);
         self.is_unsteady |= held_up >= NOTABLE_QUEUE;
         self.liveness.note_held_up(now, held_up, &observed);
+        let mut shows_overflow = false;
+        if self.side.is_relay()
+            && self.link != LinkId::LOCAL
+            && !self.is_new()
+            && !shared.stall.is_recent(now)
+        {
+            let (queue, rtt) = (self.deep_queue.get_or_insert_default(), self.rtt.floor());
+            shows_overflow = number > newest && queue.note_inbound(now, held_up, rtt);
+            if self.flight.unanswered().start > answered && ack.is_some_and(|ack| !ack.is_behind) {
+                let delay = self.rtt.latest - rtt - held_up;
+                shows_overflow |= queue.note_outbound(now, self.flight.confirmed, delay, rtt);
+            }
+        }
         let sent = self.clock.local(now, stamp);
         let deliver = |bundle: &[u8]| {
             unbundle(bundle, header.stamp, sent).for_each(|(sent_at, payload)| into.push(sent_at, payload));
@@ -109,7 +124,13 @@ impl Session {
             self.unload(number, header.body_kind, body, deliver, shared)?;
         }
         self.rest_if_idle(now);
-        Ok(Arrival { is_challenge: self.echo.is_some(), is_newest: number >= newest, held_up, feedback })
+        Ok(Arrival {
+            is_challenge: self.echo.is_some(),
+            is_newest: number >= newest,
+            held_up,
+            feedback,
+            shows_overflow,
+        })
     }
 
     fn note_requests(&mut self, now: Instant, header: &SessionHeader, is_routine: bool) {
@@ -251,10 +272,13 @@ impl Session {
             self.flight.awaited = awaited;
         }
         let outflow = self.outflow.as_mut()?;
-        if (was_silent && timely) || is_own_doing {
+        // What a starved machine loses or delays, at either end, says nothing of the link.
+        let was_starved = self.side.is_relay() && (sent.at < shared.stall.woke || is_machines && !timely);
+        if (was_silent && timely) || is_own_doing || was_starved {
             outflow.sampler.skip();
         }
-        let arrived = Some(arrived).filter(|_| !ack.is_behind);
+        let arrived =
+            Some(arrived).filter(|_| if self.side.is_relay() { !is_machines } else { !ack.is_behind });
         (self.link != LinkId::LOCAL || outflow.last_mile.is_some())
             .then(|| outflow.sampler.sample(sent.at, arrived, self.flight.acknowledged, ack.reordering))?
     }

@@ -46,6 +46,8 @@ impl Session {
         // A caller compares its edge's answers with a witness's, so neither such a probe nor its answer may wait.
         let is_urgent = self.liveness.is_running() || self.receipts.is_urgent();
         let must_wait = (self.is_stopped(now) || self.is_blocked(now)) && !is_urgent;
+        // Between relays, acknowledgements and probes alone can keep a narrow link's queue full.
+        let must_wait = must_wait || self.overflow(now).is_some_and(|it| it.is_deep);
         if must_wait { wanted.max(self.last_sent + INTERVAL_WHILE_STOPPED) } else { wanted }
     }
 

@@ -22,6 +22,8 @@ const MOST_PADDING_IF_LONG: usize = 200;
 /// The interval between probes that prove a link's base RTT, during a session's first `PROVING_DATAGRAMS`.
 const PROVING_SPACING: Span = Span::from_millis(50);
 const PROVING_DATAGRAMS: u64 = 100;
+/// The least interval between the probes of a trunk without media, while its link's queue overflows.
+const IDLE_SPACING_IN_OVERFLOW: Span = Span::from_millis(500);
 /// The uncertainty of a payload's deadline, which rests on an estimate of the far caller's access latency.
 const DEADLINE_ERROR: Span = Span::from_millis(20);
 /// How often repair that waits for the budget, or for the scheduler, is looked at again.
@@ -101,19 +103,22 @@ impl Session {
     }
 
     fn ack_or_probe_at(&self, now: Instant) -> Instant {
-        self.bare_datagram_at(now, self.receipts.deadline().min(self.probe_at()))
+        self.bare_datagram_at(now, self.receipts.deadline().min(self.probe_at(now)))
     }
 
-    fn probe_at(&self) -> Instant {
+    fn probe_at(&self, now: Instant) -> Instant {
         if self.is_new() && self.flight.awaited.is_none() && self.side != Side::Edge {
             return self.heard;
         }
         // On a last mile a longer RTT is most likely a queue, which probes would lengthen.
         let needs_samples = self.loss.needs_samples() || (self.side.is_relay() && self.rtt.needs_samples());
-        let mut wanted = self.liveness.probe_at(self.side, needs_samples);
+        let mut wanted = self.liveness.probe_at(self.side, needs_samples || self.overflow(now).is_some());
         // A link may be idle until a failover needs it. An access trunk measures with its call's packets.
         if self.side.is_relay() && self.flight.next_number() < PROVING_DATAGRAMS && !self.clock.is_proven() {
             wanted = wanted.min(self.liveness.probed_at + PROVING_SPACING);
+        }
+        if now >= self.spoke + DOWN_AFTER && self.overflow(now).is_some() {
+            wanted = wanted.max(self.liveness.probed_at + IDLE_SPACING_IN_OVERFLOW);
         }
         wanted.max(self.liveness.probed_at + self.probe_spacing).max(self.probe_turn)
     }
@@ -247,7 +252,7 @@ impl Session {
                 &mut shared.ack,
             );
         }
-        let ack_now = may_piggyback && (now >= self.probe_at() || self.is_blocked(now));
+        let ack_now = may_piggyback && (now >= self.probe_at(now) || self.is_blocked(now));
         if ack_now && self.side.is_relay() && self.link != LinkId::LOCAL && now >= self.spoke + DOWN_AFTER {
             self.probe_turn = shared.probe_budget.spend(now);
         }

@@ -209,3 +209,28 @@ fn a_queue_that_others_keep_full_is_a_longer_and_lossy_path() {
         assert!(quality.rtt > ms(160) && (0.2..0.4).contains(&quality.loss), "{quality:?}");
     }
 }
+
+/// Such a host reads its acknowledgements late, and sends long after it has looked at its clock.
+#[test]
+fn a_starved_sender_does_not_take_its_own_lateness_for_congestion() {
+    for seed in seeds() {
+        let mut rig = Rig::relays(path(4), seed);
+        rig.estimate(CAPACITY);
+        rig.start_calls(100, 25);
+        rig.run(ms(2_000));
+        for turn in 1..=30 {
+            // It is preempted between reading the clock and sending, each time for longer.
+            let preempted = ms(10 + 4 * turn);
+            rig.ends[NEAR].wire.conditions.delay = ms(2) + preempted;
+            rig.run(ms(1));
+            rig.ends[NEAR].wire.conditions.delay = ms(2);
+            rig.pause(NEAR, preempted);
+            rig.run(preempted - ms(1));
+            assert!(!rig.is_limited(), "turn {turn}");
+        }
+        // A real queue is still found.
+        rig.run(ms(1_000));
+        rig.ends[NEAR].wire.conditions.rate = Some(Rate::from_kbps(20_000));
+        assert!(rig.run_until(Rig::is_limited) < ms(200));
+    }
+}

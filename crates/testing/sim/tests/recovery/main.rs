@@ -2,8 +2,9 @@
 
 #[path = "../common/pinned.rs"]
 mod pinned;
+mod severed;
 
-use check::Report;
+use check::{Report, Verdict};
 
 fn figure(report: &Report, key: &str) -> f64 {
     report.get(key).unwrap().as_f64().unwrap()
@@ -15,4 +16,38 @@ fn link_state_backs_off_while_late_hosts_make_news_without_end() {
     let report = pinned::run(&pinned::parse("recovery", include_str!("late-hosts.toml")));
     assert!(figure(&report, "overhead.link_state_pps") < 7_000.0, "{report}");
     assert_eq!(["admitted", "dropped"].map(|it| figure(&report, &format!("calls.{it}"))), [10.0, 0.0]);
+}
+
+fn assert_media_flows_again(text: &str) {
+    let report = pinned::run(&pinned::parse("recovery", text));
+    assert_eq!(report.promises.recovery, Verdict::Held, "media stopped for a second: {report}");
+}
+
+#[test]
+fn a_deep_queue_is_drained_before_the_estimator_has_heard_of_it() {
+    assert_media_flows_again(include_str!("one-call-behind-a-deep-queue.toml"));
+    assert_media_flows_again(include_str!("audio-behind-a-deep-queue.toml"));
+}
+
+#[test]
+fn one_gateways_loss_does_not_collapse_the_estimate_of_the_whole_link() {
+    assert_media_flows_again(include_str!("one-gateways-loss.toml"));
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_sevenfold_fall_queues_over_a_second_before_any_relay_can_know() {
+    assert_media_flows_again(include_str!("sevenfold-fall.toml"));
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_the_trunks_of_large_sites_fill_a_trickle_by_themselves() {
+    assert_media_flows_again(include_str!("sixteen-trunks-on-a-trickle.toml"));
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_buffer_of_one_packet_starves_some_streams() {
+    assert_media_flows_again(include_str!("buffer-of-one-packet.toml"));
 }
