@@ -187,7 +187,10 @@ impl Attachment {
     /// Whether moving to `next` is likely to cure the packet loss at the `active` edge, and is worth its latency.
     fn should_leave_lossy_edge(&self, now: Instant, active: usize, next: usize) -> bool {
         let as_near = self.candidates[next].distance <= self.candidates[active].distance;
-        let waited = self.has_waited_for_siblings(now, active);
+        // The only relay of its site has no siblings to wait for, once it has owned up to the loss.
+        let site = self.candidates[active].hint.id.site;
+        let is_alone = self.candidates.iter().filter(|it| it.hint.id.site == site).count() == 1;
+        let waited = self.has_waited_for_siblings(now, active) || is_alone && self.is_reported_failing(now);
         let is_close = self.round_trip(next) < self.round_trip(active) + MAX_EXTRA_RTT;
         // A policer on the last mile also drops video, and it takes a while to rule that out.
         let sends_video = self.admission.video.request.video.is_some();

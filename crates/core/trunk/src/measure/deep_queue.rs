@@ -13,6 +13,11 @@ const BETWEEN_STEPS: Span = Span::from_millis(8);
 /// After the first, a step this large counts twice. A narrow link gives few samples.
 const LARGE_STEP: Span = Span::from_millis(25);
 
+/// A rise that begins with a jump this large is a stall or another path, which may have jitter. For a while a
+/// rise then takes twice the steps.
+const JUMP: Span = Span::from_millis(120);
+const AFTER_JUMP: Span = Span::from_secs(1);
+
 /// A rise by less than one part in this many of the time is slow enough for the estimator.
 const SLOWEST: u64 = 3;
 
@@ -49,6 +54,7 @@ struct Trend {
     first: (Span, Instant),
     last: (Span, Instant),
     steps: u8,
+    wary_until: Instant,
 }
 
 impl Trend {
@@ -56,8 +62,11 @@ impl Trend {
     fn add(&mut self, now: Instant, delay: Span) -> bool {
         let is_step = delay >= self.last.0 + STEP;
         let is_slow = now - self.origin.1 > (delay - self.origin.0).max(STEP) * SLOWEST;
+        if self.steps < 2 && delay >= self.last.0 + JUMP {
+            self.wary_until = now + AFTER_JUMP;
+        }
         if delay <= self.origin.0 || delay + STEP < self.last.0 || is_slow {
-            *self = Self { origin: (delay, now), last: (delay, now), ..Self::default() };
+            (self.origin, self.last, self.steps) = ((delay, now), (delay, now), 0);
         } else if is_step && (self.steps == 0 || now >= self.last.1 + BETWEEN_STEPS) {
             let counts_for = if self.steps > 0 && delay >= self.last.0 + LARGE_STEP { 2 } else { 1 };
             (self.last, self.steps) = ((delay, now), self.steps.saturating_add(counts_for));
@@ -65,6 +74,10 @@ impl Trend {
             return true;
         }
         false
+    }
+
+    fn counted_steps(&self, now: Instant) -> u8 {
+        if now < self.wary_until { self.steps / 2 } else { self.steps }
     }
 
     fn pace(&self) -> f32 {
@@ -84,14 +97,16 @@ pub struct DeepQueue {
 impl DeepQueue {
     /// Notes the queueing delay of an incoming datagram. Returns whether the overflow is new, or newly deep.
     pub fn note_inbound(&mut self, now: Instant, delay: Span, rtt: Span) -> bool {
-        let step = self.inbound.add(now, delay).then(|| (self.inbound.steps, self.inbound.pace()));
+        let step =
+            self.inbound.add(now, delay).then(|| (self.inbound.counted_steps(now), self.inbound.pace()));
         self.review(now, delay, step, rtt)
     }
 
     /// The same for an outgoing datagram that was `sent` then.
     pub fn note_outbound(&mut self, now: Instant, sent: Instant, delay: Span, rtt: Span) -> bool {
         self.overflow.take_if(|&mut (_, since, _)| sent >= since && delay < DRAINED);
-        let step = self.outbound.add(now, delay).then(|| (self.outbound.steps, self.outbound.pace()));
+        let step =
+            self.outbound.add(now, delay).then(|| (self.outbound.counted_steps(now), self.outbound.pace()));
         self.review(now, delay, step, rtt)
     }
 
@@ -143,6 +158,6 @@ mod tests {
         assert!(after(|ms| ms * 4 / 5).is_some_and(|it| it.is_deep && (it.pace - 0.2).abs() < 0.01));
         assert_eq!(after(|ms| (ms * 4 / 5).min(100)), None, "a shallow queue");
         assert_eq!(after(|ms| ms / 5), None, "a slow rise");
-        assert_eq!(after(|ms| 200 + ms * 7 % 30), None, "a longer path, with jitter");
+        assert_eq!(after(|ms| 200 + ms * 5 / 2 % 75), None, "a longer path, with jitter");
     }
 }
