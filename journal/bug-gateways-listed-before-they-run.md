@@ -11,4 +11,6 @@ and the former gateways have theirs already. No message or format changes.
 
 **What it cost.** While a large site is started one relay at a time, the first ones open trunks over every link, and keep them.
 
+Two sites that both start cold with all of a link's gateways missing have no such trunks, and that link stays down until one gateway runs. No call has been admitted on it.
+
 **Test.** `relays_that_are_listed_before_they_run_take_no_link_from_those_that_do` in `relay/tests/stories/partial_failures.rs`.

@@ -12,4 +12,6 @@ In `last-mile-taken-for-a-queue`, one call's video stops for 1,131 ms as an isol
 **Later,** a change in when a fleet is ready shifted the timing again. Both seeds pass, and are checked as before. The first world refused nobody on 40 seeds; the second may only be lucky.
 Instead `late-for-waiting-in-a-bundle`, whose path is only just in time, has a gap of 1,019 ms while its only link is 217 ms slower, and already broke promise 1 on 2 of 10 other seeds.
 
-**Test.** `known_issue_a_packet_that_is_only_just_in_time_waits_for_no_others` in `crates/testing/sim/tests/found`.
+Its own seed passes again after further changes, and is checked as before. Other seeds still fail.
+
+**Test.** `known_issue_media_flows_on_a_path_that_is_only_just_in_time` in `crates/testing/sim/tests/found`.

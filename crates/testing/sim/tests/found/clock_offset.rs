@@ -61,11 +61,21 @@ fn a_caller_away_from_home_does_not_take_its_last_mile_for_a_queue() {
 
 /// A link grew longer and lossy, which looked like a queue, and its bundles then waited up to 27 ms to be filled.
 #[test]
-#[should_panic(expected = "media flows again within a second")]
-fn known_issue_a_packet_that_is_only_just_in_time_waits_for_no_others() {
+fn a_packet_that_is_only_just_in_time_waits_for_no_others() {
     let report = run_with_half_the_last_miles(include_str!("late-for-waiting-in-a-bundle.toml"));
     assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
-    assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second: {report}");
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// The same world, on other seeds.
+#[test]
+#[should_panic(expected = "media flows again within a second")]
+fn known_issue_media_flows_on_a_path_that_is_only_just_in_time() {
+    for seed in 1..=12 {
+        let text = include_str!("late-for-waiting-in-a-bundle.toml").replace("259839", &seed.to_string());
+        let report = run_with_half_the_last_miles(&text);
+        assert_ne!(report.promises.recovery, Verdict::Broken, "media flows again within a second: {report}");
+    }
 }
 
 fn count(report: &Report, key: &str) -> u64 {
