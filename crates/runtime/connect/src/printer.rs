@@ -104,7 +104,7 @@ impl Printer {
         if received.is_none() {
             progress.len.store(0, SeqCst);
         }
-        let is_unrecorded = len > 0 && printed == len && received.is_some_and(|received| seq == received + 1);
+        let is_unrecorded = len > 0 && printed == len && received.is_some_and(|received| seq > received);
         Self { progress, repeat: is_unrecorded.then_some((Label { origin, seq }, fingerprint)) }
     }
 
@@ -255,6 +255,15 @@ mod tests {
             progress.look_in(out.as_fd());
             assert_eq!(Printer::after(progress, |_| Some(1)).unrecorded(), unrecorded);
         }
+    }
+
+    /// A sender that resumes goes on with its numbers, under a mark that the receiver's state file does not know.
+    #[test]
+    fn the_first_message_of_a_sender_that_resumed_is_not_printed_again() {
+        let (folder, (_reader, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+        let progress = map(&folder.path().join("printed")).unwrap();
+        Printer::after(progress, |_| None).print_once(&mut writer, label(8, 1_090), b"line\n").unwrap();
+        assert_eq!(Printer::after(progress, |_| Some(0)).unrecorded(), Some(1_090));
     }
 
     /// A pipe that refuses the plain writes after which a kill would repeat a line.
