@@ -76,13 +76,13 @@ class Conversation:
         self.writers[side] = backup[1]
 
     async def join(self, side, state=False, reader=None):
-        life = Life(self.call, side, self.writers[side] if state else None)
+        life = Life(self.call, side, self.writers[side] if state and Path(f"{self.call.parties[side].path}.state").exists() else None)
         life.reader = reader or life.reader
         life.start(state)
         self.lives[side].append(life)
         if life.before:
             await until(lambda: life.saw("resumed") or not life.running(), 5)
-        if state and (life.saw("resumed") or not life.before):
+        if state and (life.saw("resumed") or life.running()):
             self.writers[side] = life
         return life
 

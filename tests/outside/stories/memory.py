@@ -89,6 +89,22 @@ async def old_receiver(book):
     await it.collect(await it.join(B, True))
 
 
+async def killed_at_a_new_stream(book):
+    """Both keep their state. B is killed just as it has printed the first message of each of A's lives."""
+    a, b = await (it := await book("new-stream", "P55")).join_both((True, True))
+    for _ in range(12):
+        await a.kill()
+        a, count = await it.join(A, True), len(it.handed(B))
+        it.say(a)
+        deadline = time.time() + 5
+        while len(it.handed(B)) == count and time.time() < deadline:
+            await asyncio.sleep(0)
+        await b.kill()
+        b = await it.join(B, True)
+        await asyncio.sleep(0.3)
+    await it.collect(b)
+
+
 async def after_hang_up(book):
     """B has hung up, and A joins again."""
     a, b = await (it := await book("after-hang-up", "P19 P52")).join_both()
@@ -189,6 +205,7 @@ async def lost_state(testbed):
                 await crash(fleet, f"paris/{int(both_there)}")
 
         plain = no_receiver_state, collected_twice, old_receiver, after_hang_up, after_own_hang_up, woken, two_receivers, name_used_again, reader_died
+        plain += (killed_at_a_new_stream,)
         olds = [(3, 0, "there", False), (1, 2208, "there", False), (3, 0, "there", True), (1, 0, "paused", False), (5, 0, "dead", True)]
         await asyncio.gather(*(story(book) for story in plain), *(old_sender(book, *old) for old in olds), reader_behind(book, testbed.dice), denials_and_crashes())
 
@@ -204,7 +221,7 @@ async def stores_out_of_reach(testbed):
         for it in (overtaken, lingering):
             await it.talk(life := await it.join(A), 3)
             await life.kill()
-        pausing = asyncio.create_task(fleet.pause(fleet.stores, 30))
+        pausing = asyncio.create_task(fleet.pause(fleet.stores, 65))
         await asyncio.sleep(0.3)
         second, receiver, leaver = await overtaken.join(A), await overtaken.join(B, True), await lingering.join(B, True)
         await asyncio.gather(overtaken.talk(second, 3, due=False), direct.talk(a, 5), direct.talk(b, 5))
@@ -332,6 +349,12 @@ async def history(testbed, loadgen, end, fates):
         await asyncio.sleep(dice.choice([0, 0.3, 3]))
         lives[side] = await it.join(side, True)
     await asyncio.sleep(8)
+    for side in (A, B):
+        if "o" in fates[side] and any("join without it" in error["message"] for error in lives[side].saw("error")):
+            await lives[side].kill()  # An old state may be of no use. The party is then told what to do.
+            it.restore(side)
+            it.amnesias[side] += 1
+            lives[side] = await it.join(side, True)
     await asyncio.gather(*(it.talk(life, 1, patience_s=20) for life in lives))
     await asyncio.gather(*map(it.collect, lives))
 
