@@ -28,9 +28,9 @@ BY_CORES = {
     0: [details.patience, memory.kept_while_the_token_is_good],
     4: [storms.link_state_storm],
     1.8: [failures.one_at_a_time, overload.full_links, overload.full_relays, mayhem.mayhem, messages.parties, readers.slow_readers],
-    1.3: [pages.pages, states.state_files, failures.edge_gone, shedding.way_round],
+    1.3: [starving.starved, pages.pages, states.state_files, failures.edge_gone, shedding.way_round],
     0.9: [
-        messages.stores, failures.late_or_twice, starving.starved, networks.real_queues, shedding.only_link, failures.stopped_while_writing,
+        messages.stores, failures.late_or_twice, networks.real_queues, shedding.only_link, failures.stopped_while_writing,
         admission.full_fleet_restarts, admission.leaders_cut_off, admission.full_site_splits, strangers.strangers, abuse.turn_churn, shedding.one_gateway,
         abuse.turn_on_four_lanes, readers.stuck_and_orphaned, power.power_cuts, commands.simulator, abuse.turn_backlog,
     ],

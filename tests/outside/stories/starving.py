@@ -1,7 +1,6 @@
 """A relay is given less and less processor time, until its calls feel it."""
 
 import asyncio
-import contextlib
 import multiprocessing
 import os
 import signal
@@ -20,8 +19,6 @@ CALLS, FIRST_SHARE, STEP, STEP_S = 16, 0.08, 0.88, 1.5
 
 def throttle(pid, share):
     """Lets a process run for only `share` of each period, until that is 1."""
-    with contextlib.suppress(PermissionError):  # Else, on a busy machine, the relay runs on while we wait for a core.
-        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     while share.value < 1:
         os.kill(pid, signal.SIGSTOP)
         time.sleep(PERIOD_S * (1 - share.value))
