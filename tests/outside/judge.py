@@ -257,16 +257,17 @@ def outside(spans):
         at = max(at, end)
 
 
-def judge_control(sender, receiver, verdicts):
+def judge_control(sender, receiver, verdicts, about=""):
+    five = f"P5 {about or 'P55' * bool(receiver.saw('resumed'))}".strip()
     taken, disorder = 0, []
     for event in receiver.saw("control"):
         if event["seq"] != taken + 1 or [event["body"]] != sender.said[taken : taken + 1]:
             disorder.append(f"{receiver.name} got {event['seq']} {event['body'][:30]!r} after {taken}")
         taken = event["seq"]
-    verdicts.hold("P5: control is in order, unchanged and never repeated", disorder, taken)
+    verdicts.hold(f"{five}: control is in order, unchanged and never repeated", disorder, taken)
     last_words = [e.get("message") or f"{e['reason']}, settled={e['settled']}" for e in receiver.saw("ended", "error")]
     lost = [f"{sender.name}: {sender.acked()} acknowledged, {taken} delivered; the receiver said {last_words}"]
-    verdicts.hold("P5: every acknowledged message is delivered", lost * (sender.acked() > taken), sender.acked())
+    verdicts.hold(f"{five}: every acknowledged message is delivered", lost * (sender.acked() > taken), sender.acked())
     if settled := [end for end in receiver.saw("ended") if end["settled"]]:
         verdicts.hold("P54: `settled` is true only with every acknowledged message", lost * (sender.acked() > taken), len(settled))
     if receiver.saw("peer_hung_up"):

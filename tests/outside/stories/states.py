@@ -80,7 +80,7 @@ async def damaged(testbed, loadgen, suffix):
     testbed.verdicts.expect("P56: a call goes on after damage to a state file", await exchange(call), call.name)
     await loadgen.withdraw(call)
     for party in call.parties:
-        judge_control(party, party.peer, testbed.verdicts)
+        judge_control(party, party.peer, testbed.verdicts, "P56")
 
 
 async def full_disk(testbed, loadgen):
@@ -104,7 +104,7 @@ async def full_disk(testbed, loadgen):
         testbed.verdicts.expect("P56: a call goes on after its state's disk was full", await exchange(call), call.name)
         await loadgen.withdraw(call)
     for party in call.parties:
-        judge_control(party, party.peer, testbed.verdicts)
+        judge_control(party, party.peer, testbed.verdicts, "P56")
 
 
 async def twins(testbed, loadgen):
