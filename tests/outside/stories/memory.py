@@ -348,9 +348,11 @@ async def history(testbed, loadgen, end, fates):
             backups[side] = it.back_up(side)
         await asyncio.sleep(dice.choice([0, 0.3, 3]))
         lives[side] = await it.join(side, True)
+    for life in lives:
+        it.say(life)
     await asyncio.sleep(8)
     for side in (A, B):
-        if "o" in fates[side] and any("join without it" in error["message"] for error in lives[side].saw("error")):
+        if "o" in fates[side] and any("can't be sent" in error["message"] for error in lives[side].saw("error")):
             await lives[side].kill()  # An old state may be of no use. The party is then told what to do.
             it.restore(side)
             it.amnesias[side] += 1
