@@ -25,6 +25,8 @@ pub(crate) enum Message {
 pub(crate) enum To {
     /// On the best path.
     Routed(SiteId, Address),
+    /// The same, as best effort.
+    Unassured(SiteId, Address),
     /// On the direct link, unless that is degraded. It is for signals that can wait and that every site sends to every
     /// other, which on the best paths would all load the same few links.
     Direct(SiteId, Address),
@@ -66,6 +68,12 @@ impl Outputs {
 
     pub fn signal(&mut self, site: SiteId, to: Address, signal: Signal) {
         self.messages.push_back(Message::Signal(To::Routed(site, to), signal));
+    }
+
+    /// Sends a signal that a party has prompted. Unless it `is_assured`, it goes as best effort.
+    pub fn signal_of_call(&mut self, site: SiteId, to: Address, signal: Signal, is_assured: bool) {
+        let to = if is_assured { To::Routed(site, to) } else { To::Unassured(site, to) };
+        self.messages.push_back(Message::Signal(to, signal));
     }
 
     pub fn tell_caller(&mut self, id: AccessId, message: Down) {

@@ -54,7 +54,11 @@ impl Relay {
             Some(Action::Release(media, packet)) => self.send_webrtc_media(now, media, &packet),
             Some(Action::Superseded(leg)) => edge.on_webrtc_superseded(now, parts, leg),
             Some(Action::Vanished(leg)) => edge.on_webrtc_departure(now, parts, leg, Ending::Vanished),
-            Some(Action::Send { site, to, message }) => parts.out.signal(site, to, Signal::Ice(message)),
+            Some(Action::Send { site, to, message }) => {
+                // One credential can be shown at every relay of the fleet.
+                let is_assured = !parts.webrtc.agent.is_stray(site, to, &message);
+                parts.out.signal_of_call(site, to, Signal::Ice(message), is_assured);
+            }
             Some(Action::Ping { target, site, to, since }) => match hears(parts, target, site, since) {
                 true => parts.webrtc.agent.handle_message(now, parts.view.me, Message::Pong(target)),
                 false => parts.out.signal(site, to, Signal::Ice(Message::Ping(target))),

@@ -4,7 +4,7 @@ use rand::Rng;
 use wire::access::Up;
 use wire::{Instant, RelayId, Span};
 
-use super::{NUDGE, OFFER_INTERVAL, Suspicion, TURN, Timer};
+use super::{NUDGE, OFFER_INTERVAL, SETTLED, Suspicion, TURN, Timer};
 use crate::liveness::PING_INTERVAL;
 use crate::session::{Session, Shared};
 use crate::{Action, Lead, Message, Watched};
@@ -79,6 +79,7 @@ impl Session {
             return self.bid(now, shared);
         }
         if was_edge {
+            self.election.has_settled |= now >= self.election.edge_since + SETTLED;
             shared.actions.push_back(Action::Superseded(self.leg()));
             self.election.set(Timer::Ticket, None);
             self.election

@@ -225,6 +225,10 @@ impl ClientSession {
         }
         match (kind, &mut self.call_leg) {
             (Kind::Signal, _) => match wire::decode(body) {
+                Ok(Up::Attach { .. }) if !self.allowance.accepts_attach(cx.now) => {
+                    cx.out.counters.policed += 1;
+                    cx.out.counters.over_limit += 1;
+                }
                 Ok(message) => return self.on_message(cx, message),
                 Err(_) => cx.out.counters.malformed += 1,
             },

@@ -4,7 +4,7 @@
 //! rendezvous points only if it has no reliable address for the other, or gets no answer there.
 
 use trunk::{Peer, Quality};
-use wire::{Address, Instant, Location, RelayId, STALL, SiteId, Span, mix};
+use wire::{Address, Instant, Location, Rate, RelayId, STALL, SiteId, Span, mix};
 
 use super::leg_state::{LegState, Stage};
 use super::{CallLeg, Context};
@@ -20,6 +20,10 @@ const STARVED: Span = Span::from_secs(3);
 /// Leg state is sent only for a caller that has been heard within this time, and that has not been silent for longer
 /// than a stall. Otherwise the caller may have moved on, or restarted.
 const PRESENT: Span = Span::from_secs(2);
+
+/// A caller can change its state at will, and signals go ahead of media. So beyond four times a second, after a burst
+/// of twenty, leg state is best effort. Each time is charged as one byte.
+const ASSURED: (Rate, Span) = (Rate(4 * 8), Span::from_secs(5));
 
 pub(super) struct Contact {
     pub peer: Option<LegState>,
@@ -100,8 +104,15 @@ impl CallLeg {
         }
         if (is_due || owes_answer) && self.is_present(cx) {
             let leg_state = self.leg_state(cx);
+            let sent = cx.edge_state.states_sent.entry(self.pass.leg).or_default();
+            let is_assured = !self.pass.is_stray && sent.take(cx.now, 1, ASSURED.0, ASSURED.1);
             for relay in self.addressees(cx) {
-                cx.out.tell(relay, Signal::LegState(leg_state));
+                cx.out.signal_of_call(
+                    relay.site,
+                    Address::Relay(relay.index),
+                    Signal::LegState(leg_state),
+                    is_assured,
+                );
             }
             // A failure that moved this party from a site moved the other too, and a party that was
             // away may have gone home.
@@ -111,7 +122,12 @@ impl CallLeg {
             };
             if is_due && (self.contact.peer.is_none_or(may_have_moved) || self.contact.tries > 1) {
                 for site in self.rendezvous_sites(cx) {
-                    cx.out.signal(site, Address::Role(leg_state.leg.call.0), Signal::Seek(leg_state));
+                    cx.out.signal_of_call(
+                        site,
+                        Address::Role(leg_state.leg.call.0),
+                        Signal::Seek(leg_state),
+                        is_assured,
+                    );
                 }
             }
         }

@@ -34,6 +34,8 @@ pub(super) struct EdgeState {
     pub debts: FxHashMap<Leg, Allowance>,
     /// The sessions of denied parties that are settling their messages. They have no port, and get only mail.
     pub parting: FxHashMap<Leg, AccessId>,
+    /// How often each leg has sent its state lately, in any of its sessions.
+    pub states_sent: FxHashMap<Leg, wire::Bucket>,
     /// The best paths from here, for calls without video and for those with it.
     pub best_paths: [Cached; 2],
     pub seal: TicketSealer,
@@ -58,6 +60,7 @@ impl EdgeState {
             shortages: Shortages::default(),
             debts: FxHashMap::default(),
             parting: FxHashMap::default(),
+            states_sent: FxHashMap::default(),
             best_paths: Default::default(),
             seal: TicketSealer::new(fleet_secrets),
             wall_clock,

@@ -307,6 +307,7 @@ impl Edge {
         self.edge_state.vouched.forget(now);
         self.edge_state.window.follow(&parts.view.directory);
         self.edge_state.debts.retain(|_, allowance| allowance.is_in_debt(now));
+        self.edge_state.states_sent.retain(|_, bucket| bucket.debt(now) > Span::ZERO);
         // Each tick also looks at a different share of the sessions.
         for client in self.clients.iter_mut().skip(phase as usize).step_by(phases as usize).flatten() {
             if client.evict_if_void(&mut Context::new(now, parts, &mut self.edge_state)) {

@@ -105,7 +105,8 @@ impl Switch<'_> {
         let me = self.view.me;
         let (address, path) = self.route(to);
         let mut header = Header::new(Kind::Signal, address, path);
-        header.class = signal.class();
+        header.class =
+            if matches!(to, To::Unassured(..)) { TrafficClass::BestEffort } else { signal.class() };
         header.link_state = signal.is_link_state() && !matches!(to, To::Neighbour(_));
         // Control for a neighbour is repeated anyway. Best effort has to wait its turn.
         let deadline = if header.class == TrafficClass::Control { now } else { now + SIGNAL_PATIENCE };
@@ -113,7 +114,7 @@ impl Switch<'_> {
         let packet = Packet { header, sent_at: now.into(), body: &body, via: me };
         let fate = match to {
             To::Neighbour(neighbour) => self.pass(now, neighbour, packet, deadline),
-            To::Routed(..) | To::Direct(..) => self.step(now, packet),
+            To::Routed(..) | To::Unassured(..) | To::Direct(..) => self.step(now, packet),
         };
         self.count(fate);
     }
@@ -155,8 +156,12 @@ impl Switch<'_> {
         match to {
             To::Neighbour(relay) => (Address::Relay(relay.index), direct(relay.site)),
             To::Direct(site, address) if is_sound(site) => (address, direct(site)),
-            To::Routed(site, address) if site == here => (address, direct(site)),
-            To::Routed(site, address) | To::Direct(site, address) => (address, self.view.path_to(site)),
+            To::Routed(site, address) | To::Unassured(site, address) if site == here => {
+                (address, direct(site))
+            }
+            To::Routed(site, address) | To::Unassured(site, address) | To::Direct(site, address) => {
+                (address, self.view.path_to(site))
+            }
         }
     }
 }

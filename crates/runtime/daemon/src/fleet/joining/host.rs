@@ -6,7 +6,7 @@ use std::time::Duration;
 use ureq::Agent;
 use wire::{Identity, Secret};
 
-use super::message::{Answer, Application, open, seal};
+use super::message::{Answer, Application, Ephemeral, seal};
 use crate::fleet::{hosts, make_folder};
 use crate::{Problem, document, secrets};
 
@@ -38,13 +38,23 @@ pub fn join(
             "give the URL and the token that `meshline enrol` printed",
         )
     };
-    let challenge = exchange(url, None).map_err(|error| unanswered(error.to_string()))?;
-    let application = Application { address, words: words.into(), keys, state, replaces, challenge };
+    let agent: Agent = Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).build().into();
+    let challenge = exchange(&agent, url, None).map_err(|error| unanswered(error.to_string()))?;
+    let own = Ephemeral::new();
+    let application = Application {
+        address,
+        words: words.into(),
+        keys,
+        state,
+        replaces,
+        challenge,
+        ephemeral: own.public(),
+    };
     let json = serde_json::to_vec(&application).map_err(|error| Problem::new(error, "use paths in UTF-8"))?;
     let request = seal(token, &[], json);
 
-    let answer = exchange(url, Some(&request)).map_err(|error| unanswered(error.to_string()))?;
-    match open(token, &request, &answer).ok_or_else(|| unanswered("it is not the registrar".into()))? {
+    let answer = exchange(&agent, url, Some(&request)).map_err(|error| unanswered(error.to_string()))?;
+    match own.open(token, &request, &answer).ok_or_else(|| unanswered("it is not the registrar".into()))? {
         Answer::Refused { what, remedy } => Err(Problem::new(what, remedy)),
         Answer::Admitted { name, files, is_published } => {
             for (file, text) in
@@ -59,8 +69,7 @@ pub fn join(
 }
 
 /// Posts a `request`, or else asks for a challenge.
-fn exchange(url: &str, request: Option<&[u8]>) -> Result<Vec<u8>, ureq::Error> {
-    let agent: Agent = Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).build().into();
+fn exchange(agent: &Agent, url: &str, request: Option<&[u8]>) -> Result<Vec<u8>, ureq::Error> {
     let url = format!("{}/v1/join", url.trim_end_matches('/'));
     let response = match request {
         Some(request) => agent.post(url).send(request)?,
