@@ -115,6 +115,26 @@ fn tickets_that_were_hoarded_do_not_get_a_call_onto_a_full_link() {
 }
 
 #[test]
+fn a_ticket_that_is_renewed_on_a_full_link_is_good_for_no_reservation() {
+    let mut world = attack::World::new(attack::directory(&[2, 2], 3.0));
+    let hoarded = Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
+    hoarded.parties.iter().for_each(|&party| world.kill(party));
+    world.run(Span::from_secs(100));
+    Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
+
+    let token = &hoarded.credentials[0].token;
+    let shown = attach(&mut world, hoarded.edge(0), token, Some(hoarded.tickets[0].clone()));
+    world.run(ms(100));
+    let renewed = world.rogue(shown).ticket().expect("the call goes on, below those that are admitted");
+    world.kill(shown);
+    attach(&mut world, hoarded.edge(1), token, Some(renewed));
+    for _ in 0..25 {
+        world.run(ms(100));
+        assert_eq!(streams_held(&world), 2.0);
+    }
+}
+
+#[test]
 fn an_old_ticket_still_lets_a_party_back_into_a_call_that_goes_on() {
     let mut world = three_sites(100.0);
     let plot = Plot::hatch(&mut world, VideoRate::NONE, [0, 1]);
