@@ -3,9 +3,9 @@
 Status: partly mended
 
 **How it showed.** Of 3,338 library seeds that passed at `84367a9`, 146 had a call that was unusable outside the window of the fault that hit it,
-most often with its video held low. In 18, under half of the audio came a second after a failure. Nine pinned worlds broke a promise while their tests passed, and one was invalid.
+most often with its video held low. In 18, under half of the audio came a second after a failure.
 
-**Cause.** A call that any fault hits is never judged for promise 4. Any one packet ends a gap. Most tests of pinned worlds look at one promise.
+**Cause.** A call that any fault hits is never judged for promise 4. Any one packet ends a gap.
 
 **Fix.** A `clock` or store fault no longer excuses a call. The rest has not been tried: judge a call again once the fault's window is over, and demand a share of the
 audio in each second. Each will uncover bugs in the relays.

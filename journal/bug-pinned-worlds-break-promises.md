@@ -1,0 +1,15 @@
+# Pinned worlds broke promises while their tests passed
+
+Status: the check is mended; some worlds still fail
+
+**How it showed.** At `84367a9`, nine of 80 pinned worlds broke a promise on their own seed, and one was invalid. Every test passed.
+
+**Cause.** Most tests look only at the promise that their world once broke. `room-on-a-lossy-path` aimed its last fault at a transit relay, and had none.
+
+**Fix.** One test runs every world in `found/` and `crowded/`, and demands a valid run and all four promises. Those that fail are listed in
+[`known-issues.txt`](../crates/testing/sim/tests/promises/known-issues.txt), each for one promise, and the test fails when one of them passes.
+`room-on-a-lossy-path` now names its relay. The worlds that the list calls "not traced" are open bugs, for which no fix has been tried.
+
+**Cost.** Each of those worlds runs twice.
+
+**Test.** `every_pinned_world_is_valid_and_keeps_all_four_promises` and `known_issue_worlds_still_fail`, in `crates/testing/sim/tests/promises`.
