@@ -301,7 +301,11 @@ impl ClientSession {
                 return self.send_away(cx);
             }
             if admission.is_none() && cx.now >= cx.view.current_until {
-                return self.send_away(cx);
+                // A WebRTC party that is sent away never returns, not even in a failure. It can wait for the lease.
+                return match cx.webrtc.legs.contains_key(&self.id) {
+                    true => cx.out.tell_caller(self.id, Down::Detached),
+                    false => self.send_away(cx),
+                };
             }
             let overheard = self.overheard.take().map(|leg_state| *leg_state);
             self.call_leg = Some(Box::new(CallLeg::new(

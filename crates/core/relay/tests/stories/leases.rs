@@ -1,0 +1,55 @@
+//! A relay's lease on its directory runs out, as in a pause, and is renewed. Calls that came meanwhile are none the worse.
+
+use attack::{World, address, directory, relay};
+use wire::{Instant, RelayId, Span, VideoRate};
+
+use crate::webrtc::lost;
+
+const LONDON: [RelayId; 2] = [relay(0, 0), relay(0, 1)];
+const PACKETS_A_SECOND: u64 = 50;
+
+fn lease(world: &mut World, relays: &[RelayId], until: Instant) {
+    relays.iter().for_each(|&relay| world.relay(relay).set_current_until(until));
+}
+
+#[test]
+fn a_webrtc_call_that_comes_while_no_relay_has_a_lease_is_admitted_once_they_have() {
+    let mut world = World::new(directory(&[2, 2], 20.0));
+    let (relays, now): (Vec<_>, _) = (world.directory.relays().collect(), world.now);
+    lease(&mut world, &relays, now);
+    let parties = world.mint_ice(VideoRate::NONE, [1, 0]).map(|it| world.browse(&it));
+    world.run(Span::from_secs(3));
+    assert_eq!(world.total(|status| status.callers), 0);
+
+    lease(&mut world, &relays, Instant::NEVER);
+    world.run(Span::from_secs(2));
+    assert!(parties.iter().all(|&party| world.browser(party).heard[0] > 0), "the call was never admitted");
+}
+
+/// Either of the only two relays lacks a lease as the call begins. Then the other dies.
+#[test]
+fn a_relay_that_had_no_lease_when_a_call_began_takes_it_over_in_a_failure() {
+    for (is_webrtc, [lapsed, other]) in
+        [false, true].into_iter().flat_map(|it| [(it, LONDON), (it, [LONDON[1], LONDON[0]])])
+    {
+        let mut world = World::new(directory(&[2], 20.0));
+        let now = world.now;
+        lease(&mut world, &[lapsed], now);
+        let parties = match is_webrtc {
+            true => world.mint_ice(VideoRate::NONE, [0, 0]).map(|it| world.browse(&it)),
+            false => world.mint(VideoRate::NONE, [0, 0]).map(|it| world.join(&it, VideoRate::NONE)),
+        };
+        world.run(Span::from_secs(2));
+        lease(&mut world, &[lapsed], Instant::NEVER);
+        world.run(Span::from_secs(10));
+        assert_eq!(world.total(|status| status.callers), 2);
+
+        let lost =
+            |world: &mut World| if is_webrtc { lost(world, parties)[0] } else { world.lost(parties) as u64 };
+        let before = lost(&mut world);
+        world.kill(address(other));
+        world.run(Span::from_secs(5));
+        let lost = lost(&mut world) - before;
+        assert!(lost <= 2 * PACKETS_A_SECOND, "{lost} were lost; WebRTC: {is_webrtc}, {lapsed:?}");
+    }
+}
