@@ -14,7 +14,6 @@ once half of them have promised it. The command succeeds when more than half hav
 **What it cost.** A change takes three rounds of requests to every listed relay, where it took one request. A relay that is silent adds a second. With more than half the voters down nothing is published
 without `--serial`, and with exactly half it is in force but not confirmed. A fleet that is reached only through tunnels needs more than one if its sites have over four relays.
 
-**Limits.** A promise is stored just after it is given, not before, so that a hung disk can't stop a denial. It is forgotten if the relay dies in that moment. A relay that a change removes has no say in it,
-so two halves of a fleet that are cut apart can each remove the other. No power was cut: the test sees the calls to `fsync`.
+**Limits.** [Two rare races](bug-two-publishers-can-still-lose-a-change.md) are open. No power was cut: the test sees the calls to `fsync`.
 
 **Tests.** `cli/tests/fleet/confirming.rs`, and `a_directory_is_not_confirmed_by_a_relay_that_has_promised_a_newer_one_or_has_not_stored_it` in the relay's stories.

@@ -12,7 +12,7 @@ Questions are rate-limited. `enrol` writes every key afresh.
 
 **What it cost.** Two signals, two ICE messages, and 17 bytes for each session. Such a party reaches a restarted relay only at its second try. The calls of a stolen key that were admitted now outlive restarts too, so deny them.
 
-**Limits.** Some edge of the party must still be running. Nobody vouches for a web page's token, or for a party that returns for its mail, so the runbook keeps an issuer for a day after its last token.
+**Limits.** Some edge of the party must still be running. Nobody vouches for [a web page's token](bug-a-page-loses-its-sockets-with-its-issuer.md), or for a party that returns for its mail, so the runbook keeps an issuer for a day after its last token.
 [A credential that is yet to be used](bug-a-credential-dies-with-its-secret.md) can't be saved.
 
 **Tests.** `relay/tests/stories/rotation.rs`, and `a_host_that_replaces_another_is_given_no_key_that_has_since_been_changed` in `cli/tests/fleet/joining.rs`.

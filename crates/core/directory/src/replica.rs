@@ -87,6 +87,7 @@ pub struct Replica {
     voters: Option<BTreeSet<RelayId>>,
     /// When it began to doubt that its directory is current, if a quorum has yet to answer.
     doubted: Option<Instant>,
+    is_cut_off: bool,
     kept: Version,
     promised: Ballot,
     fetch: Option<Fetch>,
@@ -113,6 +114,7 @@ impl Replica {
             peers,
             voters: None,
             doubted: None,
+            is_cut_off: false,
             kept: Version::default(),
             promised: Ballot::default(),
             fetch,
@@ -163,6 +165,18 @@ impl Replica {
                 true,
             )
         })
+    }
+
+    /// Sets whether it reaches too few. Meanwhile it is no witness, and tells its neighbours that it is starting.
+    pub fn set_cut_off(&mut self, is_cut_off: bool) {
+        self.is_cut_off = is_cut_off;
+    }
+
+    fn told_status(&self) -> Status {
+        Status {
+            stage: if self.is_cut_off { Stage::Starting } else { self.status.stage },
+            ..self.status.clone()
+        }
     }
 
     /// Notes the directory that is both in force and on disk.
@@ -243,7 +257,7 @@ impl Replica {
         match message {
             Message::Announce(status) => {
                 self.handle_status(from, status);
-                self.send(from, &Message::Reply(self.status.clone()));
+                self.send(from, &Message::Reply(self.told_status()));
             }
             Message::Reply(status) => self.handle_status(from, status),
             Message::Want(names) => {
@@ -412,7 +426,7 @@ impl Replica {
             }
             peer.note_announcement(now);
             self.announcement_pace.charge(now, cost, SPREAD_RATE, Span(u64::MAX));
-            self.send(id, &Message::Announce(self.status.clone()));
+            self.send(id, &Message::Announce(self.told_status()));
         }
     }
 

@@ -6,8 +6,9 @@ use std::process::{Command, Stdio};
 
 use daemon::Listing;
 use daemon::admin::Client;
-use nix::sys::signal::Signal::SIGKILL;
-use wire::UserId;
+use directory::{Ballot, Version};
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
+use wire::{Identity, UserId};
 
 use crate::deployment::{Deployment, eventually, ipv4, succeed};
 
@@ -62,6 +63,55 @@ fn an_old_folder_undoes_no_denial_and_lists_no_stolen_relay_again() {
         assert!(!in_force(&fleet, relay).contains("name = \"rome\""));
         assert_eq!(["eve", "mallory", "ada"].map(|user| fleet.admits(relay, user)), [false, false, true]);
     }
+}
+
+#[test]
+fn a_serial_that_reached_no_relay_overrules_nothing_later() {
+    let mut fleet = Deployment::plan(&["london"], ipv4, "");
+    fleet.leave_home();
+    copy_the_folder(&fleet, "other");
+    assert!(!fleet.attempt("publish --serial 100 --directory other/directory.toml").status.success());
+
+    fleet.start();
+    fleet.run("deny --user eve");
+    assert!(!fleet.attempt("publish --directory other/directory.toml").status.success(), "it undid a denial");
+    fleet.run("deny --user mallory --directory other/directory.toml");
+    assert_eq!(["eve", "mallory", "ada"].map(|user| fleet.admits("london/0", user)), [false, false, true]);
+}
+
+#[test]
+#[should_panic(expected = "both take effect or one is refused")]
+fn known_issue_two_halves_of_a_fleet_each_remove_a_relay_of_the_other() {
+    let mut fleet = start(&["london", "paris", "rome", "madrid"]);
+    let [one, other] = [["london/0", "paris/0"], ["rome/0", "madrid/0"]];
+    copy_the_folder(&fleet, "other");
+    let all = fs::read_to_string(fleet.folder.path().join("hosts")).unwrap();
+    let removes = |fleet: &Deployment, site: &str, folder: &str| {
+        edit_hosts(fleet, |_| all.split_inclusive('\n').filter(|line| !line.contains(site)).collect());
+        fleet.run(&format!("fleet hosts --out {folder}"));
+        fleet.attempt(&format!("publish --directory {folder}/directory.toml")).status.success()
+    };
+    other.iter().for_each(|relay| fleet.signal(relay, SIGSTOP));
+    assert!(removes(&fleet, "madrid", "fleet"));
+    one.iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
+    other.iter().for_each(|relay| fleet.signal(relay, SIGCONT));
+    assert!(!removes(&fleet, "paris", "other"), "of two changes, both take effect or one is refused");
+}
+
+#[test]
+#[should_panic(expected = "a promise outlives a restart")]
+fn known_issue_a_relay_gives_a_promise_that_it_has_not_stored() {
+    let mut fleet = start(&["london"]);
+    fs::create_dir(fleet.file("london/0", "directory.toml.promise.new")).unwrap();
+    let publisher = Identity::new(&daemon::secrets::read(&fleet.shared("publisher.key")).unwrap());
+    let promised = |fleet: &Deployment, serial| {
+        let ballot = Ballot::new(Version { serial, ..Default::default() }, &publisher);
+        fleet.admin("london/0").vote(&ballot, false).unwrap()[0].promised.version.serial
+    };
+    let given = promised(&fleet, 7);
+    fleet.stop("london/0", SIGKILL);
+    fleet.start();
+    assert_eq!(promised(&fleet, 0), given, "a promise outlives a restart");
 }
 
 #[test]

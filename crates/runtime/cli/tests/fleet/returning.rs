@@ -135,8 +135,8 @@ fn deny_behind_a_cut() -> (Deployment, [sdk::Call; 2]) {
     listing.directory.links.insert(link, wire::Rate::ZERO);
     fleet.publish(&listing);
     eventually("the trunks are gone", || fleet.report("london/0").status.trunks.len() == 1);
-    sleep(LONG_ENOUGH);
 
+    // London's lease is still good as this begins.
     fleet.run(&format!("deny --user eve --to {}", fleet.url("paris/0")));
     (fleet, parties)
 }
@@ -166,6 +166,40 @@ fn known_issue_a_denial_ends_no_call_at_a_site_that_is_cut_off() {
     let (_fleet, [eve, _bob]) = deny_behind_a_cut();
     let is_denied = |event| matches!(event, sdk::Event::Refused(it) if it.reason == sdk::Reason::Denied);
     assert!(sees(&eve, is_denied), "a denial ends its user's calls");
+}
+
+#[test]
+#[should_panic(expected = "an admitted call outlives its issuer")]
+fn known_issue_a_page_opens_no_socket_once_its_issuer_is_removed() {
+    let mut fleet = Deployment::plan(&["london tcp=7443"], ipv4, "");
+    fleet.start();
+    let credentials = fleet.mint("london", "london");
+    assert!(page_is_served(&credentials[0]));
+    let _call = Conversation::start_alone(credentials.clone());
+    let mut listing = fleet.listing();
+    listing.directory.issuers = vec![wire::Issuer::new(&secrets::random()).public_key()];
+    fleet.publish(&listing);
+    assert!(page_is_served(&credentials[0]), "an admitted call outlives its issuer");
+}
+
+#[test]
+fn a_relay_that_starts_beside_siblings_that_are_cut_off_does_not_take_their_word() {
+    let sites = ["london tcp=7443", "london", "london", "paris", "paris", "paris", "paris"];
+    let mut fleet = Deployment::plan(&sites, ipv4, "");
+    fleet.start();
+    fleet.stop("london/0", SIGKILL);
+    (0..4).for_each(|index| _ = fleet.stop(&format!("paris/{index}"), SIGKILL));
+    let is_cut_off = |relay| fleet.report(relay).directory.problem.is_some();
+    eventually("they notice", || is_cut_off("london/1") && is_cut_off("london/2"));
+
+    fleet.spawn("london/0");
+    eventually("it runs", || fleet.admin("london/0").status().is_ok());
+    sleep(LONG_ENOUGH);
+    let [ada, _] = fleet.mint_at("london/0", "ada");
+    assert!(!page_is_served(&ada), "it serves with a directory that most voters may have replaced");
+
+    fleet.start();
+    assert!(page_is_served(&ada));
 }
 
 /// Sets the wall clock two hours back, while there is a file called `behind`.

@@ -28,6 +28,9 @@ const GIVE_WAY: Duration = Duration::from_secs(1);
 /// After this long, relays that the overlay has not brought the directory to are given it directly.
 const SPREADING: Duration = Duration::from_secs(3);
 
+/// By then a relay that is cut off has noticed, and its lease of 2 s has run out.
+const LEASES_END: Duration = Duration::from_secs(4);
+
 const POLL: Duration = Duration::from_millis(25);
 
 pub(super) enum Attempt {
@@ -132,9 +135,22 @@ impl<'a> Proposal<'a> {
         if !overrules && !promises.are_quorum(&old_voters, has_promised) {
             return Ok(Attempt::Again(contended()));
         }
-        self.save(&signed, &next, is_behind)?;
-        Ok(match self.send(&signed, &votes) {
-            Ok(url) => self.confirm(&signed, url, &answered, [&(&old_voters & &voters), &voters]),
+        // A head that no quorum has promised, and no relay has taken, would let this file overrule later changes too.
+        if !overrules {
+            self.save(&signed, &next, is_behind)?;
+        }
+        let taken = self.send(&signed, &votes);
+        if overrules && taken.is_ok() {
+            self.save(&signed, &next, is_behind)?;
+        }
+        Ok(match taken {
+            Ok(url) => {
+                let attempt = self.confirm(&signed, url, &answered, [&(&old_voters & &voters), &voters]);
+                if matches!(attempt, Attempt::Confirmed(_)) && self.change.amendment.is_some() {
+                    self.outwait_leases(version, &next, &answered);
+                }
+                attempt
+            }
             Err(problem) if overrules => Attempt::Failed(problem),
             Err(problem) => Attempt::Again(problem),
         })
@@ -262,6 +278,17 @@ impl<'a> Proposal<'a> {
                 was_given = true;
             }
             sleep(POLL.max(began.elapsed() / 8));
+        }
+    }
+
+    /// Waits until every relay has the `next` directory in force, or those that lack it have stopped starting calls.
+    fn outwait_leases(&self, version: Version, next: &Edition, answered: &Urls) {
+        let (began, ballot) = (Instant::now(), Ballot::new(Version::default(), &self.publisher));
+        let all: BTreeSet<_> = next.listing.directory.relays().collect();
+        while began.elapsed() < LEASES_END
+            && answered.ask(&ballot, VOTE_TIMEOUT).count(&all, |vote| vote.kept >= version) < all.len()
+        {
+            sleep(POLL.max(began.elapsed() / 4));
         }
     }
 }

@@ -38,6 +38,7 @@ pub(crate) async fn keep(node: Arc<Node>) {
             let (now, mut state) = (node.services.clock.now(), spread.state());
             let is_reached = |relay: RelayId| sites.contains(&relay.site) || siblings.contains(&relay);
             let is_cut_off = state.is_serving && !state.replica.reaches_enough(is_reached);
+            state.replica.set_cut_off(is_cut_off);
             let has_healed = state.lease.is_cut_off && !is_cut_off;
             if has_healed || state.is_serving && now >= state.lease.looked + PAUSE {
                 state.replica.doubt(now);
