@@ -23,7 +23,7 @@ impl Downlink {
         expires: Instant,
         mut send: impl FnMut(&[u8], Instant),
     ) {
-        if !self.recent.insert(packet) {
+        if !self.recent.insert(now, packet) {
             return;
         }
         // Audio packets are too far apart to be reordered, so a gap in audio is a loss.

@@ -1,6 +1,7 @@
 //! Classifies encrypted packets as audio, video or DTLS, and detects duplicates.
 
-use wire::{Kind, mix};
+use rustc_hash::FxHashSet;
+use wire::{Instant, Kind, LIFETIME, mix};
 
 /// A frame that needs several packets is cut into equal parts of at least this size. Speech is far smaller.
 const FRAME_PART: usize = 600;
@@ -89,35 +90,36 @@ impl Classifier {
     }
 }
 
-/// Digests of the packets recently sent to a party. It would drop duplicates itself, but only after they had used its
-/// last mile.
-pub struct RecentPackets([u32; 256]);
-
-impl Default for RecentPackets {
-    fn default() -> Self {
-        Self([0; _])
-    }
+/// Digests of the packets recently sent to a party. Each is kept for at least a lifetime, after which a copy is late.
+#[derive(Default)]
+pub struct RecentPackets {
+    /// Those since `turned`, and those of the period before.
+    digests: [FxHashSet<u64>; 2],
+    turned: Instant,
 }
 
 impl RecentPackets {
     pub fn contains(&self, packet: &[u8]) -> bool {
-        let (place, mark) = digest(packet);
-        self.0[place] == mark
+        let digest = digest(packet);
+        self.digests.iter().any(|digests| digests.contains(&digest))
     }
 
     /// Remembers `packet`, and says whether it is new.
-    pub fn insert(&mut self, packet: &[u8]) -> bool {
-        let (place, mark) = digest(packet);
-        std::mem::replace(&mut self.0[place], mark) != mark
+    pub fn insert(&mut self, now: Instant, packet: &[u8]) -> bool {
+        if now >= self.turned + LIFETIME {
+            self.digests.swap(0, 1);
+            self.digests[0].clear();
+            self.turned = now;
+        }
+        !self.contains(packet) && self.digests[0].insert(digest(packet))
     }
 }
 
 /// SRTP is numbered in its first eight bytes, and DTLS in its first eleven. A tag at the end is as good as random.
-fn digest(packet: &[u8]) -> (usize, u32) {
+fn digest(packet: &[u8]) -> u64 {
     let word = |bytes: Option<&[u8; 8]>| bytes.copied().map_or(0, u64::from_le_bytes);
     let header = mix(word(packet.first_chunk()), word(packet.get(8..).and_then(<[u8]>::first_chunk)));
-    let digest = mix(header, word(packet.last_chunk()));
-    (usize::from(digest as u8), (digest >> 32) as u32)
+    mix(header, word(packet.last_chunk()))
 }
 
 #[cfg(test)]
@@ -129,7 +131,20 @@ mod tests {
         let flight =
             |sequence| [&[22, 254, 253, 0, 0, 0, 0, 0, 0, 0, sequence, 0, 99][..], &[7; 99]].concat();
         let mut recent = RecentPackets::default();
-        assert_eq!([0, 0, 1].map(|sequence| recent.insert(&flight(sequence))), [true, false, true]);
+        assert_eq!(
+            [0, 0, 1].map(|sequence| recent.insert(Instant(0), &flight(sequence))),
+            [true, false, true]
+        );
+    }
+
+    #[test]
+    fn no_packet_is_forgotten_within_its_lifetime_however_many_follow_it() {
+        let (mut recent, packet) = (RecentPackets::default(), |n: u64| n.to_be_bytes().repeat(3));
+        for n in 0..2_000 {
+            assert!(recent.insert(Instant(n * 1_000), &packet(n)));
+            assert!(recent.contains(&packet(n.saturating_sub(399))), "{n}");
+        }
+        assert!(!recent.contains(&packet(0)));
     }
 
     /// Classifies a stream of packets, each given by its size and whether it is marked.

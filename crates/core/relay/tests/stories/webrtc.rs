@@ -1,5 +1,6 @@
 //! Stock WebRTC parties: their credentials, their addresses, their rates, and their edges' restarts.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use attack::{FLEET_SECRET, Handle, World, address, directory};
@@ -405,4 +406,50 @@ fn the_record_shows_the_gap_of_a_party_whose_site_went_dark() {
     let (call, mut reports) = (world.reports[0].call(), Reports::default());
     world.reports.drain(..).for_each(|report| _ = reports.add(report));
     assert_eq!(reports.record(call, &world.directory).blame, Some(Blame::Overlay));
+}
+
+/// A browser fails the story if it gets a packet late.
+#[test]
+fn what_waited_in_a_queue_on_the_senders_uplink_is_not_delivered_late() {
+    let mut world = three_sites(100.0);
+    let (_, [a, b]) = call(&mut world, VideoRate::NONE);
+    world.broken_paths.extend(world.directory.clone().relays().map(|relay| [a, address(relay)]));
+    let (mut queue, mut heard) = (VecDeque::new(), Vec::new());
+    // The queue grows to 600 ms, drains, and stays empty.
+    for depths in [(0..600).collect::<Vec<_>>(), (0..600).rev().collect(), vec![0; 500]] {
+        let before = world.browser(b).heard[0];
+        for depth in depths {
+            world.tap = Some(Vec::new());
+            world.run(ms(2));
+            let (now, sent) = (world.now, world.tap.take().unwrap());
+            queue.extend(sent.into_iter().filter(|it| it.0 == a).map(|it| (now + ms(depth), it)));
+            while let Some((_, (_, to, mut datagram))) = queue.pop_front_if(|(due, _)| *due <= now) {
+                let relay = world.directory.relays().find(|&relay| address(relay) == to).unwrap();
+                let mut out = Outbox::default();
+                world.relay(relay).handle_datagram(now, a, &mut datagram);
+                world.relay(relay).advance(now, &mut out);
+                out.iter().for_each(|(next, datagram)| world.inject(to, next, datagram));
+            }
+        }
+        heard.push(world.browser(b).heard[0] - before);
+    }
+    assert!(heard[0] > 20 && heard[2] >= 49, "{heard:?}");
+}
+
+/// The edge dies after it has sent a packet to its party, and before it has acknowledged that packet.
+#[test]
+#[should_panic(expected = "each packet is sent to a party at most once")]
+fn known_issue_a_new_edge_repeats_what_the_old_one_had_just_sent() {
+    for after in 0..20 {
+        let mut world = three_sites(100.0);
+        let (_, parties) = call(&mut world, VideoRate::NONE);
+        let edge = address(edge_of(&mut world, parties[0]));
+        let mut sent = sent_to(&mut world, parties[0], |world| {
+            world.run(ms(100 + after));
+            world.kill(edge);
+        });
+        sent.retain(|datagram| datagram[0] >> 6 == 2);
+        sent.sort();
+        assert!(sent.windows(2).all(|two| two[0] != two[1]), "each packet is sent to a party at most once");
+    }
 }

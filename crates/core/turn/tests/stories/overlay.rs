@@ -350,3 +350,22 @@ fn both_last_miles_count_in_a_packets_age() {
     });
     assert_eq!(heard, [1, 0]);
 }
+
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_what_waited_in_a_clients_uplink_is_delivered_late() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    for sequence in 0..20_u16 {
+        // The last packet is held up for a second.
+        world.run(Span::from_millis(if sequence == 19 { 1_020 } else { 20 }));
+        let timestamp = (u32::from(sequence) * 960).to_be_bytes();
+        a.send_on_channel(
+            &mut world,
+            &[&[0x80, 111][..], &sequence.to_be_bytes(), &timestamp, &[1; 60]].concat(),
+        );
+    }
+    world.run(Span::from_millis(100));
+    let heard = b.collect(&mut world).len();
+    assert!(heard >= 19);
+    assert!(heard == 19, "a packet was delivered late");
+}
