@@ -236,7 +236,8 @@ impl CallLeg {
         self.review_history(cx);
         self.ask_after_caller(cx);
         let next = self
-            .keep_in_touch(cx)
+            .review_last_mile(cx)
+            .min(self.keep_in_touch(cx))
             .min(self.requests.deadline(cx.now))
             .min(self.remote_access_deadline(cx.now));
         let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };

@@ -25,6 +25,10 @@ const PRESENT: Span = Span::from_secs(2);
 /// of twenty, leg state is best effort. Each time is charged as one byte.
 const ASSURED: (Rate, Span) = (Rate(4 * 8), Span::from_secs(5));
 
+/// A last mile that counts for this much in a packet's age may only have had a slow first sample, as when a handshake
+/// falls back to TLS. It is measured again at this interval until the call is admitted.
+const SLOW_LAST_MILE: Span = Span::from_millis(100);
+
 pub(super) struct Contact {
     pub peer: Option<LegState>,
     version: u32,
@@ -35,6 +39,9 @@ pub(super) struct Contact {
     /// When leg state last came from the other edge itself.
     last_word: Instant,
     owes_answer: bool,
+    /// What the last mile counted for in the leg state that was last sent.
+    told_last_mile: Span,
+    next_measurement: Instant,
     tries: u8,
     next_try: Instant,
 }
@@ -48,6 +55,8 @@ impl Contact {
             is_hearsay: true,
             last_word: Instant(0),
             owes_answer: false,
+            told_last_mile: Span::ZERO,
+            next_measurement: cx.now,
             tries: 0,
             next_try: cx.now,
         }
@@ -106,6 +115,7 @@ impl CallLeg {
             let leg_state = self.leg_state(cx);
             let sent = cx.edge_state.states_sent.entry(self.pass.leg).or_default();
             let is_assured = !self.pass.is_stray && sent.take(cx.now, 1, ASSURED.0, ASSURED.1);
+            self.contact.told_last_mile = self.last_mile_bound(cx);
             for relay in self.addressees(cx) {
                 cx.out.signal_of_call(
                     relay.site,
@@ -132,6 +142,28 @@ impl CallLeg {
             }
         }
         if is_lost { self.contact.next_try } else { Instant::NEVER }
+    }
+
+    /// Keeps a slow sample of the last mile from refusing the call, and returns the next deadline.
+    pub fn review_last_mile(&mut self, cx: &Context) -> Instant {
+        let (bound, told) = (self.last_mile_bound(cx), self.contact.told_last_mile);
+        if told >= SLOW_LAST_MILE && bound + SLOW_LAST_MILE / 2 < told {
+            self.contact.told_last_mile = bound;
+            self.contact.changed(cx.now);
+        }
+        let is_wanted = self.contact.peer.is_some() || cx.now < self.started + PRESENT;
+        if self.stage != Stage::Waiting || bound < SLOW_LAST_MILE || !is_wanted {
+            return Instant::NEVER;
+        }
+        // An edge sends no probes, but a status is acknowledged.
+        if cx.now >= self.contact.next_measurement {
+            (self.has_news, self.contact.next_measurement) = (true, cx.now + SLOW_LAST_MILE);
+        }
+        self.contact.next_measurement
+    }
+
+    fn last_mile_bound(&self, cx: &Context) -> Span {
+        self.access_delay(cx) + Span::from_millis(self.age_errors_ms(cx).0.into())
     }
 
     /// The relays to send leg state to: the other party's edge and standby, and once to all its edges at home.

@@ -59,3 +59,24 @@ fn nobody_hears_a_site_go_dark_or_come_back() {
     }
     assert!(world.phone(calls[0][0]).placement.as_ref().unwrap().edge.starts_with("madrid"));
 }
+
+/// The welcome is held up, as when it is lost over UDP and comes again over TLS.
+#[test]
+fn a_slow_first_round_trip_does_not_refuse_a_call() {
+    for slow in [0, 1] {
+        let mut world = crate::three_sites(100.0);
+        let credentials = world.mint(wire::VideoRate::NONE, [0, 1]);
+        let other = world.join(&credentials[1 - slow], wire::VideoRate::NONE);
+        let party = world.join(&credentials[slow], wire::VideoRate::NONE);
+        world.deafen(party);
+        world.tap = Some(Vec::new());
+        world.run(crate::ms(20));
+        world.pause(party);
+        world.run(crate::ms(430));
+        world.wake(party);
+        let held = world.tap.take().unwrap().into_iter().filter(|it| it.1 == party);
+        held.for_each(|(from, to, datagram)| world.inject(from, to, &datagram));
+        world.run(crate::ms(1_000));
+        assert_eq!(world.lost([party, other]), 0);
+    }
+}

@@ -440,16 +440,15 @@ fn what_waited_in_a_queue_on_the_senders_uplink_is_not_delivered_late() {
 #[test]
 #[should_panic(expected = "each packet is sent to a party at most once")]
 fn known_issue_a_new_edge_repeats_what_the_old_one_had_just_sent() {
-    for after in 0..20 {
-        let mut world = three_sites(100.0);
-        let (_, parties) = call(&mut world, VideoRate::NONE);
-        let edge = address(edge_of(&mut world, parties[0]));
-        let mut sent = sent_to(&mut world, parties[0], |world| {
-            world.run(ms(100 + after));
-            world.kill(edge);
-        });
-        sent.retain(|datagram| datagram[0] >> 6 == 2);
-        sent.sort();
-        assert!(sent.windows(2).all(|two| two[0] != two[1]), "each packet is sent to a party at most once");
-    }
+    let mut world = three_sites(100.0);
+    let (_, parties) = call(&mut world, VideoRate::NONE);
+    let edge = address(edge_of(&mut world, parties[0]));
+    let mut sent = sent_to(&mut world, parties[0], |world| {
+        world.broken_paths.extend(world.directory.clone().relays().map(|relay| [edge, address(relay)]));
+        world.run(ms(40));
+        world.kill(edge);
+    });
+    sent.retain(|datagram| datagram[0] >> 6 == 2);
+    sent.sort();
+    assert!(sent.windows(2).all(|two| two[0] != two[1]), "each packet is sent to a party at most once");
 }
