@@ -17,5 +17,8 @@ Whoever can forge a party's source address can interrupt its media, if that part
 **What is left.** An edge can't tell a party that has left from one whose packets are delayed. So media goes on for up to 0.7 s and a round trip, and an address
 that is reused sooner gets it. If it stopped at once, every hiccup of a last mile would be a gap.
 
+One later run, with the address reused after 1 s, still delivered four packets. It was not traced. Probably a successor, asked to take over the silent party, began its own 0.7 s.
+A successor could wait for a check that is newer than the silence.
+
 **Tests** (relay stories). `media_stops_going_to_an_address_that_has_fallen_silent_until_the_party_is_back`, `media_stops_going_to_an_address_that_another_call_has_taken`,
 and `known_issue_media_goes_on_for_a_moment_to_an_address_that_its_party_has_left`.
