@@ -128,6 +128,8 @@ pub struct Quality {
     pub sent: Rate,
     /// When the last authentic datagram came.
     pub heard: Instant,
+    /// When it would have come, had it waited neither in a queue nor in this host's socket.
+    pub heard_promptly: Instant,
     /// When the newest acknowledged datagram was sent.
     pub confirmed: Instant,
     /// When the oldest datagram that awaits an acknowledgement was sent, or `Instant::NEVER`.

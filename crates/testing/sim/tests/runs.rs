@@ -151,3 +151,25 @@ fn calls_outside_the_sample_ask_for_video_and_are_answered_like_the_others() {
     assert!((35..=40).contains(&calls.upgrades_admitted), "{report}");
     assert_eq!(calls.upgrades_refused, 2 * (1_200 - calls.upgrades_admitted), "{report}");
 }
+
+/// The busiest site of `sim-big-relays`, at a twenty-fifth of its size. One edge dies, and later another is paused.
+const BIG_EDGES: &str = r#"
+seed = 11
+duration_s = 9
+world = { sites = ["tokyo", "osaka", "seoul"], relays_per_site = 4, relay_mbps = 4000, link_mbps = 5000 }
+calls = [{ name = "tokyo", count = 6400, from = "tokyo", to = "any", video_share = 0.25, ramp_s = 3 }]
+fault = [
+  { at_s = 4.5, kind = "crash", target = "busiest-edge" },
+  { at_s = 7.5, kind = "pause", target = "any:tokyo" },
+]
+"#;
+
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_the_loss_of_a_big_edge_degrades_its_siblings_own_calls() {
+    let scenario = Scenario::parse(BIG_EDGES, Path::new("test"), Atlas::built_in()).unwrap();
+    let sample = Sample::of(&scenario, Some(40));
+    let (run, recordings) = meshline_sim::run_sampled(&scenario, sample, Policy::default(), 2, &mut ());
+    let report = check::judge(&run, &recordings);
+    assert_ne!(report.promises.admission, check::Verdict::Broken, "an admitted call was degraded: {report}");
+}

@@ -74,8 +74,10 @@ impl Edge {
 
 impl CallLeg {
     /// How long its caller has not been heard, if it has a trunk. Other parties are dropped soon enough.
+    /// What waited in the socket while this relay was paused does not show that the caller is still here.
     pub fn silence(&self, cx: &Context) -> Span {
-        cx.neighbours.endpoint.quality(Peer::Access(self.id)).map_or(Span::ZERO, |trunk| cx.now - trunk.heard)
+        let trunk = cx.neighbours.endpoint.quality(Peer::Access(self.id));
+        trunk.map_or(Span::ZERO, |trunk| cx.now - trunk.heard_promptly)
     }
 
     /// Asks whether a silent caller has moved. It can't say so to an edge that was paused or cut off.

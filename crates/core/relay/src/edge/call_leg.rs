@@ -271,8 +271,8 @@ impl CallLeg {
 
     pub fn ticket(&self, cx: &Context, route_state: RouteState) -> Ticket {
         let (leg, peer) = (self.pass.leg, self.contact.peer);
-        let (written, edge, is_fallback_site_narrow) =
-            (cx.unix_time(), Some(cx.view.me), route_state.is_fallback_site_narrow);
+        let (edge, is_fallback_site_narrow) = (Some(cx.view.me), route_state.is_fallback_site_narrow);
+        let written = TicketContents::date(cx.unix_time(), self.has_given_way);
         cx.edge_state.seal.close(&TicketContents {
             leg,
             route_state,

@@ -23,8 +23,7 @@ impl Edge {
         let legs = self.clients.iter().flatten().filter_map(|client| {
             let call_leg = client.call_leg.as_deref()?;
             let held = call_leg.refreshed.filter(|held| held.role_on(overbooking.resource).is_some())?;
-            (call_leg.silence(&cx) < routing::HANDOVER)
-                .then(|| (call_leg.admitted_at(), call_leg.pass.leg, held))
+            call_leg.is_surely_here(&cx).then(|| (call_leg.admitted_at(), call_leg.pass.leg, held))
         });
         let holdings = overbooking.holdings(legs, &cx.view.directory);
         cx.out.tell(leader, Signal::Audit(Audit::Holdings(overbooking, holdings)));
@@ -38,6 +37,12 @@ impl Edge {
 }
 
 impl CallLeg {
+    /// Whether its party was using this edge so lately that no other can be counting it yet.
+    fn is_surely_here(&self, cx: &Context) -> bool {
+        let webrtc = cx.webrtc.legs.get(&self.id).and_then(|&leg| cx.webrtc.agent.last_media(leg));
+        webrtc.map_or_else(|| self.silence(cx), |last_media| cx.now - last_media) < routing::HANDOVER
+    }
+
     /// Gives up its backup, or else its whole reservation. It then looks for another, as after a failure.
     fn give_way(&mut self, cx: &mut Context, overbooking: Overbooking) {
         let (resource, role) = (overbooking.resource, overbooking.role());

@@ -35,6 +35,12 @@ pub(super) const RESERVED_FOR_S: u64 = 72;
 const FRESH_FOR_S: u64 = 300;
 
 impl TicketContents {
+    /// The date to write. A leg that has given way gets a ticket that has lapsed already, even by a clock that is
+    /// behind, so that it has given way at its next edge too.
+    pub fn date(unix_time: u64, has_given_way: bool) -> u64 {
+        unix_time.saturating_sub(if has_given_way { 2 * RESERVED_FOR_S } else { 0 })
+    }
+
     /// Whether its reservation may have been given to another call.
     pub fn has_lapsed(&self, unix_time: u64) -> bool {
         unix_time.saturating_sub(self.written) > RESERVED_FOR_S

@@ -256,3 +256,69 @@ fn a_party_that_keeps_changing_edge_stays_in_the_ledgers() {
     }
     assert_eq!(streams_held(&world), 2.0);
 }
+
+/// Its socket is soon full, so on waking it reads what its callers sent before they left, and not that they have left.
+#[test]
+fn an_edge_that_wakes_costs_no_call_its_reservation() {
+    for pause in (1_750..3_000).step_by(250) {
+        let mut world = two_sites();
+        let calls = fill(&mut world);
+        let (leader, relays) = (leader(&mut world, 0), world.directory.clone());
+        let others = relays.relays_at(SiteId(0)).filter(|&it| it != leader);
+        let edge = others.max_by_key(|&it| world.status(it).callers).unwrap();
+        assert!(world.status(edge).callers > 0);
+        world.pause(address(edge));
+        world.tap = Some(Vec::new());
+        world.run(ms(40));
+        let unread = world.tap.take().unwrap().into_iter().filter(|&(_, to, _)| to == address(edge));
+        world.run(ms(pause));
+        world.wake(address(edge));
+        let now = world.now;
+        unread
+            .for_each(|(from, _, mut datagram)| world.relay(edge).handle_datagram(now, from, &mut datagram));
+        assert_eq!(are_whole(&mut world, &calls), [true; FIT], "after {pause} ms");
+    }
+}
+
+/// Each time that they come back they are given a new ticket.
+#[test]
+fn calls_that_have_given_way_do_not_get_their_rank_back_by_resuming_again() {
+    let mut world = World::new(directory(&[2, 2], 3.0));
+    let credentials: Vec<_> = (0..25).flat_map(|_| world.mint(VideoRate::NONE, [0, 1])).collect();
+    let mut old: Vec<_> = credentials.iter().map(|it| world.join(it, VideoRate::NONE)).collect();
+    world.run(Span::from_secs(3));
+    assert!(old.iter().all(|&party| world.phone(party).has_heard()));
+    let mut new = None;
+    for away in [100, 0] {
+        let saved: Vec<_> = old.iter().map(|&party| world.phone(party).caller.checkpoint()).collect();
+        old.iter().for_each(|&party| world.kill(party));
+        world.run(Span::from_secs(away));
+        let new = *new.get_or_insert_with(|| world.call(VideoRate::USUAL, [0, 1]));
+        old = credentials
+            .iter()
+            .zip(saved)
+            .map(|(it, saved)| world.resume(it, VideoRate::NONE, saved))
+            .collect();
+        world.run(Span::from_secs(4));
+        assert_eq!(are_whole(&mut world, &[new]), [true], "after {away} s away");
+    }
+}
+
+/// No relay remembers that the call has ended, and its ticket says that it came first.
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_the_tickets_of_a_call_that_has_hung_up_take_nothing_from_its_successor() {
+    let mut world = World::new(directory(&[2, 2], 3.0));
+    let credentials = world.mint(VideoRate::USUAL, [0, 1]);
+    let old = credentials.each_ref().map(|it| world.join(it, VideoRate::USUAL));
+    world.run(Span::from_secs(1));
+    let (saved, now) = (old.map(|party| world.phone(party).caller.checkpoint()), world.now);
+    world.phone(old[0]).caller.hang_up(now);
+    world.run(Span::from_secs(5));
+    old.into_iter().for_each(|party| world.kill(party));
+    let new = world.call(VideoRate::USUAL, [0, 1]);
+    assert_eq!(are_whole(&mut world, &[new]), [true]);
+    credentials.iter().zip(saved).for_each(|(it, saved)| _ = world.resume(it, VideoRate::USUAL, saved));
+    world.run(Span::from_secs(5));
+    assert_eq!(are_whole(&mut world, &[new]), [true], "an admitted call was degraded");
+}

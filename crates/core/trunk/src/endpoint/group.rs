@@ -52,6 +52,7 @@ impl Quality {
             false_alarm: self.false_alarm.max(other.false_alarm),
             sent: self.sent + other.sent,
             heard: self.heard.max(other.heard),
+            heard_promptly: self.heard_promptly.max(other.heard_promptly),
             confirmed: self.confirmed.max(other.confirmed),
             is_delay_rising: self.is_delay_rising || other.is_delay_rising,
             overflow: self.overflow.or(other.overflow),

@@ -376,6 +376,7 @@ impl Session {
             is_delay_rising: self.deep_queue.as_ref().is_some_and(|it| it.is_rising(now)),
             overflow: self.overflow(now),
             heard: self.heard,
+            heard_promptly: self.heard_promptly,
             confirmed: self.flight.confirmed,
             awaited: self.flight.oldest_awaited(),
         }

@@ -200,3 +200,12 @@ fn known_issue_webrtc_video_overfills_a_small_relay() {
         assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
     }
 }
+
+/// Its parties were counted there and at their new edges, so two calls that it had never carried had to give way.
+#[test]
+fn an_edge_that_returns_to_a_full_link_costs_no_call_its_reservation() {
+    for away in ["2.25", "2.5", "3.25"] {
+        let report = run(&include_str!("isolated-webrtc-edge-returns.toml").replace("2.25", away));
+        assert_eq!((report.all.calls.admitted, report.promises.admission), (15, Verdict::Held), "{report}");
+    }
+}

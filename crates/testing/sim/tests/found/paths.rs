@@ -81,3 +81,37 @@ fn known_issue_video_waits_for_news_that_takes_a_second() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "media did not flow again within a second")]
+fn known_issue_callers_away_from_home_keep_a_narrow_link_full() {
+    let report = run(include_str!("both-away-behind-a-narrow-link.toml"));
+    assert_ne!(
+        report.promises.recovery,
+        Verdict::Broken,
+        "media did not flow again within a second: {report}"
+    );
+}
+
+/// Seed 31000092 of the sweep. It fails on about half of all seeds.
+const LOSSY_LONE_RELAY: &str = "
+seed = 31000092
+duration_s = 11
+world = { sites = ['frankfurt', 'manila'], relays_per_site = 1, relay_mbps = 200, link_mbps = 100 }
+calls = [
+  { name = 'everyone', count = 24, from = 'any', to = 'any', video_share = 0.2, ramp_s = 1.94 },
+  { name = 'crossing', count = 4, from = 'frankfurt', to = 'manila', video_share = 0.3, start_s = 1.48, ramp_s = 0 },
+]
+fault = [{ at_s = 4.14, kind = 'lossy', target = 'busiest-edge', for_s = 1.67, loss_percent = 54.13 }]";
+
+#[test]
+#[should_panic(expected = "media did not flow again within a second")]
+fn known_issue_video_stops_while_a_sites_only_relay_loses_half() {
+    for report in on_more_seeds(LOSSY_LONE_RELAY, 20) {
+        assert_ne!(
+            report.promises.recovery,
+            Verdict::Broken,
+            "media did not flow again within a second: {report}"
+        );
+    }
+}

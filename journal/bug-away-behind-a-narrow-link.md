@@ -1,0 +1,13 @@
+# Callers away from home keep a narrow link's queue full
+
+Status: open
+
+**How it showed.** Seed 31000074 of the sweep. A site is dark, and the link to its fallback site narrows to 71% of its load. Calls between two of that site's callers are silent for 1.5 s.
+A world of only such calls has gaps of 1.5 to 2.6 s on 6 seeds of 6. At `84367a9` it broke the promise on 5 of them, and lost about 40% fewer packets.
+
+**Cause.** Those callers' own trunks cross the link, where no gateway schedules them, so its queue stays full. Their media crosses it twice, which brings it close to 400 ms, and it is dropped as late.
+With a queue of 70 ms instead of 100, or last miles of 12 ms instead of 25, that seed's gap is 0.7 s. It has probably grown worse because [a last mile now counts in full](bug-late-on-an-uneven-last-mile.md) in a packet's age.
+
+**Tried.** Nothing. Callers that are away could send less audio while they see a standing queue.
+
+**Test.** `known_issue_callers_away_from_home_keep_a_narrow_link_full` in `crates/testing/sim/tests/found`.
