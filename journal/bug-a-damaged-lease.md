@@ -1,13 +1,16 @@
-# A damaged lease on the leader expires mail on all three nodes
+# A damaged lease on the leader expired mail on all three nodes
 
-Status: open
+Status: mended
 
-**How it shows.** One bit of a lease's time is flipped in a stopped node's database, which turns 66 s into 2 s. The node starts and is later elected. An acknowledged fragment is then deleted on all three nodes.
-Its ledger has another lease, so the receiver is told `expired` and ends unsettled. If it is a ledger's lease that is damaged, a fence finds no ledger, and nobody may be told.
+**How it showed.** One bit of a lease's time was flipped in a stopped node's database, which turned 66 s into 2 s. The node started and was later elected. An acknowledged fragment was then deleted on all three nodes.
 
 **Cause.** etcd's leader alone decides when a lease has run out, by its own database. A second node's word does not help, since the deletion goes through the log. `HashKV` does not cover leases.
 
-**What could be tried.** No fix was built. A checksum of the time in the lease's identifier is not enough, since etcd also saves the time that remains.
-A deadline there would let one proxy with a wrong clock depose every leader. Leases could be dropped: each value would carry its own expiry under a checksum, and the janitor would delete only what two nodes agree has expired.
+**Fix.** The mailbox uses no leases (`etcd/expiry.rs`). Keys that are written at about the same time form a group, with a countdown and a mark for each key. These are ordinary keys, so the hash covers them.
+The leader's store counts down and deletes, in transactions whose conditions name all that it went by: the countdown's value, and the revisions of the mark and its key. Each node tests those against its own database,
+so a damaged leader deletes only its own copy. A checksum of the time in a lease's identifier would not have done, since etcd also saves the time that remains.
 
-**Test,** expected to fail: `known_issue_a_damaged_lease_on_the_leader_expires_mail_on_all_three` (store).
+**Cost.** A second, empty key for each fragment and ledger, two more writes for each batch, and deletions that go through the log key by key. It takes no more round trips. The cell's capacity was not measured again.
+Upgrade stores before proxies, or nothing new expires until then. Mail from before keeps its lease. An etcd that runs without `meshline store` no longer expires anything.
+
+**Tests.** `a_damaged_lifetime_on_the_leader_expires_no_mail_on_the_others` (store), and `a_cell_takes_the_largest_batches_and_expires_all_but_what_was_written_again` (mailbox).

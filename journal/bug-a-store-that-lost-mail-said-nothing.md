@@ -16,6 +16,6 @@ A time was chosen over a random identity in the directory, because new calls the
 - Each disk names its history by that time, and one of an earlier history counts as empty.
 
 **Cost.** Two claims in a token. A start after a loss takes one more election. Each proxy reads one key from each node four times a second, and writes a small file as often, as a store does its witness.
-Calls that were minted before a cell was founded are not acknowledged by it. The backend's clock is compared with the stores': if it is ahead by more than the outage lasted, the last calls before a loss are not told.
+Calls that were minted before a cell was founded are not acknowledged by it. The backend's clock is compared with the stores', so [a token from the future](bug-a-token-from-the-future-hid-a-loss.md) is not acknowledged.
 
 **Tests.** `cli/tests/store/losses.rs`, and `a_store_that_may_have_lost_mail_is_reported_and_neither_acknowledges_nor_settles` (caller).

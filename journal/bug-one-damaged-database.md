@@ -13,6 +13,6 @@ Each store compares etcd's `HashKV` with the other two, and rejoins with an empt
 
 **Cost.** A put takes one more round trip, to the second nearest node. Each put and fetch costs two more reads. While one node is down and another is damaged, the damaged calls get no answer. Each store reads three databases every ten minutes.
 
-**Not covered:** [a damaged lease](bug-a-damaged-lease.md).
+[A damaged lease](bug-a-damaged-lease.md) has an entry of its own.
 
 **Tests.** In `cli/tests/store/losses.rs`: `a_node_that_has_lost_a_ledger_…`, `a_database_that_differs_…`, `a_garbled_database_…`.

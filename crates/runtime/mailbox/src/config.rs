@@ -59,7 +59,7 @@ impl Default for Limits {
 }
 
 impl Limits {
-    /// The longest allowed retention: ten years, well within the range of etcd's leases and of our clocks.
+    /// The longest allowed retention: ten years, well within the range of our clocks.
     const LONGEST_S: u64 = 10 * 365 * 86_400;
 
     /// These limits, for a sender whose token lasts `token_s`.

@@ -64,7 +64,7 @@ impl Job {
     }
 
     /// How many seconds to add to the retention, so that what is stored outlasts the requester's token. It is rounded
-    /// up, so that many fragments can share one of etcd's leases.
+    /// up, so that many fragments can expire together.
     pub fn token_s(&self) -> u64 {
         self.validity.map_or(0, |token| u64::from(token.lasts_s).next_power_of_two())
     }

@@ -3,6 +3,8 @@
 //! ```text
 //! m <call> <party>            the sender's ledger
 //! m <call> <party> <number>   a fragment
+//! g <group>                   in etcd, the countdown of a group of keys that expire together
+//! x <group> <key>             in etcd, empty: the mark that a key was written in that group
 //! h                           in etcd, the time since which the cell has lost nothing
 //! q                           empty; in etcd, written with every batch
 //! ```
@@ -33,7 +35,30 @@ pub fn end(sender: Leg) -> Vec<u8> {
     [&fragment(sender, u64::MAX)[..], &[0]].concat()
 }
 
-/// The number in a fragment's key.
+pub fn countdown(group: u64) -> Vec<u8> {
+    [&b"g"[..], &group.to_be_bytes()].concat()
+}
+
+/// The range of all countdowns.
+pub fn countdowns() -> [Vec<u8>; 2] {
+    [b"g".into(), b"h".into()]
+}
+
+pub fn mark(group: u64, key: &[u8]) -> Vec<u8> {
+    [&b"x"[..], &group.to_be_bytes(), key].concat()
+}
+
+/// The range of a group's marks.
+pub fn marks(group: u64) -> [Vec<u8>; 2] {
+    [mark(group, &[MAIL]), mark(group, &[MAIL + 1])]
+}
+
+/// The key that one of [`marks`] is for.
+pub fn marked(mark: &[u8]) -> &[u8] {
+    &mark[1 + size_of::<u64>()..]
+}
+
+/// The number in a fragment's key, or the group in a countdown's.
 pub fn number(key: &[u8]) -> u64 {
     key.last_chunk().copied().map_or(0, u64::from_be_bytes)
 }

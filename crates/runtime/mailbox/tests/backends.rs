@@ -270,6 +270,31 @@ async fn etcd_keeps_the_rules() {
 }
 
 #[tokio::test]
+async fn a_cell_takes_the_largest_batches_and_expires_all_but_what_was_written_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_cell, config) = start(&store::Config::local(dir.path()));
+    let open = |limits| {
+        Mailbox::open(&Config { limits: Limits { quota: 4_096, ..limits }, ..config.clone() }).unwrap()
+    };
+    let (brief, lasting) = (open(BRIEF), Subject::Real(open(AMPLE), Instant::now(), Assurance::Replicated));
+    let puts = (0..1_500).map(|n| (n % 10, fragment(1 + n / 10, "one of many"))).collect::<Vec<_>>();
+    let answers =
+        insist_on_all(puts.iter().map(|(call, it)| (brief.clone(), sender(*call), Request::put(it.clone()))));
+    assert!(answers.await.into_iter().zip(&puts).all(|(answer, (_, it))| answer == [it.stored()]));
+    assert_eq!(lasting.put(sender(0), fragment(7, "one of many")).await, Ok(()));
+
+    let began = lasting.tick().await;
+    for call in 1..10 {
+        while lasting.fetch(sender(call), 1).await != (vec![], 0, false) {
+            assert!(lasting.tick().await < began + AGES, "a ledger or a fragment is left");
+        }
+    }
+    while lasting.fetch(sender(0), 1).await.0 != [fragment(7, "one of many")] {
+        assert!(lasting.tick().await < began + AGES, "the wrong fragments are left");
+    }
+}
+
+#[tokio::test]
 async fn a_cell_with_mutual_tls_serves_its_own_and_no_stranger() {
     let dir = tempfile::tempdir().unwrap();
     let stores = store::Config::local(dir.path());
@@ -380,7 +405,10 @@ async fn insist_with(mailbox: &Mailbox, asker: Leg, token: Validity, request: Re
 async fn keeps_mail_while_its_token_is_good(config: &Config) {
     let store = Subject::real(config, BRIEF);
     let Subject::Real(mailbox, ..) = &store else { unreachable!() };
-    let (token, ring) = (Validity { since: u64::MAX, lasts_s: 3_600 }, fragment(1, "ring"));
+    // The call is placed once the store serves.
+    store.fetch(sender(1), 1).await;
+    let since = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let (token, ring) = (Validity { since, lasts_s: 3_600 }, fragment(1, "ring"));
     assert_eq!(
         insist_with(mailbox, sender(1), token, Request::put(ring.clone())).await,
         [store.success(&ring)]

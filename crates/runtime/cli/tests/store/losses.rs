@@ -162,6 +162,39 @@ fn a_proxy_notices_that_another_cell_has_taken_the_place_of_its_own() {
     assert_loss_is_told(&remembering(&other, &rig), lost);
 }
 
+#[test]
+fn a_backend_whose_clock_is_ahead_hides_no_loss() {
+    let mut rig = Rig::serving(quick);
+    let (proxy, ahead) = (rig.proxy(0, 3), |by: u64| Validity { since: token().since + by, ..token() });
+    let put = |call, token| ask(&proxy, sender(call), token, Request::put(fragment(call, 1)));
+    assert_eq!(put(2, ahead(1)), [fragment(2, 1).stored()], "a second is no matter");
+    let early = ahead(3_600);
+    let is_acknowledged = put(1, early) == [fragment(1, 1).stored()];
+    assert!(collect(&proxy, 1, early).0, "the mail is carried in any case");
+    rig.restart_all([Disk::Empty; 3]);
+    let is_told = collect(&proxy, 1, early).1 == Assurance::Unknown;
+    assert!(is_told || !is_acknowledged, "a store that has lost acknowledged mail says so");
+}
+
+/// Mail and its ledger are kept by the sender's token, and the receiver's can't show that there was a shorter one.
+#[test]
+#[should_panic(expected = "a store that has dropped mail says so")]
+fn known_issue_a_token_that_is_extended_beyond_the_ledger_finds_no_trace_of_mail() {
+    let rig = Rig::serving(quick);
+    let limits = mailbox::Limits { retention_s: 1, memory_s: 1, ..Default::default() };
+    let proxy =
+        Mailbox::open(&mailbox::Config { limits, ..mailbox::Config::etcd(rig.cell.endpoints(0)) }).unwrap();
+    let (extended, put) = (token(), Request::put(fragment(1, 1)));
+    assert_eq!(ask(&proxy, sender(1), Validity { lasts_s: 1, ..extended }, put), [fragment(1, 1).stored()]);
+    let began = Instant::now();
+    while began.elapsed() < AGES {
+        let replies = ask(&proxy, sender(1).other(), extended, Request::fetch(1));
+        let is_blank =
+            matches!(replies[..], [Reply::Fetched { highest: 0, assurance: Assurance::Replicated, .. }]);
+        assert!(!is_blank, "a store that has dropped mail says so");
+    }
+}
+
 /// Every trace of the later state is gone, so this looks just like a power cut.
 #[test]
 #[should_panic(expected = "a store that has lost mail says so")]
@@ -270,10 +303,9 @@ fn a_database_that_differs_from_the_other_two_is_replaced() {
     assert_eq!([0, 1, 2].map(|place| log(place).contains("differs")), [true, false, false]);
 }
 
-/// The leader alone decides when a lease has run out, and `HashKV` does not cover leases.
+/// Both what etcd and what the store would go by are damaged: any lease, and each countdown.
 #[test]
-#[should_panic(expected = "one damaged disk loses no acknowledged fragment")]
-fn known_issue_a_damaged_lease_on_the_leader_expires_mail_on_all_three() {
+fn a_damaged_lifetime_on_the_leader_expires_no_mail_on_the_others() {
     let (mut rig, fragments) = (Rig::serving(quick), [(1, 1)].into());
     // With its margins this makes a lease of 66 s, which one bit turns into 2 s.
     let limits = mailbox::Limits { retention_s: 59, ..Default::default() };
@@ -288,6 +320,15 @@ fn known_issue_a_damaged_lease_on_the_leader_expires_mail_on_all_three() {
     let places: Vec<_> =
         places.into_iter().filter(|&at| at > 11 && bytes[at - 11..at - 7].contains(&0x08)).collect();
     places.into_iter().for_each(|at| bytes[at] ^= 64);
+    // No time is left, and even the checksum is right.
+    let spent = [&[0; 16][..], &0x42709aea_u32.to_le_bytes()].concat();
+    for key in (0..bytes.len() - 64).filter(|&at| bytes[at..].starts_with(b"\n\tg")).collect::<Vec<_>>() {
+        // The key is followed by two revisions, a version and the value.
+        if let Some(value) = (key + 17..key + 24).find(|&at| bytes[at..].starts_with(&[0x2a, 20])) {
+            bytes[value + 2..value + 22].copy_from_slice(&spent);
+        }
+    }
+    assert!(bytes != std::fs::read(&database).unwrap(), "nothing was damaged");
     std::fs::write(&database, bytes).unwrap();
     rig.start(0);
     while let leader @ 1.. = rig.settle() {

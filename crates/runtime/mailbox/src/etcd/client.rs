@@ -56,7 +56,7 @@ impl Client {
         Q: Message + 'static,
         A: Message + Default + 'static,
     {
-        let mut grpc = Grpc::new(self.0.clone());
+        let mut grpc = Grpc::new(self.0.clone()).max_decoding_message_size(usize::MAX);
         grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
         let path = PathAndQuery::from_static(method);
         Ok(grpc.unary(Request::new(question), path, ProstCodec::default()).await?.into_inner())
@@ -76,9 +76,8 @@ impl Client {
         self.call("/etcdserverpb.Maintenance/HashKV", HashRequest { revision }).await
     }
 
-    pub async fn grant(&self, lifetime: Duration) -> Result<i64, Status> {
-        let grant = Grant { ttl_s: lifetime.as_secs_f64().ceil() as i64 };
-        self.call("/etcdserverpb.Lease/LeaseGrant", grant).await.map(|granted: Granted| granted.lease)
+    pub async fn range(&self, range: Range) -> Result<Ranged, Status> {
+        self.call("/etcdserverpb.KV/Range", range).await
     }
 
     pub async fn status(&self) -> Result<NodeStatus, Status> {

@@ -25,7 +25,7 @@ pub fn parse(range: &Ranged) -> Option<u64> {
 pub async fn begin(client: &Client, since: u64) -> Result<(), Status> {
     let read = client.transact(Txn::new(None, [Operation::Range(Range::of(keys::HISTORY))])).await?;
     if read.outcomes.first().and_then(|outcome| parse(outcome.range.as_ref()?)) < Some(since) {
-        let put = Put { key: keys::HISTORY.into(), value: since.to_string().into(), lease: 0 };
+        let put = Put { key: keys::HISTORY.into(), value: since.to_string().into() };
         client.transact(Txn::new(None, [Operation::Put(put)])).await?;
     }
     Ok(())

@@ -8,20 +8,20 @@
 mod client;
 mod confirm;
 mod contact;
+pub mod expiry;
 pub mod history;
-mod leases;
 pub mod proto;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, Once};
 use std::time::Duration;
 
 pub use client::{Client, endpoints, url};
 use confirm::{Opinions, Reading, read, read_history};
 use contact::{Contact, Nodes};
+use expiry::{Group, Groups};
 use history::{Progress, Watermark};
-use leases::{Lease, LeasePool};
 use proto::{Compare, KeyValue, Operation, Put, Range, Ranged, Txn};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -33,11 +33,11 @@ use wire::mail::{Assurance, FETCH_LIMIT, MessageFragment, Rejection, Reply, Requ
 
 use crate::job::{Job, REQUEST_TIMEOUT};
 use crate::rules::{Account, Ledger, receipt};
-use crate::{Limits, keys};
+use crate::{Limits, keys, unix_time};
 
 /// Worker tasks in one proxy, each with one batch in flight. With 60 ms to commit, they store 8,000 fragments a second.
 pub const WORKERS: usize = 8;
-/// Most requests in a batch. A put takes two operations, and etcd allows 128 in a transaction.
+/// Most requests in a batch. A put takes two operations, and etcd allows 128 in a transaction: 60 puts of one sender make 127.
 const BATCH: usize = 60;
 /// Most fetches in one transaction: each takes three of its 128 operations, and the history takes one.
 const FETCHES_AT_ONCE: usize = 42;
@@ -46,6 +46,8 @@ const PACE: Duration = Duration::from_millis(20);
 /// Least timeout of an attempt, even if its jobs' deadlines are sooner. Behind a long queue all deadlines are near, and
 /// etcd would otherwise do the work of every batch while none was acknowledged.
 const FAIR_CHANCE: Duration = Duration::from_secs(1);
+/// How many seconds a backend's clock may be ahead. No cell loses its disks and serves again in less.
+const SKEW_S: u64 = 2;
 /// How often even an idle proxy sees how far the cell has come.
 const WATCH: Duration = Duration::from_millis(250);
 
@@ -56,9 +58,10 @@ pub async fn serve(
     watermark: Option<PathBuf>,
     queues: Vec<mpsc::Receiver<Job>>,
 ) {
+    LazyLock::force(&STARTED);
     let proxy = Arc::new(Proxy {
         contact: Contact::new(&endpoints),
-        leases: LeasePool::new(limits),
+        groups: Groups::new(limits),
         watermark: Watermark::load(watermark.as_deref()),
         quota: limits.quota,
     });
@@ -71,7 +74,7 @@ pub async fn serve(
 
 struct Proxy {
     contact: Contact,
-    leases: LeasePool,
+    groups: Groups,
     watermark: Watermark,
     quota: u64,
 }
@@ -128,9 +131,6 @@ impl Proxy {
             if let Ok(Some(Err(status))) = timeout_at(due, attempt).await {
                 debug!(%status, "etcd refused a batch");
                 doubts += usize::from(status.code() == Code::DataLoss);
-                if status.code() == Code::NotFound {
-                    self.leases.forget().await;
-                }
                 sleep(PACE).await;
             }
         }
@@ -193,7 +193,7 @@ impl Proxy {
         let before = self.watermark.get();
         let first = match self.write(&nodes.chosen, &mut drafts).await {
             // Even for a repeat, since its retention could not be renewed.
-            Err(status) if status.message().contains("database space exceeded") => {
+            Err(status) if is_full(&status) => {
                 for &job in drafts.values().flat_map(|draft| &draft.jobs) {
                     let replies = jobs[job].put().map(|put| receipt(put.1, Err(Rejection::DiskFull)));
                     jobs[job].finish(replies.unwrap_or_default());
@@ -264,24 +264,17 @@ impl Proxy {
 
     /// Writes the drafts, and keeps those that this node says are now on a quorum of disks.
     async fn write(&self, client: &Client, drafts: &mut BTreeMap<Leg, Draft>) -> Result<Reading<1>, Status> {
-        let mut counts = BTreeMap::<_, [usize; 2]>::new();
-        for draft in drafts.values() {
-            let [fragments, ledgers] = counts.entry(draft.token_s).or_default();
-            (*fragments, *ledgers) = (*fragments + draft.fragments.len(), *ledgers + 1);
-        }
-        let mut leases = BTreeMap::new();
-        for (token_s, count) in counts {
-            leases.insert(token_s, self.leases.take(client, token_s, count).await?);
-        }
-        let steps =
-            drafts.iter().map(|(&sender, draft)| Operation::Txn(draft.txn(sender, leases[&draft.token_s])));
+        let groups: Vec<_> =
+            drafts.values().map(|draft| self.groups.take(draft.token_s, draft.fragments.len())).collect();
+        let steps = drafts.iter().zip(&groups).map(|((&sender, draft), &groups)| draft.txn(sender, groups));
+        let countdowns = [0, 1].map(|kind| expiry::wind_up(groups.iter().map(|both| both[kind])));
         // etcd checks its quota only for a transaction with a put at its top level, and ours are all nested.
         let quota_check = Operation::Put(Put { key: keys::QUOTA_CHECK.into(), ..Put::default() });
-        let answer = client.transact(Txn::new(None, steps.chain([quota_check, read_history(false)]))).await?;
-        let fresh = leases.values().flatten().all(|lease| lease.is_fresh());
+        let rest = countdowns.into_iter().chain([quota_check, read_history(false)]);
+        let answer = client.transact(Txn::new(None, steps.map(Operation::Txn).chain(rest))).await?;
         let mut written =
             answer.outcomes.iter().map(|step| step.txn.as_ref().is_some_and(|txn| txn.succeeded));
-        drafts.retain(|_, _| written.next() == Some(true) && fresh);
+        drafts.retain(|_, _| written.next() == Some(true));
         Ok(answer.into())
     }
 
@@ -346,14 +339,35 @@ async fn refuse(nodes: &Nodes, jobs: &mut [Job], refusals: Vec<Refusal>) -> Resu
     Ok(())
 }
 
+/// When the first proxy of this process started, by both clocks.
+static STARTED: LazyLock<(u64, Instant)> = LazyLock::new(|| (unix_time(), Instant::now()));
+
+/// The wall clock, unless it has been set back since then. That must not stop acknowledgements.
+fn steady_time() -> u64 {
+    unix_time().max(STARTED.0 + STARTED.1.elapsed().as_secs())
+}
+
+fn is_full(status: &Status) -> bool {
+    status.message().contains("database space exceeded")
+}
+
 fn value_at(key: &[u8], range: &Ranged) -> Option<Vec<u8>> {
     range.found.first().filter(|entry| entry.key == key).map(|entry| entry.value.clone())
 }
 
 /// Answers `job` from a cell that has lost nothing `since` that time. If the cell can't say yet, a caller gets no answer.
 fn finish(job: &mut Job, since: Option<u64>, replies: Vec<Reply>) {
+    // If this mail were lost now, a call that claims to begin later would be taken for a new one, and not be told.
+    let is_early =
+        job.put().is_some() && job.validity.is_some_and(|token| token.since > steady_time() + SKEW_S);
+    if is_early {
+        static WARNING: Once = Once::new();
+        WARNING
+            .call_once(|| warn!("a token's `since` is ahead of this clock, so its mail is not acknowledged"));
+    }
+    let usual = if is_early { Assurance::OneCopy } else { Assurance::Replicated };
     if since.is_some() || job.validity.is_none() {
-        job.finish(job.assurance(Assurance::Replicated, since.unwrap_or(0)).qualify(replies));
+        job.finish(job.assurance(usual, since.unwrap_or(0)).qualify(replies));
     }
 }
 
@@ -376,17 +390,12 @@ impl Draft {
         ledger.found.first().filter(is_new).is_some_and(|entry| entry.value == self.account.ledger.encode())
     }
 
-    fn txn(&self, sender: Leg, leases: [Lease; 2]) -> Txn {
-        let [fragment_lease, ledger_lease] = leases.map(|lease| lease.id);
-        let ledger =
-            Put { key: keys::ledger(sender), value: self.account.ledger.encode(), lease: ledger_lease };
-        let fragments = self.fragments.iter().map(|(&number, body)| Put {
-            key: keys::fragment(sender, number),
-            value: body.clone(),
-            lease: fragment_lease,
-        });
+    fn txn(&self, sender: Leg, [for_fragments, for_ledger]: [Group; 2]) -> Txn {
+        let ledger = for_ledger.put(keys::ledger(sender), self.account.ledger.encode());
+        let put =
+            |(&number, body): (_, &Vec<u8>)| for_fragments.put(keys::fragment(sender, number), body.clone());
         let unchanged = Compare::unchanged(keys::ledger(sender), self.revision);
-        Txn::new(Some(unchanged), fragments.chain([ledger]).map(Operation::Put))
+        Txn::new(Some(unchanged), self.fragments.iter().flat_map(put).chain(ledger))
     }
 }
 

@@ -63,8 +63,12 @@ pub struct Put {
     pub key: Vec<u8>,
     #[prost(bytes = "vec", tag = "2")]
     pub value: Vec<u8>,
-    #[prost(int64, tag = "3")]
-    pub lease: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct Delete {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
 }
 
 /// A transaction's condition: a test for equality.
@@ -76,13 +80,28 @@ pub struct Compare {
     key: Vec<u8>,
     #[prost(int64, optional, tag = "6")]
     mod_revision: Option<i64>,
+    #[prost(bytes = "vec", optional, tag = "7")]
+    value: Option<Vec<u8>>,
+    #[prost(bytes = "vec", tag = "64")]
+    end: Vec<u8>,
 }
 
 impl Compare {
     /// Holds if `key` was last written at `revision`, or is absent and `revision` is 0.
     pub fn unchanged(key: Vec<u8>, revision: i64) -> Self {
         const MOD_REVISION: i32 = 2;
-        Self { target: MOD_REVISION, key, mod_revision: Some(revision) }
+        Self { target: MOD_REVISION, key, mod_revision: Some(revision), ..Self::default() }
+    }
+
+    /// Holds if `key` has this `value`.
+    pub fn holds(key: Vec<u8>, value: Vec<u8>) -> Self {
+        const VALUE: i32 = 3;
+        Self { target: VALUE, key, value: Some(value), ..Self::default() }
+    }
+
+    /// Holds if there is no key from `key` until `end`.
+    pub fn is_empty([key, end]: [Vec<u8>; 2]) -> Self {
+        Self { end, ..Self::unchanged(key, 0) }
     }
 }
 
@@ -95,15 +114,18 @@ pub struct Txn {
 }
 
 impl Txn {
-    pub fn new(condition: Option<Compare>, operations: impl IntoIterator<Item = Operation>) -> Self {
+    pub fn new(
+        conditions: impl IntoIterator<Item = Compare>,
+        operations: impl IntoIterator<Item = Operation>,
+    ) -> Self {
         let success = operations.into_iter().map(|operation| Step { operation: Some(operation) }).collect();
-        Self { compare: condition.into_iter().collect(), success }
+        Self { compare: conditions.into_iter().collect(), success }
     }
 }
 
 #[derive(Clone, Message)]
 struct Step {
-    #[prost(oneof = "Operation", tags = "1, 2, 4")]
+    #[prost(oneof = "Operation", tags = "1, 2, 3, 4")]
     operation: Option<Operation>,
 }
 
@@ -113,6 +135,8 @@ pub enum Operation {
     Range(Range),
     #[prost(message, tag = "2")]
     Put(Put),
+    #[prost(message, tag = "3")]
+    Delete(Delete),
     #[prost(message, tag = "4")]
     Txn(Txn),
 }
@@ -159,18 +183,6 @@ pub struct Hashed {
     pub hash: u32,
     #[prost(int64, tag = "3")]
     pub compacted: i64,
-}
-
-#[derive(Clone, Message)]
-pub struct Grant {
-    #[prost(int64, tag = "1")]
-    pub ttl_s: i64,
-}
-
-#[derive(Clone, Message)]
-pub struct Granted {
-    #[prost(int64, tag = "2")]
-    pub lease: i64,
 }
 
 #[derive(Clone, Message)]

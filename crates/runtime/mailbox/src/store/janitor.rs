@@ -1,4 +1,4 @@
-//! Maintenance of a cell: compacts its history, and clears the no-space alarm once fragments have expired.
+//! Maintenance of a cell: deletes what has expired, compacts its history, and clears the no-space alarm once there is space.
 
 use std::time::Duration;
 
@@ -6,8 +6,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tracing::info;
 
-use crate::etcd::Client;
 use crate::etcd::proto::{Alarm, AlarmRequest};
+use crate::etcd::{Client, expiry};
 
 /// The least time between two runs of either task.
 const REST: Duration = Duration::from_secs(2);
@@ -24,7 +24,7 @@ pub async fn tend(own: Client, quota: u64) {
             _ = timeout(LONGEST_CHORE, reopen(&own, quota)).await;
         }
     };
-    tokio::join!(compact(&own), reopening);
+    tokio::join!(expiry::count_down(&own), compact(&own), reopening);
 }
 
 /// Drops old revisions, which nobody reads, while this node leads. etcd's automatic compaction is not used: each

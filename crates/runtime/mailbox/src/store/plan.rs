@@ -14,8 +14,8 @@ use std::collections::BTreeSet;
 use super::node::Start;
 use super::wal::{Log, NO_MEMBERSHIP};
 
-/// The highest index of a log that has no fragments: three founders, a leader's first entry, a node's address and a
-/// lease all come first.
+/// The highest index of a log that has no fragments: three founders, a leader's first entry, a node's address and the
+/// cell's history all come first.
 const LAST_INDEX_WITHOUT_FRAGMENTS: u64 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
