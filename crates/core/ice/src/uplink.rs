@@ -31,6 +31,8 @@ impl Uplink {
                 return;
             }
             self.is_opus |= step == 1 && ticks > 0 && ticks % PACKET_TICKS == 0;
+            // A silence in audio of 8 or 16 kHz may happen to be as long as such a packet.
+            self.is_opus &= !matches!(ticks, 160 | 240 | 320);
             let sending = Span(u64::from(ticks) * 1_000 / u64::from(TICKS_PER_MS));
             self.wait =
                 if self.is_opus { self.wait + (arrived - last_arrived) - sending } else { Span::ZERO };
@@ -66,5 +68,14 @@ mod tests {
     #[test]
     fn only_opus_that_arrives_more_slowly_than_it_was_sent_has_waited() {
         assert_eq!([wait_ms(960, 20), wait_ms(960, 30), wait_ms(960, 5), wait_ms(160, 20)], [0, 100, 0, 0]);
+    }
+
+    #[test]
+    fn one_silence_does_not_make_other_audio_count_as_opus() {
+        let mut uplink = Uplink::default();
+        for (sequence, frame) in (0..).zip([0].into_iter().chain(6..50)) {
+            uplink.on_audio(Instant(u64::from(frame) * 20_000), (1, sequence), frame * 160_u32);
+        }
+        assert_eq!(uplink.wait(), Span::ZERO);
     }
 }

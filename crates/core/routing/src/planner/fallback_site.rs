@@ -3,7 +3,7 @@
 use wire::{LIFETIME, SiteId, Span};
 
 use super::primary_and_backup::reach;
-use super::{Planner, QUICKER, Trip, USABLE};
+use super::{HEARD, Planner, QUICKER, Trip, USABLE};
 
 /// The verdict on the fallback site that a caller has chosen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +34,8 @@ impl Planner<'_> {
         let there = |site| link(trip.from, site);
         let is_local = trip.from == trip.to;
         // A call that is not yet admitted has a stricter latency limit.
-        let limit = |least| if trip.admitted { USABLE } else { reach(least).min(USABLE) };
+        let usable = USABLE.min(HEARD - trip.age_error);
+        let limit = |least| if trip.admitted { usable } else { reach(least).min(usable) };
         // The usual case needs no search.
         let (way, onward) = (there(chosen)?, if is_local { there(chosen) } else { link(chosen, trip.to) });
         if onward.is_some_and(|onward| way + onward + trip.access <= limit(trip.access)) {

@@ -4,6 +4,7 @@
 //! - `pair`: the call between two allocations: when to open it, and when to hang up
 //! - `hello`: telling the far server to join
 //! - `classifier`: telling audio from video without decrypting either
+//! - `uplink`: how long a client's packets were held up on their way here
 //! - `video`: reserving video while it is sent
 //! - `framing`: delivering each packet whole, and at most once
 
@@ -11,6 +12,7 @@ mod classifier;
 mod framing;
 mod hello;
 mod pair;
+mod uplink;
 mod video;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -351,21 +351,44 @@ fn both_last_miles_count_in_a_packets_age() {
     assert_eq!(heard, [1, 0]);
 }
 
-#[test]
-#[should_panic(expected = "a packet was delivered late")]
-fn known_issue_what_waited_in_a_clients_uplink_is_delivered_late() {
+/// How many packets are delivered of each run, which has so many packets that arrive at such an interval. Their
+/// timestamps are always so many `ticks` apart.
+fn heard_of<const N: usize>(ticks: u32, runs: [(u16, u64); N]) -> [usize; N] {
     let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
-    for sequence in 0..20_u16 {
-        // The last packet is held up for a second.
-        world.run(Span::from_millis(if sequence == 19 { 1_020 } else { 20 }));
-        let timestamp = (u32::from(sequence) * 960).to_be_bytes();
-        a.send_on_channel(
-            &mut world,
-            &[&[0x80, 111][..], &sequence.to_be_bytes(), &timestamp, &[1; 60]].concat(),
-        );
+    let mut sequence = 0_u16;
+    for (run, (packets, interval_ms)) in runs.into_iter().enumerate() {
+        for _ in 0..packets {
+            world.run(Span::from_millis(interval_ms));
+            sequence += 1;
+            let timestamp = (u32::from(sequence) * ticks).to_be_bytes();
+            let parts = [&[0x80, 111][..], &sequence.to_be_bytes(), &timestamp, &[1; 60], &[run as u8]];
+            a.send_on_channel(&mut world, &parts.concat());
+        }
     }
     world.run(Span::from_millis(100));
-    let heard = b.collect(&mut world).len();
-    assert!(heard >= 19);
-    assert!(heard == 19, "a packet was delivered late");
+    let heard = b.collect(&mut world);
+    std::array::from_fn(|run| heard.iter().filter(|it| it.payload.last() == Some(&(run as u8))).count())
+}
+
+#[test]
+fn what_was_held_up_in_a_clients_uplink_is_not_delivered_late() {
+    // The uplink stops for a second, and then passes on what it has held: at once, or at twice its pace.
+    let [before, first, late, _, timely, after] =
+        heard_of(960, [(19, 20), (1, 1_020), (31, 0), (3, 0), (16, 0), (50, 20)]);
+    assert_eq!([before, first, late, timely, after], [19, 0, 0, 16, 50]);
+    let [_, first, late, _, timely] = heard_of(960, [(19, 20), (1, 1_020), (63, 10), (7, 10), (30, 10)]);
+    assert_eq!([first, late, timely], [0, 0, 30]);
+}
+
+#[test]
+fn timestamps_that_stand_still_cost_a_client_a_tenth_of_a_second_at_most() {
+    assert_eq!(heard_of(960, [(19, 20), (1, 1_020), (4, 20), (50, 20)])[3], 50);
+    assert_eq!(heard_of(160, [(100, 20), (1, 1_020), (50, 20)]), [100, 1, 50]);
+}
+
+/// The queue grows by a tenth of each packet's length, and holds the last ten for over 400 ms.
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_what_waited_in_a_standing_queue_on_a_clients_uplink_is_delivered_late() {
+    assert!(heard_of(960, [(19, 20), (200, 22), (10, 22)])[2] == 0, "a packet was delivered late");
 }

@@ -87,3 +87,12 @@ fn a_caller_with_no_edge_dials_at_once_a_relay_that_has_forgotten_it() {
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
     assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
 }
+
+/// By Paris the packets took 275 ms, which passed for usable. But slow last miles count twice, so all were dropped.
+#[test]
+fn a_caller_with_a_slow_last_mile_turns_to_a_site_from_which_it_is_heard() {
+    let report = run(include_str!("refuge-too-far-for-slow-last-miles.toml"));
+    assert_eq!(report.get("calls.admitted").unwrap().as_u64(), Some(4), "{report}");
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+    assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
+}
