@@ -19,6 +19,10 @@ CALLS, FIRST_SHARE, STEP, STEP_S = 16, 0.08, 0.88, 1.5
 
 def throttle(pid, share):
     """Lets a process run for only `share` of each period, until that is 1."""
+    if len(cores := sorted(os.sched_getaffinity(0))) > 1:  # On our core it would push us aside as it woke, and run on.
+        os.sched_setaffinity(0, cores[:1])
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            os.sched_setaffinity(int(thread), cores[1:])
     while share.value < 1:
         os.kill(pid, signal.SIGSTOP)
         time.sleep(PERIOD_S * (1 - share.value))
