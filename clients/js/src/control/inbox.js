@@ -14,6 +14,8 @@ export class Inbox {
   direct = [];
   /** @type {{number: number, messages: Message[], isClosed: boolean}[]} Each batch of the log, with its last record. */
   logged = [];
+  /** Records after this one wait for the word that closes their answer, which may show a later incarnation. */
+  checked = 0;
   /** @type {Cursor | undefined} The last message of the direct way that has been handled, here or before. */
   receipt;
   /** Messages of the log have been handled, and this party's own log does not say so yet. */
@@ -41,6 +43,7 @@ export class Inbox {
   deliver() {
     for (let batch; (batch = this.logged[0]); this.logged.shift()) {
       if (batch.number <= this.#state.saved.collected) continue;
+      if (batch.number > this.checked) break;
       if (!batch.messages.every((message) => this.#hand(message))) return;
       this.hasNews ||= batch.messages.length > 0;
       this.#state.update({ collected: batch.number, hasPeerClosed: this.#state.saved.hasPeerClosed || batch.isClosed });

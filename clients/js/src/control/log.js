@@ -43,6 +43,8 @@ export class Log {
   peerHighest = 0;
   /** This party is denied, so all that it may still store is its hang-up. */
   isDenied = false;
+  /** This incarnation may have been replaced, so its messages wait for the next answer. */
+  isInDoubt = false;
   #state;
   #seal;
   #inbox;
@@ -51,6 +53,8 @@ export class Log {
   #reported;
   #wasClosed = false;
   #isFinal = false;
+  /** The store may have lost records of this call. What it has is still read, but it is given and vouches for no more. */
+  #isLossy = false;
   #claim = crypto.getRandomValues(new Uint32Array(1))[0];
   /** @type {WeakSet<Message>} */
   #appended = new WeakSet();
@@ -106,9 +110,10 @@ export class Log {
   /** @param {number} now @param {{isOverdue: boolean, isAway: boolean}} direct How the direct way fares. */
   tick(now, { isOverdue, isAway }) {
     this.#passFences();
-    if (this.isCurrent && !this.#isFinal) this.#append(now, isOverdue);
+    if (this.isCurrent && !this.#isFinal && !this.#isLossy) this.#append(now, isOverdue);
     const awaitsFence = this.#stored.some(({ fence }) => fence === undefined);
-    const isWaiting = !this.isCurrent || awaitsFence || this.peerHighest >= this.#next || this.#put.attempt > 1;
+    const isUnsure = !this.isCurrent || this.isInDoubt || this.#inbox.checked < this.#read;
+    const isWaiting = isUnsure || awaitsFence || this.peerHighest >= this.#next || this.#put.attempt > 1;
     if (now < this.#fetch.at + (isWaiting ? OVERDUE_MS : isAway ? POLL_MS : Infinity)) return;
     const [attempt, copy] = [this.#fetch.attempt++ % 256, this.#fetch.copy % 256];
     Object.assign(this.#fetch, { at: now, from: this.#next });
@@ -228,7 +233,8 @@ export class Log {
   /** @param {{from: number, highest: number, own_highest: number, expired: boolean, assurance: string}} answer */
   #onFetched({ from, highest, own_highest, expired, assurance }) {
     if (assurance === "one_copy") return this.#hooks.acknowledgesNothing();
-    if (assurance !== "replicated") return this.#hooks.trouble("the mailbox can't tell what was stored for this call");
+    this.#isLossy ||= assurance !== "replicated";
+    if (this.#isLossy) this.#hooks.trouble("the mailbox can't tell what was stored for this call");
     if (highest >= 2 * FINAL) return this.#hooks.trouble("the other party uses the library, which a page can't call");
     if (Math.max(highest, own_highest) > FINAL) this.#hooks.denied();
     this.#isFinal ||= own_highest > FINAL;
@@ -237,6 +243,8 @@ export class Log {
     this.#reported = Math.max(this.#reported ?? 0, own_highest);
     this.peerHighest = Math.max(this.peerHighest, highest);
     if (expired && from === this.#next) this.#hooks.trouble("a message waited in the mailbox for too long, and is gone");
+    [this.#inbox.checked, this.isInDoubt] = [this.#read, false];
+    if (this.#isLossy) this.#stored = [];
     for (const batch of this.#stored) if (batch.number <= own_highest) batch.fence ??= highest;
     this.#noteAnswer(!this.isCurrent ? !wasCurrent : this.#next > this.#fetch.from);
   }
