@@ -207,11 +207,9 @@ pub enum ControlError {
         "the mailbox belongs to another call with this name, so messages can't be stored; use a new name for each call"
     )]
     NameInUse,
-    /// This party resumed from old state that held unacknowledged messages. They would now come out of order, so it
-    /// sends neither those nor any more.
-    #[error(
-        "this party has joined without the saved state since, so its messages can't be sent; join without it"
-    )]
+    /// This party resumed from old state, and has unacknowledged messages that would come out of order or may be repeats.
+    /// It sends neither those nor any more.
+    #[error("the saved state is out of date, so this party's messages can't be sent; join without it")]
     StaleState,
 }
 

@@ -146,9 +146,9 @@ impl AdmissionState {
     }
 
     /// Handles the edge's notice that it has no state for us. One comes for each packet in flight, and one `Attach`
-    /// answers them all.
+    /// answers them all. No edge keeps state for a party that is denied, and attaching again would never end.
     pub fn detached(&mut self, now: Instant) {
-        if self.is_attached() {
+        if self.is_attached() && self.refusal.is_none_or(|refusal| refusal.reason != Reason::Denied) {
             self.start_epoch_at_new_edge(now);
         }
     }

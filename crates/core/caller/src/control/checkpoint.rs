@@ -19,8 +19,8 @@ pub struct Checkpoint {
     pub(crate) refusal: Option<Refusal>,
     /// The marks of the incarnations that have handed this state down, the latest last.
     pub(crate) lineage: Vec<MessageStreamId>,
-    /// The last stream that one of them had, or 0.
-    pub(crate) stream: u64,
+    /// The last slot that was written in the last stream that one of them had, or 0.
+    pub(crate) slot: u64,
 }
 
 /// A checkpoint of another format does not decode.
@@ -49,8 +49,8 @@ pub struct Sent {
 impl Checkpoint {
     /// The checkpoint of a party that has done nothing yet.
     pub(crate) fn blank(leg: Leg) -> Self {
-        let (ticket, sent, received, refusal, lineage, stream) = Default::default();
-        Self { format: Format::Lineage, leg, ticket, sent, received, refusal, lineage, stream }
+        let (ticket, sent, received, refusal, lineage, slot) = Default::default();
+        Self { format: Format::Lineage, leg, ticket, sent, received, refusal, lineage, slot }
     }
 
     /// Whether it was made by the party that `credential` is for. No other can resume from it.

@@ -43,8 +43,8 @@ pub struct Collecting {
     checked: Option<Instant>,
     /// Messages wait for a fetch to show that: they have come from the mailbox, or after a pause.
     pub is_unchecked: bool,
-    /// After a pause, our own messages wait for that too.
-    pub has_woken: bool,
+    /// After a pause or a cut, our own messages wait for that.
+    pub is_in_doubt: bool,
 }
 
 impl Collecting {
@@ -89,7 +89,7 @@ impl Collecting {
     /// Handles the end of the answer to a fetch.
     pub fn handle_fetched(&mut self, now: Instant, highest: u64, incoming: &Incoming) {
         (self.is_owing, self.unanswered, self.is_unchecked, self.checked) = (false, false, false, Some(now));
-        self.has_woken = false;
+        self.is_in_doubt = false;
         if highest > self.highest {
             self.highest = highest;
             if self.is_behind(incoming) {

@@ -85,6 +85,9 @@ impl Control {
             Reply::Fetched { from, highest, expired, own_highest, assurance, records, .. } => {
                 self.handle_assurance(assurance, events);
                 self.outgoing.put_through = self.outgoing.put_through.max(own_highest);
+                if self.succession.has_forgotten(own_highest) {
+                    self.report_old_state(now, events);
+                }
                 let snapshot = self.read_records(now, (from, highest, expired), records, envelopes, events);
                 if !self.is_superseded() {
                     self.handle_snapshot(now, snapshot, events);
@@ -237,7 +240,7 @@ impl Control {
         if let Some(theirs) = &snapshot.theirs {
             self.meet_stream(now, theirs.stream);
             self.incoming.adopt(&Progress { cursor: theirs.delivered, earlier: Vec::new() }, events);
-            self.handle_receipt(theirs.received.cursor, &theirs.received.earlier, events);
+            self.handle_receipt(now, theirs.received.cursor, &theirs.received.earlier, events);
             self.findings.is_theirs_closed |= theirs.goodbye.is_some();
         }
         match Fence::after(&self.outgoing, snapshot.from) {
@@ -327,8 +330,10 @@ impl Control {
         record.goodbye != goodbye || passes_stored || passes_end || took_stored
     }
 
-    fn keep_record(&mut self, now: Instant, post: &mut Post) -> Instant {
-        if self.findings.is_ours_foreign || !self.succession.is_saved {
+    fn keep_record(&mut self, now: Instant, present: bool, post: &mut Post) -> Instant {
+        // The other party's first note may show that the state is old.
+        let awaits_note = self.resumed_after.is_some() && present && !self.succession.has_heard;
+        if self.findings.is_ours_foreign || !self.succession.is_saved || awaits_note && !self.is_live() {
             return Instant::NEVER;
         }
         if self.recorder.is_idle() && self.is_record_behind() {
@@ -378,7 +383,7 @@ impl Control {
         let is_done = self.findings.is_drained && self.incoming.is_closed();
         let insists = !is_done && (!present || self.incoming.stream() < self.incoming.latest)
             || is_closed && !self.findings.is_drained;
-        deadline.min(self.keep_record(now, post)).min(self.collecting.fetch(
+        deadline.min(self.keep_record(now, present, post)).min(self.collecting.fetch(
             now,
             &self.incoming,
             insists,

@@ -15,7 +15,7 @@ pub struct Succession {
     mark: MessageStreamId,
     /// The latest stream that another incarnation is known to have begun.
     pub rival: u64,
-    /// The last stream that the lineage had, or 0.
+    /// The last slot that the lineage is known to have written, or 0.
     pub inherited: u64,
     /// A checkpoint names this incarnation, or none is kept. Were it to take over before that, its checkpoints would
     /// look out of date.
@@ -38,7 +38,7 @@ impl Succession {
     ) -> Self {
         lineage.push(mark);
         lineage.drain(..lineage.len().saturating_sub(LINEAGE_KEPT));
-        let rival = inherited;
+        let rival = slot::stream_of(inherited);
         let (is_recorded, is_accepted, has_heard, is_superseded) = Default::default();
         Self {
             lineage,
@@ -71,6 +71,11 @@ impl Succession {
     /// new as a party without state.
     pub fn is_heir(&self) -> bool {
         self.inherited == 0 || self.lineage.iter().any(|&mark| slot::is_by(self.rival, mark))
+    }
+
+    /// Whether a fragment in the slot `at` shows that the state is old. None leaves before it is saved.
+    pub fn has_forgotten(&self, at: u64) -> bool {
+        at > self.inherited && slot::stream_of(at) == slot::stream_of(self.inherited)
     }
 
     /// Handles the other party's word that `latest` is the latest stream, while ours is `own`.

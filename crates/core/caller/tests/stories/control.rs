@@ -185,7 +185,7 @@ fn what_a_sender_stored_after_forgetting_its_state_is_found_before_the_end() {
 }
 
 #[test]
-fn a_sender_that_resumes_from_old_state_gets_an_error_and_no_false_acknowledgement() {
+fn a_sender_that_resumes_from_old_state_gets_an_error_and_no_acknowledgement() {
     let mut world = durable(1).joined();
     let old = world.apps[A].disk.clone();
     world.send(A, b"forgotten");
@@ -194,7 +194,22 @@ fn a_sender_that_resumes_from_old_state_gets_an_error_and_no_false_acknowledgeme
     world.join(A);
     world.send(A, b"in its place");
     world.run(ms(3_000));
+    assert!(world.apps[A].saw(&failed(ControlError::StaleState)));
+    assert_eq!(world.apps[A].acked(), 0);
+}
+
+#[test]
+fn a_sender_that_has_been_told_that_its_state_is_old_may_go_on() {
+    let mut world = durable(1).joined();
+    let old = world.apps[A].disk.clone();
+    world.send(A, b"forgotten");
+    world.run(ms(500));
+    (world.apps[A].disk, world.apps[A].events) = (old, Vec::new());
+    world.join(A);
+    world.run(ms(500));
     assert!(world.apps[A].saw(&failed(ControlError::OldState)));
+    world.send(A, b"in its place");
+    world.run(ms(3_000));
     assert_eq!(world.apps[A].acked(), 1);
     assert_eq!(world.apps[B].messages(), [&b"forgotten"[..], b"in its place"]);
 }

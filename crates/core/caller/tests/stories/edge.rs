@@ -162,9 +162,8 @@ impl Edge {
             let Some(client) = self.clients.get(&id) else { return };
             if payload[0] == Kind::Signal as u8 {
                 self.handle_signal(now, id, wire::decode(&payload[1..]).unwrap(), fleet);
-            } else if client.epoch.is_none() {
+            } else if client.epoch.is_none() || fleet.denied[client.party as usize] {
                 self.tell(now, id, &Down::Detached);
-            } else if fleet.denied[client.party as usize] {
             } else if client.admitted || payload[0] == Kind::Control as u8 {
                 fleet.packets.push(Packet { to: client.party.other(), sent_at, payload: payload.to_vec() });
             }

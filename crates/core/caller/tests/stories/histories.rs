@@ -360,6 +360,13 @@ impl History {
     /// Judges what `party` got, and returns how many of the other's messages were acknowledged.
     fn judge(&self, party: usize) -> usize {
         let of = |party| self.lives.iter().filter(move |life| life.party == party);
+        let is_told_old = of(party).flat_map(|life| &life.events).any(|(_, event)| {
+            matches!(event, Event::ControlFailed(ControlError::OldState | ControlError::StaleState))
+        });
+        assert!(
+            self.is_forgetful[party] || !is_told_old,
+            "party {party} kept its state, and was told otherwise"
+        );
         let mut acked = BTreeMap::new();
         for (at, id) in of(1 - party).flat_map(Life::acked) {
             acked.entry(id).and_modify(|first| *first = at.min(*first)).or_insert(at);
