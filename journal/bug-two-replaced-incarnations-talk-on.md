@@ -9,7 +9,7 @@ Status: partly mended
 **Fix.** An incarnation whose process was paused for over 1.5 s sends and takes no message until it has read its record. One that had no edge for over 1 s sends none.
 A web page had the same bug, and now sends none after 2 s without a turn or a socket.
 
-**Still open.** One whose pause or cut was shorter does not check. Nor does one that stays in touch with the other party while its replacement reaches only the mailbox.
+**Still open.** One whose pause or cut was shorter does not check. The random histories show that with the seeds 52101 and 88608. Nor does one that stays in touch with the other party while its replacement reaches only the mailbox.
 An answer that waited in the socket through the pause also counts as the check. Closing all of that takes a lease from the mailbox, which a takeover waits out. Every call would then have to ask the mailbox before
 it sends, and would have no messages while the store is down. That was not tried.
 
