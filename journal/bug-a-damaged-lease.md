@@ -10,7 +10,8 @@ Status: mended
 The leader's store counts down and deletes, in transactions whose conditions name all that it went by: the countdown's value, and the revisions of the mark and its key. Each node tests those against its own database,
 so a damaged leader deletes only its own copy. A checksum of the time in a lease's identifier would not have done, since etcd also saves the time that remains.
 
-**Cost.** A second, empty key for each fragment and ledger, two more writes for each batch, and deletions that go through the log key by key. It takes no more round trips. The cell's capacity was not measured again.
+**Cost.** A second, empty key for each fragment and ledger, two more writes for each batch, and deletions that go through the log key by key. It takes no more round trips. In one run each of `meshline bench store --rate 1000 --duration 90 --retention 10`, on three cores of a busy machine,
+the file grew from 8.4 to 15.2 MB, and the median wait for `Stored` from 24 to 46 ms. Nothing was lost, and the size stayed level. The cell's highest rate was not measured again.
 Upgrade stores before proxies, or nothing new expires until then. Mail from before keeps its lease. An etcd that runs without `meshline store` no longer expires anything.
 
 **Tests.** `a_damaged_lifetime_on_the_leader_expires_no_mail_on_the_others` (store), and `a_cell_takes_the_largest_batches_and_expires_all_but_what_was_written_again` (mailbox).
