@@ -19,3 +19,4 @@ as they are, where they are expected to fail, and with half their last miles, wh
 **What is done instead.** [No call is admitted onto such a path](bug-admitted-into-silence.md), a call leaves it for any quicker one, and the library tells its app.
 
 **Tests.** `known_issue_a_path_that_is_in_time_by_less_than_its_last_miles_carries_nothing`; `known_issue_a_path_that_is_within_the_last_edges_margin_carries_nothing`.
+The slow calls of `late-in-the-senders-stall` are now refused, so that world no longer shows a sender's stall. `a_packet_that_follows_a_silence_expires_sooner` (relay stories) does.

@@ -60,13 +60,15 @@ fn nobody_hears_a_site_go_dark_or_come_back() {
     assert!(world.phone(calls[0][0]).placement.as_ref().unwrap().edge.starts_with("madrid"));
 }
 
-/// The welcome is held up, as when it is lost over UDP and comes again over TLS.
+/// The welcome is held up, as when it is lost over UDP and comes again over TLS. Within one site, the edges exchange
+/// their state before there is a second sample.
 #[test]
 fn a_slow_first_round_trip_does_not_refuse_a_call() {
-    for slow in [0, 1] {
+    for (slow, homes) in [(0, [0, 1]), (1, [0, 1]), (0, [0, 0]), (1, [0, 0])] {
         let mut world = crate::three_sites(100.0);
-        let credentials = world.mint(wire::VideoRate::NONE, [0, 1]);
+        let credentials = world.mint(wire::VideoRate::NONE, homes);
         let other = world.join(&credentials[1 - slow], wire::VideoRate::NONE);
+        world.run(crate::ms(300));
         let party = world.join(&credentials[slow], wire::VideoRate::NONE);
         world.deafen(party);
         world.tap = Some(Vec::new());

@@ -452,3 +452,21 @@ fn known_issue_a_new_edge_repeats_what_the_old_one_had_just_sent() {
     sent.sort();
     assert!(sent.windows(2).all(|two| two[0] != two[1]), "each packet is sent to a party at most once");
 }
+
+/// Nothing but the silence shows the stall: the packet's number and timestamp are of no use.
+#[test]
+fn a_packet_that_follows_a_silence_expires_sooner() {
+    let [prompt, stalled] = [0, 70].map(|silence| {
+        let mut world = World::new(directory(&[1, 1], 100.0));
+        let parties = world.mint_ice(VideoRate::NONE, [0, 0]).map(|it| world.browse(&it));
+        world.run(Span::from_secs(3));
+        let (mut packet, edge) = (next_audio(&mut world, parties[0]), edge_of(&mut world, parties[0]));
+        packet[2] ^= 0x80;
+        world.run(ms(silence));
+        let (now, mut out) = (world.now, Outbox::default());
+        world.relay(edge).handle_waited(now, now, parties[0], &mut packet);
+        world.relay(edge).advance(now, &mut out);
+        out.with_expiry().find(|it| (it.1, it.2) == (parties[1], &packet)).unwrap().3 - now
+    });
+    assert!(stalled + ms(30) <= prompt, "{stalled:?} and {prompt:?}");
+}
