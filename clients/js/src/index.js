@@ -11,7 +11,7 @@ export { failOverTurn } from "./turn.js";
 /**
  * @typedef {object} Options
  * @property {() => RTCPeerConnection} [newConnection] Makes another connection like the first, with its tracks.
- *   Firefox needs one when the other page has been reloaded.
+ *   It is needed when a DTLS handshake fails, and in Firefox when the other page has been reloaded.
  * @property {import("./state.js").StateStorage} [storage] Where to keep the cursors, if not in `sessionStorage`.
  */
 

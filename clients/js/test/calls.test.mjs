@@ -107,6 +107,18 @@ test("pages", { concurrency: 2 }, async (suite) => {
     assert.deepEqual([...(await a.events("error")), ...(await b.events("error"))], []);
   });
 
+  it("a DTLS handshake that fails is made again, at either end or at both", async (t) => {
+    const lab = await Lab.start(t);
+    const [a, b] = await chromium.connect(await lab.call());
+    for (const victims of [[b], [a], [a, b]]) {
+      await b.page.reload();
+      victims.forEach(({ nat }) => (nat.handshakesToSpoil = 1));
+      await b.join();
+      await Promise.all([a.hears(), b.hears()]);
+      assert.ok(victims.every(({ nat }) => nat.handshakesToSpoil < 1));
+    }
+  });
+
   it("an acknowledged message waits in the mailbox, and a refusal has its reason", async (t) => {
     const lab = await Lab.start(t, { linkMbps: 1 });
     const [a, b] = await Promise.all((await lab.call()).map((credential) => chromium.party(credential)));

@@ -11,9 +11,14 @@ export const OWN_IP = Object.values(networkInterfaces())
 /** The payload types that Firefox and libwebrtc offer for Opus. */
 const OPUS = [109, 111];
 
+const DTLS_HANDSHAKE = 22;
+const FATAL_ALERT = Buffer.from([21, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 9, 0, 2, 2, 40]);
+
 export class Nat {
   /** When each packet of audio reached the party, by `performance.now()`. */
   audio = [];
+  /** How many more of the handshakes that reach the party are replaced by a fatal alert. */
+  handshakesToSpoil = 0;
   #sources = new Set();
   #dead = new Set();
 
@@ -50,6 +55,7 @@ export class Nat {
       const answer = (packet) => {
         if (this.#dead.has(source)) return;
         if (packet[0] >> 6 === 2 && OPUS.includes(packet[1] & 127)) this.audio.push(performance.now());
+        if (packet[0] === DTLS_HANDSHAKE && this.handshakesToSpoil-- > 0) packet = FATAL_ALERT;
         inner.send(packet, party.port, party.address);
       };
       this.#sources.add(source);
