@@ -42,19 +42,26 @@ pub(crate) struct IsolationWatch {
     verdict: Isolation,
     /// No neighbour answers, and there are too many for one failure elsewhere to explain that.
     is_total: bool,
+    /// It has lost relays at two sites or more and has none left, or all its siblings at a large site.
+    is_cut_off: bool,
     next_review: Instant,
     next_notice: Instant,
 }
 
 impl IsolationWatch {
     pub fn new(now: Instant) -> Self {
-        let (siblings, links, verdict) = Default::default();
-        Self { siblings, links, verdict, is_total: false, next_review: now + GRACE, next_notice: now }
+        let (siblings, links, verdict, is_total, is_cut_off) = Default::default();
+        Self { siblings, links, verdict, is_total, is_cut_off, next_review: now + GRACE, next_notice: now }
     }
 
     /// Whether the relay has lost all its neighbours.
     pub fn is_total(&self) -> bool {
         self.is_total
+    }
+
+    /// Whether the fault is most likely its own, and leaves it unable to carry calls.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off
     }
 
     pub fn deadline(&self) -> Instant {
@@ -106,13 +113,17 @@ impl IsolationWatch {
         self.is_total = (lost_siblings || siblings.is_empty())
             && (lost_links || far.is_empty())
             && siblings.len() + far.len() > 1;
+        let is_widespread =
+            siblings.iter().chain(&far).any(|it| far.last().is_some_and(|far| it.site != far.site));
+        let has_lost_large_site = lost_siblings && own_links().any(|(_, link)| !link.near.whole_site);
+        self.is_cut_off = self.is_total && is_widespread || has_lost_large_site;
 
         let is_news = std::mem::replace(&mut self.verdict, verdict) != verdict;
         let is_due = is_news || verdict != Isolation::None && now >= self.next_notice;
         if is_due {
             self.next_notice = now + REPEAT;
             // What they send to this gateway for other edges would end here. In a small site they send to those.
-            if lost_siblings && own_links().any(|(_, link)| !link.near.whole_site) {
+            if has_lost_large_site {
                 far.iter().for_each(|&gateway| out.tell_neighbour(gateway, Signal::Leaving));
             }
         }

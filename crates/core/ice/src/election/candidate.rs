@@ -65,6 +65,15 @@ impl Session {
         (is_remembered || is_wanted) && !is_lost && !self.election.is_leaving && !self.election.is_refused()
     }
 
+    /// Takes the turn that it may have let pass while it was cut off.
+    pub fn resume_watch(&mut self, now: Instant, shared: &Shared) {
+        if let Some((_, turn)) =
+            self.watch(shared).filter(|&(watched, _)| shared.liveness.has_failed(watched))
+        {
+            self.election.set(Timer::Turn, Some(now + TURN * (turn + 1)));
+        }
+    }
+
     /// Adopts a lead that is at least as recent as any known before.
     pub(super) fn follow(&mut self, now: Instant, shared: &mut Shared, lead: Lead) {
         let (edge, is_listed) = (lead.edge, lead.successors.contains(&shared.me));
@@ -134,7 +143,8 @@ impl Session {
     /// not. If both are silent, or both are late, then this relay's own path to them has failed.
     pub(super) fn investigate(&mut self, now: Instant, shared: &mut Shared) {
         let is_silent = self.watch(shared).is_some_and(|(watched, _)| shared.liveness.has_failed(watched));
-        if self.election.is_edge || !self.is_able(now) || !(is_silent || self.is_unanswered(shared)) {
+        let is_able = self.is_able(now) && !shared.is_cut_off;
+        if self.election.is_edge || !is_able || !(is_silent || self.is_unanswered(shared)) {
             return self.election.suspicion = None;
         }
         match self.election.suspicion.get_or_insert(Suspicion { since: now, confirmed: None }).confirmed {
@@ -168,7 +178,8 @@ impl Session {
     }
 
     pub(super) fn repeat_bid(&mut self, now: Instant, shared: &mut Shared) {
-        let Some(path) = self.paths.best(now).filter(|_| now < self.election.bids_until) else { return };
+        let may_bid = now < self.election.bids_until && !shared.is_cut_off;
+        let Some(path) = self.paths.best(now).filter(|_| may_bid) else { return };
         // Without a ticket it could not carry the media that would come.
         if self.election.ticket().is_some() {
             shared.outbox.push(path.address, &NUDGE);

@@ -182,7 +182,7 @@ fn one_tunnel_is_enough_to_hear_from_the_other_disks() {
 
     fleet.run(&format!("deny --user eve --to {tunnel}"));
     assert!(denies(fs::read_to_string(rome).unwrap(), "eve"));
-    assert!(Client::new(&tunnel, None).is_ready());
+    eventually("one neighbour is enough", || Client::new(&tunnel, None).is_ready());
     fleet.stop("rome/0", SIGKILL);
     assert!(!fleet.attempt(&format!("deny --user mallory --to {tunnel}")).status.success());
     // The last relay can't tell that from being cut off, until another is back.

@@ -56,3 +56,25 @@ fn any_relay_of_a_large_site_may_lose_its_siblings_or_half_of_all_relays() {
 fn callers_leave_a_site_that_has_lost_all_its_links() {
     assert_recovers(2, &[0, 1].map(|index| format!("target = 'london/{index}', from = 'other-sites'")));
 }
+
+/// The relay takes every edge for dead, and wins their WebRTC parties before it knows that the fault is its own.
+#[test]
+fn a_relay_that_is_cut_off_gives_up_the_webrtc_parties_that_it_has_won() {
+    for (relays, target, from, direction) in [
+        (2, "london/0", "relays", "in"),
+        (3, "london/0", "relays", "in"),
+        (6, "london/0", "siblings", "out"),
+        (6, "london/1", "siblings", "both"),
+    ] {
+        let text = format!(
+            r#"seed = 1
+            duration_s = 14
+            world = {{ sites = ["london", "paris", "madrid"], relays_per_site = {relays}, relay_mbps = 200, link_mbps = 200 }}
+            calls = [{{ name = "all", count = 6, from = "london", to = "madrid", ramp_s = 1, client = "webrtc" }}]
+            fault = [{{ at_s = 4, kind = "sever", target = "{target}", from = "{from}", direction = "{direction}" }}]"#
+        );
+        let report = pinned::run(&Scenario::parse(&text, Path::new("severed"), Atlas::built_in()).unwrap());
+        assert!(figure(&report, "gap_ms.max") < 1_000.0, "{text}: {report}");
+        assert_eq!(["admitted", "dropped"].map(|it| figure(&report, &format!("calls.{it}"))), [6.0, 0.0]);
+    }
+}
