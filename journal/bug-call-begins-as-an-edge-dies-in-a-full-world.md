@@ -5,8 +5,10 @@ Status: open
 **How it showed.** The fixes for partial failures shifted the timing of the pinned world `far-apart`, whose links are full. A call is now admitted 35 ms before a relay on its path crashes.
 The judge does not count it as hit. While other calls fail over, 5 of its 250 packets of video take 300 ms, which breaks promise 4.
 
-**Cause.** Probably the other calls' replays, which fill the links for a moment. Not traced further.
+**Cause.** It is older than those fixes: the code before them all fails in the same way on seed 3. It failed on 1 of 9 seeds then, on none of 13 just before the fixes, and on 2 of 13 after.
+Each time, the slow packets are of the first frames of a call that is under 100 ms old, sent within 50 ms of the crash by way of the site that has it. Either they went to the dead relay and were replayed,
+or they waited behind the other calls' replays, which fill a link for 100 ms. If it is the first, the call was hit, and the judge is wrong: it excuses such a call when it blames relays, but not when it blames a queue.
 
-**Tried.** Nothing. The changes that exposed it mend calls that were silent for good, which is worse. The world's share of admitted calls, and promise 1, are still checked.
+**Tried.** No fix. The changes that exposed it mend calls that were silent for good, which is worse. The world's share of admitted calls, and promise 1, are still checked.
 
 **Test.** `known_issue_a_call_that_begins_as_an_edge_dies_is_not_slowed` in `sim/tests/bound`.

@@ -31,11 +31,30 @@ fn a_deep_queue_is_drained_before_the_estimator_has_heard_of_it() {
     );
 }
 
-/// The gap is about a second here, on one side of it or the other. See the known issue of a sevenfold fall.
+/// The gap is still over a second, which the next test shows.
 #[test]
 fn even_a_sixfold_fall_does_not_silence_a_call_for_as_long_as_it_lasts() {
     let report = pinned::run(&pinned::parse("recovery", include_str!("one-call-behind-a-deep-queue.toml")));
     assert!(figure(&report, "gap_ms.max") < 1_500.0, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_sixfold_fall_stops_a_call_for_over_a_second() {
+    for seed in 1..=8 {
+        let text = include_str!("one-call-behind-a-deep-queue.toml");
+        assert_media_flows_again(&text.replace("seed = 1\n", &format!("seed = {seed}\n")));
+    }
+}
+
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_calls_that_return_to_a_small_relay_overfill_it() {
+    for seed in [910_012].into_iter().chain(1..=80) {
+        let text = include_str!("home-to-a-full-relay.toml").replace("910012", &seed.to_string());
+        let report = pinned::run(&pinned::parse("recovery", &text));
+        assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
+    }
 }
 
 #[test]

@@ -1,0 +1,17 @@
+# A relay that had lost the other relays took WebRTC parties from edges that worked
+
+Status: mended
+
+**How it showed.** With `sever` and WebRTC callers, in the simulator. A relay that could send to the others but not hear them, or that had lost the siblings of a large site, left parties in silence for 1.3 to 7.8 s.
+Most of them had been at another edge, which worked.
+
+**Cause.** Only the caller library was [told that a relay is cut off](bug-relay-cut-off-from-relays.md). The relay's ICE agent took every edge for dead, bid, and won, since the parties still reached it.
+If its lead got out, the old edge gave way. And that lead named no successor, so nobody watched it.
+
+**Fix.** A relay that knows that it is cut off bids no more, and stops claiming its parties anew. For each party that still sends to it, it asks one candidate after another to take over.
+It counts as cut off when it has lost all its neighbours and those are at two sites or more, or all its siblings at a large site. No single failure elsewhere does that.
+
+**What it cost.** A relay that really is the last survivor, of its fleet or of a site of more than four, does not bid either. It takes only the parties that come to it by themselves, which takes them seconds.
+The relay still wins parties in the moment before it knows, so they have a gap of up to 0.6 s. The judge counts that against promise 4, since it does not take them for hit.
+
+**Test.** `a_relay_that_is_cut_off_gives_up_the_webrtc_parties_that_it_has_won`, in `sim/tests/recovery/severed.rs`. Without the fix its four worlds had gaps of 6.1, 1.3, 7.8 and 2.2 s.
