@@ -1,6 +1,6 @@
 # A relay that had lost the other relays took WebRTC parties from edges that worked
 
-Status: mended
+Status: partly mended
 
 **How it showed.** With `sever` and WebRTC callers, in the simulator. A relay that could send to the others but not hear them, or that had lost the siblings of a large site, left parties in silence for 1.3 to 7.8 s.
 Most of them had been at another edge, which worked.
@@ -15,3 +15,7 @@ It counts as cut off when it has lost all its neighbours and those are at two si
 The relay still wins parties in the moment before it knows, so they have a gap of up to 0.6 s. The judge counts that against promise 4, since it does not take them for hit.
 
 **Test.** `a_relay_that_is_cut_off_gives_up_the_webrtc_parties_that_it_has_won`, in `sim/tests/recovery/severed.rs`. Without the fix its four worlds had gaps of 6.1, 1.3, 7.8 and 2.2 s.
+`meshline sim sweep --realistic --webrtc --severed --first 940000 --seeds 60` broke promise 1 in 12 seeds before and 2 after, and promise 4 in 18 and 14. Without `--severed`, no verdict of 100 seeds changed.
+
+**What is left.** Those two seeds, with gaps of 1.4 and 1.1 s, in which a relay loses only some of the others. They are not traced. `known_issue_webrtc_parties_wait_at_a_relay_that_has_lost_only_some_others` has both.
+TURN allocations at a relay that is cut off were not tried.

@@ -78,3 +78,10 @@ fn a_relay_that_is_cut_off_gives_up_the_webrtc_parties_that_it_has_won() {
         assert_eq!(["admitted", "dropped"].map(|it| figure(&report, &format!("calls.{it}"))), [6.0, 0.0]);
     }
 }
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_webrtc_parties_wait_at_a_relay_that_has_lost_only_some_others() {
+    crate::assert_media_flows_again(include_str!("webrtc-deaf-to-half.toml"));
+    crate::assert_media_flows_again(include_str!("webrtc-severed-twice.toml"));
+}
