@@ -6,10 +6,10 @@ Status: partly mended
 
 **Cause.** An address was its party's for 8 s after a check, but a party's checks of one candidate can be 12 s apart. In the gap the relay challenged the address for the forger's leg, and the victim echoed, as any ICE agent does.
 
-**Fix.** An address stays its party's for one and a half times the longest gap between its checks, from 8 to 20 s, and for at least 13 s until it has shown its pace. A flat 20 s was tried first. It locked out a newcomer behind the same NAT for longer than Chromium tries. So did the newcomer's own echoes, which counted as the old party's, and no longer do.
+**Fix.** An address stays its party's for just over twice the longest gap between its checks, from 8 to 20 s, and for at least 13 s until it has shown its pace. With one and a half times, one lost check let the forger in again. A flat 20 s was tried first. It locked out a newcomer behind the same NAT for longer than Chromium tries. So did the newcomer's own echoes, which counted as the old party's, and no longer do.
 
-A forger who comes **before** the victim's first check at a relay still gets the address there. The relay then sends its call's packets to the victim, whose SRTP rejects them, and refuses the victim's checks. No fix is possible at the relay: it does not know a party's ICE password, so no echo can name a call. Forger and victim send the same things from the same address, and only their order differs. To serve neither would let any forger cut a call. The forger has to learn the victim's port as the call begins.
+A forger who comes **before** the victim's first check at a relay still gets the address there. The relay then sends its call's packets to the victim, whose SRTP rejects them, and refuses the victim's checks. No fix is possible at the relay: it does not know a party's ICE password, so no echo can name a call. Forger and victim send the same things from the same address, and only their order differs. To serve neither would let any forger cut a call. The forger has to learn the victim's port as the call begins. And whoever knows that port, and can forge sources, can send the same packets there in the relay's name, without any relay. The victim's own packets do not cross, since it sends none to a relay that has not answered it.
 
-**Cost.** A new party that gets the address and port of a young call's party waits up to 13 s, and not 8. After one that checked very slowly it waits up to 20 s, which is too long for Chromium.
+**Cost.** A new party that gets the address and port of a young call's party waits up to 13 s, and not 8. After one whose checks were over 7 s apart it waits 15 to 20 s, which is too long for Chromium.
 
-**Test.** `a_forged_check_takes_no_address_from_a_party_that_checks_slowly`, `an_address_that_its_party_has_left_is_soon_free_for_another`, and `known_issue_a_forger_that_comes_first_takes_an_address`, in `crates/core/relay/tests/stories/abuse.rs`.
+**Test.** `a_forged_check_takes_no_address_from_a_party_that_checks_slowly`, `a_forged_check_takes_no_address_from_a_party_that_has_lost_one_check`, `an_address_that_its_party_has_left_is_soon_free_for_another`, and `known_issue_a_forger_that_comes_first_takes_an_address`, in `crates/core/relay/tests/stories/abuse.rs`.

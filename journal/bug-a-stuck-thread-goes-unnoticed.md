@@ -6,8 +6,8 @@ Status: mended
 
 **Cause.** The health check did not ask the workers, and only a panic ended a relay.
 
-**Fix.** `/healthz` asks them too. Each thread counts its turns, and is woken once a second. If its count stands still for 15 of those wake-ups, the relay exits with 2. A pause of the whole process counts as one wake-up.
+**Fix.** `/healthz` asks them too. Each thread counts its turns, and is woken once a second. If its count stands still for 15 of those wake-ups, the relay exits with 2. A pause of the whole process counts as one wake-up. At first a thread that was only starved was taken for stuck. So a wake-up at which the thread waits for a processor or for its memory counts only once it has had another 0.2 s of processor time.
 
-**Cost.** An idle thread wakes once a second. A relay ends if one thread gets no turn for 15 s while the rest run.
+**Cost.** An idle thread wakes once a second. A thread that spins on a starved host is noticed later, and one that waits for a disk for ever only fails `/healthz`.
 
-**Test.** `crates/runtime/cli/tests/fleet/watchdog.rs`, which stops single threads with `ptrace`.
+**Test.** `crates/runtime/cli/tests/fleet/watchdog.rs`, which stops single threads with `ptrace`, and the test in `daemon/src/watchdog.rs`.

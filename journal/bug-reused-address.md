@@ -15,10 +15,9 @@ by a check, or by a packet of a stream that it has sent before. An echo is no pr
 Whoever can forge a party's source address can interrupt its media, if that party sends nothing for 500 ms.
 
 **What is left.** An edge can't tell a party that has left from one whose packets are delayed. So media goes on for up to 0.7 s and a round trip, and an address
-that is reused sooner gets it. If it stopped at once, every hiccup of a last mile would be a gap.
+that is reused sooner gets it. That lasts until the newcomer checks that relay, or for 20 s if it never does. If it stopped at once, every hiccup of a last mile would be a gap.
 
-One later run, with the address reused after 1 s, still delivered four packets. It was not traced. Probably a successor, asked to take over the silent party, began its own 0.7 s.
-A successor could wait for a check that is newer than the silence.
+A successor that was asked to take over the silent party [still sent there](bug-a-successor-took-an-echo-for-the-party.md), which is mended.
 
 **Tests** (relay stories). `media_stops_going_to_an_address_that_has_fallen_silent_until_the_party_is_back`, `media_stops_going_to_an_address_that_another_call_has_taken`,
 and `known_issue_media_goes_on_for_a_moment_to_an_address_that_its_party_has_left`.

@@ -45,6 +45,11 @@ pub enum Message {
         /// The password that goes with it.
         password: String,
     },
+    /// From the edge to its successors: "The party may have left, so take no echo for its own."
+    Absent {
+        /// The party.
+        leg: Leg,
+    },
 }
 
 /// An edge's announcement that it carries a party, with all that a successor needs.

@@ -166,6 +166,7 @@ impl Envelope {
             | Signal::UnknownToken { leg, .. }
             | Signal::Vouch { leg, .. }
             | Signal::Ice(ice::Message::UnknownPassword { leg, .. } | ice::Message::Password { leg, .. })
+            | Signal::Ice(ice::Message::Absent { leg })
             | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
             | Signal::Ice(ice::Message::Offer { leg, .. } | ice::Message::Lead { leg, .. }) => {
                 only(leg.call.lane_key())

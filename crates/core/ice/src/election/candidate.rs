@@ -116,6 +116,12 @@ impl Session {
         }
     }
 
+    pub fn on_absence(&mut self, now: Instant, from: RelayId) {
+        if self.election.lead.as_ref().is_some_and(|lead| lead.edge == from) {
+            self.paths.note_absence(now);
+        }
+    }
+
     /// What must fail for this candidate to take over, and how many others have their turn before it.
     pub(super) fn watch(&self, shared: &Shared) -> Option<(Watched, u64)> {
         let Lead { edge, successors, .. } = self.election.lead.as_ref()?;
@@ -128,6 +134,13 @@ impl Session {
             (false, false) => Watched::Relay(*edge),
         };
         Some((watched, turn as u64))
+    }
+
+    /// An edge that was back before its trunk missed it has lost its parties all the same.
+    pub fn on_sibling_restart(&mut self, now: Instant, shared: &mut Shared, sibling: RelayId) {
+        if self.watch(shared) == Some((Watched::Sibling(sibling), 0)) {
+            self.bid(now, shared);
+        }
     }
 
     pub(super) fn has_sibling_failed(&self, shared: &Shared) -> bool {
@@ -154,7 +167,10 @@ impl Session {
             }
             Some(confirmed) => self.election.set(Timer::Turn, Some(confirmed)),
             None => {
-                self.paths.best(now).into_iter().for_each(|path| shared.challenge(now, self.slot, path));
+                if let Some(path) = self.paths.best(now) {
+                    path.watch_silence(now);
+                    shared.challenge(now, self.slot, path);
+                }
                 self.election.set(Timer::Turn, Some(now + PING_INTERVAL));
             }
         }
@@ -185,6 +201,7 @@ impl Session {
             shared.outbox.push(path.address, &NUDGE);
         }
         if !self.election.is_edge {
+            path.watch_silence(now);
             shared.challenge(now, self.slot, path);
         }
         self.election.set(Timer::Bid, Some(now + BID_INTERVAL));

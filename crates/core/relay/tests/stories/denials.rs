@@ -54,6 +54,23 @@ fn a_call_that_is_denied_ends_and_its_ticket_resumes_it_nowhere() {
     assert_eq!((streams_held(&world), world.lost(bystanders)), (0.0, 0));
 }
 
+/// An ICE password names no user, so the operator has to deny each of that user's calls by its name.
+#[test]
+#[should_panic(expected = "a denied user's media stops within a second")]
+fn known_issue_a_webrtc_user_is_denied() {
+    let mut world = three_sites(100.0);
+    let [for_eve, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+    let key = wire::IceKey::of_fleet(&attack::FLEET_SECRET);
+    let for_eve = amended(&for_eve, |claims| claims.sub = Some("eve".into()));
+    let [_, bob] = [for_eve, for_bob].map(|it| world.browse(&it.with_ice(&key)));
+    world.run(Span::from_secs(3));
+    deny(&mut world, Denied { users: [UserId::named("eve")].into(), ..Denied::default() });
+    let before = world.browser(bob).heard;
+    assert!(before[0] > 0);
+    world.run(ms(500));
+    assert_eq!(world.browser(bob).heard, before, "a denied user's media stops within a second");
+}
+
 #[test]
 fn a_user_who_is_denied_is_cut_off_at_edge_and_standby_and_joins_no_new_call() {
     let mut world = three_sites(100.0);

@@ -326,6 +326,96 @@ fn media_stops_going_to_an_address_that_another_call_has_taken() {
     }
 }
 
+/// For `span`, another call's party has the address of one that has left. It checks other relays, but it echoes any
+/// challenge. Returns how many packets of media it gets.
+fn media_for_a_newcomer(world: &mut World, address: Handle, span: Span) -> usize {
+    let (end, mut count) = (world.now + span, 0);
+    while world.now < end {
+        world.tap = Some(Vec::new());
+        world.run(ms(5));
+        for (from, _, datagram) in world.tap.take().unwrap().into_iter().filter(|it| it.1 == address) {
+            count += usize::from(datagram[0] >> 6 == 2);
+            if datagram[..2] == [0, 1] {
+                world.inject(address, from, &[&[1, 0x11, 0, 0], &datagram[4..20]].concat());
+            }
+        }
+    }
+    count
+}
+
+/// The edge's pleas, its draining or its death make a successor bid, and the newcomer echoes.
+#[test]
+fn no_successor_sends_media_to_an_address_that_its_party_has_left() {
+    let pleading: fn(&mut World, RelayId) = |_, _| {};
+    let draining: fn(&mut World, RelayId) = |world, edge| {
+        let now = world.now;
+        world.relay(edge).drain(now);
+    };
+    let dying: fn(&mut World, RelayId) = |world, edge| world.kill(address(edge));
+    let cases = [
+        (1_000, pleading, 0),
+        (2_000, pleading, 0),
+        (4_000, draining, 0),
+        (4_000, dying, 0),
+        (0, dying, 1_000),
+    ];
+    let sent = cases.map(|(before, act, after)| {
+        [false, true].map(|is_other_silent_at_first| {
+            let mut world = three_sites(100.0);
+            let (_, parties) = call(&mut world, VideoRate::NONE);
+            let edge = edge_of(&mut world, parties[0]);
+            world.browser(parties[1]).is_muted = is_other_silent_at_first;
+            world.kill(parties[0]);
+            world.run(ms(before));
+            act(&mut world, edge);
+            world.run(ms(after));
+            world.browser(parties[1]).is_muted = false;
+            media_for_a_newcomer(&mut world, parties[0], Span::from_secs(4))
+        })
+    });
+    assert_eq!(sent, [[0; 2]; 5], "packets went to another call's party");
+}
+
+/// The address never falls silent, so only the want of checks shows that the party has gone.
+#[test]
+fn echoes_alone_do_not_keep_media_going_to_an_address() {
+    let mut world = three_sites(100.0);
+    let (_, parties) = call(&mut world, VideoRate::NONE);
+    world.kill(parties[0]);
+    media_for_a_newcomer(&mut world, parties[0], Span::from_secs(20));
+    assert_eq!(media_for_a_newcomer(&mut world, parties[0], Span::from_secs(5)), 0);
+}
+
+#[test]
+fn a_silent_party_is_moved_too_when_its_own_path_fails() {
+    for count in [1, 2] {
+        let mut world = three_sites(100.0);
+        let (credentials, parties) = call(&mut world, VideoRate::NONE);
+        world.browser(parties[0]).is_muted = true;
+        world.run(Span::from_secs(2));
+        credentials[0].edges[..count].iter().for_each(|edge| world.sever(parties[0], edge.address, true));
+        world.run(Span::from_secs(4));
+        let gap = world.browser(parties[0]).longest_gap;
+        assert!(gap < Span::from_secs(1), "{count}: {gap:?}");
+    }
+}
+
+#[test]
+fn a_party_is_moved_however_quickly_its_edge_restarts() {
+    let gaps = [1, 2].map(|relays| {
+        [0, 30, 100, 350].map(|down_ms| {
+            let mut world = World::new(directory(&[relays, relays], 100.0));
+            let (_, parties) = call(&mut world, VideoRate::NONE);
+            let edge = edge_of(&mut world, parties[0]);
+            world.kill(address(edge));
+            world.run(ms(down_ms));
+            world.start(edge);
+            gap(&mut world, parties)
+        })
+    });
+    assert!(gaps.as_flattened().iter().all(|&gap| gap < Span::from_secs(1)), "{gaps:?}");
+}
+
 #[test]
 #[should_panic(expected = "packets went to an address that may be another call's")]
 fn known_issue_media_goes_on_for_a_moment_to_an_address_that_its_party_has_left() {
@@ -364,6 +454,38 @@ fn a_late_check_of_a_standby_that_was_paused_does_not_hold_up_a_failover() {
     world.run(Span::from_secs(4));
     world.kill(address(edge));
     assert!(gap(&mut world, parties) < Span::from_secs(1));
+}
+
+/// What is sent to a paused relay waits in its socket. It is the edge of some of the parties, and the standby of the rest.
+#[test]
+fn what_waited_through_a_long_pause_does_not_hold_up_a_failover() {
+    let mut gaps = Vec::new();
+    for is_edge_paused in [false, true] {
+        for after_ms in [1_000, 2_500, 4_000, 6_000] {
+            let mut world = three_sites(100.0);
+            let (_, parties) = call(&mut world, VideoRate::NONE);
+            let edge = edge_of(&mut world, parties[0]);
+            let sibling = RelayId { index: 1 - edge.index, ..edge };
+            let [paused, killed] = if is_edge_paused { [edge, sibling] } else { [sibling, edge] };
+            world.pause(address(paused));
+            let mut waiting = Vec::new();
+            for _ in 0..2_500 {
+                world.tap = Some(Vec::new());
+                world.run(ms(10));
+                let sent = world.tap.take().unwrap().into_iter().filter(|it| it.1 == address(paused));
+                waiting.extend(sent.map(|(from, _, datagram)| (world.now, from, datagram)));
+            }
+            world.wake(address(paused));
+            let now = world.now;
+            for (arrived, from, mut datagram) in waiting {
+                world.relay(paused).handle_waited(now, arrived, from, &mut datagram);
+            }
+            world.run(ms(after_ms));
+            world.kill(address(killed));
+            gaps.push(gap(&mut world, parties));
+        }
+    }
+    assert!(gaps.iter().all(|&gap| gap < Span::from_secs(1)), "{gaps:?}");
 }
 
 #[test]

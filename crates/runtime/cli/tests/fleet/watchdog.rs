@@ -23,9 +23,19 @@ impl Stopped {
             |it: &fs::DirEntry| fs::read_to_string(it.path().join("comm")).is_ok_and(|it| it.trim() == name);
         let thread =
             Pid::from_raw(threads.find(is_named).unwrap().file_name().to_str().unwrap().parse().unwrap());
-        ptrace::seize(thread, ptrace::Options::empty()).and_then(|()| ptrace::interrupt(thread)).unwrap();
-        waitpid(thread, Some(WaitPidFlag::__WALL)).unwrap();
-        Self(thread)
+        // Anywhere but in its sleep it might hold a lock, such as the allocator's, and so stop the other threads too.
+        for _ in 0..2_000 {
+            ptrace::seize(thread, ptrace::Options::empty()).and_then(|()| ptrace::interrupt(thread)).unwrap();
+            waitpid(thread, Some(WaitPidFlag::__WALL)).unwrap();
+            let stopped = Self(thread);
+            let call = fs::read_to_string(format!("/proc/{thread}/syscall"));
+            if call.ok().is_none_or(|call| call.starts_with(&format!("{} ", nix::libc::SYS_ppoll))) {
+                return stopped;
+            }
+            drop(stopped);
+            sleep(Duration::from_millis(7));
+        }
+        panic!("`{name}` never sleeps");
     }
 
     /// The status with which its process has exited, if it has.
