@@ -19,3 +19,6 @@ A time was chosen over a random identity in the directory, because new calls the
 Calls that were minted before a cell was founded are not acknowledged by it. The backend's clock is compared with the stores', so [a token from the future](bug-a-token-from-the-future-hid-a-loss.md) is not acknowledged.
 
 **Tests.** `cli/tests/store/losses.rs`, and `a_store_that_may_have_lost_mail_is_reported_and_neither_acknowledges_nor_settles` (caller).
+
+**Pages.** A sender that was loaded again after the loss went on directly, and the receiver, which had no reason to fetch, got no error. It now fetches whenever it meets a later incarnation.
+The next message can still come just before the error. Test: "a receiver is told of a mailbox's loss…" in `clients/js/test/control.test.mjs`.

@@ -16,3 +16,6 @@ Any later loss is then dated after `since`.
 A proxy whose clock is far ahead when it notices a loss dates it too late: the cell then answers `Unknown` until that time. That gives no wrong answer.
 
 **Test.** `a_backend_whose_clock_is_ahead_hides_no_loss` (store).
+
+**Pages.** A page read its own record back, and took that for the store's word. Now only `stored` acknowledges, and a message whose answer was lost is put again.
+Test: "a record that the store only carries…" in `clients/js/test/control.test.mjs`.

@@ -16,3 +16,6 @@ And `resumed` itself is printed at once, so its `sent` is still too low.
 **Cost.** A party that resumes while the other is away takes over up to 400 ms later. One with old state that sends at once must join again without it, even if its messages were new.
 
 **Test.** `what_is_sent_again_from_old_state_…` and its `known_issue_` twin in `crates/core/caller/tests/stories/promise.rs`, and `a_sender_that_resumes_from_old_state_…` in `control.rs`.
+
+**One more restart** defeated the first fix: what the app had sent again was saved, and the next incarnation took it for its own past. Messages of any incarnation that never had a stream are now given up too.
+Test: `what_is_sent_again_from_old_state_is_not_repeated_after_one_more_restart`.

@@ -45,6 +45,8 @@ export class Log {
   isDenied = false;
   /** This incarnation may have been replaced, so its messages wait for the next answer. */
   isInDoubt = false;
+  /** The other page has been loaded again, and may not know of records that the store has lost. A fetch would say so. */
+  owesFetch = false;
   #state;
   #seal;
   #inbox;
@@ -55,6 +57,8 @@ export class Log {
   #isFinal = false;
   /** The store may have lost records of this call. What it has is still read, but it is given and vouches for no more. */
   #isLossy = false;
+  /** The store has taken a record without vouching for it, so only receipts acknowledge. */
+  #hasCarried = false;
   #claim = crypto.getRandomValues(new Uint32Array(1))[0];
   /** @type {WeakSet<Message>} */
   #appended = new WeakSet();
@@ -113,7 +117,8 @@ export class Log {
     if (this.isCurrent && !this.#isFinal && !this.#isLossy) this.#append(now, isOverdue);
     const awaitsFence = this.#stored.some(({ fence }) => fence === undefined);
     const isUnsure = !this.isCurrent || this.isInDoubt || this.#inbox.checked < this.#read;
-    const isWaiting = isUnsure || awaitsFence || this.peerHighest >= this.#next || this.#put.attempt > 1;
+    const isBehind = this.owesFetch || this.peerHighest >= this.#next;
+    const isWaiting = isUnsure || isBehind || awaitsFence || this.#put.attempt > 1;
     if (now < this.#fetch.at + (isWaiting ? OVERDUE_MS : isAway ? POLL_MS : Infinity)) return;
     const [attempt, copy] = [this.#fetch.attempt++ % 256, this.#fetch.copy % 256];
     Object.assign(this.#fetch, { at: now, from: this.#next });
@@ -136,6 +141,8 @@ export class Log {
     } else if (type === "stored" && record) {
       const sealed = fromBase64(await record.body);
       if (new DataView(sealed.buffer).getUint32(sealed.length - 4, true) === message.stamp) this.#onStored(number);
+    } else if (type === "carried") {
+      this.#hasCarried = true;
     } else if (type === "rejected" && record && !message.is_taken) {
       this.#hooks.trouble(message.reason);
     }
@@ -191,10 +198,20 @@ export class Log {
     this.#fetch.at = -Infinity;
   }
 
+  /** The record is there, but only the answer to a put says that the store vouches for it. @param {number} number */
+  #onReadBack(number) {
+    const batch = this.#batch;
+    if (batch?.last && batch.pieces.length === 1) {
+      if (!this.#hasCarried && !this.hasPeerClosed) this.#appended.delete(batch.last);
+      batch.last = undefined;
+    }
+    this.#onStored(number);
+  }
+
   /** @param {number} number @param {any} [header] None if the record has expired. */
   #onOwnRecord(number, header) {
     this.#noteAnswer(true);
-    if (header?.by === this.#state.id && header.isFinal === this.#record?.isFinal) return this.#onStored(number);
+    if (header?.by === this.#state.id && header.isFinal === this.#record?.isFinal) return this.#onReadBack(number);
     // Whether this incarnation's last put was stored is not known, so its messages are appended again.
     this.#inbox.hasNews ||= this.#record !== undefined;
     [this.#batch, this.#record, this.#appended] = [undefined, undefined, new WeakSet()];
@@ -233,6 +250,7 @@ export class Log {
   /** @param {{from: number, highest: number, own_highest: number, expired: boolean, assurance: string}} answer */
   #onFetched({ from, highest, own_highest, expired, assurance }) {
     if (assurance === "one_copy") return this.#hooks.acknowledgesNothing();
+    this.owesFetch = false;
     this.#isLossy ||= assurance !== "replicated";
     if (this.#isLossy) this.#hooks.trouble("the mailbox can't tell what was stored for this call");
     if (highest >= 2 * FINAL) return this.#hooks.trouble("the other party uses the library, which a page can't call");
@@ -262,7 +280,8 @@ export class Log {
   #passFences() {
     for (let batch; (batch = this.#stored[0]) && (batch.fence ?? Infinity) < this.#next; this.#stored.shift()) {
       this.#hasCollected ||= batch.isClosing;
-      if (this.hasPeerClosed || !batch.last || !this.#state.saved.pending.includes(batch.last)) continue;
+      if (this.#hasCarried || this.hasPeerClosed) continue;
+      if (!batch.last || !this.#state.saved.pending.includes(batch.last)) continue;
       this.follows = Math.max(this.follows, batch.number);
       this.#hooks.acknowledge(batch.last);
     }
