@@ -1,6 +1,6 @@
 # A stuck lane or TURN worker left its relay half alive
 
-Status: mended
+Status: partly mended
 
 **How it showed.** A TURN worker in an endless loop served nobody, while `/healthz` said `ok`. A stuck lane failed that check, but nothing ended the process.
 
@@ -11,3 +11,6 @@ Status: mended
 **Cost.** An idle thread wakes once a second. A thread that spins on a starved host is noticed later, and one that waits for a disk for ever only fails `/healthz`.
 
 **Test.** `crates/runtime/cli/tests/fleet/watchdog.rs`, which stops single threads with `ptrace`, and the test in `daemon/src/watchdog.rs`.
+
+**What is left,** by reading. The watchdog allocates and logs, so a thread that is stuck while it holds the allocator's or the log's lock may stop it too.
+The tests stop a thread only in its sleep, so none shows this. The cure, not tried, is a plain thread that does neither.

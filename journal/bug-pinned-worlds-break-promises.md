@@ -9,6 +9,8 @@ Status: the check is mended; some worlds still fail
 **Fix.** One test runs every world in `found/` and `crowded/`, and demands a valid run and all four promises. Those that fail are listed in
 [`known-issues.txt`](../crates/testing/sim/tests/promises/known-issues.txt), each for one promise, and the test fails when one of them passes.
 `room-on-a-lossy-path` now names its relay. The worlds that the list calls "not traced" are open bugs, for which no fix has been tried.
+`late-in-the-receivers-stall` joined the list for promise 1, with a gap of 1.1 s in video, when a WebRTC party's uplink queue began to count in its packets' ages.
+Late packets were the worse bug, so that fix stays. On other seeds the gap was 0.3 to 1.1 s before it, too.
 
 **Cost.** Each of those worlds runs twice.
 

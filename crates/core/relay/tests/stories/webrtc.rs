@@ -592,3 +592,19 @@ fn a_packet_that_follows_a_silence_expires_sooner() {
     });
     assert!(stalled + ms(30) <= prompt, "{stalled:?} and {prompt:?}");
 }
+
+#[test]
+fn a_new_edge_repeats_nothing_after_a_plain_kill() {
+    for after in 0..20 {
+        let mut world = three_sites(100.0);
+        let (_, parties) = call(&mut world, VideoRate::NONE);
+        let edge = address(edge_of(&mut world, parties[0]));
+        let mut sent = sent_to(&mut world, parties[0], |world| {
+            world.run(ms(100 + after));
+            world.kill(edge);
+        });
+        sent.retain(|datagram| datagram[0] >> 6 == 2);
+        sent.sort();
+        assert!(sent.windows(2).all(|two| two[0] != two[1]), "each packet is sent to a party at most once");
+    }
+}

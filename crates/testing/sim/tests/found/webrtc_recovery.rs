@@ -32,6 +32,13 @@ fn known_issue_a_key_frame_that_the_shaper_passes_at_the_minimum_rate_arrives_wh
     (1..=24).for_each(|seed| recovers(&text.replace("seed = 1", &format!("seed = {seed}"))));
 }
 
+/// The gap was 4 s, which the expected failure below would not notice.
+#[test]
+fn the_shaper_makes_no_video_late_for_long_on_a_long_path() {
+    let report = run(include_str!("webrtc-shaper-on-a-long-path.toml"));
+    assert!(report.get("gap_ms.max").unwrap().as_f64().unwrap() < 1_500.0, "{report}");
+}
+
 #[test]
 #[should_panic(expected = "media flows again within a second")]
 fn known_issue_the_shaper_leaves_no_gap_in_video_on_a_long_path() {
