@@ -40,6 +40,8 @@ async def one_at_a_time(testbed):
     async with testbed.world(sites=ATLANTIC, **layout) as (world, loadgen):
         pairs = [("london", "toronto")] * 4 + [testbed.dice.choices(ATLANTIC, k=2) for _ in range(20)]
         calls = await asyncio.gather(*(loadgen.place("single", *pair, video=n % 8 == 0) for n, pair in enumerate(pairs)))
+        testbed.verdicts.hold("P6: an idle fleet admits a call", [call.name for call in calls if not call.since], len(calls))
+        calls = [call for call in calls if call.since]
         await asyncio.sleep(2)
         for fault in single_faults(calls[0]):
             pid = fault["kind"] == "drain" and world.processes()[fault["target"]]["pid"]
