@@ -175,6 +175,7 @@ def judge(call, stalls, verdicts):
         verdicts.expect("P6 P25: no party is admitted and then refused", ("admitted", "refused") not in zip(told, told[1:]), f"{party.name}: {party.saw('refused')}")
         if call.since and not call.away and not call.world.faults:
             verdicts.expect("P110: a call that nothing has struck ends `settled`", all(end["settled"] for end in ends), f"{party.name}: {ends}")
+            verdicts.expect("P25: a call that nothing has struck ends within 40 s", all(end["at"] < call.until + 40 for end in ends), party.name)
     verdicts.expect("P6: a call is either admitted or refused", bool(call.since) != call.refused() or not call.media_due,
                     f"{call.name}: {[party.saw('admitted', 'refused') for party in call.parties]}")
     if call.since:

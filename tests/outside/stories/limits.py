@@ -24,7 +24,7 @@ async def ring(loadgen, story, sizes):
 async def over_quota(testbed, loadgen):
     call = await ring(loadgen, "quota", [0] * (QUOTA + 10))
     await asyncio.sleep(3)
-    right = bool(call.world.stores) <= call.a.acked() <= QUOTA and call.a.saw("error")
+    right = (0 < call.a.acked() <= QUOTA if call.world.stores else not call.a.acked()) and call.a.saw("error")
     testbed.verdicts.expect("P69: a full mailbox gives an error, and no acknowledgement", right, f"{call.name}: {call.a.acked()} acknowledged")
     call.b.start()
     passed = await until(lambda: call.a.acked() == len(call.a.said), 5)
@@ -36,14 +36,14 @@ async def stored(call):
     await until(lambda: call.a.acked() == len(call.a.said), 5 if call.world.stores else 2)
 
 
-async def collected_after(testbed, loadgen, wait_s, is_expired=False):
+async def collected_after(testbed, loadgen, wait_s, is_expired=False, is_brief=False):
     """A's first messages are `wait_s` old when B comes for them, and its last are fresh. A is dead by then.
 
     Mail outlives its token, so it can expire only for a party that had joined, and comes back with its state.
     """
-    call = await loadgen.book("retention", "london", "paris", says_per_s=0, minting=("--valid-s", str(TOKEN_S)) * is_expired)
+    call = await loadgen.book("retention", "london", "paris", says_per_s=0, minting=("--valid-s", str(TOKEN_S)) * is_brief)
     call.a.start()
-    if is_expired:
+    if is_brief:
         call.b.start(state=True)
         await until(lambda: call.since, 5)
         await asyncio.sleep(0.5)
@@ -54,7 +54,7 @@ async def collected_after(testbed, loadgen, wait_s, is_expired=False):
     call.a.say(), call.a.say()
     await stored(call)
     await call.a.kill()
-    call.b.start(state=is_expired)
+    call.b.start(state=is_brief)
     await until(lambda: len(call.b.saw("control")) == 5 or call.b.saw("error"), 5)
     await asyncio.sleep(2)
     await call.b.kill()
@@ -71,7 +71,8 @@ async def limits(testbed, stores):
     async with testbed.fleet(stores=stores) as (fleet, loadgen):
         fleet.configure(fleet.hosts, quota=QUOTA, retention_s=RETENTION_S)
         await fleet.start_all()
-        waits = [(RETENTION_S - 1, False), (RETENTION_S + OVERSTAY_S, False), (RETENTION_S + TOKEN_S + OVERSTAY_S + 1, True)]
+        waits = [(RETENTION_S - 1, False), (RETENTION_S + OVERSTAY_S, False), (RETENTION_S + TOKEN_S + OVERSTAY_S + 1, True, True),
+                 (RETENTION_S + TOKEN_S - 1, False, True)]
         await asyncio.gather(over_quota(testbed, loadgen), *(collected_after(testbed, loadgen, *wait) for wait in waits))
 
 
@@ -100,6 +101,7 @@ async def says_so(testbed, calls, earlier):
 
 async def lost_nothing(testbed, loadgen, calls):
     testbed.verdicts.expect("P69: a full store stops acknowledging", any(call.a.acked() < len(call.a.said) - 2 for call in calls), testbed.folder.name)
+    testbed.verdicts.hold("P20: one file acknowledges nothing", [call.name for call in calls if call.a.acked() and not call.world.stores], len(calls))
     for call in calls:
         call.b.start()
     await until(lambda: all(len(call.b.saw("control")) >= call.a.acked() for call in calls), 20)

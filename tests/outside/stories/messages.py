@@ -160,6 +160,9 @@ async def parties(testbed):
                 calls = await asyncio.gather(leave_messages(testbed, loadgen), asyncio.sleep(4.5))
                 await world.fault("crash", 1, target=next(proxies))
                 await collect(calls[0])
+                call = await leave_messages(testbed, loadgen)
+                await world.fault("store-crash", 1, target="all")
+                await collect(call)
 
         restless = [come_and_go(testbed, loadgen, lambda: time.time() > end) for _ in range(4)]
         stories = [again(story) for story in [hang_up_unheard] * 5 + [outlived] * 3 + [latecomer] * 3]

@@ -52,5 +52,5 @@ async def power_cuts(testbed):
                 pass
         except (RuntimeError, OSError, subprocess.CalledProcessError):
             raise Skipped("it needs root, and a loop device") from None
-    async with testbed.world("--redb", sites=["london", "paris"], relays_per_site=2) as (_, loadgen):
+    async with testbed.world(sites=["london", "paris"], relays_per_site=2) as (_, loadgen):
         await asyncio.gather(*(cut_again_and_again(testbed, loadgen) for _ in range(4)))

@@ -119,11 +119,11 @@ async def publishing(testbed):
 async def silenced(testbed, loadgen, call, since, told):
     """Holds a call to a denial that was in force at `since`. The parties in `told` must have heard why."""
     await asyncio.sleep(since + DENIAL_S + 2 - time.time())
+    reasons = [[event["reason"] for event in party.saw("refused")] for party in told]
     await dismiss(testbed, loadgen, call)
     streams = call.streams()
     leaked = sum(at > since + DENIAL_S for stream in streams for at in stream.arrived)
     testbed.verdicts.expect("P79: a denied call's media stops within 1 s", all(stream.arrived for stream in streams) and not leaked, f"{call.name}: {leaked} came later")
-    reasons = [[event["reason"] for event in party.saw("refused")] for party in told]
     testbed.verdicts.expect("P79: a denied party is told `denied`", reasons == [["denied"]] * len(told), f"{call.name}: {reasons}")
 
 
@@ -146,8 +146,8 @@ async def denials(testbed):
             await silenced(testbed, loadgen, call, time.time(), [call.a])
 
             call = await place("bob", "eve")
-            await dismiss(testbed, loadgen, call)
             reasons = [event["reason"] for event in call.b.saw("refused")]
+            await dismiss(testbed, loadgen, call)
             testbed.verdicts.expect("P79: a denied user gets no new call", not call.since and reasons == ["denied"], f"{call.name}: {reasons}")
             await deny(fleet, "--undo", "--user", "eve", "--wait")
             testbed.verdicts.expect("P79: a denial can be undone", (await place("bob", "eve")).since, "eve")

@@ -198,7 +198,7 @@ async def slow_readers(testbed):
 
 async def stuck_and_orphaned(testbed):
     """A party restarts just after its edge has died, and more messages come than its pipe holds. Media must not wait for the reader."""
-    async with testbed.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, loadgen):
+    async with testbed.world(sites=["london", "paris"], relays_per_site=2) as (world, loadgen):
 
         async def restart(call):
             await asyncio.sleep(testbed.dice.uniform(0.2, 0.7))

@@ -137,12 +137,12 @@ async def changing_the_fleet(testbed):
                 fleet.enlist(name, name.split("/")[0])
             await publish(fleet, text := await rewrite(fleet))
             await fleet.start_all()
-            await publish(fleet, directory(fleet))  # Which makes them voters.
             replace(fleet.backend, text)
             call = await loadgen.place("added", "amsterdam", "paris")
             testbed.verdicts.expect("P89: a new site takes calls", call.since and call.a.route()["edge"] == "amsterdam/0", call.a.events[:1])
             await asyncio.sleep(1)
             await call.end()
+            await publish(fleet, directory(fleet))  # Which makes them voters.
 
         async with unheard(testbed, loadgen, "P88: restarting a site's relays in turn harms no call"):
             for relay in ("london/0", "london/1"):
