@@ -107,13 +107,6 @@ impl Fleet {
         )
     }
 
-    /// `credential`, from a backend that leaves out the optional claims `since` and `edges`.
-    pub fn without_optional_claims(&self, credential: Credential) -> Credential {
-        let claims = wire::Claims::peek(&credential.token).expect("it was minted here");
-        let token = self.issuer.sign(&wire::Claims { since: None, edges: Vec::new(), ..claims });
-        Credential { token, ..credential }
-    }
-
     /// Those of a `call` of the workload. Only a WebRTC party's has the `ice` part, which takes time to mint.
     pub fn mint_for(&self, call: &Call, valid: [u64; 2]) -> [Credential; 2] {
         let credentials = self.mint(&call.name(), call.video, call.guessed_homes, valid);

@@ -111,8 +111,6 @@ impl LoadGenerator {
     fn join(&mut self, now: Tick, call: Call, party: Party, script: &Arc<Script>) {
         let since = unix_time(now.time());
         let credentials = self.fleet.mint_for(&call, [since, since + TOKEN_SECONDS]);
-        // A token's length is part of each pinned world, since it sets the timing of every handshake.
-        let credentials = credentials.map(|credential| self.fleet.without_optional_claims(credential));
         let handset = Handset::new(now.time(), call, party, &credentials[party as usize], script);
         self.add_party(now, (call.number, party), Box::new(handset));
     }

@@ -39,19 +39,19 @@ fn a_stall_costs_its_own_delay_and_neither_a_packet_nor_a_move() {
     cases.into_iter().for_each(|(seed, of, least)| stall(seed, of, least));
 }
 
-/// The known issue below stops at its seed's reroute, so this checks the rest.
 #[test]
 fn a_stall_of_the_network_costs_its_own_delay_and_no_packet() {
-    let report = run(3, "[[stall]]\nof = 'network'\nevery_s = 2\nlongest_ms = 100");
-    assert_eq!(["media.lost", "links.queue_drops"].map(|key| figure(&report, key)), [0.0; 2], "{report}");
-    assert!((90.0..200.0).contains(&figure(&report, "gap_ms.max")), "{report}");
+    stall(3, "network", 90.0);
 }
 
-/// Now and then a stall is taken for a failure, and a call moves.
+/// Now and then a stall is taken for a failure, and a call moves. With stalls this frequent, one seed in ten shows it.
 #[test]
 #[should_panic(expected = "network: reroutes.total")]
 fn known_issue_a_stall_of_the_network_costs_neither_a_packet_nor_a_move() {
-    stall(3, "network", 90.0);
+    for seed in 1..=100 {
+        let report = run(seed, "[[stall]]\nof = 'network'\nevery_s = 0.5\nlongest_ms = 100");
+        assert_eq!(figure(&report, "reroutes.total"), 0.0, "network: reroutes.total: {report}");
+    }
 }
 
 #[test]
