@@ -5,10 +5,23 @@ Status: partly mended
 **How it showed.** Of 3,338 library seeds that passed at `84367a9`, 146 had a call that was unusable outside the window of the fault that hit it,
 most often with its video held low. In 18, under half of the audio came a second after a failure.
 
-**Cause.** A call that any fault hits is never judged for promise 4. Any one packet ends a gap.
+**Cause.** A call that any fault hit was never judged for promise 4. Any one packet ends a gap.
 
-**Fix.** A `clock` or store fault no longer excuses a call. The rest has not been tried: judge a call again once the fault's window is over, and demand a share of the
-audio in each second. Each will uncover bugs in the relays.
+**Fix for promise 4.** A fault excuses a call that it hits only while it is in force, and for 3 s after. Before and after that the call is judged like any other. A `clock` or store fault excuses nothing.
+Two allowances remain:
+- A sender may be held to a lower video rate for 3 s longer, while links and callers wait out their hold-down times. Without that, ten more pinned worlds fail; in them the full rate is back within 4.7 s of the fault's end.
+- A drain lasts until its relay has left, which can take 3.8 s however soon it is undone. That was why `drained-to-nowhere` was said to break promise 4: its calls were hit by the relay's exit, and one began while the relay took no callers.
 
-**Test.** In `crates/testing/check/tests/judge/admission.rs`, `a_step_of_a_clock_excuses_nothing`,
-`known_issue_a_call_is_judged_again_long_after_the_fault_that_hit_it` and `known_issue_one_packet_a_second_is_no_recovery`.
+**What that uncovered.** These pinned worlds now break promise 4, and are listed in `promises/known-issues.txt`:
+
+| world | what happens |
+|---|---|
+| `last-mile-taken-for-a-queue` | 3 s after a site's only relay is back, its callers return and overfill a thin link |
+| `asks-out-of-order` | a gap of 380 ms on a full link, 3.1 s after that link stopped losing 27% |
+| `away-from-a-full-home` | WebRTC video [overfills a small relay](bug-webrtc-fills-a-small-relay.md) before any fault |
+| `young-calls` | a [young call](bug-webrtc-young-call.md) whose edge dies, which a later fault had excused |
+
+**Not tried.** To demand a share of the audio in each second.
+
+**Tests.** In `crates/testing/check/tests/judge/admission.rs`: `a_call_is_judged_again_long_after_the_fault_that_hit_it`, `a_call_is_judged_before_the_fault_that_hits_it_too`,
+`a_drain_lasts_until_its_relay_has_left`, `a_step_of_a_clock_excuses_nothing` and `known_issue_one_packet_a_second_is_no_recovery`.

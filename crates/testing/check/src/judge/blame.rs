@@ -61,6 +61,8 @@ fn explained_by(strike: &Strike, call: &Examination) -> Option<Period> {
         _ => true,
     };
     let onset = Period { start: strike.in_force.start, end: strike.in_force.start + RECOVERY };
+    let (start, draining) =
+        (call.terms.lifetime.start, Period { start: strike.in_force.end, ..strike.until_restart() });
     match strike.struck.action {
         _ if !is_near || !strike.is_failure() => None,
         // These harm whatever comes their way later, too.
@@ -68,7 +70,9 @@ fn explained_by(strike: &Strike, call: &Examination) -> Option<Period> {
             Some(strike.in_force.widened(0, AFTERMATH))
         }
         // A call that is being set up as something fails is not counted as hit, but may be on it.
-        _ => onset.widened(RECOVERY, 0).contains(call.terms.lifetime.start).then_some(onset),
+        _ if onset.widened(RECOVERY, 0).contains(start) => Some(onset),
+        // The best path is taken to be back, but a relay that is still draining takes no new caller.
+        _ => draining.contains(start).then_some(Period { start, end: start + SLOW }),
     }
 }
 

@@ -15,6 +15,10 @@ use crate::{Case, Stream};
 /// relays report. The median pair of sites has dozens of such paths.
 pub const PLAUSIBLE_STRETCH: Time = 50 * MS;
 
+/// How long after a fault's window video may still be at a lower rate. Links and callers wait out a hold-down time
+/// before they trust what has just failed.
+const RATE_RETURNS: Time = 3_000 * MS;
+
 /// One of a call's four streams.
 pub struct Flow {
     pub sender: Party,
@@ -66,6 +70,17 @@ impl<'a> Examination<'a> {
         };
         let flows = PARTIES.into_iter().flat_map(|party| Stream::ALL.map(|stream| (party, stream))).map(flow);
         Self { setting, flows: flows.collect(), story, offline, last_miles, no_path, terms }
+    }
+
+    /// The same call, as if its parties had been offline in these `periods` of faults too. A sender may be told to send
+    /// less for [`RATE_RETURNS`] longer.
+    pub fn leaving_out(mut self, periods: Periods) -> Self {
+        let slowed = periods.widened(0, RATE_RETURNS);
+        self.flows.iter_mut().for_each(|flow| flow.trace.excuse_withheld(&slowed));
+        self.offline = self.offline.iter().chain(periods.iter()).collect();
+        self.terms = self.terms.leaving_out(&self.offline.iter().chain(self.no_path.iter()).collect());
+        self.flows.iter_mut().for_each(|flow| flow.findings = flow.trace.judge(&self.terms));
+        self
     }
 
     /// Whether the call was usable: as a whole, or judging only the gaps in a fault's window.

@@ -1,6 +1,6 @@
 //! The faults as the judge sees them: when each was in force, its window, and what it excuses.
 
-use scenario::{Action, Buffer, CallerHarm, LinkHarm, Scenario, StoreTarget, World};
+use scenario::{Action, Buffer, CallerHarm, LinkHarm, RelayHarm, Scenario, StoreTarget, World};
 use serde_json::{Value, json};
 use wire::{Rate, SiteId};
 
@@ -13,6 +13,9 @@ pub const AFTERMATH: Time = 3 * SECOND;
 
 /// A gap begins at the last delivery, which can be a video frame (33 ms) and some jitter before its cause.
 pub const LEAD: Time = 50 * MS;
+
+/// A relay that drains has left by then.
+const LONGEST_DRAIN: Time = 3_800 * MS;
 
 pub struct Strike<'a> {
     pub struck: &'a Struck,
@@ -91,10 +94,18 @@ impl Strike<'_> {
         matches!(self.struck.action, Action::Callers { harm: CallerHarm::Access(_), .. })
     }
 
-    /// Whether a call that it hits is not held to the promise of admission. A clock or a store is no excuse.
-    pub fn may_harm_media(&self) -> bool {
-        self.is_failure()
-            || matches!(self.struck.action, Action::Callers { .. }) && !self.changes_last_miles()
+    /// When a call that it hits is not held to the promise of admission. A clock or a store is no excuse.
+    pub fn excuses(&self) -> Option<Period> {
+        let is_of_callers =
+            matches!(self.struck.action, Action::Callers { .. }) && !self.changes_last_miles();
+        (self.is_failure() || is_of_callers).then(|| self.until_restart().widened(LEAD, AFTERMATH))
+    }
+
+    /// When it is in force. A drain that is undone sooner goes on until the relay has left.
+    pub fn until_restart(&self) -> Period {
+        let is_drain = matches!(self.struck.action, Action::Relay(_, RelayHarm::Drain));
+        let least = self.in_force.start + if is_drain { LONGEST_DRAIN } else { 0 };
+        Period { end: self.in_force.end.max(least), ..self.in_force }
     }
 
     pub fn removes_capacity(&self) -> bool {

@@ -9,7 +9,7 @@ use super::stream::{Gap, completed};
 use super::time::{MS, Period, RECOVERY, Time};
 use super::timeline::TimeSeries;
 use super::{Setting, blame, edges};
-use crate::Stream;
+use crate::{Case, Stream};
 
 /// Delays in the report are to a tenth of a millisecond.
 pub type Delays = Histogram<{ MS / 10 }>;
@@ -28,8 +28,8 @@ pub struct Outcome<'a> {
     pub no_path: Time,
     /// A gap that breaks the promise of recovery.
     pub unrecovered: Option<Gap>,
-    /// What made it unusable, though no fault hit it.
-    pub crowded_out: Option<Culprit>,
+    /// What made it unusable, apart from the faults that hit it.
+    pub crowded_out: Option<(Culprit, Box<Case>)>,
     /// Whether its audio was usable over its whole lifetime.
     pub audio_usable: bool,
 }
@@ -105,7 +105,7 @@ impl<'a> Outcome<'a> {
         let lifetime = call.terms.lifetime;
         let hitting = setting.faults.hitting(head.call.number);
         let was_hit = hitting.clone().next().is_some();
-        let is_excused = hitting.clone().any(|fault| setting.faults.strikes[fault].may_harm_media());
+        let excused = hitting.clone().filter_map(|fault| setting.faults.strikes[fault].excuses()).collect();
         let windows = setting.faults.strikes.iter().enumerate().map(|(index, strike)| {
             let hit = hitting.clone().any(|fault| fault == index);
             let counts = call.terms.judges(if hit { lifetime } else { strike.window });
@@ -123,8 +123,12 @@ impl<'a> Outcome<'a> {
             offline: call.offline.overlap(lifetime),
             no_path: call.no_path.overlap(lifetime),
             unrecovered: call.unexcused_gap(RECOVERY),
-            crowded_out: if is_excused { None } else { culprit(&call, setting) },
             audio_usable: call.is_audio_usable(),
+            crowded_out: if call.is_usable(None) {
+                None
+            } else {
+                culprit(&call.leaving_out(excused), setting)
+            },
         }
     }
 
@@ -134,10 +138,10 @@ impl<'a> Outcome<'a> {
     }
 }
 
-fn culprit(call: &Examination, setting: &Setting) -> Option<Culprit> {
+fn culprit(call: &Examination, setting: &Setting) -> Option<(Culprit, Box<Case>)> {
     let relays =
         || (setting.can_blame_relays && blame::spoiled_by_relays(call, setting)).then_some(Culprit::Relays);
-    call.spoiled_by_overfilling().map(Culprit::Queue).or_else(relays)
+    Some((call.spoiled_by_overfilling().map(Culprit::Queue).or_else(relays)?, Box::new(call.case(None))))
 }
 
 fn experience(call: &Examination, hit: bool, window: Option<Period>) -> Experience {

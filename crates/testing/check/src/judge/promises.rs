@@ -53,13 +53,16 @@ pub fn judge(setting: &Setting, heads: &[Head], outcomes: &[Outcome]) -> (Promis
             "admission",
             heads.iter().any(|head| head.refused) || strikes.iter().any(|strike| strike.removes_capacity()),
             breaches(&|outcome| {
-                let why = match outcome.crowded_out? {
+                let (culprit, case) = outcome.crowded_out.as_ref()?;
+                let why = match culprit {
                     Culprit::Queue(place) => {
                         format!("while {} was overfilled", place.name(&setting.scenario.world))
                     }
                     Culprit::Relays => "because relays dropped, held up or slowed its media".into(),
                 };
-                Some(format!("no fault hit it, but it became unusable {why}"))
+                let is_hit = outcome.whole.is_some_and(|whole| whole.hit);
+                let when = if is_hit { "outside the faults that hit it," } else { "no fault hit it, but" };
+                Some(format!("{when} it became unusable {why}: {}", case.unusable_because.join("; ")))
             }),
         ),
     };

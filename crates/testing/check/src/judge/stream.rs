@@ -145,6 +145,11 @@ impl Trace {
         self.withheld = withheld.to_vec();
     }
 
+    /// Counts nothing as lost that was withheld in these `periods`.
+    pub fn excuse_withheld(&mut self, periods: &Periods) {
+        self.unexcused.retain(|&(at, _)| !periods.contains(at));
+    }
+
     /// Counts as merely lost each late packet that would have been in time but for how long it was `held`.
     pub fn excuse_late(&mut self, held: impl Fn(u32) -> Time) {
         for (number, fate) in (0..).zip(&mut self.fates) {

@@ -112,11 +112,25 @@ fn a_step_of_a_clock_excuses_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "the judge sees the broken promise")]
-fn known_issue_a_call_is_judged_again_long_after_the_fault_that_hit_it() {
+fn a_call_is_judged_again_long_after_the_fault_that_hit_it() {
     let cut = "kind = 'cut', target = ['london', 'new-york'], for_s = 0.1";
     let report = spoiled(|play| _ = play.strike(1_000, cut, &[0]));
     assert_eq!(report.promises.admission, Verdict::Broken, "the judge sees the broken promise");
+}
+
+#[test]
+fn a_call_is_judged_before_the_fault_that_hits_it_too() {
+    let cut = "kind = 'cut', target = ['london', 'new-york'], for_s = 0.1";
+    assert_eq!(spoiled(|play| _ = play.strike(7_000, cut, &[0])).promises.admission, Verdict::Broken);
+}
+
+#[test]
+fn a_drain_lasts_until_its_relay_has_left() {
+    let verdict = |kind| {
+        let fault = format!("kind = '{kind}', target = 'london/0', for_s = 0.1");
+        spoiled(|play| _ = play.strike(1_000, &fault, &[0])).promises.admission
+    };
+    assert_eq!(["drain", "crash"].map(verdict), [Verdict::Held, Verdict::Broken]);
 }
 
 #[test]
