@@ -19,13 +19,13 @@ from pathlib import Path
 from judge import Verdicts
 from saboteur import blind_spots, sabotage
 from testbed import Testbed
-from stories import abuse, ages, admission, commands, details, disks, failures, lanes, limits, mayhem, memory, messages, networks, operators
-from stories import overload, pages, partial, power, publishing, rates, readers, records, runbook, shedding, starving, states, stock, storms, strangers, tls, turn
+from stories import abuse, ages, admission, choices, commands, details, disks, failures, floods, hostile, lanes, library, limits, mayhem, memory, messages, networks, operators
+from stories import overload, pages, partial, power, publishing, quorums, rates, readers, records, replacing, runbook, shedding, starving, states, stock, storms, strangers, tls, turn
 from world import Skipped
 
 # By the cores that each keeps busy at its peaks, and then the longest first. Those that need none wait for over ten minutes.
 BY_CORES = {
-    0: [details.patience, memory.kept_while_the_token_is_good],
+    0: [details.patience, memory.kept_while_the_token_is_good, records.alerts],
     4: [storms.link_state_storm],
     1.8: [failures.one_at_a_time, overload.full_links, overload.full_relays, mayhem.mayhem, messages.parties, readers.slow_readers],
     1.3: [starving.starved, pages.pages, states.state_files, failures.edge_gone, shedding.way_round],
@@ -33,10 +33,12 @@ BY_CORES = {
         messages.stores, failures.late_or_twice, networks.real_queues, shedding.only_link, failures.stopped_while_writing,
         admission.full_fleet_restarts, admission.leaders_cut_off, admission.full_site_splits, strangers.strangers, abuse.turn_churn, shedding.one_gateway,
         abuse.turn_on_four_lanes, readers.stuck_and_orphaned, power.power_cuts, commands.simulator, abuse.turn_backlog,
+        power.blackouts, floods.page_floods, floods.tcp_floods,
     ],
     0.5: [
         operators.returning_alone, lanes.mixed_lanes, failures.thin_and_far, partial.cut_in_a_large_site, partial.private_network,
         records.records, ages.slow_and_jittery, operators.two_operators, networks.shared_cable,
+        floods.admin_floods, hostile.forged_tickets, choices.bad_last_miles, library.c_library,
     ],
     0.3: [
         publishing.publishing, memory.histories, disks.damaged_disks, admission.away_for_a_while, disks.another_history, partial.deep_queues,
@@ -44,13 +46,15 @@ BY_CORES = {
         partial.cut_from_relays, operators.wrong_clocks, operators.confirmed_denials, turn.turn, rates.changing_rates, ages.uneven_last_miles,
         limits.etcd_on_full_disks, strangers.roaming, networks.bad_routes, admission.asking_together, limits.etcd_at_its_quota,
         limits.etcd_at_its_quota_with_short_leases, publishing.joining, operators.publisher_missed, networks.behind_a_firewall, tls.store_with_tls, sabotage,
+        runbook.rolling_upgrade, replacing.replaced_unawares, hostile.hostile_party, choices.prices,
     ],
     0.15: [
         operators.secret_then_upgrade, memory.lone_mailbox, partial.cut_for_good, memory.sites_come_and_go, stock.stale_standby, partial.unstarted_relays,
         memory.stores_out_of_reach, states.not_let_in, details.details, ages.told_of_loss, memory.lost_disks, details.only_just, operators.bad_disks,
         limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, stock.address_reused, operators.unfit_directory, overload.ring_and_refuse,
         commands.tokens, turn.turn_video, commands.no_state, stock.turn_burst, stock.own_turn_server, disks.silent_rot, shedding.no_backup, commands.commands,
-        publishing.admin_tokens, publishing.near_cells, blind_spots,
+        quorums.leases, quorums.starting_together, replacing.minted_again, quorums.two_remove, quorums.two_deny, records.blame, hostile.empty_packet,
+        stock.replayed_check, ages.too_far, stock.turn_drain, choices.nearer_site, floods.dashboard, publishing.admin_tokens, publishing.near_cells, blind_spots,
     ],
 }
 STORIES = {story.__name__: story for stories in BY_CORES.values() for story in stories}
@@ -74,7 +78,7 @@ def tell(name, args, result):
     own_network()
     verdicts, errors, start = Verdicts(story=name), [], time.time()
     try:
-        asyncio.run(STORIES[name](Testbed(args.program, args.out / name, random.Random(f"{args.seed} {name}"), verdicts)))
+        asyncio.run(STORIES[name](Testbed(args.program, args.out / name, random.Random(f"{args.seed} {name}"), verdicts, args.earlier)))
     except Skipped as why:
         verdicts.skipped.append(f"{name}: {why}")
     except Exception:
@@ -111,6 +115,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("stories", nargs="*", default=list(STORIES), help=f"any of {', '.join(STORIES)}; by default, all")
     parser.add_argument("--program", type=lambda path: Path(path).resolve(), default=Path(__file__).resolve().parents[2] / "target/release/meshline")
+    parser.add_argument("--earlier", type=lambda path: Path(path).resolve(), help="an earlier version of the program, from which to upgrade")
     parser.add_argument("--out", type=Path, default=Path(tempfile.gettempdir()) / f"outside-{int(time.time())}")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--cores", type=float, default=len(os.sched_getaffinity(0)) * 0.6, help="how many to keep busy; leave some spare")

@@ -147,18 +147,21 @@ class Conversation:
             endings = [f"{end['reason']}, settled={end['settled']}" for end in ends]
             return [f"{self.name}{'ab'[side]}: {len(numbers)} of {len(acked)} acknowledged, such as {numbers[:10]}; the receiver said {endings[-2:] + errors[:1]}"] * bool(numbers)
 
+        least = len(place) * (getattr(self.call.world, "stores", None) == [])  # One file may rightly acknowledge none, and deliver none.
         five, twice = f"P5 {self.about}".strip(), list((collections.Counter(got) - collections.Counter(set(got))).elements())
-        verdicts.hold(f"{five}: no message is made up or changed", tell(body for body in got if body not in place), len(got))
-        verdicts.hold(f"{five}: no message is repeated", tell(twice), len(got))
+        verdicts.hold(f"{five}: no message is made up or changed", tell(body for body in got if body not in place), len(got) or least)
+        verdicts.hold(f"{five}: no message is repeated", tell(twice), len(got) or least)
         if self.amnesias[1 - side]:
-            verdicts.hold("P17: a kill that takes the state repeats one message at most", tell(twice) * (len(twice) > self.amnesias[1 - side]), len(got))
+            verdicts.hold("P17 P122: a kill that takes the state repeats one message at most", tell(twice) * (len(twice) > self.amnesias[1 - side]), len(got))
+        names = {(event["body"], event["stream"], event["seq"]) for event in handed if "stream" in event}
+        verdicts.hold("P122: a message that comes again has the same identifier", tell(body for body in twice if sum(name[0] == body for name in names) > 1), len(names))
         first = [body for body in dict.fromkeys(got) if body in acked]
-        verdicts.hold(f"{five}: acknowledged messages keep their order", tell(b for a, b in zip(first, first[1:]) if place[b] < place[a]), len(first))
+        verdicts.hold(f"{five}: acknowledged messages keep their order", tell(b for a, b in zip(first, first[1:]) if place[b] < place[a]), len(first) or least)
         if self.is_recoverable:
-            verdicts.hold(f"{five}: every acknowledged message is delivered", tell(body for body in acked if body not in got), len(acked))
+            verdicts.hold(f"{five}: every acknowledged message is delivered", tell(body for body in acked if body not in got), len(acked) or least)
         came = {event["body"]: event["at"] for event in handed[::-1]}
         for end in ends:
             lacking = [body for body, at in acked.items() if body not in came or at < end["at"] < came[body]]
-            verdicts.hold("P54: `settled` is true only with every acknowledged message", tell(lacking) * end["settled"])
+            verdicts.hold(f"P54{' P119' * (not self.is_recoverable)}: `settled` is true only with every acknowledged message", tell(lacking) * end["settled"])
         receipts = [body for life in self.lives[side] for body in life.told("delivered")]
         verdicts.hold("P53: `delivered` means that the other party has it", tell(body for body in receipts if body not in came), len(receipts))

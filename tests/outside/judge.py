@@ -13,7 +13,7 @@ LATE_S, RECOVERY_S, NOTICED_S = 0.4, 1.0, 0.2  # Promise 2, promise 1, and the g
 MEMORY_S = 15  # A refusal is listed with the faults of this long before it.
 AFTERMATH_S = 3  # A fault's window lasts this long after it is undone.
 DENIAL_S = 1  # From a directory's arrival until the media that it denies has stopped.
-FLOWING, FLOW_PACKETS = 0.8, (25, 75)  # Media flows where this share arrives of half a second's audio, or video.
+FLOWING, FLOW_S, FLOW_PACKETS = 0.8, 0.5, (25, 75)  # Media flows where this share arrives of half a second's audio, or video.
 VIDEO_KBPS = 1440  # What we send, unless the call follows its rate.
 RATE_BACK_S = 30  # After a fault, video has this long to get its rate back.
 
@@ -115,12 +115,16 @@ def outages(call, stream):
     """As `gaps`, but a stray packet does not end one: only media that flows does."""
     size, heard = min(FLOW_PACKETS[stream.label[2]], len(stream.sent)), set(stream.numbers)
     before = [0, *itertools.accumulate(number in heard for number in range(len(stream.sent)))]
-    good = [0, *itertools.accumulate(after - first >= FLOWING * size for first, after in zip(before, before[size:]))]
-
-    def flows(number):
-        return good[min(number + 1, len(good) - 1)] > good[max(number - size + 1, 0)]
-
-    moments = [call.since, *(at for number, at in zip(stream.numbers, stream.arrived) if call.since < at < call.until and flows(number)), call.until]
+    windows = [(first, first + size) for first in range(len(stream.sent) - size + 1)]
+    if stream.label[2] and getattr(call, "follows_rate", False):  # Half a second then has fewer packets.
+        ends = (max(bisect(stream.sent, at + FLOW_S), first + 3) for first, at in enumerate(stream.sent))
+        windows = [(first, min(end, first + size)) for first, end in enumerate(ends) if end <= len(stream.sent)]
+    flowing, reached = set(), 0
+    for first, end in windows:
+        if before[end] - before[first] >= FLOWING * (end - first):
+            flowing.update(range(max(first, reached), end))
+            reached = end
+    moments = [call.since, *(at for number, at in zip(stream.numbers, stream.arrived) if call.since < at < call.until and number in flowing), call.until]
     return list(zip(moments, moments[1:]))
 
 

@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 import socket
+import time
 
 
 class Nat:
     def __init__(self, party, up_s=0, down_s=0):
         """Puts itself into the party's credential. It holds each datagram for as long as its direction says."""
         self.up_s, self.down_s = up_s, down_s
+        self.farther_s = {}  # By an edge's address, a further delay in each direction.
+        self.uplink = self.downlink = lambda data: 0  # How much longer a datagram is held, or None if it is lost.
         self.party, self.outer, self.inner = None, None, {}
         self.up, self.down = [], []  # Datagrams with the edge that they went to; and those that came back.
         edges = party.credential()["edges"]
@@ -28,16 +31,35 @@ class Nat:
     def send_up(self, data, source, edge):
         self.party = source
         self.up.append((data, edge))
-        send(self.up_s, self.outer, data, edge)
+        if (held_s := self.uplink(data)) is not None:
+            send(self.up_s + held_s + self.farther_s.get(edge[0], 0), self.outer, data, edge)
 
     def send_down(self, data, edge):
         self.down.append(data)
-        if edge in self.inner:
-            send(self.down_s, self.inner[edge], data, self.party)
+        if edge in self.inner and (held_s := self.downlink(data)) is not None:
+            send(self.down_s + held_s + self.farther_s.get(edge[0], 0), self.inner[edge], data, self.party)
 
     def close(self):
         for sock in (self.outer, *self.inner.values()):
             close(sock)
+
+
+def lose(_):
+    return None
+
+
+class Narrow:
+    """One direction of a link of this rate, behind a tail-drop queue."""
+
+    def __init__(self, kbps, queue_s):
+        self.kbps, self.queue_s, self.busy_until = kbps, queue_s, 0
+
+    def __call__(self, data):
+        now = time.time()
+        if self.busy_until > now + self.queue_s:
+            return None
+        self.busy_until = max(self.busy_until, now) + (len(data) + 28) * 8 / (self.kbps * 1e3)
+        return self.busy_until - now
 
 
 def send(after_s, sock, data, to):

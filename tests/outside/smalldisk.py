@@ -45,15 +45,16 @@ class SmallDisk(Mount):
 class ImageDisk(Mount):
     """An ext4 image, which needs root. It has only what the kernel has written to its device, as a disk would after a power cut."""
 
-    def __init__(self, folder, image):
+    def __init__(self, folder, image, mib=8):
         if not image.exists():
-            subprocess.run(["mkfs.ext4", "-q", image, "8M"], check=True, capture_output=True)
+            subprocess.run(["mkfs.ext4", "-q", image, f"{mib}M"], check=True, capture_output=True)
         super().__init__(folder, ["--mount"], "-o", "loop,commit=600", image.resolve())
         self.image = image
 
     def lose_power(self):
         """What is written later, as it is unmounted, goes to a file that no longer has a name."""
-        shutil.copy(self.image, self.image.with_suffix(".cut")).rename(self.image)
+        subprocess.run(["cp", "--sparse=always", self.image, self.image.with_suffix(".cut")], check=True)
+        self.image.with_suffix(".cut").rename(self.image)
 
 
 class OnDisk(PromptReader):

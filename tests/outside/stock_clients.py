@@ -144,6 +144,7 @@ class Ice(Client):
         names = {edge["address"].split(":")[0]: edge["name"] for edge in credential["edges"]}
         lines = [line.split() for line in credential["ice"]["candidates"]]
         self.names = {(line[4], int(line[5])): names[line[4]] for line in lines if line[2] == protocol and only in (None, names[line[4]])}
+        self.credential = credential
         self.ice, self.own, self.candidates = credential["ice"], os.urandom(3).hex(), list(self.names)
         self.began, self.answered, self.data, self.checked = time.time(), {}, {}, {}
         self.selected, self.last_check, self.is_refused = None, 0, False

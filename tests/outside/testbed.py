@@ -19,6 +19,7 @@ class Testbed:
     folder: Path
     dice: random.Random
     verdicts: Verdicts
+    earlier: Path = None  # The program from which a fleet is upgraded.
 
     def world(self, *flags, **settings):
         if "--redb" not in flags:

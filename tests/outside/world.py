@@ -103,6 +103,20 @@ class World:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)
 
+    @contextlib.asynccontextmanager
+    async def stopped(self, names, single=True):
+        """As `pause`, for as long as the body takes."""
+        pids = await with_children([self.processes()[name]["pid"] for name in names])
+        self.note(fault := Fault(f"SIGSTOP {' '.join(names)}", time.time(), time.time(), single))
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+            fault.end = time.time()
+
     def kill(self, name):
         """Kills a relay for good, behind the lab's back."""
         self.note(Fault(f"SIGKILL {name}", time.time(), time.time(), True))

@@ -24,7 +24,7 @@ async def crowd(testbed, loadgen, sites, happening, about, before_s=0):
             await asyncio.sleep(0.25)
     await asyncio.sleep(10)
     live, rates = [call for call in old + new if call.since and not call.refused()], [party.kbps for call in old for party in call.parties]
-    testbed.verdicts.expect(f"P6 {about}: no more calls are admitted than fit", len(live) <= len(old), f"{len(old)} fit, and {len(live)} are admitted")
+    testbed.verdicts.expect(f"P6 {about} P130: no more calls are admitted than fit", len(live) <= len(old), f"{len(old)} fit, and {len(live)} are admitted")
     testbed.verdicts.expect(f"P6 {about}: the first calls keep their video", min(rates) == 1500, f"{rates} kbit/s")
 
 

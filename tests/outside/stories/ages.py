@@ -71,3 +71,12 @@ async def told_of_loss(testbed):
         missing = sum(start - LATE_S < at < call.until - LATE_S for at in audio.sent) - sum(start - LATE_S < audio.sent[n] < call.until - LATE_S for n in audio.numbers)
         counted = ended["late_dropped"] + await world.count("relay_late") - before
         testbed.verdicts.expect("P4: packets that are dropped as late are counted", 0 < missing <= counted, f"{missing} are missing, and {counted:.0f} were counted")
+
+
+async def too_far(testbed):
+    """The only link takes 420 ms each way."""
+    ends = ["london", "sydney"]
+    async with testbed.world("--redb", sites=ends, relays_per_site=2, link=[dict(between=ends, rtt_ms=840)]) as (_, loadgen):
+        call = await loadgen.place("too-far", *ends, says_per_s=0)
+        reasons = [event["reason"] for party in call.parties for event in party.saw("refused")]
+        testbed.verdicts.expect("P124: a call that would not be heard is refused as `unreachable`", not call.since and set(reasons) == {"unreachable"}, call.a.events[:2])

@@ -21,6 +21,7 @@ async def costs_and_pace(testbed, world, loadgen):
     await asyncio.sleep(3)
     stored, fetches = await world.count("mailbox_stored"), await world.count("mailbox_fetches")
     expect("P61: a healthy call costs the store no write", not stored, stored)
+    expect("P133: a healthy call costs the store two writes for each party", stored <= 2, f"{stored} before they had left")
     expect("P61: nor do its messages", stored == on_joining, stored - on_joining)
     testbed.verdicts.figures["reads that a healthy call cost the store"].append(fetches)
     call.says_per_s, start = 0, time.time()

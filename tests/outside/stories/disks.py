@@ -75,7 +75,7 @@ async def strike(testbed, fleet, loadgen, spoil, together):
         shutil.rmtree(fleet.home(victim) / "data")
         fleet.start(victim)
         back = await fleet.serving(fleet.stores)
-    testbed.verdicts.expect("P66 P67: a cell recovers from one bad disk", back, what)
+    testbed.verdicts.expect("P66 P67 P134: a cell recovers from one bad disk", back, what)
     await asyncio.gather(*map(collect, calls))
 
 

@@ -101,7 +101,7 @@ async def says_so(testbed, calls, earlier):
 
 async def lost_nothing(testbed, loadgen, calls):
     testbed.verdicts.expect("P69: a full store stops acknowledging", any(call.a.acked() < len(call.a.said) - 2 for call in calls), testbed.folder.name)
-    testbed.verdicts.hold("P20: one file acknowledges nothing", [call.name for call in calls if call.a.acked() and not call.world.stores], len(calls))
+    testbed.verdicts.hold("P20 P118: one file acknowledges nothing", [call.name for call in calls if call.a.acked() and not call.world.stores], len(calls))
     for call in calls:
         call.b.start()
     await until(lambda: all(len(call.b.saw("control")) >= call.a.acked() for call in calls), 20)

@@ -143,6 +143,7 @@ async def two_receivers(book):
         await asyncio.sleep(0.05)
     await it.talk(a, 1)
     await asyncio.gather(it.collect(b), it.collect(other))
+    it.verdicts.expect("P121: a party that was replaced ends as `superseded`", [end["reason"] for end in b.saw("ended")] == ["superseded"], b.saw("ended"))
 
 
 async def name_used_again(book):
@@ -225,6 +226,11 @@ async def stores_out_of_reach(testbed):
         await asyncio.sleep(0.3)
         second, receiver, leaver = await overtaken.join(A), await overtaken.join(B, True), await lingering.join(B, True)
         await asyncio.gather(overtaken.talk(second, 3, due=False), direct.talk(a, 5), direct.talk(b, 5))
+        first = await loadgen.book("first-join", "london", "paris", says_per_s=5)
+        for party in first.parties:
+            party.flags = ["--first-join"]
+            party.start()
+        testbed.verdicts.expect("P132: a first join has messages while the store is down", await until(first.a.acked, 5), first.a.events[:3])
         testbed.verdicts.expect("P60: a call keeps its control channel while the store is down", len(a.saw("control")) == 5, a.events[-3:])
         leaver.hang_up()
         await pausing
@@ -255,7 +261,7 @@ async def lone_mailbox(testbed):
         await fleet.start_all()
         await background(loadgen)
         await fetch([carried := await left(testbed, loadgen, "carried", "P20", due=False)])
-        testbed.verdicts.expect("P51: one file carries messages for a party that comes late", len(carried.handed(B)) == 3, carried.name)
+        testbed.verdicts.expect("P51 P118: one file carries messages for a party that comes late", len(carried.handed(B)) == 3, carried.name)
         file = fleet.home("london/0") / "mail.redb"
         await fleet.stop("london/0")
         old = file.read_bytes()
@@ -280,14 +286,14 @@ async def lost_disks(testbed):
         await asyncio.gather(*map(fleet.stop, fleet.stores))
         await asyncio.gather(*(copy(disk, disk.with_name("backup")) for disk in disks))
         await fleet.start_all()
-        (later := await left(testbed, loadgen, "after-the-backup", "")).is_recoverable = False
+        (later := await left(testbed, loadgen, "after-the-backup", "P119")).is_recoverable = False
         await asyncio.gather(*map(fleet.stop, fleet.stores))
         await asyncio.gather(*(copy(disk.with_name("backup"), disk) for disk in disks))
         await fleet.start_all()
         await fetch([earlier, later])
 
         await fleet.stop(fleet.stores[2])
-        (gone := await left(testbed, loadgen, "two-empty-disks", "")).is_recoverable = False
+        (gone := await left(testbed, loadgen, "two-empty-disks", "P119")).is_recoverable = False
         await asyncio.gather(*map(fleet.stop, fleet.stores[:2]))
         for disk in disks[:2]:
             shutil.rmtree(disk)
@@ -321,7 +327,7 @@ async def kept_while_the_token_is_good(testbed):
     """With the default limits, B joins after 650 s of its token's 3,600."""
     async with testbed.fleet(stores=3) as (fleet, loadgen):
         await fleet.start_all()
-        it = await left(testbed, loadgen, "kept", "P18")
+        it = await left(testbed, loadgen, "kept", "P18 P120")
         await asyncio.sleep(650)
         await fetch([it])
 

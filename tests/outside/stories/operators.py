@@ -16,11 +16,10 @@ from loopback import replace
 from smalldisk import SmallDisk
 from stock_clients import StockCall, Turn
 from stories.memory import background
-from stories.publishing import silenced, spoil
+from stories.publishing import ALONE_S, silenced, spoil
 from stories.runbook import RELOAD_S, directory, unheard
 from testbed import needs
 
-ALONE_S = 35  # Longer than any timeout that the documents name.
 CLOCK = r"""
 #define _GNU_SOURCE
 #include <stdlib.h>
@@ -54,7 +53,7 @@ def denies(fleet, user, *flags, folder=None):
 
 async def stands(testbed, loadgen, user, confirmed, why):
     """A denial may be refused. One that was confirmed must be in force, and others must still be served."""
-    testbed.verdicts.hold("P9 P102: a denial that was confirmed is never lost", [why] * (confirmed and await admits(testbed, loadgen, user)), confirmed)
+    testbed.verdicts.hold("P9 P102 P116 P117: a denial that was confirmed is never lost", [why] * (confirmed and await admits(testbed, loadgen, user)), confirmed)
     testbed.verdicts.expect("P79: other users are still admitted", await admits(testbed, loadgen, "ada"), why)
 
 
@@ -91,7 +90,7 @@ async def returning_alone(testbed):
             await asyncio.gather(by_turn(), by_library(), by_ice())
             return sorted(ways)
 
-        claim = "P7 P8 P24 P80: a relay that returns serves nobody who was denied meanwhile, however long it is alone"
+        claim = "P7 P8 P24 P80 P113: a relay that returns serves nobody who was denied meanwhile, however long it is alone"
         await fleet.stop(relay)
         await fleet.run("deny", "--directory", fleet.backend, "--user", "eve", "--wait")
         await fleet.run("deny", "--directory", fleet.backend, "--call", "abuse", "--wait")
@@ -238,8 +237,8 @@ async def secret_then_upgrade(testbed):
     """The fleet secret is rotated as the runbook says, under calls of both kinds. Then each relay is restarted in turn."""
     async with testbed.fleet() as (fleet, loadgen):
         await fleet.start_all()
-        await background(loadgen, 2, about="P88 P90")
-        await asyncio.gather(*(StockCall.by_ice(loadgen, "rotated", ["london", "paris"], "P88 P90") for _ in range(2)))
+        await background(loadgen, 2, about="P88 P90 P131")
+        await asyncio.gather(*(StockCall.by_ice(loadgen, "rotated", ["london", "paris"], "P88 P90 P131") for _ in range(2)))
         ice_key = await fleet.run("keygen", "--kind", "fleet", fleet.folder / "next.key")
         for relay in fleet.relays():
             shutil.copy(fleet.folder / "next.key", fleet.home(relay))

@@ -32,7 +32,7 @@ async def cut_from_relays(testbed):
     """Every call has a sound standby and a sound path."""
     async with testbed.fleet(sites=["london", "paris", "amsterdam"], relays_per_site=3, relays={"amsterdam": 2}) as (fleet, loadgen):
         await fleet.start_all()
-        calls, relays = await load(loadgen, 12), fleet.relays()
+        calls, relays = await load(loadgen, 12, "P123"), fleet.relays()
         london = [relay for relay in relays if relay.startswith("london")]
         abroad = [relay for relay in relays if relay not in london]
         await cut(fleet, busiest(calls), relays)
@@ -45,7 +45,7 @@ async def cut_in_a_large_site(testbed):
     """Here it matters whether the relay is a gateway, so each has its turn."""
     async with testbed.fleet(sites=["london", "paris", "amsterdam"], relays={"london": 6, "paris": 4}) as (fleet, loadgen):
         await fleet.start_all()
-        await load(loadgen, 18)
+        await load(loadgen, 18, "P123")
         london = [relay for relay in fleet.relays() if relay.startswith("london")]
         for relay in london:
             deaf = testbed.dice.random() < 0.3
@@ -56,7 +56,7 @@ async def cut_for_good(testbed):
     """For longer than a party waits for the other. The relay is also a proxy of the mailbox."""
     async with testbed.fleet(sites=["london", "paris", "amsterdam"], stores=3) as (fleet, loadgen):
         await fleet.start_all()
-        await load(loadgen, 6)
+        await load(loadgen, 6, "P123")
         async with fleet.cut("london/0", fleet.relays(), seeds=True):
             await asyncio.sleep(15)
             testbed.verdicts.expect("P106: a relay that reaches no other fails `/readyz`", not await fleet.serves("london/0"), "london/0 is ready")

@@ -15,6 +15,7 @@ from world import Fault
 
 SITES = ["london", "paris", "amsterdam"]
 SPREAD_S = 10  # The aim of docs/directory.md, for a far larger fleet.
+ALONE_S = 35  # Longer than any timeout that the documents name.
 
 
 async def deny(fleet, *words):
@@ -73,7 +74,11 @@ async def return_to_a_denial(testbed, fleet, loadgen, relay, disk, first, alone_
     await asyncio.sleep(0.2)
     fleet.start(relay)
     call.a.start(), call.b.start()
-    await pausing
+    while not pausing.done():
+        await asyncio.sleep(0.05)
+        for party in call.parties:
+            if party.life.done() and alone_s == ALONE_S and [event.get("reason") for event in party.saw("admitted", "refused")] == ["unreachable"]:
+                party.events.clear(), party.start()  # It has given up on the silent relay, and tries again.
     await converge(testbed, fleet, serial)
     await until(lambda: call.since or call.refused(), 10)
     told = [event.get("reason", "admitted") for party in call.parties for event in party.saw("admitted", "refused")]
@@ -90,7 +95,7 @@ async def publishing(testbed):
         def an_edge():
             return dice.choice(dice.choice(calls).parties).route()["edge"]
 
-        for disk, alone_s in (("kept", 0), ("old", 0), ("empty", 0), ("cut short", 0), ("old", 1.5)):
+        for disk, alone_s in (("kept", 0), ("old", 0), ("empty", 0), ("cut short", 0), ("old", 1.5), ("old", ALONE_S)):
             await return_to_a_denial(testbed, fleet, loadgen, an_edge(), disk, first, alone_s)
             await asyncio.sleep(AFTERMATH_S)
 
@@ -220,3 +225,7 @@ async def near_cells(testbed):
             claims = [json.loads(file.read_text())["token"].split(".")[1] for file in files]
             cells = [json.loads(base64.urlsafe_b64decode(part + "=="))["cell"] for part in claims]
             testbed.verdicts.expect("P70: both tokens name the cell nearest to party A", cells == [cell] * 2, f"{source}: {cells}")
+        replace(fleet.backend, directory(fleet) + "retiring = true\n")
+        await fleet.mint("--from", "sydney", "--to", "london", *files)
+        cell = json.loads(base64.urlsafe_b64decode(json.loads(files[0].read_text())["token"].split(".")[1] + "=="))["cell"]
+        testbed.verdicts.expect("P128: a retiring cell gets no new call", cell == 0, cell)

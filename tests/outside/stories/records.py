@@ -3,10 +3,17 @@
 import asyncio
 import contextlib
 import json
+import subprocess
+from pathlib import Path
 
-from judge import harm
+from calls import until
+from judge import AFTERMATH_S, harm
+from loopback import replace
+from nat import Nat, lose
+from testbed import needs
 
 SITES = ["london", "paris", "amsterdam"]
+RULES = Path(__file__).parents[3] / "deploy/alerts.yml"
 IN_FLIGHT = 5  # Packets that may still arrive after a party has reported its counts.
 
 
@@ -55,3 +62,55 @@ async def records(testbed):
 
         await fleet.stop(max(logs, key=lambda relay: logs[relay].count("call ended")))
         hold("P96: a record outlives the relay that logged it", [call.name for call in found if await trace(fleet, call) != found[call]], len(found))
+
+
+async def blame(testbed):
+    """One call loses a party's downlink for 1.5 s, another its uplink, and a third the only link between its sites."""
+    async with testbed.fleet() as (fleet, loadgen):
+        await fleet.start_all()
+        london, paris = ("{ %s }" % ", ".join(fleet.hosts[f"{site}/{number}"][0] for number in (0, 1)) for site in fleet.sites)
+        for what, due in (("downlink", {"last-mile": "b"}), ("uplink", {"last-mile": "b"}), ("link", "overlay")):
+            call = await loadgen.book("blamed", "london", "paris", says_per_s=0)
+            nat = Nat(call.b)
+            call.a.start(), call.b.start()
+            await until(lambda: call.since, 5)
+            await asyncio.sleep(2)
+            cut = [f"ip saddr {london} ip daddr {paris}", f"ip saddr {paris} ip daddr {london}"] * (what == "link")
+            async with fleet.dropping(f"the {what} fails, and there is no other", *cut, single=False):
+                setattr(nat, what, lose)
+                await asyncio.sleep(1.5)
+                setattr(nat, what, lambda _: 0)
+            await asyncio.sleep(AFTERMATH_S)
+            await call.end()
+            nat.close()
+            await asyncio.sleep(2)
+            record = await trace(fleet, call) or {}
+            testbed.verdicts.expect("P97: a record blames the stretch that failed", record.get("blame") == due, f"the {what}: {record.get('blame')}")
+
+
+async def alerts(testbed):
+    """A real Prometheus has the project's rules. It is quiet while all is well. Then one relay dies, and another is given a bad file."""
+    needs("prometheus")
+    async with testbed.fleet() as (fleet, loadgen):
+        await fleet.start_all()
+        await loadgen.place("watched", "london", "paris")
+        scrape = {"job_name": "meshline", "static_configs": [{"targets": [f"{address}:9400" for address, _ in fleet.hosts.values()]}]}
+        settings = {"global": {"scrape_interval": "2s", "evaluation_interval": "2s"}, "rule_files": [str(RULES)], "scrape_configs": [scrape]}
+        (fleet.folder / "prometheus.yml").write_text(json.dumps(settings))
+        command = ["prometheus", "--config.file=prometheus.yml", "--web.listen-address=127.0.0.1:9090", "--storage.tsdb.path=series"]
+
+        async def raised(*states):
+            page = await asyncio.to_thread(subprocess.check_output, ["curl", "-s", "--noproxy", "*", "http://127.0.0.1:9090/api/v1/alerts"])
+            return {alert["labels"]["alertname"] for alert in json.loads(page)["data"]["alerts"] if alert["state"] in states}
+
+        with subprocess.Popen(command, cwd=fleet.folder, stderr=subprocess.DEVNULL) as server:
+            try:
+                await asyncio.sleep(30)
+                testbed.verdicts.hold("P97: a sound fleet raises no alert", await raised("pending", "firing"))
+                await fleet.stop("paris/1")
+                replace(fleet.configuration("london/1"), "nonsense")
+                await asyncio.sleep(315)
+                firing = await raised("firing")
+                testbed.verdicts.expect("P97: the alerts for these faults fire, and no other", firing == {"MeshlineRelayDown", "MeshlineReloadRejected"}, firing)
+            finally:
+                server.kill()

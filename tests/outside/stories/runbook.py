@@ -9,9 +9,12 @@ import signal
 import tomllib
 
 from calls import until
+from conversation import A, B, Conversation
 from judge import AFTERMATH_S, harm
 from loopback import replace
+from stock_clients import StockCall
 from stories.strangers import new_issuer, with_issuers
+from world import Skipped
 
 RELOAD_S = 1.5  # A relay reads its files within a second of a change, and a small fleet spreads a directory as fast.
 
@@ -173,3 +176,25 @@ async def changing_the_fleet(testbed):
         assert metrics["meshline_directory_serial"] == before, "the stolen relay took the directory that omits it"
         trunks = metrics['meshline_trunks{health="good"}']
         testbed.verdicts.expect("P78: a relay that is struck off loses its callers and its trunks", left and not trunks, f"{relay}: {trunks}, {call.b.route()}")
+
+
+async def rolling_upgrade(testbed):
+    """The earlier program writes the fleet, runs it and places calls. Stores and then relays are upgraded one at a time, while mail waits."""
+    if not testbed.earlier:
+        raise Skipped("it needs --earlier")
+    new, testbed.program = str(testbed.program), testbed.earlier
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
+        await fleet.start_all()
+        waiting = await Conversation.book(testbed, loadgen, "waiting", "P95")
+        await waiting.talk(a := await waiting.join(A, True), 3)
+        await a.kill()
+        await StockCall.by_ice(loadgen, "upgraded", ["london", "paris"], "P95")
+        async with unheard(testbed, loadgen, "P95: a rolling upgrade harms no call"):
+            for name in fleet.stores + testbed.dice.sample(fleet.relays(), 4):
+                await fleet.stop(name, signal.SIGTERM)
+                fleet.program = new
+                fleet.start(name)
+                fleet.program = testbed.dice.choice([new, str(testbed.earlier)])  # For the next new calls.
+                testbed.verdicts.expect("P95: an upgraded host serves beside those that are not", await fleet.serving([name]), name)
+                await asyncio.sleep(5)
+        await waiting.collect(await waiting.join(B, True))

@@ -1,10 +1,13 @@
 """Promises 1 and 2 for stock WebRTC and TURN clients, while their relays are killed, paused and out of reach."""
 
 import asyncio
+import signal
 import time
 
+from calls import until
 from judge import AFTERMATH_S, DENIAL_S, longest_gap
-from stock_clients import StockCall
+from stock_clients import Ice, StockCall, Turn
+from stories.abuse import REFRESH, RELEASE
 from world import Fault
 
 SITES = ["london", "paris", "amsterdam"]
@@ -109,3 +112,53 @@ async def address_reused(testbed):
         await asyncio.sleep(1)
         await by_ice(loadgen, "reused", 1, ways=({"address": address}, {}))
         await asyncio.sleep(6)
+
+
+async def turn_drain(testbed):
+    """A TURN server is told to stop. It keeps its allocation until that is released, and makes no other."""
+    async with testbed.fleet("--turn") as (fleet, loadgen):
+        await fleet.start_all()
+        call = await StockCall.by_turn(loadgen, "drained", ["london/0", "paris/0"], "P85")
+        (relay := fleet.running.pop("london/0")).send_signal(signal.SIGTERM)
+        await asyncio.sleep(10)
+        code = await (late := Turn(fleet, "london/0")).allocate()
+        testbed.verdicts.expect("P85: a relay that drains keeps its allocations, and answers 508", relay.poll() is None and code == 508, code)
+        call.until = time.time()
+        await call.clients[0].ask(REFRESH, RELEASE)
+        testbed.verdicts.expect("P85 P88: it ends once they have", await until(lambda: relay.poll() is not None, 7), "it did not")
+        relay.kill(), relay.wait(), late.close()
+
+
+class Observer(Ice):
+    """It has seen one check of a party's, and sends that again to each candidate, from its own address. It echoes challenges, and sends junk."""
+
+    def __init__(self, credential, check):
+        super().__init__(credential)
+        self.check, self.taken = check, []
+
+    def tick(self, now):
+        if now > self.last_check + 0.2:
+            self.last_check = now
+            for candidate in self.candidates:
+                self.frame(self.check, candidate), self.frame(b"\x80\x6f" + bytes(98), candidate)
+
+    def take(self, packet, at):
+        self.taken += [at] * (len(packet) > 90)
+
+
+async def replayed_check(testbed):
+    """The party talks all along, and at last its edge dies."""
+    async with testbed.fleet(sites=SITES) as (fleet, loadgen):
+        await fleet.start_all()
+        call = await StockCall.by_ice(loadgen, "observed", SITES[:2], "P74 P129")
+        party, checks = call.clients[0], []
+        send, party.send = party.send, lambda data, to: (data[:2] == b"\0\1" and checks.append(data), send(data, to))
+        await until(lambda: checks, 5)
+        observer = Observer(party.credential, checks[0])
+        for turn in range(1000):
+            observer.tick(time.time())
+            if turn == 700:
+                await fleet.stop(party.edge())
+            await asyncio.sleep(0.02)
+        observer.close()
+        testbed.verdicts.expect("P2 P74 P129: a replayed check draws none of a party's media", not observer.taken, f"{len(observer.taken)} packets")

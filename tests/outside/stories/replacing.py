@@ -1,0 +1,71 @@
+"""Promise 3 when a party is replaced without noticing, or is given another token, or comes back as its mailbox is down."""
+
+import asyncio
+import time
+
+from calls import until
+from conversation import A, B, Conversation
+from nat import Nat, lose
+from rogue import mint_again, needs_cryptography
+from stories.memory import background
+
+RETENTION_S, MEMORY_S, TOKEN_S = 4, 8, 4  # In place of ten minutes, a day and an hour.
+
+
+async def replaced(testbed, loadgen, for_s, is_paused, is_away):
+    """B hears nothing for so long, while A is started again and stores a message. The new A dies, and the old one, which may have been paused meanwhile, talks on.
+
+    If B `is_away`, it has been cut off both ways for 3 s before that.
+    """
+    it = await Conversation.book(testbed, loadgen, f"replaced-{for_s}-{'paused' if is_paused else 'running'}{'-away' * is_away}", "P7 P121")
+    nat = Nat(it.call.b)
+    old, b = await it.join_both((False, True))
+    await it.talk(old, 2)
+    passing = nat.uplink
+    nat.uplink, nat.downlink = lose if is_away else passing, lose
+    await asyncio.sleep(3 * is_away)
+    end = time.time() + for_s
+    pausing = asyncio.create_task(old.pause(for_s) if is_paused else asyncio.sleep(for_s))
+    it.say(new := await it.join(A))
+    await until(lambda: new.saw("acked"), end - 0.05 - time.time())
+    testbed.verdicts.figures["replacements that stored a message unheard, %"].append(100 * bool(new.saw("acked")))
+    await new.kill()
+    await pausing
+    nat.uplink = nat.downlink = passing
+    await it.talk(old, 2, due=False)
+    await old.kill()
+    await it.talk(await it.join(A), 1)
+    await it.collect(b)
+    nat.close()
+
+
+async def replaced_unawares(testbed):
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
+        await fleet.start_all()
+        await background(loadgen, 2)
+
+        async def in_turn(*ways):
+            for for_s in (0.3, 0.6, 0.9, 1.3, 3):
+                await replaced(testbed, loadgen, for_s, *ways)
+
+        await asyncio.gather(*(in_turn(is_paused, is_away) for is_paused in (True, False) for is_away in (True, False)))
+
+
+async def again(testbed, loadgen, wait_s):
+    """A leaves mail under a short token. B's is minted again to last far longer, with its other claims kept, and B comes so much later."""
+    it = await Conversation.book(testbed, loadgen, f"minted-again-{wait_s}", "P68 P120", minting=("--valid-s", str(TOKEN_S)))
+    await it.talk(a := await it.join(A, True), 3)
+    await a.kill()
+    await asyncio.sleep(wait_s)
+    mint_again(loadgen.world, it.call.b, exp=int(time.time()) + 3600)
+    it.is_recoverable = wait_s < RETENTION_S + TOKEN_S  # No store could know to keep it longer. B must then be told.
+    await it.collect(await it.join(B, True), 5)
+
+
+async def minted_again(testbed):
+    needs_cryptography()
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
+        fleet.configure(fleet.hosts, retention_s=RETENTION_S, memory_s=MEMORY_S)
+        await fleet.start_all()
+        await background(loadgen, 2)
+        await asyncio.gather(*(again(testbed, loadgen, wait_s) for wait_s in (5, 15, 60)))
