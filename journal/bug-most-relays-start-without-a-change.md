@@ -1,13 +1,23 @@
-# Most relays can start together without a confirmed change
+# Most relays could start together without a confirmed change
 
-Status: open
+Status: mended, as far as is possible
 
-**How it shows.** Two of three relays confirm a denial. One of them falls silent. The other returns with an old disk, together with the third, which missed it. The two are a quorum, and serve
-without the denial until the silent one answers. A relay whose disk is so old that it lists no other relay does the same alone.
+**How it showed.** Two of three relays confirmed a denial. One of them fell silent. The other returned with an old disk, and took the word of the third, which had missed it. The two served without the denial.
+A fleet's first relay, back with a directory that listed nobody else, did so alone and for ever.
 
-**Cause.** A relay can't tell that its own disk is old, so its answer counts at a start.
+**Cause.** A relay can't tell that its own disk is old, and yet its answer counted towards a quorum.
 
-**What was tried.** [The quorum](bug-a-returning-relay-served-denied-users.md) closes every case in which disks keep what they were given. Waiting for every voter would close the first case here,
-but one dead relay would then keep a whole fleet from starting. Confirming from one more disk than a majority, where a fleet has enough, would outlast one old disk. Neither has been built.
+**Fix.** [Only relays that have caught up make a quorum](../docs/directory.md#after-a-start). If they are too few, every voter must answer. In a large fleet the relays that wait pass on how many have, site by site.
+A relay offers its directory over HTTP to its first silent neighbour, and one with no neighbours waits 2 s for that.
 
-**Test.** `known_issue_most_relays_start_together_without_a_confirmed_directory`, in the relay's stories.
+**What it cost.** A fleet's first start waits for every relay. So do relays that return after most voters were down together, as in a fleet of three where one is dead and another restarts.
+`meshline publish --serial N` is the operator's word to go on.
+
+**What has no fix.**
+
+- If every disk that had a change goes back, the relays are in the very state of a fleet that was never given it. Such a fleet must come up by itself, so these do too. The operator's file still has the change, and `meshline publish` brings it back.
+- If the relays that return are all the voters that their old disks know of, and no later relay reaches them, they see what a fleet that never grew sees. That fleet must come up too. They catch up when one is heard.
+
+**Tests.** `most_relays_that_start_together_do_not_serve_without_a_confirmed_directory`, `a_relay_that_returns_with_an_old_disk_is_not_content_with_one_that_missed_the_change` and
+`a_large_fleet_that_restarts_with_old_disks_waits_for_its_last_voter`, in the relay's stories; `the_first_relay_returns_with_a_directory_that_lists_nobody_else`, in `cli/tests/fleet/returning.rs`.
+What is left: `known_issue_a_fleet_whose_disks_all_go_back_serves_without_a_confirmed_directory`.

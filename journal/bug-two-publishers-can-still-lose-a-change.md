@@ -1,15 +1,21 @@
-# Two publishers can still lose a change, in two rare ways
+# Two publishers could still lose a change
 
-Status: open
+Status: mended
 
-**How it shows.**
+**How it showed.**
 
-1. A fleet is cut into exact halves, and an operator on each side removes a relay of the other. Both are told that the change is confirmed, and only one can last.
-2. A relay gives a promise, and restarts before it has stored it, as when its disk is full. It can then confirm an older directory, which the publisher who holds the promise replaces unseen.
+1. A fleet was cut into exact halves, and an operator on each side removed a relay of the other. Both were told that the change was confirmed.
+2. A directory that added voters was not confirmed by the old ones. The next command took its voters for granted, and needed none of the old ones.
+3. A relay gave a promise and restarted without it. It could then confirm an older directory, which the holder of the promise replaced unseen.
+4. A directory was lost before it was confirmed, but its head stayed in the operator's file. That file then passed for newer than a denial that somebody else confirmed, and undid it.
 
-**Cause.** Half the voters are enough to publish, and a relay that a change removes has no say in confirming it. A promise is stored after it is given. Both were chosen so that dead relays and hung disks stop no denial or removal.
+**Cause.** The quorums did not always overlap. Half the voters were enough to publish, a removed relay had no say, and promises were forgotten.
 
-**What was tried.** Nothing has been built. Confirming from more than half of all the old voters would mend the first, if a command that is run again also remembered them. A fleet of two could then remove a relay only with `--serial`.
-Counting only stored promises would mend the second, and bad disks would then stop a denial.
+**Fix.** [Both phases need more than half of the voters](../docs/directory.md#how-a-change-is-confirmed), and a change of voters needs that of the old and the new, by joint consensus.
+A publisher waits until promises are stored. A relay that restarts learns them again from the others, and its vote does not count before that. The operator's file gets a head only when that is confirmed.
 
-**Tests.** `known_issue_two_halves_of_a_fleet_each_remove_a_relay_of_the_other` and `known_issue_a_relay_gives_a_promise_that_it_has_not_stored`, in `cli/tests/fleet/confirming.rs`. The second shows the lost promise, not the whole race.
+**What it cost.** With half of the voters down nothing is published without `--serial`; before, a denial was in force though not confirmed. So it is with most disks bad, if some listed relays are not voters.
+A change takes one more round of votes, and a change of voters takes two serials. In a fleet of two, a removal is published before the relay stops, and `join --replace` needs a `publish` after it.
+
+**Tests.** `two_halves_of_a_fleet_can_not_each_remove_a_relay_of_the_other`, `new_voters_confirm_nothing_without_the_old_ones_however_often_the_command_is_run`, `a_relay_says_which_promise_it_has_stored`
+and `a_file_whose_change_was_lost_unconfirmed_undoes_no_later_one`, in `cli/tests/fleet/confirming.rs`; `a_relay_that_restarts_learns_again_what_it_had_promised`, in the relay's stories.

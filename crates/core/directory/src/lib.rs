@@ -9,6 +9,7 @@
 //! - `replica`, `peer`, `message`: announcements, and catching up after a start
 //! - `fetch`: one download, from several neighbours at once
 //! - `vote`: how a change is confirmed
+//! - `voters`: whose answers count
 
 mod fetch;
 mod head;
@@ -18,10 +19,12 @@ mod pieces;
 mod replica;
 mod signed;
 mod vote;
+mod voters;
 
 pub use head::{Head, Refusal, Version};
 pub use message::{Message, Stage, Status};
 pub use pieces::Hash;
 pub use replica::{Counters, Event, Replica};
 pub use signed::Signed;
-pub use vote::{Ballot, Vote, is_quorum};
+pub use vote::{Ballot, Vote};
+pub use voters::{Missing, Voters};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Hash, Head, Vote};
+use crate::{Ballot, Hash, Head, Missing, Vote};
 
 /// A message between two replicas.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +28,19 @@ pub struct Status {
     pub head: Head,
     /// Whether it has caught up since it started.
     pub stage: Stage,
+    /// The newest ballot that it has seen, if that is newer than its directory.
+    #[serde(default)]
+    pub promised: Option<Ballot>,
+    /// The voters that it has yet to hear of, if it is waiting for a quorum.
+    #[serde(default)]
+    pub missing: Missing,
+}
+
+impl Status {
+    /// One with no promise, and no word of other voters.
+    pub fn new(head: Head, stage: Stage) -> Self {
+        Self { head, stage, promised: None, missing: Missing::default() }
+    }
 }
 
 /// A replica's progress since its relay started.
@@ -39,4 +52,6 @@ pub enum Stage {
     Behind,
     /// It has caught up.
     Serving,
+    /// It has caught up and has forgotten nothing since, but may have missed a change, in a pause or a cut.
+    Doubting,
 }

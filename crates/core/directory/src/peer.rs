@@ -19,6 +19,8 @@ pub(crate) struct Peer {
     /// Limits the work that it can cause.
     pub allowance: Bucket,
     pub has_forged: bool,
+    /// The version that it last announced, if the signature could not be checked.
+    pub unverified: Version,
     pub next_announcement: Instant,
     retry: Span,
 }
@@ -37,6 +39,13 @@ impl Peer {
     /// Whether it serves callers, and has `version` or a newer one.
     pub fn serves(&self, version: Version) -> bool {
         self.status.as_ref().is_some_and(|it| it.stage == Stage::Serving && it.head.version >= version)
+    }
+
+    /// `None` if it has not answered. Otherwise whether it has caught up, and has nothing newer than `held`.
+    pub fn answer(&self, held: Version) -> Option<bool> {
+        let is_sure =
+            |it: &Status| matches!(it.stage, Stage::Serving | Stage::Doubting) && it.head.version <= held;
+        self.status.as_ref().map(is_sure)
     }
 
     pub fn note_announcement(&mut self, now: Instant) {

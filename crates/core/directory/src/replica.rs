@@ -5,7 +5,7 @@
 //! while all agree, and whoever missed a change is told when it can be reached again.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use wire::{Bucket, Instant, PublicKey, Rate, RelayId, Span};
 use crate::fetch::Fetch;
 use crate::peer::Peer;
 use crate::pieces::MAX_PIECE;
-use crate::{Ballot, Message, Signed, Stage, Status, Version, Vote, is_quorum};
+use crate::{Ballot, Message, Missing, Signed, Stage, Status, Version, Vote, Voters};
 
 /// The rate at which a replica asks for pieces, and its burst. The largest directories take under a second.
 const FETCH_RATE: Rate = Rate::from_kbps(32_000);
@@ -42,6 +42,9 @@ const WAIT_FOR_WITNESSES: Span = Span::from_secs(2);
 /// died, or may withhold it.
 const WAIT_FOR_DIRECTORY: Span = Span::from_secs(10);
 
+/// A relay that waits for a quorum tells its neighbours this soon that more voters have answered.
+const PASS_ON_ANSWERS: Span = Span::from_millis(250);
+
 /// Something for the shell to act on.
 #[derive(Debug)]
 pub enum Event {
@@ -55,7 +58,7 @@ pub enum Event {
     /// This relay announced a directory that no publisher signed. It is said once for each.
     Forged(RelayId),
     /// A neighbour's answer to [`Replica::pass_on`], with the number of that request.
-    Voted(u64, Vote),
+    Voted(u64, Box<Vote>),
 }
 
 /// Running totals.
@@ -84,12 +87,18 @@ pub struct Replica {
     started: Instant,
     peers: BTreeMap<RelayId, Peer>,
     /// The relays whose disks count. Until they are set, this one and its neighbours.
-    voters: Option<BTreeSet<RelayId>>,
+    voters: Option<Voters>,
+    /// Those that it has yet to hear of, while it waits for a quorum.
+    missing: Missing,
     /// When it began to doubt that its directory is current, if a quorum has yet to answer.
     doubted: Option<Instant>,
     is_cut_off: bool,
+    is_behind: bool,
+    /// The directory that named the voters and the neighbours.
+    in_force: Version,
     kept: Version,
     promised: Ballot,
+    stored_promise: Version,
     fetch: Option<Fetch>,
     fetch_pace: Bucket,
     /// The bytes in which the directory differs from the one before, which is what a neighbour is likely to fetch.
@@ -102,7 +111,7 @@ pub struct Replica {
 impl Replica {
     /// The replica of a relay that has just started with the directory `held`. [`Self::set_neighbours`] must follow.
     pub fn new(now: Instant, me: RelayId, held: Arc<Signed>, publishers: Vec<PublicKey>) -> Self {
-        let status = Status { head: held.head.clone(), stage: Stage::Starting };
+        let status = Status::new(held.head.clone(), Stage::Starting);
         let (peers, fetch, fetch_pace, change, announcement_pace, events, counters) = Default::default();
         let started = now;
         Self {
@@ -113,9 +122,13 @@ impl Replica {
             started,
             peers,
             voters: None,
+            missing: Missing::default(),
             doubted: None,
             is_cut_off: false,
+            is_behind: false,
+            in_force: Version::default(),
             kept: Version::default(),
+            stored_promise: Version::default(),
             promised: Ballot::default(),
             fetch,
             fetch_pace,
@@ -136,9 +149,9 @@ impl Replica {
         self.counters
     }
 
-    /// Sets the relays whose disks count, which leaves out those that are not known to have run.
-    pub fn set_voters(&mut self, voters: BTreeSet<RelayId>) {
-        self.voters = Some(voters);
+    /// Notes the directory that is in force, and the `voters` that it names.
+    pub fn set_in_force(&mut self, version: Version, voters: Voters) {
+        (self.in_force, self.voters) = (version, Some(voters));
     }
 
     /// Forgets what its neighbours have said, and asks them again. The relay has been paused or cut off.
@@ -152,31 +165,51 @@ impl Replica {
 
     /// Whether it has not been answered since then, and the other voters are enough to have confirmed a change.
     pub fn is_in_doubt(&self) -> bool {
-        let others = |voters: &BTreeSet<_>| voters.len() - usize::from(voters.contains(&self.me));
-        self.doubted.is_some() && self.voters.as_ref().is_none_or(|it| others(it) * 2 > it.len())
+        self.doubted.is_some() && self.voters.as_ref().is_none_or(|it| !it.half(|id| id == self.me))
     }
 
-    /// Whether the voters that it can't reach are too few to confirm a change without its hearing of it.
-    pub fn reaches_enough(&self, is_reached: impl Fn(RelayId) -> bool) -> bool {
-        self.voters.as_ref().is_none_or(|voters| {
-            is_quorum(
-                voters.iter().filter(|&&id| id == self.me || is_reached(id)).count(),
-                voters.len(),
-                true,
-            )
-        })
+    /// Takes note of which relays are within reach. Once a cut has healed, it doubts what it had heard.
+    pub fn set_reach(&mut self, now: Instant, is_reached: impl Fn(RelayId) -> bool) {
+        let held = self.held.version();
+        let is_ahead = |id: RelayId| {
+            is_reached(id)
+                && self.peers.get(&id).is_some_and(|it| it.offer(held).is_some() || it.unverified > held)
+        };
+        let has_half = |counts: &dyn Fn(RelayId) -> bool| {
+            self.voters.as_ref().is_none_or(|voters| voters.half(|id| id == self.me || counts(id)))
+        };
+        let is_cut_off = !has_half(&is_reached);
+        self.is_behind = self.peers.keys().filter(|&&id| is_ahead(id)).count() >= WITNESSES
+            || !has_half(&|id| is_reached(id) && !is_ahead(id));
+        if std::mem::replace(&mut self.is_cut_off, is_cut_off) && !is_cut_off {
+            self.doubt(now);
+        }
     }
 
-    /// Sets whether it reaches too few. Meanwhile it is no witness, and tells its neighbours that it is starting.
-    pub fn set_cut_off(&mut self, is_cut_off: bool) {
-        self.is_cut_off = is_cut_off;
+    /// Whether it has reason to think that its directory is current: no change can be confirmed by voters that it does
+    /// not reach, and it is not known to lack one. Otherwise it is no witness, and its relay should start no calls.
+    pub fn is_current(&self) -> bool {
+        self.status.stage == Stage::Serving && !self.is_cut_off && !self.is_behind && !self.is_in_doubt()
     }
 
     fn told_status(&self) -> Status {
+        let Status { head, stage, .. } = self.status.clone();
         Status {
-            stage: if self.is_cut_off { Stage::Starting } else { self.status.stage },
-            ..self.status.clone()
+            head,
+            stage: if stage == Stage::Serving && !self.is_current() { Stage::Doubting } else { stage },
+            promised: Some(self.promised.clone()).filter(|it| it.version > self.held.version()),
+            // What it heard before a cut, or of an older directory, may be out of date.
+            missing: if self.is_cut_off || self.in_force != self.held.version() {
+                Missing::default()
+            } else {
+                self.missing.clone()
+            },
         }
+    }
+
+    /// Notes the newest promise that is on disk.
+    pub fn set_stored_promise(&mut self, version: Version) {
+        self.stored_promise = self.stored_promise.max(version);
     }
 
     /// Notes the directory that is both in force and on disk.
@@ -203,6 +236,8 @@ impl Replica {
             held: self.held.version(),
             kept: self.kept,
             promised: self.promised.clone(),
+            stored_promise: self.stored_promise.max(self.kept),
+            in_force: self.in_force,
         })
     }
 
@@ -237,6 +272,7 @@ impl Replica {
             let new = signed.pieces.iter().filter(|(name, _)| !self.held.pieces.contains_key(*name));
             (self.change, self.fetch) = (new.map(|(_, piece)| piece.len()).sum(), None);
             self.peers.values_mut().for_each(|peer| peer.strikes = 0);
+            self.missing = Missing::default();
         }
         if signed.version() >= self.held.version() {
             self.held = signed;
@@ -275,7 +311,7 @@ impl Replica {
                 None => self.counters.unwanted += 1,
             },
             Message::Vote(number, vote) => {
-                self.events.push_back(Event::Voted(number, Vote { relay: from, ..vote }))
+                self.events.push_back(Event::Voted(number, Vote { relay: from, ..vote }.into()))
             }
         }
     }
@@ -295,7 +331,11 @@ impl Replica {
         let is_genuine = status.head.version <= held
             || self.peers.values().any(|peer| peer.newer_than(held) == Some(&status.head))
             || status.head.is_signed_by(&self.publishers);
+        if let Some(ballot) = status.promised.as_ref().filter(|it| it.version > self.promised.version) {
+            self.vote(ballot);
+        }
         let peer = self.peers.entry(from).or_default();
+        peer.unverified = if is_genuine { Version::default() } else { status.head.version };
         if is_genuine {
             peer.status = Some(status);
         } else {
@@ -340,6 +380,7 @@ impl Replica {
 
     /// Works out what to announce, and whether the relay has caught up.
     fn review_status(&mut self, now: Instant) -> Instant {
+        let has_quorum = self.count_answers(now);
         let held = &self.held.head;
         let newer =
             self.peers.values().filter_map(|it| it.newer_than(held.version)).max_by_key(|it| it.version);
@@ -347,20 +388,20 @@ impl Replica {
         let was_serving = self.status.stage == Stage::Serving;
         let (head, stage) = match newer {
             _ if was_serving => (held, Stage::Serving),
-            Some(_) if now >= limit && (self.is_witnessed() || self.is_newer_lost()) => {
+            Some(_) if now >= limit && has_quorum && (self.is_witnessed() || self.is_newer_lost()) => {
                 (held, Stage::Serving)
             }
             Some(newer) => (newer, Stage::Behind),
-            None if self.is_witnessed() || now >= limit && self.has_quorum() => (held, Stage::Serving),
+            None if has_quorum && (self.is_witnessed() || now >= limit) => (held, Stage::Serving),
             None => (held, Stage::Starting),
         };
         let may_do_without =
             |since| now >= since + WAIT_FOR_DIRECTORY && (self.is_witnessed() || self.is_newer_lost());
-        if self.doubted.is_some_and(|since| (newer.is_none() || may_do_without(since)) && self.has_quorum()) {
-            self.doubted = None;
-        }
-        if (head, stage) != (&self.status.head, self.status.stage) {
-            self.status = Status { head: head.clone(), stage };
+        let is_answered =
+            has_quorum && self.doubted.is_some_and(|since| newer.is_none() || may_do_without(since));
+        if is_answered || (head, stage) != (&self.status.head, self.status.stage) {
+            self.doubted = self.doubted.filter(|_| !is_answered);
+            self.status = Status::new(head.clone(), stage);
             self.peers.values_mut().for_each(Peer::reset_backoff);
         }
         if stage == Stage::Serving && !was_serving {
@@ -376,43 +417,66 @@ impl Replica {
     }
 
     fn is_witnessed(&self) -> bool {
-        self.witnesses() >= WITNESSES.min(self.peers.values().filter(|peer| peer.is_neighbour).count())
+        self.witnesses() >= WITNESSES.min(self.neighbours().count()).max(1)
     }
 
-    /// The voters among this relay and its neighbours, each with whether it has answered; and whether those are all.
-    fn near_voters(&self) -> (Vec<(RelayId, bool)>, bool) {
-        let neighbours = self.peers.iter().filter(|(_, peer)| peer.is_neighbour);
-        let near = neighbours.map(|(&id, peer)| (id, peer.status.is_some())).chain([(self.me, true)]);
-        let near: Vec<_> =
-            near.filter(|(id, _)| self.voters.as_ref().is_none_or(|it| it.contains(id))).collect();
-        let are_all = self.voters.as_ref().is_none_or(|it| it.len() == near.len());
-        (near, are_all)
+    fn neighbours(&self) -> impl Iterator<Item = RelayId> {
+        self.peers.iter().filter(|(_, peer)| peer.is_neighbour).map(|(&id, _)| id)
     }
 
-    /// Whether enough relays have answered, though they may be starting too. Silence is never an answer.
+    fn voters(&self) -> Voters {
+        let near = || Voters { present: self.neighbours().chain([self.me]).collect(), ..Voters::default() };
+        self.voters.clone().unwrap_or_else(near)
+    }
+
+    /// `None` if the relay has not answered, and otherwise whether it has caught up.
+    fn answer(&self, id: RelayId) -> Option<bool> {
+        let own = (id == self.me).then_some(self.status.stage == Stage::Serving);
+        own.or_else(|| self.peers.get(&id)?.answer(self.held.version()))
+    }
+
+    /// Whether it waits for a quorum, and has one. Silence is never an answer.
     ///
-    /// In a large fleet a relay hears only some voters, most of them its siblings. It then needs half of those at other
-    /// sites too, or a witness, so that a site that is cut off does not take its own word.
-    fn has_quorum(&self) -> bool {
-        let ((near, are_all), has_witness) = (self.near_voters(), self.witnesses() > 0);
-        let answers = |of: &[(RelayId, bool)]| of.iter().filter(|(_, has_answered)| *has_answered).count();
-        let far: Vec<_> = near.iter().copied().filter(|(id, _)| id.site != self.me.site).collect();
-        self.peers.values().any(|peer| peer.status.is_some())
-            && is_quorum(answers(&near), near.len(), has_witness)
-            && (are_all || has_witness || answers(&far) * 2 >= far.len().max(1))
+    /// In a large fleet a relay hears only some voters. It goes by witnesses, who hold leases, or else by what the relays
+    /// that wait have heard between them.
+    fn count_answers(&mut self, now: Instant) -> bool {
+        let (held, before) = (self.held.version(), std::mem::take(&mut self.missing));
+        // A newer directory may name other voters.
+        let knows_voters = self.voters.is_none() || self.in_force == held;
+        if self.status.stage == Stage::Serving && self.doubted.is_none() || !knows_voters {
+            return false;
+        }
+        let voters = self.voters();
+        let is_near = |id: &RelayId| *id == self.me || self.peers.get(id).is_some_and(|it| it.is_neighbour);
+        let (near, far): (Vec<_>, Vec<_>) = voters.all().into_iter().partition(is_near);
+        let mut missing = voters.missing(|id| self.answer(id));
+        let statuses = self.peers.values().filter_map(|peer| peer.status.as_ref());
+        statuses
+            .filter(|it| !far.is_empty() && it.head.version == held)
+            .for_each(|it| missing.merge(&it.missing));
+        let answers = near.iter().filter(|&&id| self.answer(id).is_some()).count();
+        let is_witnessed = self.is_witnessed() || self.witnesses() > 0 && answers * 2 >= near.len();
+        // A lone voter's neighbours may have become voters since.
+        let is_heard =
+            self.neighbours().next().is_none() || self.peers.values().any(|peer| peer.status.is_some());
+        let has_quorum = is_heard && voters.can_do_without(&missing) || !far.is_empty() && is_witnessed;
+        if missing != before {
+            let soon = now + PASS_ON_ANSWERS;
+            self.peers.values_mut().for_each(|it| it.next_announcement = it.next_announcement.min(soon));
+        }
+        self.missing = missing;
+        has_quorum
     }
 
     /// Whether every voter has answered, and none has the newer directory. It died with the only relay that had it.
     fn is_newer_lost(&self) -> bool {
-        let (near, are_all) = self.near_voters();
-        are_all
-            && near.iter().all(|&(_, has_answered)| has_answered)
+        self.voters().all().into_iter().all(|id| self.answer(id).is_some())
             && self.peers.values().all(|peer| peer.offer(self.held.version()).is_none())
     }
 
     /// Sends the announcements that are due. Each replica takes its neighbours in an order of its own.
     fn announce(&mut self, now: Instant) -> Instant {
-        let Status { head, stage } = self.status.clone();
+        let Status { head, stage, .. } = self.status.clone();
         let cost = if stage == Stage::Behind { 0 } else { self.change };
         loop {
             let waiting = self.peers.iter_mut().filter(|(_, it)| it.is_neighbour && !it.serves(head.version));

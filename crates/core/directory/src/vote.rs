@@ -1,9 +1,9 @@
 //! How a publisher learns that its directory replaces the newest, and that it will last: the two phases of Paxos
 //! (Lamport, 1998), with versions as ballots.
 //!
-//! Before a directory leaves its publisher, half the voters promise its version, and say what they hold. It is confirmed
-//! when more than half have it on disk and have promised nothing newer. The two sets overlap, so whoever publishes a
-//! newer one has been told of it.
+//! Before a directory leaves its publisher, most voters promise its version, and say what they hold. It is confirmed when
+//! most have it on disk and have promised nothing newer. The two sets overlap, so whoever publishes a newer one has been
+//! told of it. A relay that restarts learns the promises again as it catches up.
 
 use serde::{Deserialize, Serialize};
 use wire::{Identity, PublicKey, RelayId};
@@ -48,6 +48,12 @@ pub struct Vote {
     pub kept: Version,
     /// The newest ballot that it has seen.
     pub promised: Ballot,
+    /// The newest promise that is on its disk.
+    #[serde(default)]
+    pub stored_promise: Version,
+    /// The newest directory that is in force, whether or not it is on its disk.
+    #[serde(default)]
+    pub in_force: Version,
 }
 
 impl Vote {
@@ -55,10 +61,4 @@ impl Vote {
     pub fn confirms(&self, version: Version) -> bool {
         self.kept == version && self.held == version && self.promised.version <= version
     }
-}
-
-/// Whether so many `answers` from so many `voters` must include one that knows the last confirmed directory. Exactly half
-/// will do only if one of them has caught up, since they may all have started with old disks.
-pub fn is_quorum(answers: usize, voters: usize, one_has_caught_up: bool) -> bool {
-    answers * 2 + usize::from(one_has_caught_up) > voters
 }

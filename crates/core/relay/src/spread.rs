@@ -2,12 +2,13 @@
 //!
 //! The shell runs the protocol (`meshline-directory`), so that no signature, hash or parse holds up a lane.
 
+use std::collections::BTreeSet;
+
 use routing::LinkStatus;
 use trunk::Health;
 use wire::{Instant, RelayId, SiteId};
 
 use crate::Relay;
-use crate::parts::Parts;
 use crate::signal::Signal;
 
 impl Relay {
@@ -23,12 +24,21 @@ impl Relay {
             .map(|relays| relays.iter().map(|&relay| neighbours.health(relay) < Health::Silent).max())
     }
 
-    /// The siblings that it hears, and the other sites to which link state shows a way. If it hears no relay at all, its
-    /// link state shows nothing.
-    pub fn within_reach(&self) -> (Vec<RelayId>, Vec<SiteId>) {
-        let Parts { view, neighbours, .. } = &self.parts;
-        let siblings =
-            neighbours.siblings.iter().copied().filter(|&it| neighbours.health(it) < Health::Silent);
+    /// The neighbours to which no trunk works.
+    pub fn silent_neighbours(&self) -> Vec<RelayId> {
+        self.neighbours()
+            .into_iter()
+            .filter(|&it| self.parts.neighbours.health(it) >= Health::Silent)
+            .collect()
+    }
+
+    /// The sites to which link state shows a way, and its own; and the neighbours there that are out of reach all the same,
+    /// since it hears others at their site and not them. If it hears no relay at all, its link state shows nothing.
+    pub fn within_reach(&self) -> (Vec<SiteId>, Vec<RelayId>) {
+        let (view, mut silent) = (&self.parts.view, self.silent_neighbours());
+        let heard: BTreeSet<_> =
+            self.neighbours().iter().filter(|it| !silent.contains(it)).map(|it| it.site).collect();
+        silent.retain(|it| it.site == view.me.site || heard.contains(&it.site));
         let mut unreached: Vec<_> =
             view.directory.sites.keys().copied().filter(|&it| it != view.me.site).collect();
         let (mut reached, mut next) = (Vec::new(), 0);
@@ -41,7 +51,8 @@ impl Relay {
             reached.extend(unreached.extract_if(.., works));
             (from, next) = (reached.get(next).copied(), next + 1);
         }
-        (siblings.collect(), reached)
+        reached.push(view.me.site);
+        (reached, silent)
     }
 
     /// Renews the lease on its directory. When that has run out, it sends new calls elsewhere, and keeps admitted ones.

@@ -36,7 +36,8 @@ impl Args {
             out: self.fleet.out,
             token,
             publish: |path| {
-                let outcome = publish::publish(path, &Default::default())?;
+                let outcome =
+                    publish::publish(path, &publish::Change { is_enrolment: true, ..Default::default() })?;
                 Ok(outcome.inspect_err(|problem| eprintln!("{}", problem.in_full())).is_ok())
             },
             log: |line| eprintln!("{line}"),

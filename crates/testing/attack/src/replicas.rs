@@ -37,13 +37,15 @@ pub struct Replicas {
 }
 
 impl Replicas {
-    /// Every relay but the `stolen` one starts with the directory `first`, and has time to catch up.
+    /// Every relay starts with the directory `first`, and has time to catch up. Then one is `stolen`.
     pub fn new(world: World, first: &Arc<Signed>, stolen: RelayId) -> Self {
         let (directory, (honest, caught_up, accusations, overheard)) =
             (world.directory.clone(), Default::default());
         let mut this = Self { world, honest, caught_up, accusations, overheard };
-        directory.relays().filter(|&id| id != stolen).for_each(|id| this.restart(id, first));
+        directory.relays().for_each(|id| this.restart(id, first));
         this.run(Span::from_millis(2_500));
+        this.honest.remove(&stolen);
+        this.caught_up.retain(|&id| id != stolen);
         this
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use attack::{Handle, Replicas, World, directory, identity, publisher, relay, signed};
-use directory::{Ballot, Head, Message, Replica, Signed, Stage, Status};
+use directory::{Ballot, Head, Message, Replica, Signed, Stage, Status, Voters};
 use wire::{RelayId, Span, VideoRate};
 
 use crate::ms;
@@ -30,7 +30,7 @@ fn tell_all(fleet: &mut Replicas, message: &Message) {
 }
 
 fn claim(head: &Head) -> Message {
-    Message::Announce(Status { head: head.clone(), stage: Stage::Serving })
+    Message::Announce(Status::new(head.clone(), Stage::Serving))
 }
 
 fn total(fleet: &Replicas, of: fn(directory::Counters) -> u64) -> u64 {
@@ -145,7 +145,12 @@ fn a_site_that_restarts_with_old_disks_does_not_take_its_own_word() {
     let large = signed(3, 3, 80_000, &publisher());
     fleet.publish(relay(1, 0), &large);
     site.iter().for_each(|&id| fleet.restart(id, &version(1)));
+    // Most voters have restarted, so the last must answer too.
+    let old = claim(version(1).head());
     fleet.run_with(Span::from_secs(10), |fleet| {
+        for (from, _) in std::mem::take(&mut fleet.overheard) {
+            fleet.send(relay(1, 1), from, wire::encode(&old));
+        }
         assert!(fleet.caught_up.iter().all(|id| fleet.honest[id].held().version() == large.version()));
     });
     assert!(fleet.all_hold(&large) && fleet.caught_up.len() == 8);
@@ -162,22 +167,93 @@ fn two_directories_with_one_serial_end_as_one_wherever_they_start() {
     }
 }
 
+/// Every relay of such a fleet is honest, holds version 2, and is a voter.
+fn voting_fleet(sites: &[u8]) -> Replicas {
+    Replicas::new(World::new(directory(sites, 20.0)), &version(2), relay(9, 9))
+}
+
+/// Lets time pass, and has each relay put in force what it fetches.
+fn run_voting(fleet: &mut Replicas, seconds: u64) {
+    let voters = Voters { present: fleet.world.directory.relays().collect(), ..Voters::default() };
+    fleet.run_with(Span::from_secs(seconds), |fleet| {
+        fleet.honest.values_mut().for_each(|it| it.set_in_force(it.held().version(), voters.clone()));
+    });
+}
+
 #[test]
 fn a_site_that_restarts_and_hears_only_itself_waits_however_long_that_lasts() {
-    let mut fleet = Replicas::new(World::new(directory(&[7, 2], 20.0)), &version(2), relay(1, 1));
-    let site: Vec<_> = (0..7).map(|index| relay(0, index)).collect();
-    let voters = (0..7).flat_map(|index| [0, 1, 2].map(|site| relay(site, index)));
-    let far = fleet.honest.remove(&relay(1, 0)).unwrap();
-    for &id in &site {
-        fleet.restart(id, &version(1));
-        fleet.honest.get_mut(&id).unwrap().set_voters(voters.clone().collect());
-    }
-    fleet.run(Span::from_secs(15));
-    assert_eq!(fleet.caught_up, [relay(1, 0)]);
+    let mut fleet = voting_fleet(&[7, 2]);
+    let far = [relay(1, 0), relay(1, 1)].map(|id| (id, fleet.honest.remove(&id).unwrap()));
+    (0..7).for_each(|index| fleet.restart(relay(0, index), &version(1)));
+    run_voting(&mut fleet, 15);
+    assert_eq!(fleet.caught_up.len(), 2);
 
-    fleet.honest.insert(relay(1, 0), far);
-    fleet.run(Span::from_secs(7));
-    assert!(fleet.all_hold(&version(2)) && fleet.caught_up.len() == 8);
+    fleet.honest.extend(far);
+    run_voting(&mut fleet, 7);
+    assert!(fleet.all_hold(&version(2)) && fleet.caught_up.len() == 9);
+}
+
+/// Whichever relay is silent, it may have the only good disk. Most relays are not its neighbours.
+#[test]
+fn a_large_fleet_that_restarts_with_old_disks_waits_for_its_last_voter() {
+    for last in (0..7).map(|index| relay(1, index)) {
+        let mut fleet = voting_fleet(&[7, 7]);
+        let all: Vec<_> = fleet.honest.keys().copied().collect();
+        all.iter().for_each(|&id| fleet.restart(id, &version(1)));
+        fleet.honest.remove(&last);
+        run_voting(&mut fleet, 5);
+        assert!(fleet.caught_up.is_empty(), "no relay serves without a confirmed directory");
+
+        fleet.restart(last, &version(2));
+        run_voting(&mut fleet, 4);
+        assert!(fleet.all_hold(&version(2)) && fleet.caught_up.len() == 14);
+    }
+}
+
+/// Two of three confirmed the change, and one of those returns with an old disk while the other is silent.
+#[test]
+fn a_relay_that_returns_with_an_old_disk_is_not_content_with_one_that_missed_the_change() {
+    let mut fleet = voting_fleet(&[1, 1, 1]);
+    fleet.publish(FAR, &version(3));
+    let far = fleet.honest.remove(&FAR).unwrap();
+    fleet.restart(relay(0, 0), &version(2));
+    run_voting(&mut fleet, 5);
+    assert!(!fleet.caught_up.contains(&relay(0, 0)), "no relay serves without a confirmed directory");
+
+    fleet.honest.insert(FAR, far);
+    run_voting(&mut fleet, 4);
+    assert!(fleet.all_hold(&version(3)) && fleet.caught_up.len() == 3);
+}
+
+#[test]
+#[should_panic(expected = "no relay serves without a confirmed directory")]
+fn known_issue_a_fleet_whose_disks_all_go_back_serves_without_a_confirmed_directory() {
+    let mut fleet = voting_fleet(&[1, 1, 1]);
+    (0..3).for_each(|site| fleet.restart(relay(site, 0), &version(1)));
+    run_voting(&mut fleet, 4);
+    assert!(fleet.caught_up.is_empty(), "no relay serves without a confirmed directory");
+}
+
+#[test]
+fn a_relay_that_restarts_while_another_is_down_is_content_with_half_of_the_voters() {
+    for sites in [&[2, 2][..], &[7, 7]] {
+        let mut fleet = voting_fleet(sites);
+        fleet.honest.remove(&relay(0, 1));
+        fleet.restart(relay(0, 0), &version(1));
+        run_voting(&mut fleet, 1);
+        assert!(fleet.all_hold(&version(2)) && fleet.caught_up.contains(&relay(0, 0)));
+    }
+}
+
+#[test]
+fn a_relay_that_restarts_learns_again_what_it_had_promised() {
+    let mut fleet = voting_fleet(&[1, 1, 1]);
+    let [older, newer] = [3, 4].map(|serial| Ballot::new(version(serial).version(), &publisher()));
+    [relay(0, 0), FAR].iter().for_each(|id| drop(fleet.honest.get_mut(id).unwrap().vote(&newer)));
+    fleet.restart(FAR, &version(2));
+    run_voting(&mut fleet, 3);
+    let vote = fleet.honest.get_mut(&FAR).unwrap().vote(&older).unwrap();
+    assert_eq!((vote.has_caught_up, vote.promised), (true, newer));
 }
 
 #[test]
@@ -211,10 +287,13 @@ fn a_relay_in_doubt_that_hears_of_a_newer_directory_stays_in_doubt_until_it_has_
 /// Two of three confirmed the change. One of those falls silent, and the other returns with an old disk, together with
 /// the one that missed it.
 #[test]
-#[should_panic(expected = "no relay serves without a confirmed directory")]
-fn known_issue_most_relays_start_together_without_a_confirmed_directory() {
+fn most_relays_that_start_together_do_not_serve_without_a_confirmed_directory() {
     let mut fleet = Replicas::new(World::new(directory(&[1, 1, 1], 20.0)), &version(2), FAR);
     [relay(0, 0), relay(1, 0)].into_iter().for_each(|id| fleet.restart(id, &version(1)));
     fleet.run(Span::from_secs(5));
     assert!(fleet.caught_up.is_empty(), "no relay serves without a confirmed directory");
+
+    fleet.restart(FAR, &version(2));
+    fleet.run(Span::from_secs(4));
+    assert!(fleet.all_hold(&version(2)) && fleet.caught_up.len() == 3);
 }

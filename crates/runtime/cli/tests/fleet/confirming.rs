@@ -80,8 +80,7 @@ fn a_serial_that_reached_no_relay_overrules_nothing_later() {
 }
 
 #[test]
-#[should_panic(expected = "both take effect or one is refused")]
-fn known_issue_two_halves_of_a_fleet_each_remove_a_relay_of_the_other() {
+fn two_halves_of_a_fleet_can_not_each_remove_a_relay_of_the_other() {
     let mut fleet = start(&["london", "paris", "rome", "madrid"]);
     let [one, other] = [["london/0", "paris/0"], ["rome/0", "madrid/0"]];
     copy_the_folder(&fleet, "other");
@@ -92,22 +91,80 @@ fn known_issue_two_halves_of_a_fleet_each_remove_a_relay_of_the_other() {
         fleet.attempt(&format!("publish --directory {folder}/directory.toml")).status.success()
     };
     other.iter().for_each(|relay| fleet.signal(relay, SIGSTOP));
-    assert!(removes(&fleet, "madrid", "fleet"));
+    let first = removes(&fleet, "madrid", "fleet");
     one.iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
     other.iter().for_each(|relay| fleet.signal(relay, SIGCONT));
-    assert!(!removes(&fleet, "paris", "other"), "of two changes, both take effect or one is refused");
+    let second = removes(&fleet, "paris", "other");
+    assert!(!(first && second), "of two changes, both take effect or one is refused");
+
+    one.iter().for_each(|relay| fleet.spawn(relay));
+    eventually("they are ready", || one.iter().all(|relay| fleet.admin(relay).is_ready()));
+    assert!(removes(&fleet, "paris", "other"));
 }
 
 #[test]
-#[should_panic(expected = "a promise outlives a restart")]
-fn known_issue_a_relay_gives_a_promise_that_it_has_not_stored() {
+fn new_voters_confirm_nothing_without_the_old_ones_however_often_the_command_is_run() {
     let mut fleet = start(&["london"]);
-    fs::create_dir(fleet.file("london/0", "directory.toml.promise.new")).unwrap();
+    edit_hosts(&fleet, |hosts| format!("{hosts}{} paris\n{} rome\n", ipv4(), ipv4()));
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+    fleet.start();
+    // London's disk does not take the directory that makes the others voters.
+    let obstacle = fleet.file("london/0", "directory.toml.new");
+    fs::create_dir(&obstacle).unwrap();
+    assert!(!fleet.attempt("publish").status.success());
+    assert!(!fleet.attempt("deny --user eve").status.success(), "London alone could confirm another change");
+
+    fs::remove_dir(obstacle).unwrap();
+    fleet.run("deny --user eve");
+    fleet.stop("london/0", SIGKILL);
+    fleet.run("deny --user mallory");
+    assert_eq!(["eve", "mallory", "ada"].map(|user| fleet.admits("paris/0", user)), [false, false, true]);
+}
+
+#[test]
+fn a_relay_of_two_confirms_its_own_removal() {
+    let mut fleet = start(&["london", "paris"]);
+    edit_hosts(&fleet, |hosts| hosts.split_inclusive('\n').take(1).collect());
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+    ["london/0", "paris/0"].iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
+    fleet.start();
+    fleet.run("deny --user eve");
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
+}
+
+#[test]
+fn a_file_whose_change_was_lost_unconfirmed_undoes_no_later_one() {
+    let mut fleet = start(&["london"]);
+    copy_the_folder(&fleet, "other");
+    let obstacles = ["directory.toml.new", "directory.toml.promise.new"].map(|it| fleet.file("london/0", it));
+    obstacles.iter().for_each(|it| fs::create_dir(it).unwrap());
+    for user in ["x", "y"] {
+        assert!(
+            !fleet.attempt(&format!("deny --user {user} --directory other/directory.toml")).status.success()
+        );
+    }
+    assert!(!fleet.admits("london/0", "y"));
+    fleet.stop("london/0", SIGKILL);
+    obstacles.iter().for_each(|it| fs::remove_dir(it).unwrap());
+    fleet.start();
+
+    fleet.run("deny --user eve");
+    assert!(!fleet.attempt("publish --directory other/directory.toml").status.success(), "it undid a denial");
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
+}
+
+#[test]
+fn a_relay_says_which_promise_it_has_stored() {
+    let mut fleet = start(&["london"]);
     let publisher = Identity::new(&daemon::secrets::read(&fleet.shared("publisher.key")).unwrap());
     let promised = |fleet: &Deployment, serial| {
         let ballot = Ballot::new(Version { serial, ..Default::default() }, &publisher);
-        fleet.admin("london/0").vote(&ballot, false).unwrap()[0].promised.version.serial
+        fleet.admin("london/0").vote(&ballot, false).unwrap()[0].stored_promise.serial
     };
+    eventually("it is stored", || promised(&fleet, 5) == 5);
+    fs::create_dir(fleet.file("london/0", "directory.toml.promise.new")).unwrap();
     let given = promised(&fleet, 7);
     fleet.stop("london/0", SIGKILL);
     fleet.start();
@@ -185,9 +242,9 @@ fn one_tunnel_is_enough_to_hear_from_the_other_disks() {
     eventually("one neighbour is enough", || Client::new(&tunnel, None).is_ready());
     fleet.stop("rome/0", SIGKILL);
     assert!(!fleet.attempt(&format!("deny --user mallory --to {tunnel}")).status.success());
-    // The last relay can't tell that from being cut off, until another is back.
+    // The last relay can't tell that from being cut off, until the others are back.
     eventually("it is not ready", || !Client::new(&tunnel, None).is_ready());
-    fleet.spawn("rome/0");
+    ["paris/0", "rome/0"].iter().for_each(|relay| fleet.spawn(relay));
     eventually("it is ready", || Client::new(&tunnel, None).is_ready());
 }
 

@@ -144,7 +144,7 @@ fn a_relay_that_was_down_honours_no_token_that_the_new_directory_would_not() {
 }
 
 #[test]
-fn two_relays_of_three_come_up_and_two_directories_with_one_serial_end_as_one() {
+fn two_relays_of_three_come_up_at_the_operators_word_and_two_directories_with_one_serial_end_as_one() {
     let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
     let rivals = ["# one\n", "# another\n"].map(|more| signed(&fleet, more, 2));
     fleet.spawn("london/0");
@@ -156,10 +156,13 @@ fn two_relays_of_three_come_up_and_two_directories_with_one_serial_end_as_one() 
     eventually("it runs", || fleet.admin("paris/0").status().is_ok());
     give(&fleet, "paris/0", &rivals[1].file()).unwrap();
     fleet.signal("london/0", SIGCONT);
-    eventually("both are ready", || ["london/0", "paris/0"].iter().all(|it| fleet.admin(it).is_ready()));
+    let both = ["london/0", "paris/0"].map(String::from);
+    all_come_to(&fleet, &both, rivals.iter().max_by_key(|it| it.version()).unwrap());
+    fleet.run("publish --serial 3");
+    eventually("both are ready", || both.iter().all(|it| fleet.admin(it).is_ready()));
     assert_eq!(Conversation::start_alone(fleet.mint("london", "london")).finish().lost, 0);
     fleet.start();
-    all_come_to(&fleet, &fleet.names(), rivals.iter().max_by_key(|it| it.version()).unwrap());
+    eventually("the third has it", || fleet.report("rome/0").directory_serial == 3);
 }
 
 #[test]

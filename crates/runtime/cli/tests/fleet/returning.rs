@@ -70,9 +70,9 @@ fn a_relay_that_missed_a_new_publishers_key_serves_nobody_until_it_is_given_it()
     let next = Identity::new(&secrets::create(&key).unwrap()).signing_key();
     for relay in others {
         fleet.configure(relay, |config| config.publishers.push(next));
-        fleet.spawn(relay);
     }
-    eventually("two of three come up", || others.iter().all(|relay| fleet.admin(relay).is_ready()));
+    fleet.start();
+    fleet.stop("rome/0", SIGKILL);
     fleet.run("deny --user eve");
 
     fleet.spawn("rome/0");
@@ -85,6 +85,41 @@ fn a_relay_that_missed_a_new_publishers_key_serves_nobody_until_it_is_given_it()
     fleet.configure("rome/0", |config| config.publishers.push(next));
     fleet.wait_until_ready();
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("rome/0", user)), [false, true]);
+}
+
+#[test]
+fn a_running_relay_that_can_not_check_a_denial_starts_no_call() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
+    fs::remove_file(fleet.shared("publisher.key")).unwrap();
+    let next = Identity::new(&secrets::create(&fleet.shared("publisher.key")).unwrap()).signing_key();
+    ["london/0", "paris/0"].iter().for_each(|it| fleet.configure(it, |config| config.publishers.push(next)));
+    fleet.start();
+    fleet.run("deny --user eve");
+    assert!(!starts_a_call(&fleet, "rome/0", "eve"), "a denied user was admitted");
+
+    fleet.configure("rome/0", |config| config.publishers.push(next));
+    eventually("it is sure", || fleet.report("rome/0").directory.problem.is_none());
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("rome/0", user)), [false, true]);
+}
+
+#[test]
+fn the_first_relay_returns_with_a_directory_that_lists_nobody_else() {
+    let mut fleet = Deployment::plan(&["london"], ipv4, "");
+    fleet.leave_home();
+    fleet.start();
+    let (copy, hosts) = (fleet.file("london/0", "directory.toml"), fleet.folder.path().join("hosts"));
+    let first = fs::read_to_string(&copy).unwrap();
+    fs::write(&hosts, format!("{}{} paris\n", fs::read_to_string(&hosts).unwrap(), ipv4())).unwrap();
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+    fleet.start();
+    fleet.run("deny --user eve");
+
+    fleet.stop("london/0", SIGKILL);
+    fs::write(copy, first).unwrap();
+    fleet.start();
+    eventually("it has caught up", || !fleet.admits("london/0", "eve"));
+    assert!(fleet.admits("london/0", "ada"));
 }
 
 #[test]
@@ -122,8 +157,8 @@ fn a_relay_that_wakes_from_a_pause_starts_no_call_until_it_is_answered() {
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
 }
 
-/// London is cut off by having no links and no seeds, under a call of Eve's there. Eve is then denied at Paris.
-fn deny_behind_a_cut() -> (Deployment, [sdk::Call; 2]) {
+/// London is cut off by having no links and no seeds, under a call of Eve's there. The operator may still reach it.
+fn cut_off_london(is_reached: bool) -> (Deployment, [sdk::Call; 2]) {
     let mut fleet = Deployment::plan(&["london", "london", "paris", "paris", "paris"], ipv4, "");
     fleet.names().iter().for_each(|relay| fleet.configure(relay, |config| config.seeds.clear()));
     fleet.start();
@@ -133,12 +168,27 @@ fn deny_behind_a_cut() -> (Deployment, [sdk::Call; 2]) {
     let mut listing = fleet.listing();
     let link = (listing.site("london").unwrap(), listing.site("paris").unwrap());
     listing.directory.links.insert(link, wire::Rate::ZERO);
-    fleet.publish(&listing);
-    eventually("the trunks are gone", || fleet.report("london/0").status.trunks.len() == 1);
+    let (london, url) = (fleet.admin("london/0"), fleet.url("london/0"));
+    listing.admin.retain(|relay, _| is_reached || relay.site != link.0);
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    fleet.run(&format!("publish --to {url}"));
+    eventually("the trunks are gone", || london.status().unwrap().status.trunks.len() == 1);
+    (fleet, parties)
+}
 
-    // London's lease is still good as this begins.
+/// Eve is then denied at Paris. London's lease is still good as that begins.
+fn deny_behind_a_cut(is_reached: bool) -> (Deployment, [sdk::Call; 2]) {
+    let (fleet, parties) = cut_off_london(is_reached);
     fleet.run(&format!("deny --user eve --to {}", fleet.url("paris/0")));
     (fleet, parties)
+}
+
+/// Whether `relay` admits both parties of a call of `user` in the next few seconds.
+fn starts_a_call(fleet: &Deployment, relay: &str, user: &str) -> bool {
+    let [a, mut b] = fleet.mint_at(relay, user);
+    b.edges.clone_from(&a.edges);
+    let parties = [a, b].map(|it| sdk::Call::join(&it, sdk::Config::default()).unwrap());
+    sees(&parties[0], |event| matches!(event, sdk::Event::Admitted(_)))
 }
 
 /// Whether such an event comes in the next few seconds.
@@ -149,21 +199,34 @@ fn sees(party: &sdk::Call, is_it: impl FnMut(sdk::Event) -> bool) -> bool {
 
 #[test]
 fn a_running_site_that_is_cut_off_from_most_relays_starts_no_call() {
-    let (fleet, _admitted) = deny_behind_a_cut();
-    let [eve, mut bob] = fleet.mint_at("london/0", "eve");
-    bob.edges.clone_from(&eve.edges);
-    let parties = [eve, bob].map(|it| sdk::Call::join(&it, sdk::Config::default()).unwrap());
-    assert!(
-        !sees(&parties[0], |event| matches!(event, sdk::Event::Admitted(_))),
-        "a denied user was admitted"
-    );
+    let (fleet, _admitted) = deny_behind_a_cut(false);
+    assert!(!starts_a_call(&fleet, "london/0", "eve"), "a denied user was admitted");
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("paris/0", user)), [false, true]);
+}
+
+#[test]
+fn a_denial_that_is_edited_into_the_file_holds_at_a_site_that_is_cut_off() {
+    let (fleet, _admitted) = cut_off_london(false);
+    let mut listing = fleet.listing();
+    listing.directory.denied.users.insert(wire::UserId::named("eve"));
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    let said = fleet.run("publish");
+    assert!(!starts_a_call(&fleet, "london/0", "eve"), "a denied user was admitted");
+    assert!(said.contains("2 relays were not reached"));
+    assert!(fleet.admits("paris/0", "ada"));
+}
+
+#[test]
+fn a_denial_ends_a_call_at_a_site_that_only_the_operator_reaches() {
+    let (_fleet, [eve, _bob]) = deny_behind_a_cut(true);
+    let is_denied = |event| matches!(event, sdk::Event::Refused(it) if it.reason == sdk::Reason::Denied);
+    assert!(sees(&eve, is_denied), "a denial ends its user's calls");
 }
 
 #[test]
 #[should_panic(expected = "a denial ends its user's calls")]
 fn known_issue_a_denial_ends_no_call_at_a_site_that_is_cut_off() {
-    let (_fleet, [eve, _bob]) = deny_behind_a_cut();
+    let (_fleet, [eve, _bob]) = deny_behind_a_cut(false);
     let is_denied = |event| matches!(event, sdk::Event::Refused(it) if it.reason == sdk::Reason::Denied);
     assert!(sees(&eve, is_denied), "a denial ends its user's calls");
 }

@@ -120,7 +120,16 @@ impl Client {
 
     /// Gives the relay a directory to spread. The outer error is that it gave no verdict, and the inner its refusal.
     pub fn publish(&self, file: &str) -> Result<Result<(), Problem>, Problem> {
-        match self.dress(self.agent.put(format!("{}/v1/directory", self.url))).send(file) {
+        self.put_directory(file, "")
+    }
+
+    /// The same, unless the relay has forgotten that it promised this version.
+    pub(crate) fn publish_as_promised(&self, file: &str) -> Result<Result<(), Problem>, Problem> {
+        self.put_directory(file, &format!("?{}", publication::PROMISED))
+    }
+
+    fn put_directory(&self, file: &str, query: &str) -> Result<Result<(), Problem>, Problem> {
+        match self.dress(self.agent.put(format!("{}/v1/directory{query}", self.url))).send(file) {
             Ok(mut response) if response.status() == publication::REFUSED => {
                 let said = response.body_mut().read_to_string().unwrap_or_default();
                 let (what, remedy) = said.trim().rsplit_once('\n').unwrap_or((&said, "see that relay's log"));

@@ -1,14 +1,16 @@
 //! The operator's side of the signed directory: signing the file, and having the fleet confirm it.
 //!
-//! The head of the operator's file names the last directory that was published from it, whatever has been edited since.
+//! The head of the operator's file names the last directory that was confirmed from it, whatever has been edited since.
 //! So a fleet that has a newer one has a change that this file lacks.
 //!
 //! - `proposal`: one attempt to replace the fleet's directory
 //! - `voting`: asking the relays
+//! - `unconfirmed`: the directories that were sent from the file since
 //! - `preamble`: what a directory says of the one before it, and of who votes
 
 pub(crate) mod preamble;
 mod proposal;
+mod unconfirmed;
 mod voting;
 
 use std::fs::File;
@@ -38,6 +40,8 @@ pub struct Change<'a> {
     pub to: Vec<String>,
     /// A serial with which to overrule a newer directory, and voters that do not answer.
     pub serial: Option<u64>,
+    /// Whether it is made only to list a relay. Relays that are cut off are then not waited for, unless it does more.
+    pub is_enrolment: bool,
 }
 
 /// A directory that the fleet has confirmed.
@@ -50,6 +54,8 @@ pub struct Confirmed {
     pub disks: usize,
     /// How many voters there are.
     pub voters: usize,
+    /// How many relays were not seen to have it in force. They start no calls until they do.
+    pub unreached: usize,
 }
 
 /// Keeps other commands out of the folder of the directory at `path`, until the result is dropped.
@@ -65,10 +71,21 @@ pub fn lock(path: &Path) -> Result<File, Problem> {
 /// The outer error is a refusal, which trying again would not change. The inner one is that too few relays confirmed it;
 /// it may be in force all the same.
 pub fn publish(path: &Path, change: &Change) -> Result<Result<Confirmed, Problem>, Problem> {
-    let began = Instant::now();
+    let (mut began, mut joint) = (Instant::now(), None::<Confirmed>);
+    // A change of voters takes two directories. The second only drops the former voters, once they have confirmed the first.
+    let nothing = Change { amendment: Some(&|_| {}), to: change.to.clone(), ..Change::default() };
     loop {
-        match Proposal::new(path, change, began.elapsed())?.attempt()? {
-            Attempt::Confirmed(confirmed) => return Ok(Ok(confirmed)),
+        let (change, confirmed) = joint.as_ref().map_or((change, None), |it| (&nothing, Some(it.version)));
+        let unreached = joint.as_ref().map(|it| it.unreached);
+        match Proposal::new(path, change, began.elapsed(), confirmed)?.attempt()? {
+            Attempt::Confirmed(it, has_former_voters) => {
+                let confirmed = Confirmed { unreached: unreached.unwrap_or(it.unreached), ..it };
+                if !has_former_voters {
+                    return Ok(Ok(confirmed));
+                }
+                (began, joint) = (Instant::now(), Some(confirmed));
+                continue;
+            }
             Attempt::Again(_) if began.elapsed() < PATIENCE => {}
             Attempt::Again(problem) | Attempt::Failed(problem) => return Ok(Err(problem)),
         }

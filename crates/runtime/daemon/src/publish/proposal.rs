@@ -7,11 +7,11 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use directory::{Ballot, Head, Signed, Version, Vote};
+use directory::{Ballot, Head, Signed, Version, Vote, Voters};
 use wire::{Identity, PublicKey, RelayId};
 
 use super::voting::{Urls, Votes};
-use super::{Change, Confirmed, PATIENCE, preamble};
+use super::{Change, Confirmed, PATIENCE, preamble, unconfirmed};
 use crate::admin::{Client, in_parallel};
 use crate::document::{self, Document};
 use crate::{Listing, Problem};
@@ -25,6 +25,9 @@ const FILE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long another publisher who has got promises is left to finish.
 const GIVE_WAY: Duration = Duration::from_secs(1);
 
+/// How long voters have to store a promise.
+const STORING: Duration = Duration::from_secs(1);
+
 /// After this long, relays that the overlay has not brought the directory to are given it directly.
 const SPREADING: Duration = Duration::from_secs(3);
 
@@ -34,7 +37,8 @@ const LEASES_END: Duration = Duration::from_secs(4);
 const POLL: Duration = Duration::from_millis(25);
 
 pub(super) enum Attempt {
-    Confirmed(Confirmed),
+    /// With whether the directory still names former voters.
+    Confirmed(Confirmed, bool),
     /// Another attempt may do better.
     Again(Problem),
     Failed(Problem),
@@ -54,7 +58,7 @@ impl Edition {
         Ok(Self { version, listing: Listing::parse(path, file.clone())?, file })
     }
 
-    fn voters(&self) -> BTreeSet<RelayId> {
+    fn voters(&self) -> Voters {
         preamble::voters(&self.file, &self.listing.directory)
     }
 
@@ -71,6 +75,8 @@ pub(super) struct Proposal<'a> {
     change: &'a Change<'a>,
     /// How long earlier attempts have taken.
     spent: Duration,
+    /// The directory that this command has confirmed, if it remains only to drop that one's former voters.
+    confirmed: Option<Version>,
     publisher: Identity,
     /// The publisher's key, and the one in `publisher.pub`, which differs while one replaces the other.
     keys: Vec<PublicKey>,
@@ -80,20 +86,27 @@ pub(super) struct Proposal<'a> {
 }
 
 impl<'a> Proposal<'a> {
-    pub fn new(path: &'a Path, change: &'a Change, spent: Duration) -> Result<Self, Problem> {
+    pub fn new(
+        path: &'a Path,
+        change: &'a Change,
+        spent: Duration,
+        confirmed: Option<Version>,
+    ) -> Result<Self, Problem> {
         let (draft, publisher) = (Edition::parse(path, Document::read(path)?.text)?, super::publisher(path)?);
         let earlier = fs::read_to_string(path.with_file_name("publisher.pub")).ok();
         let earlier = earlier.and_then(|text| PublicKey::try_from(text.trim().to_owned()).ok());
         let keys = [publisher.signing_key()].into_iter().chain(earlier).collect();
         let named = change.to.iter().map(|url| url.trim_end_matches('/').into()).collect();
         let urls = Urls { listed: draft.listing.admin.clone(), named };
-        Ok(Self { path, change, spent, publisher, keys, draft, urls })
+        Ok(Self { path, change, spent, confirmed, publisher, keys, draft, urls })
     }
 
     pub fn attempt(mut self) -> Result<Attempt, Problem> {
-        let (mut votes, newest) = self.survey();
+        let (mut votes, shown) = self.survey();
+        let (is_shown, newest) = (shown.is_some(), shown.unwrap_or_else(|| self.draft.clone()));
         let (known, overrules) = (newest.version.max(self.draft.version), self.change.serial.is_some());
-        let is_behind = newest.version > self.draft.version;
+        let is_behind = newest.version > self.draft.version
+            && !unconfirmed::has(self.path, self.draft.version, newest.version);
         if is_behind && !overrules && self.change.amendment.is_none() {
             let what = format!(
                 "the fleet has directory {}, which is newer than this file's {}",
@@ -104,11 +117,15 @@ impl<'a> Proposal<'a> {
                 "make your change in a copy of a relay's /v1/directory, or overrule that with --serial",
             ));
         }
+        let mut old_voters = newest.voters();
+        if overrules || self.confirmed == Some(newest.version) {
+            old_voters.former.clear();
+        }
         // A relay that claims a newer one and can't show it is not believed, and not counted.
-        let (old_voters, is_credible) = (newest.voters(), |vote: &Vote| vote.held <= known);
-        let has_quorum = votes.are_quorum(&old_voters, is_credible);
-        if !has_quorum && !overrules {
-            let problem = too_few(votes.count(&old_voters, is_credible), &old_voters, votes.problem.take());
+        let is_credible = |vote: &Vote| is_shown && vote.held <= newest.version;
+        if let Some(set) = votes.short_of_quorum(&old_voters, is_credible).filter(|_| !overrules) {
+            let problem = votes.problem.take();
+            let problem = too_few(&votes, set, problem);
             return Ok(if votes.cast.is_empty() {
                 Attempt::Failed(problem)
             } else {
@@ -127,53 +144,86 @@ impl<'a> Proposal<'a> {
         if !overrules {
             keeps_cells(&newest.listing.directory, &next.listing.directory)?;
         }
-        let voters = next_voters(&newest, &next, &votes, has_quorum);
+        let voters = self.next_voters(&newest, &old_voters, &next, &votes);
         let signed = self.sign(&next, &voters, known, rival);
         let (version, answered) = (signed.version(), self.urls.of(&votes));
-        let promises = answered.ask(&Ballot::new(version, &self.publisher), self.timeout());
-        let has_promised = |vote: &Vote| vote.promised.version == version && is_credible(vote);
-        if !overrules && !promises.are_quorum(&old_voters, has_promised) {
-            return Ok(Attempt::Again(contended()));
-        }
-        // A head that no quorum has promised, and no relay has taken, would let this file overrule later changes too.
-        if !overrules {
-            self.save(&signed, &next, is_behind)?;
-        }
-        let taken = self.send(&signed, &votes);
-        if overrules && taken.is_ok() {
-            self.save(&signed, &next, is_behind)?;
-        }
-        Ok(match taken {
-            Ok(url) => {
-                let attempt = self.confirm(&signed, url, &answered, [&(&old_voters & &voters), &voters]);
-                if matches!(attempt, Attempt::Confirmed(_)) && self.change.amendment.is_some() {
-                    self.outwait_leases(version, &next, &answered);
-                }
-                attempt
+        let ballot = Ballot::new(version, &self.publisher);
+        if overrules {
+            answered.ask(&ballot, self.timeout());
+        } else {
+            let has_only_voters = |it: &Edition| {
+                it.listing.directory.relays().all(|id| old_voters.sets().all(|set| set.contains(&id)))
+            };
+            let needs_disks = !has_only_voters(&newest) || !has_only_voters(&next);
+            if let Err(problem) = self.get_promises(&ballot, &answered, &old_voters, is_credible, needs_disks)
+            {
+                return Ok(Attempt::Again(problem));
             }
-            Err(problem) if overrules => Attempt::Failed(problem),
-            Err(problem) => Attempt::Again(problem),
-        })
+        }
+        // A file that lacks somebody else's change keeps its old head, so that it still can't be published.
+        let takes_head = !is_behind || self.change.amendment.is_none();
+        self.deliver(&signed, [&newest, &next], &voters, &votes, takes_head)
+    }
+
+    /// Has the fleet confirm `signed`, which is the `next` directory after the `newest`, and put it in force.
+    fn deliver(
+        &self,
+        signed: &Signed,
+        [newest, next]: [&Edition; 2],
+        voters: &Voters,
+        votes: &Votes,
+        takes_head: bool,
+    ) -> Result<Attempt, Problem> {
+        let (version, answered, overrules) =
+            (signed.version(), self.urls.of(votes), self.change.serial.is_some());
+        let draft = self.draft.amended(self.change);
+        if draft.listing != self.draft.listing {
+            draft.listing.write(self.path)?;
+        }
+        if takes_head && version != self.draft.version {
+            unconfirmed::add(self.path, self.draft.version, version)?;
+        }
+        let url = match self.send(signed, votes) {
+            Ok(url) => url,
+            Err(problem) if overrules => return Ok(Attempt::Failed(problem)),
+            Err(problem) => return Ok(Attempt::Again(problem)),
+        };
+        let mut confirmed = match self.confirm(signed, url, &answered, voters) {
+            Attempt::Confirmed(confirmed, _) => confirmed,
+            other => return Ok(other),
+        };
+        if takes_head {
+            self.save(signed, &draft, next)?;
+        }
+        if self.confirmed.is_none() && !(self.change.is_enrolment && only_adds(newest, next)) {
+            let running =
+                newest.listing.directory.relays().chain(voters.former.iter().flatten().copied()).collect();
+            match self.outwait_leases(signed, &running, &answered, voters) {
+                Ok(unreached) => confirmed.unreached = unreached,
+                Err(problem) => return Ok(Attempt::Failed(problem)),
+            }
+        }
+        Ok(Attempt::Confirmed(confirmed, !voters.former.is_empty()))
     }
 
     fn timeout(&self) -> Duration {
         if self.spent < VOTE_TIMEOUT { VOTE_TIMEOUT } else { VOTE_TIMEOUT * 3 }
     }
 
-    /// Asks every relay where it stands. Also returns the newest directory that one can show, or else the operator's.
-    fn survey(&mut self) -> (Votes, Edition) {
+    /// Asks every relay where it stands. Also returns the newest directory that one can show.
+    fn survey(&mut self) -> (Votes, Option<Edition>) {
         let ballot = Ballot::new(Version::default(), &self.publisher);
         let mut votes = self.urls.ask(&ballot, self.timeout());
         let mut sources: Vec<_> = votes.cast.values().collect();
         sources.sort_by_key(|(vote, _)| (Reverse(vote.held), vote.relay.index));
         let shown = |(vote, url): &(Vote, String)| self.fetch(url).filter(|it| it.version >= vote.held);
-        let newest = sources.into_iter().find_map(shown).unwrap_or_else(|| self.draft.clone());
+        let Some(newest) = sources.into_iter().find_map(shown) else { return (votes, None) };
         // The fleet may have relays that the operator's file lacks.
         let mut more = Urls { listed: newest.listing.admin.clone(), named: Vec::new() };
         more.listed.retain(|relay, _| !self.urls.listed.contains_key(relay));
         votes.cast.extend(more.ask(&ballot, self.timeout()).cast);
         self.urls.listed.extend(more.listed);
-        (votes, newest)
+        (votes, Some(newest))
     }
 
     fn fetch(&self, url: &str) -> Option<Edition> {
@@ -188,14 +238,67 @@ impl<'a> Proposal<'a> {
         (Signed::open(&file, &self.keys).is_ok() || is_own()).then(|| Edition::parse(self.path, file).ok())?
     }
 
-    /// A directory in which nothing has changed keeps its version, unless a `rival` has been promised a newer one.
-    fn sign(
+    /// Those that answer now, and those that voted before. A silent relay with a new key is a new relay, and one that the
+    /// operator overrules must answer before it votes again.
+    fn next_voters(&self, old: &Edition, old_voters: &Voters, next: &Edition, votes: &Votes) -> Voters {
+        if self.confirmed.is_some() {
+            return old_voters.clone();
+        }
+        let (overrules, listed) = (self.change.serial.is_some(), || next.listing.directory.relays());
+        let stays = |id| !overrules && old_voters.present.contains(&id) && key(old, id) == key(next, id);
+        let present: BTreeSet<_> = listed().filter(|&id| votes.cast.contains_key(&id) || stays(id)).collect();
+        let present = if present.is_empty() { listed().collect() } else { present };
+        Voters {
+            former: old_voters.sets().filter(|&it| !overrules && *it != present).cloned().collect(),
+            present,
+        }
+    }
+
+    /// Has most `voters` promise a `ballot`, and store that.
+    ///
+    /// Bad disks must not stop a denial, so promises in memory will do unless it `needs_disks`. A relay that restarts learns
+    /// them again from the others. If most restart, they wait for every voter, and so hear of the directory wherever it has
+    /// got to, unless a relay that is no voter could have it.
+    fn get_promises(
         &self,
-        next: &Edition,
-        voters: &BTreeSet<RelayId>,
-        known: Version,
-        rival: Option<Version>,
-    ) -> Signed {
+        ballot: &Ballot,
+        answered: &Urls,
+        voters: &Voters,
+        is_credible: impl Fn(&Vote) -> bool,
+        needs_disks: bool,
+    ) -> Result<(), Problem> {
+        let (began, version) = (Instant::now(), ballot.version);
+        let has_promised = |vote: &Vote| vote.promised.version == version && is_credible(vote);
+        let first = answered.ask(ballot, self.timeout());
+        loop {
+            // One that forgot its promise before the others had given theirs would have had nobody to learn it from.
+            let votes = answered.of(&first).ask(ballot, self.timeout());
+            let holds = |vote: &Vote| {
+                has_promised(vote) && first.cast.get(&vote.relay).is_some_and(|it| has_promised(&it.0))
+            };
+            if votes.short_of_quorum(voters, holds).is_some() {
+                return Err(contended());
+            }
+            let is_stored = |vote: &Vote| holds(vote) && vote.stored_promise >= version;
+            match (
+                votes.short_of_quorum(voters, is_stored),
+                began.elapsed() >= STORING + self.spent.min(STORING),
+            ) {
+                (Some(_), false) => sleep((POLL / 5).max(began.elapsed() / 4)),
+                (Some(_), true) if needs_disks => {
+                    let what = "nothing was published: too few voters can store a promise";
+                    return Err(Problem::new(
+                        what,
+                        "mend the disks that `meshline status` shows, or overrule them with --serial",
+                    ));
+                }
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    /// A directory in which nothing has changed keeps its version, unless a `rival` has been promised a newer one.
+    fn sign(&self, next: &Edition, voters: &Voters, known: Version, rival: Option<Version>) -> Signed {
         let Change { serial, .. } = *self.change;
         if let Ok(signed) = Signed::open(&next.file, &self.keys[..1])
             && (serial, rival) == (None, None)
@@ -208,18 +311,14 @@ impl<'a> Proposal<'a> {
         Signed::new(&text, serial.unwrap_or(rival.unwrap_or(known).serial.saturating_add(1)), &self.publisher)
     }
 
-    /// Updates the operator's file, and keeps any edits that were not published. One that lacks somebody else's change
-    /// keeps its old head, so that it still can't be published.
-    fn save(&self, signed: &Signed, published: &Edition, is_behind: bool) -> Result<(), Problem> {
-        let draft = self.draft.amended(self.change);
-        let file = if is_behind && self.change.amendment.is_some() {
-            return draft.listing.write(self.path);
-        } else if draft.listing == published.listing {
+    /// Gives the operator's `draft` the head that was confirmed, and keeps any edits that were not published.
+    fn save(&self, signed: &Signed, draft: &Edition, published: &Edition) -> Result<(), Problem> {
+        let file = if draft.listing == published.listing {
             signed.file()
         } else {
             format!("{}\n{}", signed.head(), Head::split(&draft.file).1)
         };
-        document::write_text(self.path, &file)
+        document::write_text(self.path, &file).map(|()| unconfirmed::clear(self.path))
     }
 
     /// Gives `signed` to the first relay that takes it, and returns its URL.
@@ -229,7 +328,9 @@ impl<'a> Proposal<'a> {
         listed.sort_by_key(|&(relay, _)| (!votes.cast.contains_key(relay), relay.index));
         let listed = listed.into_iter().map(|(_, url)| url).filter(|_| self.urls.named.is_empty());
         for url in self.urls.named.iter().chain(listed) {
-            match give(url, &file) {
+            let client = Client::new(url, None).with_timeout(FILE_TIMEOUT);
+            let overrules = self.change.serial.is_some();
+            match if overrules { client.publish(&file) } else { client.publish_as_promised(&file) } {
                 Ok(verdict) => return verdict.map(|()| url.clone()),
                 Err(problem) => first_problem = first_problem.or(Some(problem)),
             }
@@ -237,28 +338,22 @@ impl<'a> Proposal<'a> {
         Err(first_problem.unwrap_or_else(no_urls))
     }
 
-    /// Waits for more than half of each set of voters: those that stay, and those that there will be.
-    fn confirm(
-        &self,
-        signed: &Signed,
-        url: String,
-        answered: &Urls,
-        sets: [&BTreeSet<RelayId>; 2],
-    ) -> Attempt {
+    /// Waits for more than half of each set of voters.
+    fn confirm(&self, signed: &Signed, url: String, answered: &Urls, voters: &Voters) -> Attempt {
         let (version, began, mut was_given) = (signed.version(), Instant::now(), false);
         let (ballot, confirms) =
             (Ballot::new(version, &self.publisher), |vote: &Vote| vote.confirms(version));
         loop {
             let is_last = was_given && began.elapsed() >= PATIENCE;
             let votes = if was_given { &self.urls } else { answered }.ask(&ballot, self.timeout());
-            let lacks = |set: &&BTreeSet<_>| !set.is_empty() && votes.count(set, confirms) * 2 <= set.len();
-            let Some(short) = sets.into_iter().find(lacks) else {
-                let (disks, voters) = (votes.count(sets[1], confirms), sets[1].len());
-                return Attempt::Confirmed(Confirmed { version, url, disks, voters });
+            let Some(short) = votes.short_of_quorum(voters, confirms) else {
+                let (disks, voters, is_joint) =
+                    (votes.count(&voters.present, confirms), voters.present.len(), !voters.former.is_empty());
+                return Attempt::Confirmed(Confirmed { version, url, disks, voters, unreached: 0 }, is_joint);
             };
             let what = format!(
                 "{url} took directory {version}, but it is NOT confirmed: {} of {} voters have it in force and on disk",
-                votes.count(short, confirms),
+                votes.count(short, |vote| vote.has_caught_up && confirms(vote)),
                 short.len()
             );
             let problem =
@@ -272,36 +367,64 @@ impl<'a> Proposal<'a> {
                 return Attempt::Failed(problem);
             }
             if !was_given && began.elapsed() >= SPREADING {
-                let behind = votes.cast.values().filter(|(vote, _)| vote.held < version);
-                let (behind, file): (BTreeSet<_>, _) = (behind.map(|(_, url)| url).collect(), signed.file());
-                in_parallel(behind.into_iter().collect(), |url| give(url, &file).is_ok());
+                give_to_those_behind(signed, &votes);
                 was_given = true;
             }
             sleep(POLL.max(began.elapsed() / 8));
         }
     }
 
-    /// Waits until every relay has the `next` directory in force, or those that lack it have stopped starting calls.
-    fn outwait_leases(&self, version: Version, next: &Edition, answered: &Urls) {
+    /// Waits until the relays that may be `running` have `signed` in force, or those that lack it have stopped starting
+    /// calls. Returns how many those are.
+    fn outwait_leases(
+        &self,
+        signed: &Signed,
+        running: &BTreeSet<RelayId>,
+        answered: &Urls,
+        voters: &Voters,
+    ) -> Result<usize, Problem> {
         let (began, ballot) = (Instant::now(), Ballot::new(Version::default(), &self.publisher));
-        let all: BTreeSet<_> = next.listing.directory.relays().collect();
-        while began.elapsed() < LEASES_END
-            && answered.ask(&ballot, VOTE_TIMEOUT).count(&all, |vote| vote.kept >= version) < all.len()
-        {
-            sleep(POLL.max(began.elapsed() / 4));
+        let (version, mut was_given) = (signed.version(), false);
+        let has_it = |vote: &Vote| vote.in_force.max(vote.kept) >= version;
+        loop {
+            let is_last = began.elapsed() >= LEASES_END;
+            let votes = answered.ask(&ballot, self.timeout());
+            let unreached = running.len() - votes.count(running, has_it);
+            // The others have had their time to hear of it only if most voters have had it all along.
+            let is_known = votes.short_of_quorum(voters, has_it).is_none();
+            // A relay that has it and can't read it keeps its lease.
+            let is_refused =
+                votes.iter().any(|vote| vote.has_caught_up && vote.held >= version && !has_it(vote));
+            if unreached == 0 || is_last && is_known && !is_refused {
+                return Ok(unreached);
+            }
+            if began.elapsed() >= LEASES_END + PATIENCE {
+                let what = format!(
+                    "directory {version} is confirmed, but it may NOT be in force at {unreached} relays"
+                );
+                return Err(Problem::new(
+                    what,
+                    "see what `meshline status` says, mend that, and run this again",
+                ));
+            }
+            if !was_given && began.elapsed() >= SPREADING {
+                give_to_those_behind(signed, &votes);
+                was_given = true;
+            }
+            sleep(POLL.max(began.elapsed() / 8));
         }
     }
 }
 
-/// Those that voted before, and those that answer now. A relay with a new key is a new relay. Without a quorum the
-/// operator has overruled the silent ones, and they too must answer before they vote again.
-fn next_voters(old: &Edition, next: &Edition, votes: &Votes, has_quorum: bool) -> BTreeSet<RelayId> {
-    let (old_voters, listed) = (old.voters(), || next.listing.directory.relays());
-    let key = |edition: &Edition, id| edition.listing.directory.member(id).map(|it| it.exchange_key);
-    let has_run = |id: &RelayId| votes.cast.contains_key(id) || has_quorum && old_voters.contains(id);
-    let has_same_key = |&id: &RelayId| key(old, id).is_none_or(|it| Some(it) == key(next, id));
-    let voters: BTreeSet<_> = listed().filter(has_run).filter(has_same_key).collect();
-    if voters.is_empty() { listed().collect() } else { voters }
+fn key(edition: &Edition, relay: RelayId) -> Option<PublicKey> {
+    edition.listing.directory.member(relay).map(|it| it.exchange_key)
+}
+
+/// Whether `next` shuts out no caller and no relay that `old` lets in.
+fn only_adds(old: &Edition, next: &Edition) -> bool {
+    let (before, after) = (&old.listing.directory, &next.listing.directory);
+    (&before.denied, &before.issuers, &before.audience) == (&after.denied, &after.issuers, &after.audience)
+        && before.relays().all(|id| key(old, id) == key(next, id))
 }
 
 /// Refuses to drop a cell that backends are still giving calls to, or to put what may be another store in its place.
@@ -325,18 +448,23 @@ fn keeps_cells(old: &wire::Directory, next: &wire::Directory) -> Result<(), Prob
     }
 }
 
-fn give(url: &str, file: &str) -> Result<Result<(), Problem>, Problem> {
-    Client::new(url, None).with_timeout(FILE_TIMEOUT).publish(file)
+fn give_to_those_behind(signed: &Signed, votes: &Votes) {
+    let behind = votes.cast.values().filter(|(vote, _)| vote.held < signed.version());
+    let (behind, file): (BTreeSet<_>, _) = (behind.map(|(_, url)| url).collect(), signed.file());
+    let give =
+        |url: &String| Client::new(url, None).with_timeout(FILE_TIMEOUT).publish_as_promised(&file).is_ok();
+    in_parallel(behind.into_iter().collect(), give);
 }
 
-fn too_few(answers: usize, voters: &BTreeSet<RelayId>, cause: Option<Problem>) -> Problem {
+fn too_few(votes: &Votes, voters: &BTreeSet<RelayId>, cause: Option<Problem>) -> Problem {
+    let (answers, sure) = (votes.count(voters, |_| true), votes.count(voters, |vote| vote.has_caught_up));
     if answers == 0 && cause.is_none() {
         return no_urls();
     }
     let cause = cause.map(|it| format!("; {it}")).unwrap_or_default();
     Problem::new(
         format!(
-            "nothing was published: only {answers} of {} voters answer, and the rest may have a newer directory{cause}",
+            "nothing was published: {answers} of {} voters answer, {sure} have caught up, and the rest may have a newer directory{cause}",
             voters.len()
         ),
         "start them, name more relays with --to, or overrule them with --serial",

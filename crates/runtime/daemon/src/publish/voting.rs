@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use directory::{Ballot, Vote, is_quorum};
+use directory::{Ballot, Vote, Voters};
 use wire::RelayId;
 
 use crate::Problem;
@@ -72,9 +72,16 @@ impl Votes {
         self.iter().filter(|vote| voters.contains(&vote.relay) && counts(vote)).count()
     }
 
-    /// Whether one of those must know the last confirmed directory.
-    pub fn are_quorum(&self, voters: &BTreeSet<RelayId>, counts: impl Fn(&Vote) -> bool) -> bool {
-        let one_has_caught_up = self.iter().any(|vote| vote.has_caught_up && counts(vote));
-        is_quorum(self.count(voters, counts), voters.len(), one_has_caught_up)
+    /// The first set of `voters` in which too few gave one. A relay that has not caught up may have forgotten what it
+    /// held and promised, so its vote is good only if all the others agree.
+    pub fn short_of_quorum<'a>(
+        &self,
+        voters: &'a Voters,
+        counts: impl Fn(&Vote) -> bool,
+    ) -> Option<&'a BTreeSet<RelayId>> {
+        voters.sets().find(|set| {
+            self.count(set, |vote| vote.has_caught_up && counts(vote)) * 2 <= set.len()
+                && self.count(set, &counts) < set.len()
+        })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use wire::{Instant, RelayId, Span};
+use wire::{Instant, Span};
 
 use super::State;
 use crate::node::Node;
@@ -24,8 +24,6 @@ pub(super) struct Lease {
     /// When the relay last looked for a pause or a cut.
     looked: Instant,
     until: Instant,
-    /// Whether it then found that it reaches too few voters.
-    pub is_cut_off: bool,
 }
 
 /// Looks out for pauses and cuts, and renews the lease.
@@ -33,31 +31,27 @@ pub(crate) async fn keep(node: Arc<Node>) {
     let spread = &node.spread;
     loop {
         let reach = node.lanes.first().ask(|lane, _| lane.relay.within_reach()).await.unwrap_or_default();
-        let (siblings, sites) = (reach.0, BTreeSet::from_iter(reach.1));
+        let (sites, silent) = (BTreeSet::from_iter(reach.0), BTreeSet::from_iter(reach.1));
         {
             let (now, mut state) = (node.services.clock.now(), spread.state());
-            let is_reached = |relay: RelayId| sites.contains(&relay.site) || siblings.contains(&relay);
-            let is_cut_off = state.is_serving && !state.replica.reaches_enough(is_reached);
-            state.replica.set_cut_off(is_cut_off);
-            let has_healed = state.lease.is_cut_off && !is_cut_off;
-            if has_healed || state.is_serving && now >= state.lease.looked + PAUSE {
+            state.replica.set_reach(now, |relay| sites.contains(&relay.site) && !silent.contains(&relay));
+            if state.lease.looked != Instant::default() && now >= state.lease.looked + PAUSE {
                 state.replica.doubt(now);
             }
             // Announcements that a doubt calls for are sent at once.
             spread.has_input.notify_one();
-            (state.lease.looked, state.lease.is_cut_off) = (now, is_cut_off);
+            state.lease.looked = now;
             renew(&node, &mut state);
         }
         sleep(RENEW_EVERY).await;
     }
 }
 
-/// Renews the lease as of the last look, unless the relay is cut off, is in doubt, or has a directory to put in force.
+/// Renews the lease as of the last look, unless the relay may lack a change, or has a directory to put in force.
 pub(super) fn renew(node: &Node, state: &mut State) {
     let until = state.lease.looked + LEASE;
     if until > state.lease.until
-        && !state.lease.is_cut_off
-        && !state.replica.is_in_doubt()
+        && state.replica.is_current()
         && state.applied == state.replica.held().version()
     {
         state.lease.until = until;

@@ -1,10 +1,10 @@
-//! Fetches the directory over HTTP, for a relay whose own is missing, or so old that it reaches no neighbour.
+//! Carries the directory over HTTP, for a relay whose own is missing, or so old that it reaches no neighbour.
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use directory::{Signed, Version};
+use directory::{Head, Signed, Version};
 use tokio::time::sleep;
 
 use super::disk;
@@ -19,6 +19,11 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How often a relay that may be out of date asks its seeds.
 const ASK_EVERY: Duration = Duration::from_secs(2);
+
+/// How often a silent neighbour is offered the directory, and how long it has to answer. Together they are less than a
+/// relay without neighbours waits after a start.
+const OFFER_EVERY: Duration = Duration::from_millis(500);
+const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// For a relay that can't start: a newer directory from its seeds. It is not stored yet, since the disk may be full.
 pub fn restore(path: &Path) -> Option<Signed> {
@@ -46,6 +51,32 @@ pub(crate) async fn consult(node: Arc<Node>) {
             move || Ok(newest(&settings.config, known).filter(|it| is_wanted(it, &settings.config.name)));
         if let Ok(Some(signed)) = off_thread(ask).await {
             node.spread.hold(signed);
+        }
+    }
+}
+
+/// Offers the directory to the first neighbour that is silent. A fleet's first relay has no seeds, and may return with a
+/// directory that lists nobody else.
+pub(crate) async fn offer(node: Arc<Node>) {
+    loop {
+        sleep(OFFER_EVERY).await;
+        let silent =
+            node.lanes.first().ask(|lane, _| lane.relay.silent_neighbours()).await.unwrap_or_default();
+        let settings = node.settings();
+        let Some(url) = silent.iter().min().and_then(|it| settings.listing.admin.get(it)).cloned() else {
+            continue;
+        };
+        let offer = move || {
+            let (client, own) =
+                (Client::new(&url, None).with_timeout(OFFER_TIMEOUT), settings.signed.version());
+            let theirs = client.directory(own)?.and_then(|file| Head::split(&file).0);
+            match theirs.is_some_and(|it| it.version.serial < own.serial) {
+                true => client.with_timeout(TIMEOUT).publish(&String::from_utf8_lossy(&settings.file))?,
+                false => Ok(()),
+            }
+        };
+        if off_thread(offer).await.is_ok() {
+            sleep(ASK_EVERY).await;
         }
     }
 }

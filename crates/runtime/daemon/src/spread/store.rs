@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use directory::Version;
 use tokio::time::{sleep, timeout};
 use tracing::error;
 
@@ -20,7 +21,7 @@ const SLOW: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run(node: Arc<Node>) {
-    let (spread, mut stored_promise) = (&node.spread, node.spread.state().replica.promised().version);
+    let (spread, mut stored_promise) = (&node.spread, Version::default());
     loop {
         let (promised, (version, file), stored) = {
             let state = spread.state();
@@ -30,13 +31,14 @@ pub(crate) async fn run(node: Arc<Node>) {
             write(&node, move |config| disk::write(config, &String::from_utf8_lossy(&file))).await.map(|()| {
                 let mut state = spread.state();
                 state.stored = version;
-                state.note_kept(&node.settings());
+                state.note_kept();
             })
         } else if promised.version > stored_promise.max(stored) {
             let version = promised.version;
-            write(&node, move |config| disk::write_promise(config, &promised))
-                .await
-                .map(|()| stored_promise = version)
+            write(&node, move |config| disk::write_promise(config, &promised)).await.map(|()| {
+                stored_promise = version;
+                spread.state().replica.set_stored_promise(version);
+            })
         } else {
             spread.state().disk_problem = None;
             spread.has_unstored.notified().await;

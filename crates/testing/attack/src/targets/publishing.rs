@@ -39,8 +39,7 @@ pub fn spread(input: &[u8]) {
     for step in steps(input, &words) {
         let (from, detail) = (relay(0, 1 + (step.verb >> 6)), usize::from(step.detail));
         let stage = [Stage::Starting, Stage::Behind, Stage::Serving][detail / 3 % 3];
-        let claim =
-            wire::encode(&Message::Announce(Status { head: VERSIONS[detail % 3].head().clone(), stage }));
+        let claim = wire::encode(&Message::Announce(Status::new(VERSIONS[detail % 3].head().clone(), stage)));
         let mut answers = || {
             let (source, request) =
                 (&mut sources[detail % 2], step.pick(&asked).cloned().unwrap_or_default());
