@@ -1,6 +1,7 @@
 """Stock clients, as far as a relay can tell: ICE as Chromium does it, and TURN, over UDP or TCP. Their packets look like SRTP."""
 
 import asyncio
+import collections
 import contextlib
 import hashlib
 import hmac
@@ -19,6 +20,7 @@ from judge import judge_media, judge_recovery
 from media import AUDIO, LABEL, SO_TIMESTAMPNS, VIDEO, Stream
 from turn_client import ALLOCATE, BINDING, CHANNEL, CHANNEL_BIND, COOKIE, ERROR, INTEGRITY, NONCE, OUR_CHANNEL, PEER, REALM, RELAYED, TRANSPORT, USERNAME
 from turn_client import attribute, attributes, password
+from world import clock
 
 RTP = struct.Struct("!BBHII")
 NUMBERS = itertools.count(1)
@@ -56,6 +58,7 @@ class Client:
 
     def __init__(self, protocol, address=("127.0.0.1", 0)):
         self.protocol, self.address, self.socks, self.unsent = protocol, address, {}, {}
+        self.log = []  # For whoever must find out what went wrong.
         self.hears, self.held = [], None  # The other party's streams; and what a stall of its last mile holds up.
 
     def sock(self, to):
@@ -163,7 +166,9 @@ class Ice(Client):
             self.frame(data, self.selected)
 
     def select(self):
-        self.selected = max((one for one in self.candidates if one in self.answered), key=lambda one: self.data.get(one, 0), default=None)
+        best = max((one for one in self.candidates if one in self.answered), key=lambda one: self.data.get(one, 0), default=None)
+        self.log += [(time.time(), f"selects {self.names.get(best)}")] * (best != self.selected)
+        self.selected = best
 
     def tick(self, now):
         self.candidates = [one for one in self.candidates if now < self.answered.get(one, self.began) + FORGETS_S]
@@ -185,6 +190,7 @@ class Ice(Client):
         elif data[:2] == b"\0\1":
             self.frame(stun(0x111, attribute(ERROR, bytes([0, 0, 4, 0])), None, data[8:20]), source)
         elif data[:2] == b"\1\1":
+            self.log += [(at, f"is first answered by {self.names[source]}")] * (source not in self.answered)
             self.answered[source] = at
         else:
             self.is_refused = True
@@ -291,7 +297,17 @@ class StockCall:
             if client.held is None:
                 client.close()
 
+    def save(self):
+        lines = [(at, f"{'ab'[side]} {what}") for side, client in enumerate(self.clients) for at, what in client.log]
+        for stream in self.streams():
+            times, name = collections.Counter(stream.numbers), f"{'ab'[stream.label[1]]} {('audio', 'video')[stream.label[2]]}"
+            for count, run in itertools.groupby(range(len(stream.sent)), times.get):
+                first, *rest = run
+                lines.append((stream.sent[first], f"{name}: {1 + len(rest)} packets from #{first} came {count or 0} times"))
+        (self.world.folder / "calls" / f"{self.name}.events").write_text("".join(f"{clock(at)} {what}\n" for at, what in sorted(lines)))
+
     def judge(self, stalls, verdicts):
+        self.save()
         for stream in self.streams():
             judge_media(SimpleNamespace(name=self.name, about="P16"), stream, verdicts)
         if self.is_judged:
