@@ -33,7 +33,7 @@ BY_CORES = {
         messages.stores, failures.late_or_twice, networks.real_queues, shedding.only_link, failures.stopped_while_writing,
         admission.full_fleet_restarts, admission.leaders_cut_off, admission.full_site_splits, strangers.strangers, abuse.turn_churn, shedding.one_gateway,
         abuse.turn_on_four_lanes, readers.stuck_and_orphaned, power.power_cuts, commands.simulator, abuse.turn_backlog,
-        power.blackouts, floods.page_floods, floods.tcp_floods,
+        stock.stock_one_at_a_time, power.blackouts, floods.page_floods, floods.tcp_floods,
     ],
     0.5: [
         operators.returning_alone, lanes.mixed_lanes, failures.thin_and_far, partial.cut_in_a_large_site, partial.private_network,
@@ -46,7 +46,7 @@ BY_CORES = {
         partial.cut_from_relays, operators.wrong_clocks, operators.confirmed_denials, turn.turn, rates.changing_rates, ages.uneven_last_miles,
         limits.etcd_on_full_disks, strangers.roaming, networks.bad_routes, admission.asking_together, limits.etcd_at_its_quota,
         limits.etcd_at_its_quota_with_short_leases, publishing.joining, operators.publisher_missed, networks.behind_a_firewall, tls.store_with_tls, sabotage,
-        runbook.rolling_upgrade, replacing.replaced_unawares, hostile.hostile_party, choices.prices,
+        runbook.rolling_upgrade, starving.stuck_threads, replacing.replaced_unawares, hostile.hostile_party, choices.prices,
     ],
     0.15: [
         operators.secret_then_upgrade, memory.lone_mailbox, partial.cut_for_good, memory.sites_come_and_go, stock.stale_standby, partial.unstarted_relays,
@@ -54,7 +54,7 @@ BY_CORES = {
         limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, stock.address_reused, operators.unfit_directory, overload.ring_and_refuse,
         commands.tokens, turn.turn_video, commands.no_state, stock.turn_burst, stock.own_turn_server, disks.silent_rot, shedding.no_backup, commands.commands,
         quorums.leases, quorums.starting_together, replacing.minted_again, quorums.two_remove, quorums.two_deny, records.blame, hostile.empty_packet,
-        stock.replayed_check, ages.too_far, stock.turn_drain, choices.nearer_site, floods.dashboard, publishing.admin_tokens, publishing.near_cells, blind_spots,
+        stock.replayed_check, ages.too_far, stock.turn_drain, choices.nearer_site, floods.dashboard, publishing.recorded_join, publishing.admin_tokens, publishing.near_cells, blind_spots,
     ],
 }
 STORIES = {story.__name__: story for stories in BY_CORES.values() for story in stories}

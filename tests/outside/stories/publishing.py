@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import json
 import signal
 import subprocess
@@ -229,3 +230,41 @@ async def near_cells(testbed):
         await fleet.mint("--from", "sydney", "--to", "london", *files)
         cell = json.loads(base64.urlsafe_b64decode(json.loads(files[0].read_text())["token"].split(".")[1] + "=="))["cell"]
         testbed.verdicts.expect("P128: a retiring cell gets no new call", cell == 0, cell)
+
+
+async def recorded_join(testbed):
+    """We record a host's join. It is then removed, as the runbook says, and we send the same requests again."""
+    async with testbed.fleet() as (fleet, _):
+        await fleet.start_all()
+        host, token, recorded = f"{fleet.network}.1", fleet.folder / "join.key", []
+        await fleet.run("keygen", "--kind", "shared", token)
+
+        async def copy(reader, writer, into):
+            with contextlib.suppress(OSError), contextlib.closing(writer):
+                while data := await reader.read(65536):
+                    into.append(data), writer.write(data)
+
+        async def tap(reader, writer):
+            far_reader, far_writer = await asyncio.open_connection(host, 9401)
+            recorded.append(parts := [])
+            await asyncio.gather(copy(reader, far_writer, parts), copy(far_reader, writer, []))
+
+        command = [fleet.program, "enrol", fleet.folder / "hosts", "--out", fleet.fleet, "--listen", f"{host}:9401", "--token-file", token]
+        enrol = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        try:
+            await asyncio.to_thread(enrol.stdout.readline)
+            async with await asyncio.start_server(tap, "127.0.0.1", 9402):
+                address = f"{fleet.network}.99"
+                await fleet.run("join", "http://127.0.0.1:9402", f"--token={token.read_text().strip()}", "--out", fleet.folder / "joined", address, "amsterdam")
+            await fleet.write()
+            await fleet.run("publish", "--directory", fleet.backend, "--wait")
+            for parts in recorded:
+                reader, writer = await asyncio.open_connection(host, 9401)
+                for data in parts:
+                    writer.write(data)
+                    await asyncio.sleep(0.5)
+                await asyncio.sleep(5)
+                writer.close()
+            testbed.verdicts.expect("P126: a recorded join lists no host", address not in await fleet.admin("london/0", "/v1/directory"), address)
+        finally:
+            enrol.kill()

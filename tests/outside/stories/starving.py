@@ -1,11 +1,13 @@
 """A relay is given less and less processor time, until its calls feel it."""
 
 import asyncio
+import ctypes
 import multiprocessing
 import os
 import signal
 import statistics
 import time
+from pathlib import Path
 
 from calls import until
 from judge import AFTERMATH_S, LATE_S
@@ -13,6 +15,7 @@ from media import AUDIO, VIDEO
 from stories.shedding import delivered
 from world import Fault
 
+PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 PERIOD_S = 0.005  # Short enough that the relay looks slow, and not stalled.
 CALLS, FIRST_SHARE, STEP, STEP_S = 16, 0.08, 0.88, 1.5
 
@@ -68,3 +71,31 @@ async def starved(testbed):
         testbed.verdicts.figures["video delivered by a starved relay, %"].append(video * 100)
         await asyncio.sleep(AFTERMATH_S + 2)
         testbed.verdicts.expect("P50: its video comes back with its processor time", lately(VIDEO, 1) > 0.99, lately(VIDEO, 1))
+
+
+def hold_still(thread, for_s):
+    """Stops one thread, as a debugger would, until this process ends."""
+    libc = ctypes.CDLL(None)
+    libc.ptrace(PTRACE_SEIZE, thread, 0, 0), libc.ptrace(PTRACE_INTERRUPT, thread, 0, 0)
+    time.sleep(for_s)
+
+
+async def stuck_threads(testbed):
+    """One relay's lane stops turning, and then another's TURN worker."""
+    async with testbed.fleet("--turn") as (fleet, loadgen):
+        await fleet.start_all()
+        for _ in range(4):
+            await loadgen.place("stuck", "london", "paris", about="P127")
+        for relay, name in (("london/0", "lane-0"), ("paris/0", "turn")):
+            process = fleet.running[relay]
+            thread = next(int(task.name) for task in Path(f"/proc/{process.pid}/task").iterdir() if (task / "comm").read_text().strip() == name)
+            holder = multiprocessing.get_context("spawn").Process(target=hold_still, args=(thread, 20))
+            fleet.note(Fault(f"{relay}'s {name} is stuck", time.time(), time.time() + 22, True))
+            await asyncio.to_thread(holder.start)
+            await asyncio.sleep(10)
+            testbed.verdicts.expect("P127: a relay with a stuck thread fails `/healthz`", await fleet.admin(relay, "/healthz") is None, name)
+            await asyncio.to_thread(holder.join)
+            testbed.verdicts.expect("P127: and exits with 2", await until(lambda: process.poll() == 2, 1), f"{name}: {process.poll()}")
+            await fleet.stop(relay)
+            await fleet.start_all()
+            await asyncio.sleep(AFTERMATH_S)

@@ -8,6 +8,7 @@ from calls import until
 from judge import AFTERMATH_S, DENIAL_S, longest_gap
 from stock_clients import Ice, StockCall, Turn
 from stories.abuse import REFRESH, RELEASE
+from stories.failures import ATLANTIC
 from world import Fault
 
 SITES = ["london", "paris", "amsterdam"]
@@ -162,3 +163,17 @@ async def replayed_check(testbed):
             await asyncio.sleep(0.02)
         observer.close()
         testbed.verdicts.expect("P2 P74 P129: a replayed check draws none of a party's media", not observer.taken, f"{len(observer.taken)} packets")
+
+
+async def stock_one_at_a_time(testbed):
+    """As `one_at_a_time`, for WebRTC parties, over real distances. Faults strike links, and the edges of the first call."""
+    async with testbed.world("--redb", sites=ATLANTIC) as (world, loadgen):
+        pairs = [("london", "new-york")] * 3 + [testbed.dice.sample(ATLANTIC, 2) for _ in range(5)]
+        calls = await asyncio.gather(*(StockCall.by_ice(loadgen, "far", pair, "P14 P86", video=n == 1) for n, pair in enumerate(pairs)))
+        await asyncio.sleep(8)  # Until each party has checked all its candidates.
+        links = [dict(kind="cut"), dict(kind="cut", one_way=True), dict(kind="degrade", add_delay_ms=450), dict(kind="degrade", loss_percent=40, burst_ms=200),
+                 dict(kind="degrade", duplicate_percent=50, reorder_percent=30, corrupt_percent=10), dict(kind="congest", load_share=0.2)]
+        relays = [dict(kind="crash", disk="old"), dict(kind="pause"), dict(kind="isolate"), dict(kind="lossy", loss_percent=60), dict(kind="sever"), dict(kind="sever", direction="out")]
+        for fault in testbed.dice.sample(links + relays, len(links + relays)):
+            await world.fault(for_s=2, target="busiest" if fault in links else testbed.dice.choice(calls[0].clients).edge(), **fault)
+            await asyncio.sleep(2 + AFTERMATH_S + 2)
