@@ -84,12 +84,13 @@ function candidates(edges) {
 }
 
 // What a browser needs. The ufrag holds the token's claims, and the password is their HMAC.
-function icePart(iceKey, claims, callId, edges) {
-  const bytes = Buffer.alloc(24);
-  bytes.set([1, Number(claims.party === "b"), claims.home, claims.peer_home]);
+function icePart(iceKey, claims, user, callId, edges) {
+  const bytes = Buffer.alloc(user ? 33 : 24);
+  bytes.set([user ? 2 : 1, Number(claims.party === "b"), claims.home, claims.peer_home]);
   bytes.writeUInt32BE(claims.video_kbps, 4);
   bytes.writeBigUInt64BE(callId, 8);
   bytes.writeBigUInt64BE(BigInt(claims.exp), 16);
+  if (user) createHash("sha256").update(user).digest().copy(bytes, 25);
   const ufrag = bytes.toString("base64");
   const pwd = createHmac("sha256", iceKey).update(ufrag).digest().toString("base64", 0, 18);
   return { ufrag, pwd, candidates: candidates(edges) };
@@ -144,7 +145,7 @@ async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, va
     const edges = edgesNear(sites, home, callId);
     const named = edges.map(({ id }) => 256 * id.site + id.index);
     const token = await new SignJWT({ ...claims, aud, sub, since, edges: named }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
-    return { call, party, token, secret, edges, ice: icePart(iceKey, claims, callId, edges) };
+    return { call, party, token, secret, edges, ice: icePart(iceKey, claims, sub, callId, edges) };
   }
 
   return [await credential("a", siteA, siteB), await credential("b", siteB, siteA)];

@@ -92,7 +92,9 @@ def candidates(edges):
 def ice_part(ice_key, claims, call_id, edges):
     """What a browser needs. The ufrag holds the token's claims, and the password is their HMAC."""
     fields = [claims[key] for key in ("home", "peer_home", "video_kbps")]
-    ufrag = base64.b64encode(struct.pack(">BBBBIQQ", 1, claims["party"] == "b", *fields, call_id, claims["exp"]))
+    user = b"\0" + hashlib.sha256(claims["sub"].encode()).digest()[:8] if claims.get("sub") else b""
+    packed = struct.pack(">BBBBIQQ", 2 if user else 1, claims["party"] == "b", *fields, call_id, claims["exp"])
+    ufrag = base64.b64encode(packed + user)
     pwd = base64.b64encode(hmac.digest(ice_key, ufrag, "sha256")[:18])
     return {"ufrag": ufrag.decode(), "pwd": pwd.decode(), "candidates": candidates(edges)}
 

@@ -1,7 +1,7 @@
 //! Web pages, whose call control comes over a WebSocket. `docs/pages.md` has the protocol.
 //!
-//! The shell holds the sockets and checks their tokens. The relay keeps no state for a page: it passes each request on,
-//! and gives what comes for a leg to the shell as an [`Event::Page`].
+//! The shell holds the sockets and checks their tokens. The relay keeps only the digest of an admitted page's token. It
+//! passes each request on, and gives what comes for a leg to the shell as an [`Event::Page`].
 
 use ice::Admission;
 use wire::{Claims, Instant, Leg, RelayId, mail};
@@ -48,6 +48,22 @@ impl Relay {
     pub fn stand_by_for_page(&mut self, now: Instant, page: &Claims) {
         self.parts.webrtc.agent.stand_by(now, page.into());
         self.handle_signals(now);
+    }
+
+    /// Notes the good `token` that a page has shown. If its call is admitted, the relay will vouch for it.
+    pub fn note_page_token(&mut self, now: Instant, leg: Leg, token: &[u8]) {
+        let lead = self.parts.webrtc.agent.lead(leg);
+        if lead.is_some_and(|lead| matches!(lead.admission, Admission::Admitted(..))) {
+            self.edge.note_page(now, leg, token);
+        }
+    }
+
+    /// Whether a page's `token`, which no listed issuer signed, is in an admitted call. If that is not known here, the
+    /// page's other edges are asked, and a later call may know better.
+    pub fn is_page_vouched_for(&mut self, now: Instant, leg: Leg, token: &[u8]) -> bool {
+        let is_vouched_for = self.edge.is_vouched_for(now, &mut self.parts, leg, token);
+        self.handle_signals(now);
+        is_vouched_for
     }
 
     /// Where the call of `leg` stands.

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 
-use crate::{CallId, Claims, EdgeHint, Leg, Party, Secret, SiteId, VideoRate};
+use crate::{CallId, Claims, EdgeHint, Leg, Party, Secret, SiteId, UserId, VideoRate};
 
 /// What a party puts in the other's description, in place of the other's own ICE parameters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,31 +32,39 @@ pub struct IceClaims {
     pub video_limit: VideoRate,
     /// Until when it may join, in seconds since 1970.
     pub expires: u64,
+    /// The user, by whom the operator can deny it.
+    pub user: Option<UserId>,
 }
 
 impl IceClaims {
     /// The characters of a ufrag that hold the claims. Any more are ignored, so that a page can restart ICE alone.
     pub const LENGTH: usize = 32;
 
-    const VERSION: u8 = 1;
+    /// The same in version 2, which adds a zero byte and the user.
+    const LENGTH_WITH_USER: usize = 44;
 
     /// The ufrag for these claims.
     pub fn ufrag(&self) -> String {
-        let Self { leg, homes, video_limit, expires } = *self;
-        let fields: [&[u8]; 4] = [
-            &[Self::VERSION, leg.party as u8, homes[0].0, homes[1].0],
+        let Self { leg, homes, video_limit, expires, user } = *self;
+        let fields: [&[u8]; 5] = [
+            &[1 + u8::from(user.is_some()), leg.party as u8, homes[0].0, homes[1].0],
             &video_limit.0.to_be_bytes(),
             &leg.call.0.to_be_bytes(),
             &expires.to_be_bytes(),
+            &user.map(|user| [&[0][..], &user.0.to_be_bytes()].concat()).unwrap_or_default(),
         ];
         BASE64_STANDARD_NO_PAD.encode(fields.concat())
     }
 
     /// What `ufrag` claims. Nothing is verified.
     pub fn parse(ufrag: &str) -> Option<Self> {
-        let bytes = BASE64_STANDARD_NO_PAD.decode(ufrag.get(..Self::LENGTH)?).ok()?;
-        let (&[Self::VERSION, party, home, peer_home], rest) = bytes.split_first_chunk()? else {
-            return None;
+        let decode = |part| BASE64_STANDARD_NO_PAD.decode(ufrag.get(part)?).ok();
+        let bytes = decode(0..Self::LENGTH)?;
+        let (&[version, party, home, peer_home], rest) = bytes.split_first_chunk()?;
+        let user = match version {
+            1 => None,
+            2 => Some(*decode(Self::LENGTH..Self::LENGTH_WITH_USER)?.strip_prefix(&[0])?.first_chunk()?),
+            _ => return None,
         };
         let (&video, rest) = rest.split_first_chunk()?;
         let (&call, rest) = rest.split_first_chunk()?;
@@ -66,6 +74,7 @@ impl IceClaims {
             homes: [SiteId(home), SiteId(peer_home)],
             video_limit: VideoRate(u32::from_be_bytes(video)),
             expires: u64::from_be_bytes(*rest.first_chunk()?),
+            user: user.map(|it| UserId(u64::from_be_bytes(it))),
         })
     }
 }
@@ -73,7 +82,13 @@ impl IceClaims {
 impl From<&Claims> for IceClaims {
     fn from(claims: &Claims) -> Self {
         let homes = [claims.home, claims.peer_home];
-        Self { leg: claims.leg(), homes, video_limit: claims.video_kbps, expires: claims.exp }
+        Self {
+            leg: claims.leg(),
+            homes,
+            video_limit: claims.video_kbps,
+            expires: claims.exp,
+            user: claims.user(),
+        }
     }
 }
 
@@ -125,6 +140,7 @@ mod tests {
             homes: [SiteId(255), SiteId(3)],
             video_limit: VideoRate::USUAL,
             expires: 1 << 33,
+            user: None,
         };
         let IceCredential { ufrag, pwd, .. } = IceKey(Secret([7; 32])).mint(&claims, &[]);
 
@@ -133,5 +149,9 @@ mod tests {
         assert_eq!(IceClaims::parse(&ufrag), Some(claims));
         assert_eq!(IceClaims::parse(&format!("{ufrag}restart2")), Some(claims));
         assert_eq!(IceClaims::parse(&ufrag[1..]), None);
+
+        let named = IceClaims { user: Some(UserId(u64::MAX - 7)), ..claims };
+        assert_eq!(IceClaims::parse(&format!("{}2", named.ufrag())), Some(named));
+        assert_eq!(IceClaims::parse(&named.ufrag()[..IceClaims::LENGTH]), None);
     }
 }

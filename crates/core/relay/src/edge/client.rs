@@ -83,11 +83,11 @@ impl ClientSession {
     }
 
     pub fn of_webrtc(parts: &Parts, id: AccessId, claims: IceClaims) -> Self {
-        let IceClaims { leg, video_limit, homes, expires } = claims;
+        let IceClaims { leg, video_limit, homes, expires, user } = claims;
         let video_limit = video_limit.min(VideoRate::MOST);
         let is_stray = !parts.view.directory.is_near(homes[0], leg.call, parts.view.me);
         let (guessed_home, cell) = (homes[0], None);
-        Self::new(id, Pass { leg, video_limit, homes, guessed_home, cell, expires, user: None, is_stray })
+        Self::new(id, Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray })
     }
 
     pub fn new(id: AccessId, pass: Pass) -> Self {

@@ -1,7 +1,8 @@
 //! Lets an admitted call outlive the key that signed its tokens.
 //!
 //! A caller shows its token to each new edge. One that can't verify it asks the caller's other edges. If the very same
-//! token is in an admitted call there, it is honoured here too, at the caller's next try.
+//! token is in an admitted call there, it is honoured here too, at the caller's next try. A web page shows its
+//! token on each new socket, and is treated alike.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,10 @@ const VOUCHED_FOR: Span = Span::from_secs(60);
 
 /// How long a question stays open, and is not repeated.
 const ASKED_FOR: Span = Span::from_millis(500);
+
+/// How long a page's token is vouched for after the page was last told that it is admitted. A hidden page may ask only
+/// once a minute.
+const PAGE_KNOWN_FOR: Span = Span::from_secs(120);
 
 /// The most open questions, which bounds the signals that forged tokens can cause.
 const MOST_ASKED: usize = 256;
@@ -37,6 +42,9 @@ impl TokenDigest {
 pub(super) struct Vouched {
     asked: BTreeMap<TokenDigest, Instant>,
     good: BTreeMap<TokenDigest, Instant>,
+    /// The tokens of pages in admitted calls. They are many, so they are swept seldom.
+    pages: BTreeMap<Leg, (TokenDigest, Instant)>,
+    next_sweep: Instant,
 }
 
 impl Vouched {
@@ -68,6 +76,10 @@ impl Vouched {
     pub fn forget(&mut self, now: Instant) {
         self.asked.retain(|_, until| now < *until);
         self.good.retain(|_, until| now < *until);
+        if now >= self.next_sweep {
+            self.pages.retain(|_, (_, until)| now < *until);
+            self.next_sweep = now + PAGE_KNOWN_FOR;
+        }
     }
 }
 
@@ -80,14 +92,31 @@ impl Edge {
         leg: Leg,
         token: TokenDigest,
     ) {
-        let Some(id) = parts.ports.get(&leg).map(|port| port.id) else { return };
-        if self.with(now, parts, id, |client, _| client.vouches_for(token)) == Some(true) {
+        if self.vouches_for(now, parts, leg, token) {
             parts.out.tell(from, Signal::Vouch { leg, token });
         }
     }
 
+    fn vouches_for(&mut self, now: Instant, parts: &mut Parts, leg: Leg, token: TokenDigest) -> bool {
+        let id = parts.ports.get(&leg).map(|port| port.id);
+        self.edge_state.vouched.pages.get(&leg).is_some_and(|&(known, until)| known == token && now < until)
+            || id.and_then(|id| self.with(now, parts, id, |client, _| client.vouches_for(token)))
+                == Some(true)
+    }
+
+    /// Notes the token of a page whose call is admitted.
+    pub fn note_page(&mut self, now: Instant, leg: Leg, token: &[u8]) {
+        self.edge_state.vouched.pages.insert(leg, (TokenDigest::of(token), now + PAGE_KNOWN_FOR));
+    }
+
+    /// Whether this edge or another has vouched for a page's `token`. If none has, it asks.
+    pub fn is_vouched_for(&mut self, now: Instant, parts: &mut Parts, leg: Leg, token: &[u8]) -> bool {
+        self.vouches_for(now, parts, leg, TokenDigest::of(token))
+            || self.edge_state.vouched.claims(now, parts, token, None).is_some()
+    }
+
     pub fn on_vouch(&mut self, now: Instant, token: TokenDigest) {
-        let Vouched { asked, good } = &mut self.edge_state.vouched;
+        let Vouched { asked, good, .. } = &mut self.edge_state.vouched;
         good.extend(asked.remove(&token).map(|_| (token, now + VOUCHED_FOR)));
     }
 }

@@ -54,10 +54,8 @@ fn a_call_that_is_denied_ends_and_its_ticket_resumes_it_nowhere() {
     assert_eq!((streams_held(&world), world.lost(bystanders)), (0.0, 0));
 }
 
-/// An ICE password names no user, so the operator has to deny each of that user's calls by its name.
 #[test]
-#[should_panic(expected = "a denied user's media stops within a second")]
-fn known_issue_a_webrtc_user_is_denied() {
+fn a_webrtc_user_is_denied() {
     let mut world = three_sites(100.0);
     let [for_eve, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
     let key = wire::IceKey::of_fleet(&attack::FLEET_SECRET);

@@ -77,6 +77,27 @@ fn a_call_outlives_its_issuer_and_a_restart_of_every_relay() {
     assert!(latecomers.iter().all(|&party| !world.phone(party).has_heard()));
 }
 
+#[test]
+fn edges_vouch_for_the_token_of_a_page_only_if_its_call_is_admitted() {
+    let mut world = three_sites(100.0);
+    let ([admitted, _], _) = call(&mut world, VideoRate::NONE);
+    let [unused, _] = world.mint_ice(VideoRate::NONE, [1, 0]);
+    let is_vouched_for = |world: &mut World, credential: &wire::Credential, token: &str| {
+        let (leg, now) = (wire::Claims::peek(token).unwrap().leg(), world.now);
+        world.relay(credential.edges[0].id).note_page_token(now, leg, credential.token.as_bytes());
+        let mut ask = || {
+            world.run(ms(200));
+            let now = world.now;
+            world.relay(credential.edges[1].id).is_page_vouched_for(now, leg, token.as_bytes())
+        };
+        ask() || ask()
+    };
+    let forged = format!("{}.{}", admitted.token.rsplit_once('.').unwrap().0, "A".repeat(86));
+    assert!(!is_vouched_for(&mut world, &admitted, &forged));
+    assert!(!is_vouched_for(&mut world, &unused, &unused.token));
+    assert!(is_vouched_for(&mut world, &admitted, &admitted.token));
+}
+
 fn step_clocks(world: &mut World, to: u64) {
     let now = world.now;
     relays(world).into_iter().for_each(|relay| world.relay(relay).set_wall_clock(now, to));
