@@ -6,11 +6,12 @@ Status: partly mended.
 
 **Cause.** A keeper counted a call again whenever a later report replaced one of a party that had only seemed to vanish. And no edge noted the gap of a WebRTC party whose whole site had failed.
 
-**Fix.** A keeper counts a call once, and later reports only mend the record that it shows (`relay/src/record.rs`). An edge that takes over a party from a dark site notes a gap of 300 ms,
+**Fix.** A keeper counts a call once, and later reports only mend the record that it shows (`relay/src/record.rs`). A spare keeper that has seen a call end, and was told that the first counts it, never does. An edge that takes over a party from a dark site notes a gap of 300 ms,
 which is the least that this takes (`relay/src/edge/history.rs`). The library now also notes a silence in which everything was dropped as late until the call ended.
 
 **What it cost.** The totals and the log keep the first verdict on a call. A WebRTC party that is handed over by a draining site to which its new edge has no trunk is wrongly given that gap.
 
-**What is left.** Two keepers can each count a call, if its edges reach different sites at different times. They would have to agree first, and a record is sent as best effort.
+**What is left.** Two keepers can each count a call across a cut, and no fix is possible. A spare that gets a report which the first keeper can't be sent does not know whether that one is dead, or has counted an earlier report.
+If it stays silent, the calls of a failed site are never counted, and those matter most. Both log lines name the call, so a reader of the logs can drop one.
 
-**Tests.** `a_call_whose_edges_keep_losing_its_parties_is_counted_once`; `the_record_shows_the_gap_of_a_party_whose_site_went_dark`; `known_issue_a_call_is_counted_by_both_keepers_if_each_was_once_the_first`.
+**Tests.** `a_call_whose_edges_keep_losing_its_parties_is_counted_once`; `the_record_shows_the_gap_of_a_party_whose_site_went_dark`; `a_call_is_counted_once_though_each_keeper_was_once_the_first`; `known_issue_a_call_is_counted_by_both_keepers_across_a_cut`.

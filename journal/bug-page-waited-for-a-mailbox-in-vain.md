@@ -8,7 +8,7 @@ A page that was reloaded while a one-file mailbox was down had no messages eithe
 **Cause.** A page took only an answer from a sound, replicated store as its first read, and the pages did not share what they knew of the store.
 
 **Fix.** A page reads what such a store has left, writes no more to it, and goes on with receipts alone. It still gets an `error` and ends unsettled. A note says when the mailbox has one copy.
-Two pages that both join while a one-file mailbox is down still wait for it, as the library does.
+Two pages that both join while a one-file mailbox is down waited for it too, [until their tokens said what it is](bug-new-calls-waited-for-one-file.md).
 
 **Cost.** A field in a page's notes.
 

@@ -7,7 +7,6 @@ The stories are not part of `scripts/test`, and **none of these has a test there
 
 | promise | how it showed | cause | story |
 |---|---|---|---|
-| P69: a full disk says so | With the file systems of all three stores full, a sender gets no acknowledgement and no error, and nothing can be fetched. Nothing is lost, and it all comes back with the space. Every run | etcd exits, so the cell is simply down | `etcd_on_full_disks` |
 | P61: a healthy call costs the store no write | Each party writes its record as it joins and as it leaves. Its messages still cost none. Every run | It is the price of [acknowledging nothing after a hang-up](bug-acknowledged-after-a-hang-up.md), which was the worse bug | `details` |
 | P47: audio goes before video | The only link of eight video calls fell to 5 Mbit/s, behind a queue of 2 s. From 3 s into the fault each call got 96% of its audio, and not 99%. One run of two at `13d065a`; it held in three runs before [the bound on what is in flight](bug-deep-queue.md) | not traced | `real_queues` |
 | P1, P103: a call is heard when nothing has failed | A video call of a second's age was cut to the minimum rate and moved, and its video did not flow for 1.5 s. Once, at `13d065a`, while 48 parties were starting on the same four cores | not traced; probably a late host was taken for a dead link | `one_at_a_time` |

@@ -130,8 +130,8 @@ class Directory {
 }
 
 // Returns the credentials of parties A and B. Each may send audio, and up to `videoKbps` of video.
-// Name their `users`, and the operator can deny them.
-async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, validS = 3600, users = []) {
+// Name their `users`, and the operator can deny them. Set `pages` if they are web pages that use `clients/js`.
+async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, validS = 3600, users = [], pages = false) {
   const sites = new Map(directory.site.map((site) => [site.name, site]));
   const [call, secret] = [randomBytes(12).toString("hex"), randomBytes(32).toString("base64url")];
   const callId = createHash("sha256").update(call).digest().readBigUInt64BE();
@@ -144,7 +144,9 @@ async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, va
     const [aud, sub] = [directory.audience, users[Number(party === "b")]];
     const edges = edgesNear(sites, home, callId);
     const named = edges.map(({ id }) => 256 * id.site + id.index);
-    const token = await new SignJWT({ ...claims, aud, sub, since, edges: named }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
+    const { one_file } = directory.cell?.find((it) => it.id === cell) ?? {};
+    const more = { aud, sub, since, one_file, first_exp: exp, edges: named, pages: pages || undefined };
+    const token = await new SignJWT({ ...claims, ...more }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
     return { call, party, token, secret, edges, ice: icePart(iceKey, claims, sub, callId, edges) };
   }
 

@@ -136,10 +136,10 @@ class Directory:
             self.version, self.contents = version, tomllib.loads(text)
 
 
-def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600, users=(None, None)):
+def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600, users=(None, None), pages=False):
     """Returns the credentials of parties A and B. Each may send audio, and up to `video_kbps` of video.
 
-    Name their `users`, and the operator can deny them.
+    Name their `users`, and the operator can deny them. Set `pages` if they are web pages that use `clients/js`.
     """
     sites = {site["name"]: site for site in directory["site"]}
     call, secret = secrets.token_hex(12), secrets.token_urlsafe(32)
@@ -155,10 +155,13 @@ def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600, users=(N
             "video_kbps": video_kbps,
             "exp": since + valid_s,
             "since": since,
+            "first_exp": since + valid_s,
+            "pages": pages or None,
             "edges": [256 * edge["id"]["site"] + edge["id"]["index"] for edge in edges],
             "home": sites[home]["id"],
             "peer_home": sites[peer_home]["id"],
             "cell": cell,
+            "one_file": next((it.get("one_file") for it in directory.get("cell", []) if it["id"] == cell), None),
             "aud": directory.get("audience"),
             "sub": users[party == "b"],
         }

@@ -23,15 +23,28 @@ import { fromBase64 } from "./seal.js";
  */
 
 /**
- * Whether the token names a cell of the mailbox. A malformed one is left for a relay to refuse.
+ * The token's claims. A malformed token has none, and is left for a relay to refuse.
  * @param {Credential} credential
+ * @returns {{cell?: number, pages?: boolean, one_file?: boolean} | undefined}
  */
-export function hasMailbox({ token }) {
+function claimsOf({ token }) {
   try {
-    return Number.isInteger(JSON.parse(new TextDecoder().decode(fromBase64(token.split(".")[1]))).cell);
+    return JSON.parse(new TextDecoder().decode(fromBase64(token.split(".")[1])));
   } catch {
-    return false;
+    return undefined;
   }
+}
+
+/** Whether the token names a cell of the mailbox. @param {Credential} credential */
+export const hasMailbox = (credential) => Number.isInteger(claimsOf(credential)?.cell);
+
+/** Whether that cell acknowledges nothing. @param {Credential} credential */
+export const isOneFile = (credential) => claimsOf(credential)?.one_file === true;
+
+/** Whether the other party may use the library, whose messages a page can't read. @param {Credential} credential */
+export function isForLibrary(credential) {
+  const claims = claimsOf(credential);
+  return claims !== undefined && claims?.pages !== true;
 }
 
 /**

@@ -1,4 +1,5 @@
 import { Call } from "./call.js";
+import { isForLibrary } from "./credential.js";
 
 export { failOverTurn } from "./turn.js";
 
@@ -19,10 +20,11 @@ export { failOverTurn } from "./turn.js";
  * Joins a call. From here on the package makes the offers and answers, and the app only adds and plays tracks.
  * After a reload, join again with the same credential and a new connection.
  *
- * @param {Credential} credential What the app's backend minted for this party.
+ * @param {Credential} credential What the app's backend minted for this party, with the claim `pages`.
  * @param {RTCPeerConnection} peerConnection A new one, with `bundlePolicy: "max-bundle"` and no ICE servers.
  * @param {Options} [options]
  */
 export function join(credential, peerConnection, options = {}) {
+  if (isForLibrary(credential)) throw new TypeError("this token is for the library; mint one with the claim `pages`");
   return new Call(credential, peerConnection, options);
 }

@@ -57,7 +57,7 @@ export class Lab {
   /** The credentials of a new call. */
   async call(from = "london", to = "new-york", ...flags) {
     const files = ["a", "b"].map((party) => `${this.#folder}/${this.#calls++}${party}.json`);
-    await this.#run("call", "--from", from, "--to", to, ...flags, ...files);
+    await this.#run("call", "--pages", "--from", from, "--to", to, ...flags, ...files);
     return files.map((file) => JSON.parse(readFileSync(file)));
   }
 

@@ -70,5 +70,5 @@ async def pages(testbed):
         raise Skipped("it needs `npm ci` in clients/js")
     async with testbed.world(sites=["london", "paris", "amsterdam"], relays_per_site=2) as (world, loadgen):
         for victim, fate in ((A, "kept"), (B, "old"), (A, "lost")):
-            it = await Pages.book(testbed, loadgen, f"page-{fate}", "P21 P87")
+            it = await Pages.book(testbed, loadgen, f"page-{fate}", "P21 P87", minting=["--pages"])
             await asyncio.gather(killed(it, victim, fate), world.fault("crash", 8, target=f"london/{victim}"))

@@ -23,10 +23,8 @@ impl Relay {
         if let Some(cell) = page.cell
             && let Some(proxy) = self.parts.view.store_proxy(cell, page.leg().call, attempt)
         {
-            self.parts.out.tell(
-                proxy,
-                Signal::Mail { cell, leg: page.leg(), request, validity: Some(page.validity()), is_own },
-            );
+            let validity = Some(page.term().validity(&request, self.edge.wall_clock().earliest(now)));
+            self.parts.out.tell(proxy, Signal::Mail { cell, leg: page.leg(), request, validity, is_own });
             self.handle_signals(now);
         }
     }
@@ -38,6 +36,11 @@ impl Relay {
             Some(to) if directory.is_near(page.peer_home, leg.call, to) => vec![to],
             _ => directory.edges_for(page.peer_home, leg.call).collect(),
         };
+        if !self.fetch_limit.admit_note(now, page.leg(), body, relays.len()) {
+            self.parts.out.counters.policed += 1;
+            self.parts.out.counters.over_limit += 1;
+            return;
+        }
         for relay in relays {
             self.parts.out.tell(relay, Signal::Note { leg, body: body.to_vec() });
         }

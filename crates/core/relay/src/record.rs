@@ -66,12 +66,13 @@ impl Reports {
     }
 
     /// Whether this keeper is the one to log and count the call, and the call is known to be over. The edges may have
-    /// chosen differently, so party A's decides. This is true only once, though later reports may mend the record.
+    /// chosen differently, so party A's decides. That is settled once, though later reports may mend the record: a spare
+    /// that was told that another keeper counts the call never counts it.
     pub fn take_count(&mut self) -> bool {
         let reports = || self.parties.iter().flatten();
-        let is_due = reports().next().is_some_and(|it| !it.is_spare)
-            && (self.is_complete() || reports().any(|it| it.ending != Ending::Vanished));
-        is_due && !std::mem::replace(&mut self.is_counted, true)
+        let is_first = reports().next().is_some_and(|it| !it.is_spare);
+        let is_over = self.is_complete() || reports().any(|it| it.ending != Ending::Vanished);
+        is_over && !std::mem::replace(&mut self.is_counted, true) && is_first
     }
 
     /// The record that they make.
@@ -236,12 +237,27 @@ mod tests {
 
     /// Party A's second edge can't reach the first keeper's site, and so takes the spare for the first.
     #[test]
-    #[should_panic(expected = "each call is counted once")]
-    fn known_issue_a_call_is_counted_by_both_keepers_if_each_was_once_the_first() {
+    fn a_call_is_counted_once_though_each_keeper_was_once_the_first() {
         let mut keepers = [Reports::default(), Reports::default()];
         let story = [
             (0, Party::A, 0, false),
             (1, Party::A, 0, true),
+            (0, Party::B, 0, false),
+            (1, Party::B, 0, true),
+            (1, Party::A, 1, false),
+        ];
+        let counted = story
+            .map(|(keeper, party, moves, is_spare)| counts(&mut keepers[keeper], party, moves, is_spare));
+        assert_eq!(counted.iter().filter(|&&it| it).count(), 1, "each call is counted once");
+    }
+
+    /// The same, but a cut has kept A's first edge from the spare. To that keeper it looks as if the first were dead.
+    #[test]
+    #[should_panic(expected = "each call is counted once")]
+    fn known_issue_a_call_is_counted_by_both_keepers_across_a_cut() {
+        let mut keepers = [Reports::default(), Reports::default()];
+        let story = [
+            (0, Party::A, 0, false),
             (0, Party::B, 0, false),
             (1, Party::B, 0, true),
             (1, Party::A, 1, false),

@@ -80,6 +80,17 @@ impl Issuer {
             .expect("claims are plain data")
     }
 
+    /// Marks a `credential` that was just minted as one of its call's first, and says whether the parties are web `pages`.
+    ///
+    /// Without this a call is for the library, and can be sure of its mail for only a day after `since`.
+    pub fn first(&self, credential: Credential, pages: bool) -> Credential {
+        let Ok(claims) = Claims::peek(&credential.token) else { return credential };
+        Credential {
+            token: self.sign(&Claims { first_exp: Some(claims.exp), pages, ..claims }),
+            ..credential
+        }
+    }
+
     /// The credentials of parties A and B.
     pub fn mint(&self, directory: &Directory, invitation: &Invitation) -> [Credential; 2] {
         self.mint_for(directory, invitation, [None; 2])
@@ -114,6 +125,9 @@ impl Issuer {
                     .edges_for(home, id)
                     .map(|it| u16::from_be_bytes([it.site.0, it.index]))
                     .collect(),
+                first_exp: None,
+                pages: false,
+                one_file: cell.is_some_and(|cell| directory.one_file.contains(&cell)),
             };
             let edges =
                 directory.edges_for(home, id).filter_map(|edge| EdgeHint::new(directory, edge, id)).collect();
@@ -165,6 +179,9 @@ mod tests {
             sub: None,
             since: None,
             edges: Vec::new(),
+            first_exp: None,
+            pages: false,
+            one_file: false,
         };
         let token = ours.sign(&claims);
         let verify = |token: &str| Claims::verify(token.as_bytes(), &[ours.public_key()], Some("ours"));

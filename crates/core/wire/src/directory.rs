@@ -36,6 +36,8 @@ pub struct Directory {
     pub cells: BTreeMap<CellId, Cell>,
     /// The cells that get no new calls. They still serve those whose tokens name them.
     pub retiring: BTreeSet<CellId>,
+    /// The cells that are one file, and so acknowledge nothing.
+    pub one_file: BTreeSet<CellId>,
 }
 
 /// A place with relays.
@@ -130,6 +132,7 @@ impl Directory {
             denied: Denied::default(),
             cells: BTreeMap::new(),
             retiring: BTreeSet::new(),
+            one_file: BTreeSet::new(),
         }
     }
 

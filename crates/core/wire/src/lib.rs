@@ -45,7 +45,7 @@ pub use outbox::{Outbox, SourcePort};
 pub use packet::{Address, Header, Kind, MAX_HEADER};
 pub use path::{Path, Route};
 pub use timestamp::{BaseRtt, Timestamp};
-pub use token::{Claims, MAX_TOKEN, TokenError};
+pub use token::{Claims, MAX_TOKEN, Term, TokenError};
 pub use traffic::TrafficClass;
 pub use units::{Instant, Rate, Span, WallClock};
 pub use video::{FrameDropper, VideoRate};

@@ -179,6 +179,18 @@ pub struct Validity {
     pub since: u64,
     /// For how many seconds from then its parties may join.
     pub lasts_s: u32,
+    /// For how many seconds another token of the call may have been expired. Mail is kept by its sender's token.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub overdue_s: u64,
+}
+
+impl Validity {
+    /// The `since` of a put whose token has none. It is in the future, so the put is not acknowledged.
+    pub const UNDATED: u64 = u32::MAX as u64;
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 /// Why a fragment was not stored.

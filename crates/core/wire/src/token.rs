@@ -3,12 +3,16 @@
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::{Deserialize, Serialize};
 
-use crate::mail::Validity;
+use crate::mail::{Request, Validity};
 use crate::{CallId, CellId, Leg, Party, PublicKey, RelayId, SiteId, UserId, VideoRate};
 
 /// The longest token, so that a caller's hello with its cookie fits [`crate::BASE_DATAGRAM`]. A hello is never
 /// fragmented, since an edge would have to buffer fragments for anyone. This leaves about 500 bytes for a call's name.
 pub const MAX_TOKEN: usize = 1_100;
+
+/// For how many seconds a call's first tokens are taken to have lasted, if its token does not say. Half of a store's
+/// usual retention makes up for shorter ones.
+const SHORTEST_S: u64 = 300;
 
 /// The body of a token (a JWT, signed with EdDSA).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +44,15 @@ pub struct Claims {
     /// is added to the fleet or removed from it later.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub edges: Vec<u16>,
+    /// The `exp` of the call's first tokens. A token that is minted again keeps it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_exp: Option<u64>,
+    /// Both parties are web pages. They and the library can't read each other's messages, so each takes only its own tokens.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pages: bool,
+    /// Its cell is one file. Only receipts acknowledge, so the parties need not wait for the mailbox.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub one_file: bool,
 }
 
 impl Claims {
@@ -68,9 +81,13 @@ impl Claims {
 
     /// When the call's mail can have been stored, and for how long it is wanted. A token that does not say when its
     /// call began is taken to have lasted a day.
-    pub fn validity(&self) -> Validity {
+    pub fn term(&self) -> Term {
         let since = self.since.unwrap_or(self.exp.saturating_sub(86_400));
-        Validity { since, lasts_s: self.exp.saturating_sub(since).try_into().unwrap_or(u32::MAX) }
+        let first_exp =
+            self.first_exp.unwrap_or(self.since.map_or(self.exp, |it| it.saturating_add(SHORTEST_S)));
+        let lasts_s =
+            self.exp.max(self.first_exp.unwrap_or(0)).saturating_sub(since).try_into().unwrap_or(u32::MAX);
+        Term { since, lasts_s, first_exp, is_dated: self.since.is_some() }
     }
 
     /// Whether the holder's credential names `relay` as an edge.
@@ -81,6 +98,26 @@ impl Claims {
     /// The leg that the holder may join.
     pub fn leg(&self) -> Leg {
         Leg { call: CallId::named(&self.call), party: self.party }
+    }
+}
+
+/// The times in a token that concern the mailbox.
+#[derive(Clone, Copy, Debug)]
+pub struct Term {
+    since: u64,
+    lasts_s: u32,
+    /// All of the call's mail is kept until this time at least.
+    first_exp: u64,
+    is_dated: bool,
+}
+
+impl Term {
+    /// What a store is told with a `request` that is made at `unix_time`.
+    pub fn validity(self, request: &Request, unix_time: u64) -> Validity {
+        // An undated token that is minted again looks like a newer call's, whose holder could not be told of a loss.
+        let is_unsafe = !self.is_dated && matches!(request, Request::Put(..));
+        let since = if is_unsafe { Validity::UNDATED } else { self.since };
+        Validity { since, lasts_s: self.lasts_s, overdue_s: unix_time.saturating_sub(self.first_exp) }
     }
 }
 

@@ -221,7 +221,8 @@ impl WallClock {
         self.earliest(now) > expires.saturating_add(LONGEST_CALL_S)
     }
 
-    fn earliest(self, now: Instant) -> u64 {
+    /// Seconds since 1970, without a recent step forward.
+    pub fn earliest(self, now: Instant) -> u64 {
         let (step, until) = self.stepped;
         self.unix_time(now) - if now < until { step } else { 0 }
     }

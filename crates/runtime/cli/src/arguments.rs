@@ -45,6 +45,9 @@ pub struct NewCall {
     /// The most video that each party may send, in kbit/s [default with --video: 1500]
     #[arg(long, value_name = "KBPS")]
     video_kbps: Option<u32>,
+    /// The parties are web pages that use `clients/js`, and not the library
+    #[arg(long)]
+    pub pages: bool,
     /// Where to write party A's credential
     a: PathBuf,
     /// Where to write party B's

@@ -94,7 +94,7 @@ impl Args {
             }
             Self::Fault { dir, fault } => println!("{}", Remote::at(&dir).fault(&fault)?),
             Self::Call { dir, call } => {
-                call.write(&Remote::at(&dir).call(&call.from, &call.to, call.video())?)?
+                call.write(&Remote::at(&dir).call(&call.from, &call.to, call.video(), call.pages)?)?
             }
         }
         Ok(Exit::OK)

@@ -54,7 +54,8 @@ impl Args {
             secret: secrets::random(),
         };
         let users = [0, 1].map(|party| self.users.get(party).map(String::as_str));
-        let mut credentials = issuer.mint_for(&listing.directory, &invitation, users);
+        let credentials = issuer.mint_for(&listing.directory, &invitation, users);
+        let mut credentials = credentials.map(|credential| issuer.first(credential, self.new_call.pages));
         if credentials.iter().any(|credential| credential.token.len() > wire::MAX_TOKEN) {
             return Err(Problem::new(
                 "the token would be too long for a handshake",

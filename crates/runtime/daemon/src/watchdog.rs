@@ -4,10 +4,11 @@
 //! watchdog counts its own wake-ups and not the time, so a pause of the whole process counts as one. Nor does it count
 //! those at which the thread was only waiting for a processor or for its memory.
 
-use std::fs;
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+use std::thread;
 use std::time::Duration;
 
 use crate::udp::Bell;
@@ -20,31 +21,56 @@ const PATIENCE: usize = 15;
 /// A look at a thread that wants to run counts once it has had this many more hundredths of a second.
 const FAIR_CHANCE: u64 = 20;
 
-/// How many turns a thread has made, and where the kernel describes it.
+/// How long the rest of the process is given to log the fault and exit.
+const GRACE: Duration = Duration::from_secs(3);
+
+/// How many turns a thread has made, and the file in which the kernel describes it.
 #[derive(Clone, Default)]
-pub(crate) struct Turns(Arc<(AtomicU64, OnceLock<Option<PathBuf>>)>);
+pub(crate) struct Turns(Arc<(AtomicU64, OnceLock<Option<File>>)>);
 
 impl Turns {
     pub fn count(&self) {
         self.0.0.fetch_add(1, Relaxed);
-        self.0.1.get_or_init(|| fs::canonicalize("/proc/thread-self/stat").ok());
+        self.0.1.get_or_init(|| File::open("/proc/thread-self/stat").ok());
     }
 
-    /// Returns if the thread is stuck. Its `bell` is rung, so that it turns even while it has nothing to do.
-    pub async fn stopped(&self, bell: &Bell) {
-        let mut watch = Watch::default();
+    /// Returns if the thread is stuck, and ends the process soon after. Its `bell` is rung, so that it turns even while
+    /// it has nothing to do.
+    pub async fn stopped(&self, bell: &Arc<Bell>) {
+        let is_stuck = Arc::new(AtomicBool::new(false));
+        let (turns, bell, verdict) = (self.clone(), bell.clone(), Arc::downgrade(&is_stuck));
+        let watchdog = thread::Builder::new().name("watchdog".into());
+        if let Err(error) = watchdog.spawn(move || turns.watch(&bell, &verdict)) {
+            return tracing::error!(%error, "cannot start a watchdog");
+        }
+        while !is_stuck.load(Relaxed) {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        tracing::error!("a thread of the packet path has stopped turning");
+    }
+
+    /// Watches for as long as the `verdict` is wanted. This neither allocates, nor logs, nor takes any lock, since the
+    /// thread that is stuck may hold it.
+    fn watch(&self, bell: &Bell, verdict: &Weak<AtomicBool>) {
+        let (mut watch, mut stat) = (Watch::default(), [0; 1_024]);
         while watch.looks < PATIENCE {
             let before = self.0.0.load(Relaxed);
             bell.ring();
-            tokio::time::sleep(LOOK_EVERY).await;
+            thread::sleep(LOOK_EVERY);
             match self.0.1.get() {
-                Some(path) if self.0.0.load(Relaxed) == before => {
-                    watch.look(&path.as_ref().and_then(|it| fs::read_to_string(it).ok()).unwrap_or_default())
+                _ if verdict.strong_count() == 0 => return,
+                Some(file) if self.0.0.load(Relaxed) == before => {
+                    let length = file.as_ref().and_then(|it| it.read_at(&mut stat, 0).ok()).unwrap_or(0);
+                    watch.look(str::from_utf8(&stat[..length]).unwrap_or_default())
                 }
                 _ => watch = Watch::default(),
             }
         }
-        tracing::error!("a thread of the packet path has stopped turning");
+        let Some(verdict) = verdict.upgrade() else { return };
+        verdict.store(true, Relaxed);
+        thread::sleep(GRACE);
+        // SAFETY: it is one system call. `process::exit` would run handlers, which take locks.
+        unsafe { nix::libc::_exit(2) }
     }
 }
 
@@ -59,9 +85,9 @@ struct Watch {
 impl Watch {
     /// Takes the thread's line in `/proc`. Without one, every look counts.
     fn look(&mut self, stat: &str) {
-        let fields: Vec<_> = stat.rsplit(')').next().unwrap_or_default().split_whitespace().collect();
-        let used = fields.iter().skip(11).take(2).filter_map(|it| it.parse::<u64>().ok()).sum();
-        let is_starved = matches!(fields.first(), Some(&("R" | "D"))) && used < self.used + FAIR_CHANCE;
+        let mut fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+        let used = fields.clone().skip(11).take(2).filter_map(|it| it.parse::<u64>().ok()).sum();
+        let is_starved = matches!(fields.next(), Some("R" | "D")) && used < self.used + FAIR_CHANCE;
         if !is_starved {
             (self.looks, self.used) = (self.looks + 1, used);
         }

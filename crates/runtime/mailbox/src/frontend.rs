@@ -92,7 +92,7 @@ impl Mailbox {
         then: impl FnOnce(Vec<Reply>) + Send + 'static,
     ) {
         let (then, due) = (Some(Box::new(then) as _), Instant::now() + REQUEST_TIMEOUT);
-        let mut job = Job { asker, request, validity, due, tally: self.0.tally.clone(), then };
+        let mut job = Job { asker, request, validity, due, doubts: 0, tally: self.0.tally.clone(), then };
         if let Request::Put(fragment, _) = &job.request
             && let Err(why) = rules::check_size(fragment)
         {

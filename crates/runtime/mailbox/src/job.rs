@@ -33,6 +33,8 @@ pub struct Job {
     pub validity: Option<Validity>,
     /// The request's deadline.
     pub due: Instant,
+    /// How many nodes have given an answer that could not be relied on.
+    pub doubts: usize,
     pub tally: Arc<Tally>,
     pub then: Option<Then>,
 }
@@ -71,7 +73,7 @@ impl Job {
 
     /// Which replica of the store to use, counted from the nearest.
     pub fn copy(&self) -> usize {
-        if let Request::Fetch { copy, .. } = self.request { copy.into() } else { 0 }
+        self.doubts + if let Request::Fetch { copy, .. } = self.request { copy.into() } else { 0 }
     }
 
     /// Whether the job is unanswered, and its deadline has not passed.

@@ -408,7 +408,7 @@ async fn keeps_mail_while_its_token_is_good(config: &Config) {
     // The call is placed once the store serves.
     store.fetch(sender(1), 1).await;
     let since = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let (token, ring) = (Validity { since, lasts_s: 3_600 }, fragment(1, "ring"));
+    let (token, ring) = (Validity { since, lasts_s: 3_600, overdue_s: 0 }, fragment(1, "ring"));
     assert_eq!(
         insist_with(mailbox, sender(1), token, Request::put(ring.clone())).await,
         [store.success(&ring)]
@@ -437,8 +437,13 @@ async fn a_file_that_cannot_be_opened_is_tried_again_and_knows_nothing_of_earlie
     let earlier = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 1;
     std::fs::create_dir(dir.path().join("later")).unwrap();
     for (since, expected) in [(earlier, Assurance::Unknown), (earlier + 600, Assurance::OneCopy)] {
-        let replies =
-            insist_with(&mailbox, sender(1), Validity { since, lasts_s: 60 }, Request::fetch(1)).await;
+        let replies = insist_with(
+            &mailbox,
+            sender(1),
+            Validity { since, lasts_s: 60, overdue_s: 0 },
+            Request::fetch(1),
+        )
+        .await;
         assert!(
             matches!(replies[..], [Reply::Fetched { assurance, .. }] if assurance == expected),
             "{replies:?}"

@@ -26,6 +26,17 @@ fn admitted(fleet: &Fleet) -> [Call; 2] {
 }
 
 #[test]
+fn the_library_does_not_join_a_call_of_web_pages() {
+    let [ours, _] = Fleet::start().call("call");
+    let theirs = wire::Issuer::new(&wire::Secret([2; 32])).first(ours.clone(), true);
+    assert!(
+        Call::join(&theirs, Config::default()).is_err(),
+        "nothing is acknowledged that a page can't read"
+    );
+    assert!(Call::join(&ours, Config::default()).is_ok());
+}
+
+#[test]
 fn a_call_carries_media_and_messages_and_ends_at_both_ends() {
     let fleet = Fleet::start();
     let [a, b] = admitted(&fleet);

@@ -21,7 +21,8 @@ pub struct Fleet {
     /// For each cell, the sites of its store nodes.
     pub cells: Vec<Vec<SiteId>>,
     root: Secret,
-    issuer: Issuer,
+    /// Signs its tokens.
+    pub issuer: Issuer,
 }
 
 impl Fleet {

@@ -97,11 +97,15 @@ impl Control {
         self.deliver(now, handled, events);
     }
 
-    pub(super) fn handle_assurance(&mut self, assurance: Assurance, events: &mut Events) {
+    pub fn handle_assurance(&mut self, assurance: Assurance, events: &mut Events) {
         if assurance == Assurance::Replicated || self.findings.assurance == Assurance::Unknown {
             return;
         }
         self.findings.assurance = assurance;
+        // A fetch may never be answered, and nothing that it could show was acknowledged.
+        if assurance == Assurance::OneCopy && std::mem::take(&mut self.collecting.is_in_doubt) {
+            self.collecting.is_unchecked = false;
+        }
         if assurance == Assurance::Unknown {
             self.outgoing.disown_earlier();
             events.push_back(Event::ControlFailed(ControlError::Forgotten));

@@ -32,6 +32,24 @@ fn one_copy_carries_a_message_but_only_a_receipt_acknowledges_it() {
     assert!(world.apps[B].ended().is_some_and(|summary| summary.settled));
 }
 
+#[test]
+fn a_party_in_doubt_stops_waiting_when_it_hears_that_the_store_has_one_copy() {
+    let mut world = World::new(2, true, 1);
+    world.store.assurance = Assurance::OneCopy;
+    world.join(A);
+    world.join(B);
+    world.run(ms(2_000));
+    (world.store.down, world.apps[B].offline) = (true, true);
+    world.join(A);
+    world.run(ms(1_000));
+    world.apps[A].offline = true;
+    world.run(ms(4_000));
+    (world.apps[A].offline, world.apps[B].offline) = (false, false);
+    world.send(A, b"again");
+    world.run(ms(15_000));
+    assert_eq!(world.apps[B].messages(), [b"again"]);
+}
+
 /// A message is acknowledged, its sender leaves, and the store loses every disk. Then its receiver comes and goes.
 fn lost_with_every_disk() -> World {
     let mut world = World::new(2, true, 1);

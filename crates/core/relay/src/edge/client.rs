@@ -67,7 +67,7 @@ impl ClientSession {
         let Claims { video_kbps, home, peer_home, cell, exp: expires, .. } = *claims.as_ref()?;
         let claims = claims?;
         let (leg, user, guessed_home) = (claims.leg(), claims.user(), home);
-        let cell = cell.map(|cell| (cell, claims.validity()));
+        let cell = cell.map(|cell| (cell, claims.term()));
         let is_offered = |site: &_| parts.view.directory.edge_sites(home, leg.call).any(|it| it == *site);
         let homes = [measured.filter(is_offered).unwrap_or(home), peer_home];
         // The credential is from before this relay changed its number of lanes. No media would reach the caller here.
@@ -403,13 +403,11 @@ impl ClientSession {
         if is_parting {
             cx.edge_state.parting.insert(self.pass.leg, self.id);
         }
-        if let Some((cell, validity)) = self.pass.cell.filter(|_| is_parting || !self.is_void(cx))
+        if let Some((cell, term)) = self.pass.cell.filter(|_| is_parting || !self.is_void(cx))
             && let Some(proxy) = cx.view.store_proxy(cell, self.pass.leg.call, attempt)
         {
-            cx.out.tell(
-                proxy,
-                Signal::Mail { cell, leg: self.pass.leg, request, validity: Some(validity), is_own: false },
-            );
+            let validity = Some(term.validity(&request, cx.edge_state.wall_clock.earliest(cx.now)));
+            cx.out.tell(proxy, Signal::Mail { cell, leg: self.pass.leg, request, validity, is_own: false });
         }
     }
 

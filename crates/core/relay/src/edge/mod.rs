@@ -106,6 +106,10 @@ impl Edge {
         self.edge_state.wall_clock.set(now, unix_time);
     }
 
+    pub fn wall_clock(&self) -> wire::WallClock {
+        self.edge_state.wall_clock
+    }
+
     /// Each caller gets a fresh ticket at its next review, so that an old secret can soon be retired.
     pub fn set_fleet_secrets(&mut self, secrets: &[Secret]) {
         self.edge_state.set_fleet_secrets(secrets);

@@ -1,7 +1,6 @@
 //! What an edge keeps of a caller's token.
 
-use wire::mail::Validity;
-use wire::{CellId, Leg, SiteId, UserId, VideoRate};
+use wire::{CellId, Leg, SiteId, Term, UserId, VideoRate};
 
 use super::Context;
 
@@ -15,7 +14,7 @@ pub(super) struct Pass {
     pub homes: [SiteId; 2],
     /// The party's home as both tokens guess it. The other party's edge knows no better.
     pub guessed_home: SiteId,
-    pub(super) cell: Option<(CellId, Validity)>,
+    pub(super) cell: Option<(CellId, Term)>,
     pub(super) expires: u64,
     pub(super) user: Option<UserId>,
     /// The caller's credential should not name this relay. One token can be shown at every edge in the world, so here

@@ -48,6 +48,25 @@ fn an_expired_token_joins_nothing_but_its_admitted_call_may_still_move() {
 }
 
 #[test]
+fn the_store_is_told_how_long_ago_the_first_token_of_a_call_expired() {
+    let mut fleet = attack::directory(&[1, 1], 100.0);
+    fleet.cells.insert(wire::CellId(0), wire::Cell { proxies: vec![relay(1, 0)] });
+    let mut world = attack::World::new(fleet);
+    let [first, _] = world.mint(VideoRate::NONE, [0, 1]);
+    for first_exp in [Some(UNIX_START - 2 * 86_400), None] {
+        let since = Some(UNIX_START - 9 * 86_400 - 600);
+        let claims = Claims { since, first_exp, ..Claims::peek(&first.token).unwrap() };
+        let late = attach(&mut world, relay(0, 0), &Issuer::new(&APP_KEY).sign(&claims), None);
+        world
+            .rogue(late)
+            .tell(&wire::access::Up::Mail { attempt: 0, request: wire::mail::Request::fetch(1) });
+        world.run(ms(500));
+    }
+    let days: Vec<_> = world.mail.iter().map(|(_, job)| job.validity.unwrap().overdue_s / 86_400).collect();
+    assert_eq!(days, [2, 9]);
+}
+
+#[test]
 fn one_token_keeps_one_session_at_a_relay_and_a_long_dead_one_keeps_none() {
     let mut world = three_sites(100.0);
     let [live, _] = world.mint(VideoRate::NONE, [0, 1]);

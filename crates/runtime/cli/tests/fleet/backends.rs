@@ -48,8 +48,8 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
         expires: exp,
         secret: theirs[0].secret,
     };
-    let ours = Issuer::new(&daemon::secrets::read(&fleet.shared("issuer.key")).unwrap())
-        .mint(&directory, &invitation);
+    let issuer = Issuer::new(&daemon::secrets::read(&fleet.shared("issuer.key")).unwrap());
+    let ours = issuer.mint(&directory, &invitation).map(|credential| issuer.first(credential, false));
     let ice_key = IceKey::of_fleet(&daemon::secrets::read(&fleet.shared("fleet.key")).unwrap());
     for (theirs, ours) in theirs.iter().zip(&ours) {
         assert_eq!(theirs.edges, ours.edges);

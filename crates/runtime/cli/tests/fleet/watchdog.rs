@@ -73,6 +73,19 @@ fn a_stuck_lane_or_turn_worker_fails_the_health_check_and_ends_its_relay() {
     }
 }
 
+/// The main thread stands still too, as it would if it needed a lock that the lane holds.
+#[test]
+fn a_stuck_lane_ends_its_relay_even_if_nothing_else_can_run() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "--turn");
+    fleet.start();
+    let lane = Stopped::new(&fleet, "paris/0", "lane-0");
+    let main = Pid::from_raw(fleet.pid("paris/0").to_string().parse().unwrap());
+    ptrace::seize(main, ptrace::Options::empty()).and_then(|()| ptrace::interrupt(main)).unwrap();
+    waitpid(main, Some(WaitPidFlag::__WALL)).unwrap();
+    let _main = Stopped(main);
+    eventually("the relay exits", || lane.exit_status() == Some(2));
+}
+
 #[test]
 fn a_pause_of_the_whole_process_or_a_very_slow_lane_does_not_end_a_relay() {
     let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "--turn");

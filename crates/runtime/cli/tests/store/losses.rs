@@ -14,7 +14,7 @@ fn witnessed(config: Config) -> Config {
 
 /// The token of a call that is placed now.
 fn token() -> Validity {
-    Validity { since: std::time::UNIX_EPOCH.elapsed().unwrap().as_secs(), lasts_s: 3_600 }
+    Validity { since: std::time::UNIX_EPOCH.elapsed().unwrap().as_secs(), lasts_s: 3_600, overdue_s: 0 }
 }
 
 /// Asks until there is an answer.
@@ -176,26 +176,65 @@ fn a_backend_whose_clock_is_ahead_hides_no_loss() {
     assert!(is_told || !is_acknowledged, "a store that has lost acknowledged mail says so");
 }
 
-/// Mail and its ledger are kept by the sender's token, and the receiver's can't show that there was a shorter one.
+/// What an edge tells the store of a token with these times.
+fn validity(times: serde_json::Value, request: &Request) -> Validity {
+    let mut claims =
+        serde_json::json!({ "call": "", "party": "a", "video_kbps": 0, "home": 0, "peer_home": 0 });
+    claims.as_object_mut().unwrap().extend(times.as_object().unwrap().clone());
+    serde_json::from_value::<wire::Claims>(claims).unwrap().term().validity(request, token().since)
+}
+
+/// Mail and its ledger are kept by the sender's token, which was not extended.
 #[test]
-#[should_panic(expected = "a store that has dropped mail says so")]
-fn known_issue_a_token_that_is_extended_beyond_the_ledger_finds_no_trace_of_mail() {
+fn a_token_that_is_extended_beyond_the_ledger_is_told_that_mail_may_be_gone() {
     let rig = Rig::serving(quick);
     let limits = mailbox::Limits { retention_s: 1, memory_s: 1, ..Default::default() };
     let proxy =
         Mailbox::open(&mailbox::Config { limits, ..mailbox::Config::etcd(rig.cell.endpoints(0)) }).unwrap();
-    let (extended, put) = (token(), Request::put(fragment(1, 1)));
-    assert_eq!(ask(&proxy, sender(1), Validity { lasts_s: 1, ..extended }, put), [fragment(1, 1).stored()]);
-    let began = Instant::now();
-    while began.elapsed() < AGES {
-        let replies = ask(&proxy, sender(1).other(), extended, Request::fetch(1));
-        let is_blank =
-            matches!(replies[..], [Reply::Fetched { highest: 0, assurance: Assurance::Replicated, .. }]);
-        assert!(!is_blank, "a store that has dropped mail says so");
-    }
+    let (since, put) = (token().since, Request::put(fragment(1, 1)));
+    let first = Validity { lasts_s: 1, ..token() };
+    assert_eq!(ask(&proxy, sender(1), first, put), [fragment(1, 1).stored()]);
+    let fetch = |call, first_exp: u64| {
+        let times = serde_json::json!({ "since": since, "exp": since + 3_600, "first_exp": first_exp });
+        let replies =
+            ask(&proxy, sender(call).other(), validity(times, &Request::fetch(1)), Request::fetch(1));
+        let Some(&Reply::Fetched { highest, assurance, .. }) = replies.last() else { panic!("{replies:?}") };
+        (highest, assurance)
+    };
+    wait_until("the ledger to expire", || {
+        let answer = fetch(1, since + 1);
+        assert_ne!(answer, (0, Assurance::Replicated), "a store that has dropped mail says so");
+        answer.0 == 0
+    });
+    assert_eq!(fetch(2, since + 3_600), (0, Assurance::Replicated), "a call that was booked ahead");
 }
 
-/// Every trace of the later state is gone, so this looks just like a power cut.
+/// If it were minted again with a later `exp`, it would look like a new call's.
+#[test]
+fn mail_is_only_carried_for_a_token_that_does_not_say_when_its_call_began() {
+    let rig = Rig::serving(quick);
+    let (proxy, put) = (rig.proxy(0, 3), Request::put(fragment(1, 1)));
+    let undated = validity(serde_json::json!({ "exp": token().since + 86_400 }), &put);
+    assert_eq!(ask(&proxy, sender(1), undated, put), [fragment(1, 1).carried()]);
+    assert!(collect(&proxy, 1, token()).0);
+}
+
+#[test]
+fn a_restore_that_no_witness_and_no_proxy_outlives_is_noticed_by_its_age() {
+    let mut rig = Rig::serving(|config| Config { longest_outage_s: 2, ..quick(config) });
+    let (_, kept) = back_up_and_ring(&rig);
+    (1..3).for_each(|place| rig.crash(place, Disk::Kept));
+    let began = token().since;
+    wait_until("the outage to be long", || token().since > began + 2);
+    (1..3).for_each(|place| rig.start(place));
+    rig.settle();
+    let told = collect(&rig.proxy(0, 3), 1, kept);
+    assert_eq!(told, (true, Assurance::Replicated), "one store ran throughout, so it was no restore");
+    rig.restart_all([Disk::Old; 3]);
+    assert_loss_is_told(&rig.proxy(0, 3), kept);
+}
+
+/// Every trace of the later state is gone, and the backup is young. So this looks just like a short power cut.
 #[test]
 #[should_panic(expected = "a store that has lost mail says so")]
 fn known_issue_a_restore_that_no_witness_and_no_proxy_outlives_is_not_noticed() {

@@ -1,6 +1,7 @@
 //! `meshline store` under faults, with real etcd processes.
 
 mod forgetful_quorum;
+mod full_disks;
 mod lifecycle;
 mod losses;
 mod mid_rejoin;

@@ -279,6 +279,7 @@ impl Reader<'_> {
             );
         }
         self.directory.retiring.extend(cell.retiring.then_some(cell.id));
+        self.directory.one_file.extend(cell.one_file.then_some(cell.id));
         if self.directory.cells.insert(cell.id, Cell { proxies }).is_some() {
             return self.refuse(key, "id", "another cell has this id", "give each cell its own id");
         }

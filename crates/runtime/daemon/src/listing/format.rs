@@ -73,6 +73,8 @@ pub struct Cell {
     pub proxies: Vec<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub retiring: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub one_file: bool,
 }
 
 impl From<&Listing> for File {
@@ -116,6 +118,7 @@ impl From<&Listing> for File {
             id,
             proxies: cell.proxies.iter().map(|&proxy| directory.relay_name(proxy)).collect(),
             retiring: directory.retiring.contains(&id),
+            one_file: directory.one_file.contains(&id),
         });
         Self {
             issuers: directory.issuers.clone(),

@@ -100,26 +100,45 @@ fn time_left(countdown: &[u8]) -> Option<Duration> {
 
 /// Counts down for ever, while the node that `own` connects to serves. It deletes what has expired while it leads.
 pub async fn count_down(own: &Client) {
-    let mut first_seen = BTreeMap::new();
+    let mut counts = Counts::default();
     loop {
         sleep(LOOK).await;
-        _ = timeout(LONGEST_ROUND, round(own, &mut first_seen)).await;
+        _ = timeout(LONGEST_ROUND, round(own, &mut counts)).await;
     }
 }
 
-async fn round(own: &Client, first_seen: &mut BTreeMap<Vec<u8>, Instant>) -> Result<(), Status> {
+/// For how long this store has served since it first saw each countdown.
+#[derive(Default)]
+struct Counts {
+    passed: BTreeMap<Vec<u8>, Duration>,
+    /// When it last looked, unless it has been out of service since.
+    looked: Option<Instant>,
+}
+
+impl Counts {
+    /// Stops the count until the next look. It is not forgotten, since a full cell can't save it.
+    fn pause(&mut self) {
+        self.looked = None;
+    }
+
+    fn look<'a>(&mut self, now: Instant, countdowns: impl Iterator<Item = &'a Vec<u8>>) {
+        let step = self.looked.replace(now).map_or(Duration::ZERO, |looked| now - looked);
+        let passed = |value| self.passed.get(value).map_or(Duration::ZERO, |&passed| passed + step);
+        self.passed = countdowns.map(|value| (value.clone(), passed(value))).collect();
+    }
+}
+
+async fn round(own: &Client, counts: &mut Counts) -> Result<(), Status> {
     let status = own.status().await.ok().filter(|status| status.is_serving());
     let Some(status) = status else {
         // Nobody can fetch now, so this time does not count.
-        first_seen.clear();
+        counts.pause();
         return Ok(());
     };
     let countdowns = list(own, keys::countdowns(), 0).await?;
-    let now = Instant::now();
-    let since = |it: &KeyValue| (it.value.clone(), first_seen.get(&it.value).copied().unwrap_or(now));
-    *first_seen = countdowns.iter().map(since).collect();
+    counts.look(Instant::now(), countdowns.iter().map(|it| &it.value));
     for KeyValue { key, value, .. } in countdowns.into_iter().filter(|_| status.is_leader()) {
-        let (Some(left), passed) = (time_left(&value), now - first_seen[&value]) else { continue };
+        let (Some(left), passed) = (time_left(&value), counts.passed[&value]) else { continue };
         let (group, untouched) = (keys::number(&key), Compare::holds(key, value));
         if passed >= left {
             delete(own, group, untouched).await?;
@@ -171,4 +190,23 @@ async fn change(
         answer => answer?,
     };
     Ok(answer.outcomes.first().and_then(|it| it.txn.as_ref()).is_some_and(|txn| txn.succeeded))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_election_pauses_the_countdowns_and_does_not_wind_them_back() {
+        let (mut counts, began, [old, new]) = (Counts::default(), Instant::now(), [vec![1], vec![2]]);
+        let at = |seconds| began + Duration::from_secs(seconds);
+        for term in 0..10 {
+            counts.look(at(10 * term), [&old].into_iter());
+            counts.look(at(10 * term + 7), [&old].into_iter());
+            counts.pause();
+        }
+        counts.look(at(1_000), [&old].into_iter());
+        counts.look(at(1_001), [&old, &new].into_iter());
+        assert_eq!([&old, &new].map(|it| counts.passed[it].as_secs()), [71, 0]);
+    }
 }

@@ -12,7 +12,7 @@ pub mod expiry;
 pub mod history;
 pub mod proto;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock, Once};
 use std::time::Duration;
@@ -24,6 +24,7 @@ use expiry::{Group, Groups};
 use history::{Progress, Watermark};
 use proto::{Compare, KeyValue, Operation, Put, Range, Ranged, Txn};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::transport::Endpoint;
 use tonic::{Code, Status};
@@ -63,7 +64,7 @@ pub async fn serve(
         contact: Contact::new(&endpoints),
         groups: Groups::new(limits),
         watermark: Watermark::load(watermark.as_deref()),
-        quota: limits.quota,
+        limits,
     });
     tokio::spawn(proxy.clone().watch());
     watermark.into_iter().for_each(|file| _ = tokio::spawn(proxy.clone().remember(file)));
@@ -76,7 +77,7 @@ struct Proxy {
     contact: Contact,
     groups: Groups,
     watermark: Watermark,
-    quota: u64,
+    limits: Limits,
 }
 
 /// The writes that one batch plans for one sender.
@@ -100,40 +101,53 @@ struct Refusal {
 }
 
 impl Proxy {
+    /// What an attempt leaves open is tried again beside new jobs, and not before them. A caller can make its own
+    /// requests fail again and again, by racing itself through several proxies.
     async fn worker(self: Arc<Self>, mut queue: mpsc::Receiver<Job>) {
-        let mut batch = Vec::new();
-        while queue.recv_many(&mut batch, BATCH).await > 0 {
+        let mut retries = VecDeque::new();
+        loop {
+            retries.retain(Job::is_open);
+            let mut batch: Vec<_> = retries.drain(..retries.len().min(BATCH / 2)).collect();
+            if batch.is_empty() && queue.recv_many(&mut batch, BATCH).await == 0 {
+                return;
+            }
+            batch.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(BATCH - batch.len()));
             let next = Instant::now() + PACE;
-            let (puts, fetches): (_, Vec<_>) = batch.drain(..).partition(|job| job.put().is_some());
-            let (nearest, farther) = fetches.into_iter().partition(|job| job.copy() == 0);
-            tokio::join!(self.persevere(puts), self.persevere(nearest), self.persevere(farther));
+            // Puts stay together, so that this proxy never races itself for a ledger.
+            let mut groups = BTreeMap::<_, Vec<_>>::new();
+            for job in batch.into_iter().filter(Job::is_open) {
+                let group = job.put().is_none().then_some((job.copy() % 3, job.doubts > 0));
+                groups.entry(group).or_default().push(job);
+            }
+            let attempts: JoinSet<_> = groups.into_values().map(|jobs| self.clone().attempt(jobs)).collect();
+            retries.extend(attempts.join_all().await.into_iter().flatten());
             if queue.len() < BATCH {
                 sleep_until(next).await;
             }
         }
     }
 
-    /// Retries `jobs`, all puts or all fetches, until each is answered or has timed out. Both are idempotent.
-    async fn persevere(&self, mut jobs: Vec<Job>) {
-        let mut doubts = 0;
-        loop {
-            jobs.retain(Job::is_open);
-            let Some(due) = jobs.iter().map(|job| job.due).max() else { return };
-            let due = due.max(Instant::now() + FAIR_CHANCE);
-            let jobs = &mut jobs[..];
-            let attempt = self.contact.with_node(jobs[0].copy() + doubts, |nodes| async move {
+    /// Tries `jobs` once, and returns them. They are all puts or all fetches, and both are idempotent.
+    async fn attempt(self: Arc<Self>, mut jobs: Vec<Job>) -> Vec<Job> {
+        let due = jobs.iter().map(|job| job.due).fold(Instant::now() + FAIR_CHANCE, Instant::max);
+        let (copy, is_doubted) = (jobs[0].copy(), jobs[0].doubts > 0);
+        let attempt = self.contact.with_node(copy, async |nodes| match jobs[0].put() {
+            Some(_) => self.store(&nodes, &mut jobs).await,
+            None => self.fetch(&nodes, &mut jobs, is_doubted).await,
+        });
+        if let Ok(Some(Err(status))) = timeout_at(due, attempt).await {
+            debug!(%status, "etcd refused a batch");
+            if status.code() == Code::DataLoss {
                 if jobs[0].put().is_some() {
-                    self.store(&nodes, jobs).await
+                    jobs.iter_mut().for_each(|job| job.doubts = copy + 1);
                 } else {
-                    self.fetch(&nodes, jobs, doubts > 0).await
+                    jobs.iter_mut().take(FETCHES_AT_ONCE).for_each(|job| job.doubts += 1);
                 }
-            });
-            if let Ok(Some(Err(status))) = timeout_at(due, attempt).await {
-                debug!(%status, "etcd refused a batch");
-                doubts += usize::from(status.code() == Code::DataLoss);
+            } else {
                 sleep(PACE).await;
             }
         }
+        jobs
     }
 
     async fn remember(self: Arc<Self>, file: PathBuf) {
@@ -211,7 +225,7 @@ impl Proxy {
             for (draft, [ledger]) in left.iter_mut().zip(&second.items) {
                 for &job in draft.take_if(|draft| draft.is_in(ledger)).iter().flat_map(|draft| &draft.jobs) {
                     let replies = jobs[job].put().map(|put| receipt(put.1, Ok(())));
-                    finish(&mut jobs[job], since, replies.unwrap_or_default());
+                    finish(&mut jobs[job], self.limits, since, replies.unwrap_or_default());
                 }
             }
         }
@@ -248,7 +262,7 @@ impl Proxy {
             let draft = drafts.entry(sender).or_insert(Draft::new(sender, &account)?);
             let stored = stored.found.first().map(|entry| &entry.value);
             let present = stored.or(draft.fragments.get(&fragment.number)).map(Vec::as_slice);
-            if let Err(why) = draft.account.admit(fragment, claim, present, self.quota) {
+            if let Err(why) = draft.account.admit(fragment, claim, present, self.limits.quota) {
                 let keys = [keys::ledger(sender), keys::fragment(sender, fragment.number)];
                 let values = [value_at(&keys[0], &account), stored.cloned()];
                 refusals.push(Refusal { job: place, replies: receipt(fragment, Err(why)), keys, values });
@@ -311,7 +325,7 @@ impl Proxy {
             for ((job, ours), theirs) in jobs.iter_mut().zip(&mut left).zip(&second.items) {
                 if let Some(found) = ours.take_if(|ours| agree(wanted(job).1, ours, theirs)) {
                     let replies = answer(job, found, second_opinion);
-                    outcome = replies.map(|replies| finish(job, since, replies)).and(outcome);
+                    outcome = replies.map(|replies| finish(job, self.limits, since, replies)).and(outcome);
                 }
             }
         }
@@ -356,16 +370,22 @@ fn value_at(key: &[u8], range: &Ranged) -> Option<Vec<u8>> {
 }
 
 /// Answers `job` from a cell that has lost nothing `since` that time. If the cell can't say yet, a caller gets no answer.
-fn finish(job: &mut Job, since: Option<u64>, replies: Vec<Reply>) {
+fn finish(job: &mut Job, limits: Limits, since: Option<u64>, replies: Vec<Reply>) {
     // If this mail were lost now, a call that claims to begin later would be taken for a new one, and not be told.
     let is_early =
         job.put().is_some() && job.validity.is_some_and(|token| token.since > steady_time() + SKEW_S);
     if is_early {
         static WARNING: Once = Once::new();
-        WARNING
-            .call_once(|| warn!("a token's `since` is ahead of this clock, so its mail is not acknowledged"));
+        WARNING.call_once(|| {
+            warn!("a token's `since` is missing or ahead of this clock, so its mail is not acknowledged")
+        });
     }
-    let usual = if is_early { Assurance::OneCopy } else { Assurance::Replicated };
+    let usual = match job.validity {
+        // A ledger of this call may have expired by now, and left no trace. The retention is slack for the edge's clock.
+        Some(token) if token.overdue_s > limits.memory_s => Assurance::Unknown,
+        _ if is_early => Assurance::OneCopy,
+        _ => Assurance::Replicated,
+    };
     if since.is_some() || job.validity.is_none() {
         job.finish(job.assurance(usual, since.unwrap_or(0)).qualify(replies));
     }
@@ -441,4 +461,40 @@ fn ledger(sender: Leg, range: &Ranged) -> Result<(Ledger, i64), Status> {
         return Err(Status::data_loss("a ledger is damaged"));
     };
     Ok((ledger, entry.mod_revision))
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{CallId, Party};
+
+    use super::*;
+    use crate::{Config, Mailbox, store};
+
+    /// The request that never succeeds is a fetch of a ledger that no node can read.
+    #[tokio::test]
+    async fn a_request_that_fails_again_and_again_holds_up_no_other() {
+        let dir = tempfile::tempdir().unwrap();
+        let stores = store::Config::local(dir.path());
+        let addresses = stores[0].nodes.clone().map(|node| node.client);
+        let _stores: JoinSet<_> = stores.into_iter().map(store::serve).collect();
+        let client = Client::new(&endpoints(&addresses, None).unwrap()[0]);
+        let proxy = Mailbox::open(&Config::etcd(addresses.into())).unwrap();
+        let leg = Leg { call: CallId(1), party: Party::A };
+        let put = async |number| {
+            let fragment = MessageFragment { number, body: vec![1] };
+            proxy.answer(leg, Request::put(fragment.clone())).await == [fragment.stored()]
+        };
+        let spoil = Operation::Put(Put { key: keys::ledger(leg.other()), value: b"junk".into() });
+        for number in 1..=20 {
+            if put(number).await && client.transact(Txn::new(None, [spoil.clone()])).await.is_ok() {
+                let (sender, mut failed) = tokio::sync::oneshot::channel();
+                proxy.ask(leg, None, Request::fetch(1), |replies| _ = sender.send(replies));
+                sleep(PACE * 10).await;
+                if put(100 + number).await && failed.try_recv().is_err() {
+                    return assert_eq!(failed.await, Ok(Vec::new()));
+                }
+            }
+        }
+        panic!("no put was stored while the fetch was being tried");
+    }
 }

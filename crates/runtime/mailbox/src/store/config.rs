@@ -31,6 +31,10 @@ pub struct Config {
     /// the three has one, three empty disks are treated as data loss and not as a new cell.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub witness: Option<PathBuf>,
+    /// If all three stores were off for this long, their disks may have been restored meanwhile. Calls from before are
+    /// then told that mail may be lost.
+    #[serde(default = "default_longest_outage_s", skip_serializing_if = "is_default_outage")]
+    pub longest_outage_s: u64,
     /// Where this node listens.
     pub listen: Listen,
     /// Mutual TLS, on all three of its ports.
@@ -83,6 +87,15 @@ fn default_quota_mib() -> u64 {
     8_192
 }
 
+/// Machines start again in less, and a backup is seldom so young.
+fn default_longest_outage_s() -> u64 {
+    600
+}
+
+fn is_default_outage(seconds: &u64) -> bool {
+    *seconds == default_longest_outage_s()
+}
+
 impl Config {
     /// A node with the default settings.
     pub fn new(
@@ -100,6 +113,7 @@ impl Config {
             election_ms: default_election_ms(),
             quota_mib: default_quota_mib(),
             witness: None,
+            longest_outage_s: default_longest_outage_s(),
             listen,
             tls: None,
             allow_plaintext: false,

@@ -59,7 +59,7 @@ async fn reopen(own: &Client, quota: u64) -> Result<(), Status> {
     }
     // Also disarm the alarms of other members, which may be gone. One that is still full raises its alarm again.
     for Alarm { member, kind } in own.alarm(AlarmRequest::default()).await? {
-        if kind == Alarm::NO_SPACE {
+        if kind == Alarm::NO_SPACE && member != super::disk::FILE_SYSTEMS {
             own.alarm(AlarmRequest { action: AlarmRequest::DISARM, member, kind }).await?;
             info!("the cell has space again");
         }

@@ -13,6 +13,7 @@ mod backlog;
 mod config;
 mod connection;
 mod copy;
+mod disk;
 mod gate;
 mod history;
 mod janitor;

@@ -32,6 +32,12 @@ pub struct Report {
     /// Its wall clock while it waits, in seconds since 1970.
     #[serde(default)]
     pub clock: u64,
+    /// Whether its disk had been out of use for long, and it has not served since.
+    #[serde(default)]
+    pub is_stale: bool,
+    /// Whether its file system is nearly full.
+    #[serde(default)]
+    pub is_short_of_space: bool,
     pub phase: Phase,
     pub store_status: StoreStatus,
 }

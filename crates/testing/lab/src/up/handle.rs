@@ -90,12 +90,13 @@ impl Handle {
         Ok(Blow { kind: kind.into(), target, calls_hit: hit })
     }
 
-    /// The credentials of a new call's parties, whose traffic will come from the two sites.
-    pub fn call(&self, from: &str, to: &str, video: VideoRate) -> Result<[Credential; 2]> {
+    /// The credentials of a new call's parties, whose traffic will come from the two sites. They may be web `pages`.
+    pub fn call(&self, from: &str, to: &str, video: VideoRate, pages: bool) -> Result<[Credential; 2]> {
         let homes = [self.site(from)?, self.site(to)?];
         let random = daemon::secrets::random().0;
         let name = format!("lab-{:016x}", u64::from_be_bytes(std::array::from_fn(|index| random[index])));
-        let mut credentials = self.world.mint(&name, video, homes);
+        let mut credentials =
+            self.world.mint(&name, video, homes).map(|it| self.world.fleet.issuer.first(it, pages));
         for (credential, home) in credentials.iter_mut().zip(homes) {
             for edge in &mut credential.edges {
                 edge.address.set_ip(relay_ip(edge.id, Some(home)).into());

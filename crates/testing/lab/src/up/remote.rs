@@ -24,7 +24,7 @@ const IDLE_MS: u8 = 50;
 #[derive(Serialize, Deserialize)]
 enum Request {
     Fault(String),
-    Call { from: String, to: String, video: VideoRate },
+    Call { from: String, to: String, video: VideoRate, pages: bool },
 }
 
 /// A lab that another process has brought up.
@@ -42,8 +42,8 @@ impl Remote {
     }
 
     /// As [`Handle::call`].
-    pub fn call(&self, from: &str, to: &str, video: VideoRate) -> Result<[Credential; 2]> {
-        self.ask(&Request::Call { from: from.into(), to: to.into(), video })
+    pub fn call(&self, from: &str, to: &str, video: VideoRate, pages: bool) -> Result<[Credential; 2]> {
+        self.ask(&Request::Call { from: from.into(), to: to.into(), video, pages })
     }
 
     fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
@@ -80,7 +80,9 @@ fn answer(stream: &UnixStream, lab: &Handle) -> io::Result<()> {
     let in_words = |error: anyhow::Error| format!("{error:#}");
     match hear(stream)? {
         Request::Fault(line) => say(stream, &lab.fault(&line).map_err(in_words)),
-        Request::Call { from, to, video } => say(stream, &lab.call(&from, &to, video).map_err(in_words)),
+        Request::Call { from, to, video, pages } => {
+            say(stream, &lab.call(&from, &to, video, pages).map_err(in_words))
+        }
     }
 }
 

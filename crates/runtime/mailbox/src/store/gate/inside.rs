@@ -174,7 +174,7 @@ impl StartupGate {
         if store_status.serving && !self.report.borrow().store_status.serving {
             info!(leader = store_status.leader, "serving");
             _ = fs::remove_file(self.config.rejoining_mark());
-            self.report.send_modify(|report| report.rejoining = false);
+            self.report.send_modify(|report| (report.rejoining, report.is_stale) = (false, false));
         }
         if let Some((status, file)) =
             status.filter(|_| store_status.serving).zip(self.config.witness.as_ref())

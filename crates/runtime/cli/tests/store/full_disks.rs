@@ -1,0 +1,35 @@
+//! A cell whose file systems are filled by something else.
+
+use std::fs::{self, File};
+
+use wire::mail::Rejection;
+
+use super::*;
+
+#[test]
+fn a_cell_on_full_file_systems_says_so_hands_out_its_mail_and_recovers() {
+    let program = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/small-disk");
+    let mut rig = Rig::new(program, |config| config);
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_meshline"), rig.dir.path().join("meshline")).unwrap();
+    (0..3).for_each(|place| rig.start(place));
+    rig.settle();
+    let inside = |place, name| {
+        let data_dir = &rig.cell.config(place).data_dir;
+        data_dir.with_extension("root").join(data_dir.strip_prefix("/").unwrap()).join(name)
+    };
+    let fill = |place| {
+        _ = std::io::copy(&mut std::io::repeat(1), &mut File::create(inside(place, "filler")).unwrap());
+        wait_until("the store to notice", || !inside(place, "reserve").exists());
+    };
+    let (proxy, fragments) = (rig.proxy(0, 3), (1..50).map(|call| (call, 1)).collect());
+    fill(0);
+    store(&proxy, &fragments);
+
+    (1..3).for_each(fill);
+    let put = || ask_all(&proxy, [(sender(0), Request::put(fragment(0, 1)))]).remove(0);
+    wait_until("a put to be refused", || put() == [Reply::Rejected(1, Rejection::DiskFull)]);
+    assert_eq!(count_lost(&proxy, &fragments), 0);
+
+    (0..3).for_each(|place| fs::remove_file(inside(place, "filler")).unwrap());
+    wait_until("a put to be taken", || put() == [fragment(0, 1).stored()]);
+}

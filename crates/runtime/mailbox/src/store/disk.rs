@@ -1,0 +1,107 @@
+//! A store's watch on its own disk.
+//!
+//! etcd exits when its file system is full, and a cell that is down can neither hand out its mail nor say why. So each
+//! store holds a reserve of space, which it gives up when little else is left. If the cell can't do without such a
+//! node, it refuses further mail, as it does at its quota.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use nix::fcntl::posix_fallocate;
+use nix::sys::statvfs::statvfs;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+use tonic::Status;
+use tracing::warn;
+
+use super::report::Report;
+use super::{Config, port};
+use crate::etcd::Client;
+use crate::etcd::proto::{Alarm, AlarmRequest};
+
+/// The member in whose name the alarm is raised. etcd takes any number, and no real member has this one.
+pub const FILE_SYSTEMS: u64 = 1;
+
+/// Space for what is written until the alarm is up, if something else has filled the file system at once.
+const RESERVE: u64 = 16 << 20;
+/// Less free space than this, or than a sixteenth of the file system, is too little: etcd's log grows 64 MB at a time.
+const LEAST_FREE: u64 = 256 << 20;
+const LOOK: Duration = Duration::from_millis(250);
+const LONGEST_ROUND: Duration = Duration::from_secs(10);
+
+/// Keeps the reserve, and notes on the disk that it is in use, for ever.
+pub async fn watch(config: Config, report: watch::Sender<Report>) {
+    loop {
+        let (config, is_stale) = (config.clone(), report.borrow().is_stale);
+        let look = tokio::task::spawn_blocking(move || {
+            if !is_stale {
+                config.note_disk_held();
+            }
+            is_short_of_space(&config.data_dir).unwrap_or(false)
+        });
+        let is_short = look.await.unwrap_or(false);
+        if is_short && !report.borrow().is_short_of_space {
+            warn!("the store's file system is nearly full");
+        }
+        report.send_modify(|report| report.is_short_of_space = is_short);
+        sleep(LOOK).await;
+    }
+}
+
+/// Gives up the reserve if space is short, and takes it back once there is plenty.
+fn is_short_of_space(data_dir: &Path) -> io::Result<bool> {
+    let (space, reserve) = (statvfs(data_dir)?, data_dir.join("reserve"));
+    let [free, size] = [space.blocks_available(), space.blocks()].map(|it| it * space.fragment_size());
+    let least = LEAST_FREE.min(size / 16);
+    if reserve.exists() {
+        return if free < least { fs::remove_file(reserve).map(|()| true) } else { Ok(false) };
+    }
+    // Some file systems do not say how large they are.
+    if size > 0 && free < least + 2 * RESERVE {
+        return Ok(true);
+    }
+    posix_fallocate(File::create(reserve)?, 0, RESERVE as i64)?;
+    Ok(false)
+}
+
+/// Keeps the cell's no-space alarm up while the cell needs a node that is short of space, for ever.
+pub async fn stop_writes(
+    own: Client,
+    gates: [String; 2],
+    tls: Option<TlsConnector>,
+    report: watch::Receiver<Report>,
+) {
+    loop {
+        sleep(LOOK).await;
+        let report = report.borrow().clone();
+        if report.store_status.serving && (report.is_short_of_space || report.store_status.leader) {
+            _ = timeout(LONGEST_ROUND, set_alarm(&own, &gates, tls.as_ref(), report)).await;
+        }
+    }
+}
+
+async fn set_alarm(
+    own: &Client,
+    gates: &[String; 2],
+    tls: Option<&TlsConnector>,
+    report: Report,
+) -> Result<(), Status> {
+    let name = format!("memberID:{FILE_SYSTEMS} ");
+    let is_up = own.status().await?.complaints.iter().any(|it| it.starts_with(&name));
+    if !is_up && !report.is_short_of_space {
+        return Ok(());
+    }
+    let ask = async |gate| port::ask(gate, tls).await.ok().map(|(report, _)| report);
+    let (one, other) = tokio::join!(ask(&gates[0]), ask(&gates[1]));
+    let answered = || [&one, &other].into_iter().flatten().chain([&report]);
+    let fit = answered().filter(|it| it.store_status.serving && !it.is_short_of_space).count();
+    let is_due = fit < 2 && answered().any(|it| it.is_short_of_space);
+    if is_due != is_up {
+        let action = if is_due { AlarmRequest::RAISE } else { AlarmRequest::DISARM };
+        own.alarm(AlarmRequest { action, member: FILE_SYSTEMS, kind: Alarm::NO_SPACE }).await?;
+    }
+    Ok(())
+}
