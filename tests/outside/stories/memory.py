@@ -11,8 +11,11 @@ from calls import PromptReader, until
 from conversation import A, B, Conversation
 from host import copy
 from judge import AFTERMATH_S
+from loopback import replace
 from stories.readers import SlowReader, pipe
 from stories.runbook import crash
+
+OUTAGE_S = 60  # In place of ten minutes.
 
 
 async def background(loadgen, count=4, **options):
@@ -388,3 +391,24 @@ async def histories(testbed):
 
         fates = [("k", "k"), ("kn", "k"), ("ko", "k"), ("kn", "kn"), ("kon", "kon")] * 2
         await asyncio.gather(strike(), *(history(testbed, loadgen, end, fate) for fate in fates))
+
+
+async def all_goes_back(testbed):
+    """Every disk of the fleet goes back to a backup, with the witnesses and the proxies' marks. One backup is older than `longest_outage_s`, and one is younger."""
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
+        for file in map(fleet.configuration, fleet.stores):
+            replace(file, f"longest_outage_s = {OUTAGE_S}\n{file.read_text()}")
+        await fleet.start_all()
+        for age, wait_s in (("old", OUTAGE_S), ("young", 0)):
+            earlier = await left(testbed, loadgen, f"before-the-{age}-backup", "P9")
+            await asyncio.gather(*map(fleet.stop, list(fleet.hosts)))
+            await asyncio.gather(*(copy(fleet.home(name), fleet.home(name).with_suffix(".backup")) for name in fleet.hosts))
+            await fleet.start_all()
+            (later := await left(testbed, loadgen, f"after-the-{age}-backup", "P135")).is_recoverable = False
+            await asyncio.sleep(wait_s)
+            await asyncio.gather(*map(fleet.stop, list(fleet.hosts)))
+            for home in map(fleet.home, fleet.hosts):
+                shutil.rmtree(home)
+                home.with_suffix(".backup").rename(home)
+            await fleet.start_all()
+            await fetch([earlier, later])

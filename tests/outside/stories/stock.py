@@ -177,3 +177,17 @@ async def stock_one_at_a_time(testbed):
         for fault in testbed.dice.sample(links + relays, len(links + relays)):
             await world.fault(for_s=2, target="busiest" if fault in links else testbed.dice.choice(calls[0].clients).edge(), **fault)
             await asyncio.sleep(2 + AFTERMATH_S + 2)
+
+
+async def denied_webrtc_user(testbed):
+    async with testbed.fleet() as (fleet, loadgen):
+        await fleet.start_all()
+        await by_ice(loadgen, "allowed", 2, minting=("--users", "ada", "bob"))
+        [denied] = await by_ice(loadgen, "denied", 1, minting=("--users", "eve", "bob"))
+        await fleet.run("deny", "--directory", fleet.backend, "--user", "eve", "--wait")
+        since, denied.is_judged = time.time(), False
+        [later] = await by_ice(loadgen, "barred", 1, minting=("--users", "bob", "eve"), patience_s=4)
+        later.is_judged = False
+        await asyncio.sleep(DENIAL_S + 1)
+        leaked = sum(at > since + DENIAL_S for call in (denied, later) for stream in call.streams() for at in stream.arrived)
+        testbed.verdicts.expect("P79 P136: a denied user's WebRTC call stops within 1 s, and no new one starts", denied.since and not leaked, leaked)
