@@ -41,7 +41,8 @@ const OPTIONS = {
 export class Browser {
   /** It ends with `test`. */
   static async start(test, name = "chromium") {
-    const server = createServer(async ({ url }, response) => {
+    const server = createServer(async ({ url, headers }, response) => {
+      if (url === "/src/age-worker.js" && headers.referer?.endsWith("?no-worker")) return response.writeHead(404).end();
       response.setHeader("content-type", url.startsWith("/src/") ? "text/javascript" : "text/html");
       response.end(await readFile(new URL(url.startsWith("/src/") ? `..${url}` : "page.html", import.meta.url)));
     });
@@ -107,6 +108,13 @@ class Party {
     await until(`${kind} at ${this.credential.party}`, () =>
       received().then((now) => now > (least = Math.min(least, now)) + 25),
     );
+  }
+
+  /** Waits until more has been decoded: ten frames, or a fifth of a second of sound. */
+  async plays(kind) {
+    const played = () => this.page.evaluate((kind) => played(kind), kind);
+    const goal = (await played()) + (kind === "audio" ? 9600 : 10);
+    await until(`${kind} to be played at ${this.credential.party}`, async () => (await played()) > goal);
   }
 
   /** Waits until it has another edge, and hears the other party there. */

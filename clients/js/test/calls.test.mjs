@@ -185,6 +185,33 @@ test("pages", { concurrency: 2 }, async (suite) => {
     assert.deepEqual([...(await a.events("error")), ...(await b.events("error"))], []);
   });
 
+  it("a page drops and counts the media that is held up after its edge", async (t) => {
+    const lab = await Lab.start(t);
+    const [a, b] = await chromium.connect(await lab.call("london", "new-york", "--video"), firefox);
+    await Promise.all([a, b].map(({ page }) => page.evaluate(() => addVideo())));
+    for (const party of [a, b]) {
+      const late = () => party.page.evaluate(() => call.late);
+      await party.plays("video");
+      const before = await late();
+      // Any longer, and Firefox would leave its edge.
+      await party.nat.holdMedia(550);
+      await until("a late packet to be dropped", async () => (await late()) > before);
+      await Promise.all([party.plays("audio"), party.plays("video")]);
+    }
+  });
+
+  it("a page whose worker does not load says so, and is heard", async (t) => {
+    const lab = await Lab.start(t);
+    const [own, other] = await lab.call();
+    const parties = [await chromium.party(own), await firefox.party(other)];
+    await Promise.all(parties.map(({ page }) => page.goto(`${page.url()}?no-worker`)));
+    await Promise.all(parties.map((party) => party.join()));
+    for (const party of parties) {
+      assert.match((await party.event("error")).message, /can't drop late packets/);
+      await party.plays("audio");
+    }
+  });
+
   it("a TURN call moves to its second server", async (t) => {
     const lab = await Lab.start(t);
     const [page, { relays }] = [await chromium.open(), lab.cluster];

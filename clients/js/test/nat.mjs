@@ -2,6 +2,7 @@
 
 import { createSocket } from "node:dgram";
 import { networkInterfaces } from "node:os";
+import { setTimeout as sleep } from "node:timers/promises";
 
 /** Firefox sends nothing to 127/8, so this is one of the machine's own other addresses. */
 export const OWN_IP = Object.values(networkInterfaces())
@@ -19,6 +20,8 @@ export class Nat {
   audio = [];
   /** How many more of the handshakes that reach the party are replaced by a fatal alert. */
   handshakesToSpoil = 0;
+  /** @type {(() => void)[] | undefined} */
+  #held;
   #sources = new Set();
   #dead = new Set();
 
@@ -38,6 +41,15 @@ export class Nat {
     this.#dead = new Set(this.#sources);
   }
 
+  /** Holds up the media that comes for the party, as a sudden queue after the last edge would. */
+  async holdMedia(ms) {
+    this.#held = [];
+    await sleep(ms);
+    // Firefox would drop most of a burst.
+    for (; this.#held.length > 0; await sleep(2)) this.#held.shift()();
+    this.#held = undefined;
+  }
+
   /** The longest time without audio since a moment. */
   gapSince(from) {
     const times = [
@@ -53,6 +65,10 @@ export class Nat {
     inner.on("message", (packet, party) => {
       const source = `${party.address}:${party.port}`;
       const answer = (packet) => {
+        if (packet[0] >> 6 === 2 && this.#held) this.#held.push(() => pass(packet));
+        else pass(packet);
+      };
+      const pass = (packet) => {
         if (this.#dead.has(source)) return;
         if (packet[0] >> 6 === 2 && OPUS.includes(packet[1] & 127)) this.audio.push(performance.now());
         if (packet[0] === DTLS_HANDSHAKE && this.handshakesToSpoil-- > 0) packet = FATAL_ALERT;

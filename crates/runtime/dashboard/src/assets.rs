@@ -39,6 +39,8 @@ const FILES: &[(&str, &str)] = files!["../web/" at "/":
 /// The package that any page would use to place a call.
 const PACKAGE: &[(&str, &str)] = files!["../../../../clients/js/src/" at "/meshline/":
     "index.js",
+    "age.js",
+    "age-worker.js",
     "arrivals.js",
     "call.js",
     "control/channel.js",
@@ -49,6 +51,7 @@ const PACKAGE: &[(&str, &str)] = files!["../../../../clients/js/src/" at "/meshl
     "credential.js",
     "description.js",
     "failover.js",
+    "late.js",
     "negotiation.js",
     "seal.js",
     "sockets.js",

@@ -1,0 +1,50 @@
+// Stamps the audio that a page sends, and drops what comes late. Browsers allow that only in a worker.
+
+import { Ages } from "./age.js";
+
+/** After a silence, video waits this long for the audio that was held up with it. */
+const WAIT_MS = 30;
+
+const ages = new Ages();
+const now = () => Math.floor(performance.timeOrigin + performance.now());
+
+/** @typedef {{data: ArrayBuffer, getMetadata: () => {mimeType?: string, payloadType?: number}}} Frame */
+
+/** @type {number[]} The payload types of Opus, since Firefox does not name a frame's codec. */
+let opus = [];
+onmessage = ({ data }) => (opus = data);
+
+/** @param {Frame} frame @param {"stamp" | "accept"} step */
+function audio(frame, step) {
+  if (!opus.includes(frame.getMetadata().payloadType ?? -1)) return true;
+  const packet = ages[step](new Uint8Array(frame.data), now());
+  if (packet) frame.data = packet.buffer;
+  return packet !== undefined;
+}
+
+/** A frame's own age would count the time that its sender took to send it, so it is judged by the audio beside it. */
+function video(/** @type {any} */ transformer) {
+  let [hasWaited, hasDropped] = [false, false];
+  return async () => {
+    if (!ages.isFresh(now()) && !hasWaited) await new Promise((resolve) => setTimeout(resolve, WAIT_MS));
+    hasWaited = !ages.isFresh(now());
+    const isLate = ages.isLate(now());
+    if (hasDropped && !isLate) transformer.sendKeyFrameRequest?.().catch(() => {});
+    hasDropped = isLate;
+    return !isLate;
+  };
+}
+
+addEventListener("rtctransform", (/** @type {any} */ { transformer }) => {
+  const step = transformer.options;
+  const passes = step === "video" ? video(transformer) : (/** @type {Frame} */ frame) => audio(frame, step);
+  const filter = new TransformStream({
+    transform: async (frame, output) => ((await passes(frame)) ? output.enqueue(frame) : postMessage("late")),
+  });
+  transformer.readable
+    .pipeThrough(filter)
+    .pipeTo(transformer.writable)
+    .catch(() => {});
+});
+
+postMessage("loaded");

@@ -1,0 +1,88 @@
+// The age of the other party's audio, which only its receiver can know. See docs/pages.md.
+
+const LIFETIME_MS = 400;
+
+/** The quickest packet of about this long ago had no wait. A queue that stands for longer is for the edges to see. */
+const QUICKEST_MS = 5000;
+
+/** When a path grows longer, the two parties forget the old one at different times. This outlasts both. */
+const BASE_MS = 3 * QUICKEST_MS;
+
+/** Video shares the path of audio that came this recently. */
+const BESIDE_MS = 100;
+
+/**
+ * A stamp is the padding of an Opus packet of one frame (RFC 6716, section 3.2.5), so any decoder can play it.
+ * It has a zero byte, the sender's clock, and the least delay that the sender has seen the other way.
+ */
+const [STAMP_BYTES, ONE_PADDED_FRAME, UNKNOWN] = [9, 0x41, -(2 ** 31)];
+
+/** The least of the values of the last one or two periods in which there were any. */
+class Least {
+  #periodMs;
+  #turnedAt = -Infinity;
+  #values = [Infinity, Infinity];
+
+  /** @param {number} periodMs */
+  constructor(periodMs) {
+    this.#periodMs = periodMs;
+  }
+
+  get value() {
+    return Math.min(...this.#values);
+  }
+
+  /** @param {number} value @param {number} now */
+  add(value, now) {
+    if (now - this.#turnedAt > this.#periodMs) [this.#turnedAt, this.#values] = [now, [value, this.#values[0]]];
+    this.#values[0] = Math.min(this.#values[0], value);
+  }
+}
+
+export class Ages {
+  /** A delay is arrival less stamp, and so includes the difference of the two clocks. */
+  #delay = new Least(QUICKEST_MS);
+  /** Half of the quickest round trip. */
+  #base = new Least(BASE_MS);
+  #heardAt = -Infinity;
+  #lateAt = -Infinity;
+
+  /** @param {Uint8Array<ArrayBuffer>} packet Of Opus. @param {number} now */
+  stamp(packet, now) {
+    if (packet.length === 0 || packet[0] & 3) return packet;
+    const stamped = new Uint8Array(packet.length + 2 + STAMP_BYTES);
+    stamped.set([packet[0] | 3, ONE_PADDED_FRAME, STAMP_BYTES]);
+    stamped.set(packet.subarray(1), 3);
+    const view = new DataView(stamped.buffer, stamped.length - 8);
+    view.setInt32(0, now);
+    view.setInt32(4, now - this.#heardAt < QUICKEST_MS ? this.#delay.value : UNKNOWN);
+    return stamped;
+  }
+
+  /** The packet as it was before its stamp, or nothing if it is late. @param {Uint8Array<ArrayBuffer>} packet @param {number} now */
+  accept(packet, now) {
+    const end = packet.length - STAMP_BYTES;
+    const isStamped = (packet[0] & 3) === 3 && packet[1] === ONE_PADDED_FRAME && packet[2] === STAMP_BYTES;
+    if (!isStamped || end < 3 || packet[end] !== 0) return packet;
+    const view = new DataView(packet.buffer, packet.byteOffset + end + 1);
+    const [delay, back] = [(now - view.getInt32(0)) | 0, view.getInt32(4)];
+    this.#delay.add(delay, now);
+    this.#base.add(back === UNKNOWN ? Infinity : ((this.#delay.value + back) | 0) / 2, now);
+    const base = this.#base.value === Infinity ? 0 : Math.max(this.#base.value, 0);
+    this.#heardAt = now;
+    if (delay - this.#delay.value + base > LIFETIME_MS) return void (this.#lateAt = now);
+    const plain = packet.slice(2, end);
+    plain[0] = packet[0] & ~3;
+    return plain;
+  }
+
+  /** Whether audio came a moment ago. @param {number} now */
+  isFresh(now) {
+    return now - this.#heardAt < BESIDE_MS;
+  }
+
+  /** Whether late audio came a moment ago. @param {number} now */
+  isLate(now) {
+    return now - this.#lateAt < BESIDE_MS;
+  }
+}

@@ -1,0 +1,53 @@
+// Puts the worker that drops late media between a connection and its codecs.
+
+export class LateFilter {
+  /** How many packets of audio and frames of video have been dropped. */
+  count = 0;
+  /** Fulfilled when the worker runs, or has failed. */
+  loaded = Promise.resolve();
+  /** @type {Worker | undefined} */
+  #worker;
+
+  /**
+   * @param {AbortSignal} signal
+   * @param {() => void} failed The worker does not run. A connection that was watched may now carry nothing.
+   */
+  constructor(signal, failed) {
+    if (!globalThis.RTCRtpScriptTransform) return;
+    this.loaded = new Promise((resolve, reject) => {
+      const worker = (this.#worker = new Worker(new URL("./age-worker.js", import.meta.url), { type: "module" }));
+      worker.onmessage = ({ data }) => (data === "late" ? this.count++ : resolve(undefined));
+      worker.onerror = reject;
+      signal.addEventListener("abort", () => worker.terminate());
+    }).catch(() => {
+      this.#worker = undefined;
+      if (!signal.aborted) failed();
+    });
+  }
+
+  /** A sender or receiver that has the app's own transform is left alone. @param {RTCPeerConnection} peer */
+  watch(peer) {
+    // The older interface, which excludes this one.
+    if (Reflect.get(peer.getConfiguration(), "encodedInsertableStreams")) return;
+    const attach = () => {
+      const worker = this.#worker;
+      if (!worker || peer.signalingState === "closed") return;
+      const sdp = [peer.localDescription?.sdp, peer.remoteDescription?.sdp].join("");
+      worker.postMessage([...sdp.matchAll(/^a=rtpmap:(\d+) opus\//gim)].map((match) => Number(match[1])));
+      for (const { sender, receiver } of peer.getTransceivers()) {
+        const isAudio = receiver.track.kind === "audio";
+        for (const end of isAudio ? [sender, receiver] : [receiver]) {
+          if (end.transform) continue;
+          end.transform = new RTCRtpScriptTransform(worker, !isAudio ? "video" : end === sender ? "stamp" : "accept");
+        }
+      }
+    };
+    attach();
+    for (const name of ["signalingstatechange", "track"]) peer.addEventListener(name, attach);
+    // Chromium ignores a transform that is not set in the task that made its sender or receiver, and fires no event in it.
+    for (const name of /** @type {const} */ (["addTrack", "addTransceiver"])) {
+      const add = /** @type {(...args: any[]) => any} */ (peer[name].bind(peer));
+      peer[name] = (...args) => (queueMicrotask(attach), add(...args));
+    }
+  }
+}
