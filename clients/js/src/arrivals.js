@@ -30,9 +30,8 @@ export class Arrivals {
     return this.silenceMs > this.usualMs + SILENCE_MS;
   }
 
-  /** @param {RTCPeerConnection} peer @returns {Promise<any[]>} All of its statistics. */
-  async read(peer) {
-    const stats = [...(await peer.getStats()).values()];
+  /** @param {RTCPeerConnection} peer @param {any[]} stats */
+  read(peer, stats) {
     const audio = stats.filter((it) => it.type === "inbound-rtp" && it.kind === "audio" && it.packetsReceived > 0);
     const packets = audio.reduce((sum, it) => sum + it.packetsReceived, 0);
     const [last, now] = [this.#last, stats[0]?.timestamp ?? Date.now()];
@@ -46,7 +45,7 @@ export class Arrivals {
       if (last) this.gapMs = Math.max(this.silenceMs, this.#last.at - last.at - PACKET_MS * (came - 1));
     }
     this.silenceMs = this.#last ? Math.max(now - this.#last.at, 0) : 0;
-    return stats;
+    return this;
   }
 }
 
@@ -60,9 +59,25 @@ export async function watchArrivals(peer, signal, step) {
   const arrivals = new Arrivals();
   const isOpen = () => peer().signalingState !== "closed" && !signal?.aborted;
   while (isOpen()) {
-    const stats = await arrivals.read(peer()).catch(() => undefined);
-    if (stats && isOpen()) step(arrivals, stats);
-    await new Promise((resolve) => setTimeout(resolve, POLL_MS));
+    const stats = await statsOf(peer()).catch(() => undefined);
+    if (stats && isOpen()) step(arrivals.read(peer(), stats), stats);
+    await pause();
+  }
+}
+
+const pause = () => new Promise((resolve) => setTimeout(resolve, POLL_MS));
+
+/**
+ * All of a connection's statistics, or nothing if it is closed meanwhile: Firefox then never answers.
+ * @param {RTCPeerConnection} peer
+ * @returns {Promise<any[] | undefined>}
+ */
+export async function statsOf(peer) {
+  const asked = peer.getStats();
+  for (;;) {
+    const report = await Promise.race([asked, pause()]);
+    if (peer.signalingState === "closed") return undefined;
+    if (report) return [...report.values()];
   }
 }
 

@@ -119,7 +119,7 @@ export class Failover {
    */
   leave(standbys) {
     // While an offer is open no restart is possible, so it must be tried again.
-    if (this.#isRestarting || this.#peer.signalingState !== "stable") return false;
+    if (this.#isRestarting || this.#negotiation.isOffering) return false;
     const others = standbys.filter((edge) => edge !== this.edge);
     this.restart(IS_FIREFOX && others.length > 0 ? others : undefined);
     return true;

@@ -19,6 +19,8 @@ export class Negotiation {
   /** Counts ICE restarts. Edges ignore it at the end of the ufrag. */
   #generation = 0;
   #candidates;
+  /** @type {RTCSessionDescriptionInit | undefined} An offer of party B's that is sent, and is set only once it is answered. */
+  #proposal;
   #work = Promise.resolve();
 
   /**
@@ -36,9 +38,16 @@ export class Negotiation {
     this.#candidates = candidates;
     peer.addEventListener("negotiationneeded", () =>
       this.#queue(async () => {
-        if (peer.remoteDescription && peer.signalingState === "stable") await this.#offer();
+        if (!peer.remoteDescription || this.isOffering) return;
+        if (credential.party === "a") return this.#offer();
+        // Chromium keeps the header extensions of an offer that is rolled back, and then rejects Firefox's.
+        this.#sendLocal((this.#proposal = await peer.createOffer()));
       }),
     );
+  }
+
+  get isOffering() {
+    return this.#proposal !== undefined || this.#peer.signalingState !== "stable";
   }
 
   /**
@@ -49,6 +58,7 @@ export class Negotiation {
   meet(peerIncarnation, { own, peer }) {
     this.#queue(async () => {
       this.#peerIncarnation = peerIncarnation;
+      this.#proposal = undefined;
       if (own) await this.#offer({ iceRestart: true });
       else if (!peer && this.#credential.party === "a") await this.#offer();
     });
@@ -58,8 +68,11 @@ export class Negotiation {
   handle({ to, type, sdp }) {
     this.hasDescription ||= to === this.#incarnation;
     this.#queue(async () => {
-      const isOffering = this.#peer.signalingState === "have-local-offer";
       if (to !== this.#incarnation) return;
+      const proposal = this.#proposal;
+      this.#proposal = undefined;
+      if (proposal && type === "answer") await this.#peer.setLocalDescription(proposal);
+      const isOffering = this.#peer.signalingState === "have-local-offer";
       if (type === "answer") return isOffering ? this.#setRemote(type, sdp) : undefined;
       if (isOffering && this.#credential.party === "a") return;
       await this.#setRemote(type, sdp);
@@ -76,7 +89,7 @@ export class Negotiation {
   restartAlone(candidates) {
     return this.#queue(async () => {
       const remote = this.#peer.remoteDescription;
-      if (!remote || this.#peer.signalingState !== "stable") return;
+      if (!remote || this.isOffering) return;
       if (remote.type === "answer") {
         await this.#peer.setLocalDescription(await this.#peer.createOffer({ iceRestart: true }));
         await this.#setRemote("answer", remote.sdp, candidates);
@@ -94,8 +107,9 @@ export class Negotiation {
     this.#sendLocal();
   }
 
-  #sendLocal() {
-    const { type, sdp } = /** @type {{type: "offer" | "answer", sdp: string}} */ (this.#peer.localDescription);
+  /** @param {RTCSessionDescriptionInit | null} description */
+  #sendLocal(description = this.#peer.localDescription) {
+    const { type, sdp } = /** @type {{type: "offer" | "answer", sdp: string}} */ (description);
     this.#send({ to: this.#peerIncarnation, type, sdp: withoutCandidates(sdp) });
   }
 

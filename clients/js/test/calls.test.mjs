@@ -185,6 +185,42 @@ test("pages", { concurrency: 2 }, async (suite) => {
     assert.deepEqual([...(await a.events("error")), ...(await b.events("error"))], []);
   });
 
+  it("Firefox goes on watching when its connection is replaced during a reading", async () => {
+    const page = await firefox.open();
+    await page.evaluate(async () => {
+      const { watchArrivals } = await import("/src/arrivals.js");
+      let peer = new RTCPeerConnection();
+      peer.addTransceiver("audio");
+      await peer.setLocalDescription();
+      const step = () => (window.isWatching = true);
+      watchArrivals(() => peer, undefined, step);
+      peer.close();
+      peer = new RTCPeerConnection();
+    });
+    await until("a reading", () => page.evaluate(() => window.isWatching));
+    await page.close();
+  });
+
+  it("offers that cross are both made good, whichever browser gives way", async (t) => {
+    const lab = await Lab.start(t);
+    for (const [first, second] of [
+      [firefox, chromium],
+      [chromium, firefox],
+    ]) {
+      const parties = await first.connect(await lab.call("london", "new-york", "--video"), second);
+      await parties[0].reload();
+      await Promise.all(parties.map((party) => party.hears()));
+      // Neither offer leaves before both are made.
+      await Promise.all(parties.map(({ page }) => page.evaluate(() => holdSockets())));
+      await Promise.all(parties.map(({ page }) => page.evaluate(() => addVideo())));
+      await sleep(300);
+      await Promise.all(parties.map(({ page }) => page.evaluate(() => releaseSockets())));
+      await Promise.all(parties.map((party) => party.hears("video")));
+      assert.deepEqual((await Promise.all(parties.map((party) => party.events("error")))).flat(), []);
+      await Promise.all(parties.map(({ page }) => page.close()));
+    }
+  });
+
   it("a page drops and counts the media that is held up after its edge", async (t) => {
     const lab = await Lab.start(t);
     const [a, b] = await chromium.connect(await lab.call("london", "new-york", "--video"), firefox);
