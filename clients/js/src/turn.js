@@ -1,6 +1,7 @@
 // For apps that use Meshline as a TURN server. See docs/turn.md.
 
 import { selectedCandidate, watchArrivals } from "./arrivals.js";
+import { Spare } from "./spare.js";
 
 /** While ICE stays broken, the next server is tried this often. */
 const RETRY_MS = 3000;
@@ -12,24 +13,30 @@ const RETRY_MS = 3000;
  * This restarts ICE, so the app must answer `negotiationneeded` with an offer over its own signalling.
  *
  * @param {RTCPeerConnection} peer Its `iceServers` must have an entry for each of at least two relays.
- * @param {{signal?: AbortSignal}} [options] The signal stops the watching, as does closing the connection.
+ * @param {{signal?: AbortSignal, play?: (tracks: MediaStreamTrack[]) => void}} [options] The signal stops the
+ *   watching, as does closing the connection. If both parties give `play`, they keep a spare connection through
+ *   their other servers, and it is called with the tracks to play from now on. Only that is sure to take under a second.
  */
-export function failOverTurn(peer, { signal } = {}) {
+export function failOverTurn(peer, { signal, play } = {}) {
   let [movedAt, hasTried] = [-Infinity, false];
+  const spare = play && new Spare(peer, play);
   watchArrivals(
     () => peer,
     signal,
     ({ hasStopped }, stats) => {
+      const configuration = peer.getConfiguration();
+      const servers = configuration.iceServers ?? [];
+      const own = selectedCandidate(stats, "localCandidateId")?.url?.split("?")[0];
+      const inUse = servers.find(({ urls }) => [urls].flat().some((url) => url.split("?")[0] === own)) ?? servers[0];
+      const others = servers.filter((server) => server !== inUse);
+      spare?.review(hasStopped, others);
+
       const isBroken = ["disconnected", "failed"].includes(peer.iceConnectionState);
       hasTried &&= hasStopped;
       if (!(isBroken || (hasStopped && !hasTried)) || performance.now() - movedAt < RETRY_MS) return;
       [movedAt, hasTried] = [performance.now(), true];
-      const configuration = peer.getConfiguration();
-      const servers = configuration.iceServers ?? [];
-      const inUse = selectedCandidate(stats, "localCandidateId")?.url?.split("?")[0];
-      const dead = servers.find(({ urls }) => [urls].flat().some((url) => url.split("?")[0] === inUse)) ?? servers[0];
-      peer.setConfiguration({ ...configuration, iceServers: [...servers.filter((server) => server !== dead), dead] });
+      peer.setConfiguration({ ...configuration, iceServers: [...others, inUse] });
       peer.restartIce();
     },
-  );
+  ).then(() => spare?.close());
 }

@@ -192,13 +192,12 @@ test("pages", { concurrency: 2 }, async (suite) => {
       let peer = new RTCPeerConnection();
       peer.addTransceiver("audio");
       await peer.setLocalDescription();
-      const step = () => (window.isWatching = true);
+      const step = () => ((window.isWatching = true), peer.close());
       watchArrivals(() => peer, undefined, step);
       peer.close();
       peer = new RTCPeerConnection();
     });
     await until("a reading", () => page.evaluate(() => window.isWatching));
-    await page.close();
   });
 
   it("offers that cross are both made good, whichever browser gives way", async (t) => {
@@ -217,7 +216,7 @@ test("pages", { concurrency: 2 }, async (suite) => {
       await Promise.all(parties.map(({ page }) => page.evaluate(() => releaseSockets())));
       await Promise.all(parties.map((party) => party.hears("video")));
       assert.deepEqual((await Promise.all(parties.map((party) => party.events("error")))).flat(), []);
-      await Promise.all(parties.map(({ page }) => page.close()));
+      await Promise.all(parties.map(({ page }) => page.evaluate(() => call.hangUp())));
     }
   });
 
@@ -262,6 +261,24 @@ test("pages", { concurrency: 2 }, async (suite) => {
     await until("another server", async () => ![first, undefined].includes(await server()));
     const gapMs = await until("audio", () => page.evaluate(() => longestGap > 250 && longestGap));
     assert.ok(gapMs < LONGEST_GAP_MS, `${gapMs} ms`);
+  });
+
+  it("a TURN call goes on by its spare connection while no signalling gets through", async (t) => {
+    const lab = await Lab.start(t);
+    const [page, { relays }] = [await chromium.open(), lab.cluster];
+    await page.evaluate((...lists) => callByTurn(lists, true), lab.turnServers("london"), lab.turnServers("new-york"));
+    await until("spare connections", () => page.evaluate(() => hasSpares()));
+    const first = await page.evaluate(() => {
+      connections.forEach((it) => (it.onnegotiationneeded = null));
+      return turnServer();
+    });
+
+    await lab.fault("crash", relays.find(({ turn }) => first.includes(turn)).name, 30);
+    const heard = () => page.evaluate(() => Promise.all(connections.slice(-2).map((it) => received("audio", it))));
+    await until("ten seconds of audio each way", async () => (await heard()).every((packets) => packets > 500));
+    const gapMs = await page.evaluate(() => playedGap);
+    assert.ok(gapMs > 250 && gapMs < LONGEST_GAP_MS, `${gapMs} ms`);
+    await page.close();
   });
 
   await Promise.all(cases);

@@ -3,7 +3,7 @@
 //     test/isolated node test/trials.mjs [--browser firefox] [--to sydney] [--age-s 60] [--trials 10] WHAT...
 //
 // WHAT is a fault of A's and B's edge by turns (crash, pause, isolate or drain), or outage, freeze (of its
-// whole site, which closes no socket), network, reload, rolling, refusal or turn.
+// whole site, which closes no socket), network, reload, rolling, refusal, turn or spare (turn with a spare connection).
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
@@ -90,18 +90,17 @@ async function refusals(browser) {
   }
 }
 
-async function turn(lab, browser) {
+async function turn(lab, browser, hasSpare) {
   const [page, { relays }] = [await browser.open(), lab.cluster];
-  await page.evaluate((...lists) => callByTurn(lists), lab.turnServers("london"), lab.turnServers(values.to));
+  await page.evaluate((...all) => callByTurn(...all), [lab.turnServers("london"), lab.turnServers(values.to)], hasSpare);
   await sleep(1000 * ageS);
   for (let number = 0; number < trials; number++) {
-    const server = await page.evaluate(() => ((longestGap = 0), turnServer()));
+    const server = await page.evaluate(() => ((longestGap = playedGap = 0), turnServer()));
     await lab.fault("crash", relays.find(({ turn }) => server.includes(turn)).name, downS);
-    print({
-      what: "turn",
-      reportedMs: Math.round(await until("audio", () => page.evaluate(() => longestGap > 250 && longestGap))),
-    });
+    const reportedMs = Math.round(await until("audio", () => page.evaluate(() => longestGap > 250 && longestGap)));
     await lab.recovery().then(() => sleep(7000));
+    print({ what: "turn", reportedMs, playedMs: Math.round(await page.evaluate(() => playedGap)) });
+    if (hasSpare) await until("spares", () => page.evaluate(() => hasSpares()));
   }
 }
 
@@ -109,7 +108,7 @@ try {
   const browser = await Browser.start(scope, values.browser);
   const [first] = positionals;
   if (first === "refusal") await refusals(browser);
-  else if (first === "turn") await turn(await Lab.start(scope, { sites }), browser);
+  else if (["turn", "spare"].includes(first)) await turn(await Lab.start(scope, { sites }), browser, first === "spare");
   else await failures(await Lab.start(scope, { sites }), browser, positionals);
 } finally {
   await Promise.all(cleanups.map((cleanup) => cleanup()));

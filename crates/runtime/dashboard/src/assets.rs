@@ -55,6 +55,7 @@ const PACKAGE: &[(&str, &str)] = files!["../../../../clients/js/src/" at "/meshl
     "negotiation.js",
     "seal.js",
     "sockets.js",
+    "spare.js",
     "state.js",
     "turn.js"
 ];

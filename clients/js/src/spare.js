@@ -1,0 +1,130 @@
+// A second connection, through the TURN servers that the first does not use. It carries media while the first is mended.
+
+import { watchArrivals } from "./arrivals.js";
+
+/** The channel of the first connection on which the two pages describe the second. */
+const CHANNEL = { negotiated: true, id: 254 };
+
+/** A spare that is not connected after this long is made again. */
+const RETRY_MS = 5000;
+
+/** The first connection can be back in one direction seconds before the other. */
+const SEND_MS = 4000;
+
+const KINDS = ["audio", "video"];
+
+const fingerprint = (/** @type {RTCSessionDescription | null} */ it) => it?.sdp.match(/^a=fingerprint:.*/m)?.[0] ?? "";
+
+export class Spare {
+  #peer;
+  #play;
+  #channel;
+  /** @type {RTCPeerConnection | undefined} */
+  #spare;
+  /** @type {RTCIceServer[]} Those that the first connection does not use. */
+  #servers = [];
+  /** Which those were when the spare was made. */
+  #madeFor = "";
+  #madeAt = -Infinity;
+  #neededAt = -Infinity;
+  #hasStopped = false;
+  #isHeard = false;
+  #isPlayed = false;
+  #isSending = false;
+  #work = Promise.resolve();
+
+  /** @param {RTCPeerConnection} peer @param {(tracks: MediaStreamTrack[]) => void} play */
+  constructor(peer, play) {
+    this.#peer = peer;
+    this.#play = play;
+    this.#channel = peer.createDataChannel("meshline", CHANNEL);
+    this.#channel.onmessage = ({ data }) => this.#queue(() => this.#handle(JSON.parse(data)));
+  }
+
+  /** @param {boolean} hasStopped Whether the first connection's audio has. @param {RTCIceServer[]} servers */
+  review(hasStopped, servers) {
+    const [now, spare] = [performance.now(), this.#spare];
+    const isConnected = spare?.connectionState === "connected";
+    this.#servers = servers;
+    const isPlayed = hasStopped && this.#isHeard;
+    if (isPlayed !== this.#isPlayed) this.#playFrom(isPlayed && spare ? spare : this.#peer);
+    // A silence that lasts on both, with the first connection well, only means that the other party sends no audio.
+    const isNeeded = hasStopped && (!this.#hasStopped || isPlayed || this.#peer.connectionState !== "connected");
+    if (isNeeded) this.#neededAt = now;
+    [this.#hasStopped, this.#isPlayed] = [hasStopped, isPlayed];
+    this.#send(now - this.#neededAt < SEND_MS);
+    const isFit = isConnected && this.#madeFor === JSON.stringify(servers);
+    if (isFit || this.#isSending || now - this.#madeAt < RETRY_MS || this.#channel.readyState !== "open") return;
+    this.#madeAt = now;
+    this.#queue(async () => (this.#isOfferer ? this.#make() : this.#tell({ isWanted: true })));
+  }
+
+  close() {
+    this.#spare?.close();
+  }
+
+  /** @param {RTCPeerConnection} from */
+  #playFrom(from) {
+    const sent = this.#peer.getTransceivers().filter((it) => it.currentDirection?.includes("recv"));
+    const tracks = from.getReceivers().map(({ track }) => track);
+    const kinds = KINDS.filter((kind) => sent.some(({ receiver }) => receiver.track.kind === kind));
+    this.#play(kinds.flatMap((kind) => tracks.find((track) => track.kind === kind) ?? []));
+  }
+
+  /** @param {boolean} isSending */
+  #send(isSending) {
+    if (isSending === this.#isSending) return;
+    this.#isSending = isSending;
+    const sent = this.#peer.getTransceivers().filter((it) => isSending && it.currentDirection?.includes("send"));
+    for (const { sender, receiver } of this.#spare?.getTransceivers() ?? []) {
+      const track = sent.find((it) => it.sender.track?.kind === receiver.track.kind)?.sender.track;
+      sender.replaceTrack(track ?? null).catch(() => {});
+    }
+  }
+
+  /** @param {{isWanted?: boolean, description?: RTCSessionDescriptionInit, candidate?: RTCIceCandidateInit}} message */
+  async #handle({ isWanted, description, candidate }) {
+    if (candidate) return this.#spare?.addIceCandidate(candidate);
+    if (description?.type === "answer") return this.#spare?.setRemoteDescription(description);
+    // A request that crossed an offer is met by it.
+    if (isWanted && (this.#isSending || performance.now() - this.#madeAt < RETRY_MS)) return;
+    return this.#make(description);
+  }
+
+  get #isOfferer() {
+    return fingerprint(this.#peer.localDescription) < fingerprint(this.#peer.remoteDescription);
+  }
+
+  /** @param {RTCSessionDescriptionInit} [offer] */
+  async #make(offer) {
+    this.#send(false);
+    this.close();
+    const spare = new RTCPeerConnection({ ...this.#peer.getConfiguration(), iceServers: this.#servers });
+    [this.#spare, this.#madeFor, this.#madeAt] = [spare, JSON.stringify(this.#servers), performance.now()];
+    this.#isHeard = false;
+    watchArrivals(
+      () => spare,
+      undefined,
+      ({ hasBegun, hasStopped }) => (this.#isHeard = hasBegun && !hasStopped),
+    );
+    spare.onicecandidate = ({ candidate }) => this.#queue(async () => this.#tell({ candidate }, spare));
+    if (offer) await spare.setRemoteDescription(offer);
+    else KINDS.forEach((kind) => spare.addTransceiver(kind));
+    spare.getTransceivers().forEach((it) => (it.direction = "sendrecv"));
+    await spare.setLocalDescription();
+    this.#tell({ description: spare.localDescription });
+  }
+
+  /** @param {object} message */
+  #tell(message, about = this.#spare) {
+    if (about === this.#spare && Object.values(message)[0]) this.#channel.send(JSON.stringify(message));
+  }
+
+  /** What fails is tried again with the next spare. @param {() => Promise<unknown>} step */
+  #queue(step) {
+    this.#work = this.#work.then(step).then(
+      () => {},
+      () => {},
+    );
+  }
+}
