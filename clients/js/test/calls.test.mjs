@@ -50,6 +50,7 @@ async function strikeEdge(lab, party, kind, seconds) {
 
 test("pages", { concurrency: 2 }, async (suite) => {
   const [chromium, firefox] = await Promise.all([Browser.start(suite), Browser.start(suite, "firefox")]);
+  // Chromium opens only 16 microphones, so the later cases start their own.
   const cases = [];
   const it = (name, body) => cases.push(suite.test(name, body));
 
@@ -201,6 +202,7 @@ test("pages", { concurrency: 2 }, async (suite) => {
   });
 
   it("offers that cross are both made good, whichever browser gives way", async (t) => {
+    const chromium = await Browser.start(t);
     const lab = await Lab.start(t);
     for (const [first, second] of [
       [firefox, chromium],
@@ -221,6 +223,7 @@ test("pages", { concurrency: 2 }, async (suite) => {
   });
 
   it("a page drops and counts the media that is held up after its edge", async (t) => {
+    const chromium = await Browser.start(t);
     const lab = await Lab.start(t);
     const [a, b] = await chromium.connect(await lab.call("london", "new-york", "--video"), firefox);
     await Promise.all([a, b].map(({ page }) => page.evaluate(() => addVideo())));
@@ -236,6 +239,7 @@ test("pages", { concurrency: 2 }, async (suite) => {
   });
 
   it("a page whose worker does not load says so, and is heard", async (t) => {
+    const chromium = await Browser.start(t);
     const lab = await Lab.start(t);
     const [own, other] = await lab.call();
     const parties = [await chromium.party(own), await firefox.party(other)];
@@ -264,6 +268,7 @@ test("pages", { concurrency: 2 }, async (suite) => {
   });
 
   it("a TURN call goes on by its spare connection while no signalling gets through", async (t) => {
+    const chromium = await Browser.start(t);
     const lab = await Lab.start(t);
     const [page, { relays }] = [await chromium.open(), lab.cluster];
     await page.evaluate((...lists) => callByTurn(lists, true), lab.turnServers("london"), lab.turnServers("new-york"));
