@@ -279,11 +279,12 @@ test("pages", { concurrency: 2 }, async (suite) => {
     });
 
     await lab.fault("crash", relays.find(({ turn }) => first.includes(turn)).name, 30);
-    const heard = () => page.evaluate(() => Promise.all(connections.slice(-2).map((it) => received("audio", it))));
-    await until("ten seconds of audio each way", async () => (await heard()).every((packets) => packets > 500));
+    const heard = () => page.evaluate(() => Promise.all(connections.slice(2).map((it) => received("audio", it))));
+    await until("audio each way", async () => (await heard()).filter((packets) => packets > 10).length === 2);
+    // Chromium moves so young a call by itself, after 2.5 s. The way back to the first connection counts too.
+    await sleep(5000);
     const gapMs = await page.evaluate(() => playedGap);
     assert.ok(gapMs > 250 && gapMs < LONGEST_GAP_MS, `${gapMs} ms`);
-    await page.close();
   });
 
   await Promise.all(cases);
