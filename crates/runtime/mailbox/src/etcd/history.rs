@@ -12,7 +12,7 @@ use tonic::Status;
 use tracing::warn;
 
 use super::Client;
-use super::proto::{Operation, Put, Range, Ranged, Txn};
+use super::proto::{Compare, Operation, Put, Range, Ranged, Txn};
 use crate::{keys, note, unix_time};
 
 /// The time in the answer to a read of [`keys::HISTORY`].
@@ -23,12 +23,20 @@ pub fn parse(range: &Ranged) -> Option<u64> {
 /// Makes sure that the cell's history begins no earlier than `since`. Each of its transactions has one operation, which
 /// is all that etcd takes while the gate keeps proxies out.
 pub async fn begin(client: &Client, since: u64) -> Result<(), Status> {
-    let read = client.transact(Txn::new(None, [Operation::Range(Range::of(keys::HISTORY))])).await?;
-    if read.outcomes.first().and_then(|outcome| parse(outcome.range.as_ref()?)) < Some(since) {
-        let put = Put { key: keys::HISTORY.into(), value: since.to_string().into() };
-        client.transact(Txn::new(None, [Operation::Put(put)])).await?;
+    loop {
+        let read = client.transact(Txn::new(None, [Operation::Range(Range::of(keys::HISTORY))])).await?;
+        let range = read.outcomes.first().and_then(|outcome| outcome.range.as_ref());
+        if range.and_then(parse) >= Some(since) {
+            return Ok(());
+        }
+        // Another gate or proxy may record a later loss meanwhile.
+        let revision = range.and_then(|it| it.found.first()).map_or(0, |entry| entry.mod_revision);
+        let put = Operation::Put(Put { key: keys::HISTORY.into(), value: since.to_string().into() });
+        let unchanged = Compare::unchanged(keys::HISTORY.into(), revision);
+        if client.transact(Txn::new(Some(unchanged), [put])).await?.succeeded {
+            return Ok(());
+        }
     }
-    Ok(())
 }
 
 /// How far a cell has come. It never goes back unless mail is lost.

@@ -470,6 +470,32 @@ mod tests {
     use super::*;
     use crate::{Config, Mailbox, store};
 
+    #[tokio::test]
+    async fn of_losses_that_are_recorded_at_once_the_latest_stands() {
+        let dir = tempfile::tempdir().unwrap();
+        let stores = store::Config::local(dir.path());
+        let client = Client::new(&endpoints(&[stores[0].nodes[0].client.clone()], None).unwrap()[0]);
+        let _stores: JoinSet<_> = stores.into_iter().map(store::serve).collect();
+        let begin = |since| {
+            let client = client.clone();
+            async move {
+                while timeout_at(Instant::now() + REQUEST_TIMEOUT, history::begin(&client, since))
+                    .await
+                    .map(|it| it.is_ok())
+                    != Ok(true)
+                {
+                    sleep(PACE).await;
+                }
+            }
+        };
+        for latest in (1..=5).map(|round| unix_time() + 1_000 * round) {
+            (0..20).map(|earlier| begin(latest - earlier)).collect::<JoinSet<_>>().join_all().await;
+            if let Ok(reading) = read::<1>(client.clone(), Vec::new()).await {
+                assert_eq!(reading.since, Some(latest));
+            }
+        }
+    }
+
     /// The request that never succeeds is a fetch of a ledger that no node can read.
     #[tokio::test]
     async fn a_request_that_fails_again_and_again_holds_up_no_other() {
