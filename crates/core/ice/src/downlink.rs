@@ -7,12 +7,19 @@ use crate::resequencer::{LONGEST_HOLD, Resequencer};
 
 #[derive(Default)]
 pub struct Downlink {
+    /// Those that were sent or handed on, and those that were lent to the standby.
     pub recent: RecentPackets,
+    pub lent: RecentPackets,
     pub resequencer: Resequencer,
     pub classifier: Classifier,
 }
 
 impl Downlink {
+    /// Whether it holds no packet, and remembers none of which a copy could still be in time.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.resequencer.deadline() == Instant::NEVER && self.recent.is_idle(now) && self.lent.is_idle(now)
+    }
+
     /// Passes `packet` to `send`, unless it is a duplicate. Video may be held for reordering, if it `expires` late
     /// enough.
     pub fn push(

@@ -104,6 +104,10 @@ impl RecentPackets {
         self.digests.iter().any(|digests| digests.contains(&digest))
     }
 
+    pub fn is_idle(&self, now: Instant) -> bool {
+        now >= self.turned + LIFETIME * 2
+    }
+
     /// Remembers `packet`, and says whether it is new.
     pub fn insert(&mut self, now: Instant, packet: &[u8]) -> bool {
         if now >= self.turned + LIFETIME {

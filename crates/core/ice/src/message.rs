@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use wire::access::{Epoch, Refusal, Ticket};
-use wire::{Leg, RelayId, VideoRate};
+use wire::{Instant, Leg, RelayId, Span, VideoRate};
 
 use crate::liveness::Watched;
 
@@ -49,6 +49,31 @@ pub enum Message {
     Absent {
         /// The party.
         leg: Leg,
+    },
+    /// From the edge to its standby: "I lend you any packet for this party that is younger than this."
+    Floor {
+        /// The party.
+        leg: Leg,
+        /// That age.
+        floor: Span,
+        /// This is the standby's answer.
+        is_confirmed: bool,
+    },
+    /// From a standby to the witness: "Do you hear this sibling?"
+    Missed {
+        /// The sibling.
+        edge: RelayId,
+        /// The standby's clock.
+        asked: Instant,
+    },
+    /// The answer.
+    Unheard {
+        /// As in the question.
+        edge: RelayId,
+        /// Likewise.
+        asked: Instant,
+        /// How long ago it was last heard.
+        silence: Span,
     },
 }
 

@@ -166,7 +166,7 @@ impl Envelope {
             | Signal::UnknownToken { leg, .. }
             | Signal::Vouch { leg, .. }
             | Signal::Ice(ice::Message::UnknownPassword { leg, .. } | ice::Message::Password { leg, .. })
-            | Signal::Ice(ice::Message::Absent { leg })
+            | Signal::Ice(ice::Message::Absent { leg } | ice::Message::Floor { leg, .. })
             | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
             | Signal::Ice(ice::Message::Offer { leg, .. } | ice::Message::Lead { leg, .. }) => {
                 only(leg.call.lane_key())
@@ -175,6 +175,7 @@ impl Envelope {
             Signal::Leaving | Signal::Load(_) | Signal::StruckOff | Signal::Ice(ice::Message::Pong(_)) => {
                 self.lane.keys()
             }
+            Signal::Ice(ice::Message::Missed { .. } | ice::Message::Unheard { .. }) => self.lane.keys(),
             Signal::Ice(ice::Message::Ping(_)) => only(*self.lane.keys().start()),
             Signal::Local(Local::Look(_) | Local::Bandwidth(..)) | Signal::Audit(Audit::Overbooked(_)) => {
                 0..=u16::MAX

@@ -30,6 +30,7 @@ impl Relay {
 
     fn send_webrtc_media(&mut self, now: Instant, media: ice::Media, packet: &[u8]) {
         self.edge.on_webrtc_media(now, &mut self.parts, media, packet);
+        self.parts.out.headers.iter_mut().for_each(|header| header.is_pinned = true);
         self.parts.switch().originate(now, media.sent.into(), packet);
     }
 
@@ -66,7 +67,9 @@ impl Relay {
             Some(Action::Probe { sibling, unless_since }) => {
                 let is_unproven =
                     |trunk: trunk::Quality| trunk.health < Health::Silent && trunk.confirmed < unless_since;
-                if parts.neighbours.quality(sibling).is_some_and(is_unproven) {
+                let trunk = parts.neighbours.quality(sibling);
+                trunk.inspect(|it| parts.webrtc.agent.handle_trunk(now, sibling, it.heard, it.confirmed));
+                if trunk.is_some_and(is_unproven) {
                     parts.neighbours.endpoint.probe(now, Peer::Relay(sibling));
                 }
             }

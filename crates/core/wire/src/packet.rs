@@ -74,10 +74,12 @@ pub struct Header {
     pub detours: u8,
     /// The packet carries link state, and is counted as such.
     pub link_state: bool,
+    /// The packet is for a caller that can't drop copies. So no relay on its way changes the edge that it names.
+    pub is_pinned: bool,
 }
 
-/// The flag for `link_state`, in the lengths byte.
-const LINK_STATE: u8 = 1 << 3;
+/// The flag in the lengths byte: `is_pinned` on the way to a caller, and otherwise `link_state`.
+const MARK: u8 = 1 << 3;
 
 impl Header {
     /// The most that `detours` can be.
@@ -85,7 +87,16 @@ impl Header {
 
     /// An ordinary packet.
     pub fn new(kind: Kind, to: Address, path: Path) -> Self {
-        Self { kind, to, path, backup: None, class: kind.class(), detours: 0, link_state: false }
+        Self {
+            kind,
+            to,
+            path,
+            backup: None,
+            class: kind.class(),
+            detours: 0,
+            link_state: false,
+            is_pinned: false,
+        }
     }
 
     /// Writes the header at the start of `buffer`, and returns that part of it.
@@ -114,7 +125,7 @@ impl Header {
                 3
             }
         };
-        let (class, mark) = (self.class as u8, if self.link_state { LINK_STATE } else { 0 });
+        let (class, mark) = (self.class as u8, if self.link_state || self.is_pinned { MARK } else { 0 });
         buffer[0] = self.kind as u8 | form << 2 | self.detours.min(Self::MAX_DETOURS) << 4 | (class & 3) << 6;
         buffer[1] = path.len() as u8 | mark | (backup.len() as u8) << 4 | (class >> 2) << 7;
         &buffer[..len]
@@ -148,8 +159,12 @@ impl Header {
         };
         let kind = Kind::from_byte(flags & 3).ok_or(Malformed)?;
         let class = *TrafficClass::ALL.get(usize::from(flags >> 6 | (lengths >> 7) << 2)).ok_or(Malformed)?;
-        let (link_state, detours) = (lengths & LINK_STATE != 0, flags >> 4 & 3);
-        Ok((Self { kind, to, path, backup, class, detours, link_state }, rest))
+        let (is_marked, detours) = (lengths & MARK != 0, flags >> 4 & 3);
+        let is_pinned = is_marked && matches!(to, Address::Caller(..));
+        Ok((
+            Self { kind, to, path, backup, class, detours, link_state: is_marked && !is_pinned, is_pinned },
+            rest,
+        ))
     }
 }
 

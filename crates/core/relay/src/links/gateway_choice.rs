@@ -75,7 +75,7 @@ impl Link {
     }
 
     /// The far gateway for a packet. In a small site it is the packet's destination relay, which saves a hop. If that
-    /// is a caller's edge and is unhealthy, the packet is readdressed to the standby.
+    /// is a caller's edge and is unhealthy, the packet goes to the standby, and is readdressed unless it is pinned.
     pub fn far_gateway(&mut self, packet: &mut Packet, braid: bool) -> RelayId {
         let Choice { far, sound, partner, is_braided, round_robin, .. } = &mut self.choice;
         let place = partner.unwrap_or(packet.flow() as usize);
@@ -112,10 +112,14 @@ fn addressee(header: &mut Header, sound: &[RelayId]) -> Option<RelayId> {
         Address::Relay(index) => sound.iter().copied().find(|relay| relay.index == *index),
         Address::Role(_) => None,
         Address::Caller(_, location) => {
-            if !sound.contains(&location.edge) {
-                *location = location.turned().filter(|turned| sound.contains(&turned.edge))?;
+            let choice = [Some(*location), location.turned()]
+                .into_iter()
+                .flatten()
+                .find(|it| sound.contains(&it.edge))?;
+            if !header.is_pinned {
+                *location = choice;
             }
-            Some(location.edge)
+            Some(choice.edge)
         }
     }
 }

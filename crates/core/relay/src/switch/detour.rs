@@ -20,7 +20,9 @@ impl Switch<'_> {
             return Fate::Stranded;
         }
         let turned = match packet.header.to {
-            Address::Caller(leg, at) if at.edge.site == next => self.copy_elsewhere(now, packet, leg, at),
+            Address::Caller(leg, at) if at.edge.site == next && !packet.header.is_pinned => {
+                self.copy_elsewhere(now, packet, leg, at)
+            }
             _ => Fate::Stranded,
         };
         turned.max(self.go_round(now, packet, next, packet.sent_at.at + LIFETIME))
@@ -124,12 +126,31 @@ impl Switch<'_> {
         fate
     }
 
-    /// Sends a packet to its caller's standby instead of its edge.
+    /// Sends a packet to its caller's standby instead of its edge. A pinned one only goes that way to its edge.
     pub(super) fn turn(&mut self, now: Instant, packet: Packet) -> Fate {
-        let (Address::Caller(leg, location), Some(mut packet)) = (packet.header.to, packet.diverted()) else {
+        let (Address::Caller(leg, location), Some(packet)) = (packet.header.to, packet.diverted()) else {
             return Fate::Stranded;
         };
         let Some(location) = location.turned() else { return Fate::Stranded };
+        if packet.header.is_pinned {
+            let (me, standby) = (self.view.me, location.edge);
+            if standby.site != me.site || [me, packet.via].contains(&standby) || location.standby == Some(me)
+            {
+                return Fate::Stranded;
+            }
+            return self.pass(now, standby, packet, packet.deadline(now, &self.view.table, 0));
+        }
+        self.redirect(now, packet, leg, location)
+    }
+
+    /// Sends a packet to another `location` than the one that it names.
+    pub(super) fn redirect(
+        &mut self,
+        now: Instant,
+        mut packet: Packet,
+        leg: Leg,
+        location: Location,
+    ) -> Fate {
         let path = if location.edge.site == self.view.me.site {
             Path::at(self.view.me.site)
         } else {

@@ -274,6 +274,11 @@ impl Switch<'_> {
         if edge == self.view.me {
             return self.deliver(now, packet, leg).or_else(|| self.turn(now, packet));
         }
+        let is_takeable =
+            packet.header.is_pinned && packet.header.kind.is_media() && standby == Some(self.view.me);
+        if is_takeable && self.webrtc.agent.may_take(now, leg, edge, packet.sent_at) {
+            return self.deliver(now, packet, leg);
+        }
         let health = |relay: RelayId| self.neighbours.health(relay);
         // A standby that has been given up too is no better, whichever has been silent for longer.
         let is_lost = |it: RelayId| health(it) >= Health::Silent && now >= self.neighbours.given_up_at(it);
@@ -306,7 +311,8 @@ impl Switch<'_> {
         if (header.kind == Kind::Video || header.kind == Kind::Audio && !counts) && is_sealed {
             port.repeats.get_or_insert_with(|| Repeats::until(now)).keep(now);
         }
-        port.repeats.take_if(|it| it.is_idle(now));
+        // The ICE agent has a filter of its own, and must see a packet again that it has lent.
+        port.repeats.take_if(|it| it.is_idle(now) || port.is_webrtc);
         // A duplicate counts as sent, so that it is not redirected to the standby.
         if header.kind.is_media() && port.repeats.as_mut().is_some_and(|it| it.is_repeat(body, counts)) {
             self.out.counters.repeats += 1;

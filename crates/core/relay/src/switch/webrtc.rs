@@ -1,8 +1,8 @@
 //! The last hop to a WebRTC party. The packet is queued in the scheduler, and then sent unchanged.
 
-use ice::Delivery;
+use ice::{Delivery, Title};
 use trunk::{LinkId, Payload};
-use wire::{Address, Instant, Leg, Location};
+use wire::{Address, Header, Instant, Leg, Location};
 
 use super::drops::Fate;
 use super::{Packet, Switch};
@@ -12,11 +12,17 @@ impl Switch<'_> {
     pub(super) fn deliver_to_webrtc(
         &mut self,
         now: Instant,
-        mut packet: Packet,
+        packet: Packet,
         leg: Leg,
         payload: Payload,
     ) -> Fate {
-        match self.webrtc.agent.route(now, leg, packet.body) {
+        let title = match packet.header.to {
+            Address::Caller(_, at) if packet.header.is_pinned && at.edge == self.view.me => {
+                Title::Named(at.standby.filter(|_| packet.header.kind.is_media()))
+            }
+            _ => Title::Handed,
+        };
+        match self.webrtc.agent.route(now, leg, title, packet.sent_at, packet.body) {
             Delivery::Here { home } => {
                 self.out.census.saw(&packet.header, true, None);
                 let is_shaped = self.links.get_mut(home).is_some_and(|link| link.bandwidth().is_some());
@@ -28,8 +34,9 @@ impl Switch<'_> {
                 Fate::Sent
             }
             Delivery::Through(edge) => {
-                packet.header.to = Address::Caller(leg, Location { edge: self.view.me, standby: Some(edge) });
-                self.turn(now, packet)
+                // A detour could take a copy to a third relay.
+                let header = Header { is_pinned: false, detours: Header::MAX_DETOURS, ..packet.header };
+                self.redirect(now, Packet { header, ..packet }, leg, Location { edge, standby: None })
             }
             Delivery::Repeat => {
                 self.out.counters.repeats += 1;

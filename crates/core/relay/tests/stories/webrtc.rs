@@ -560,8 +560,7 @@ fn what_waited_in_a_queue_on_the_senders_uplink_is_not_delivered_late() {
 
 /// The edge dies after it has sent a packet to its party, and before it has acknowledged that packet.
 #[test]
-#[should_panic(expected = "each packet is sent to a party at most once")]
-fn known_issue_a_new_edge_repeats_what_the_old_one_had_just_sent() {
+fn a_new_edge_does_not_repeat_what_the_old_one_had_just_sent() {
     let mut world = three_sites(100.0);
     let (_, parties) = call(&mut world, VideoRate::NONE);
     let edge = address(edge_of(&mut world, parties[0]));
@@ -607,4 +606,54 @@ fn a_new_edge_repeats_nothing_after_a_plain_kill() {
         sent.sort();
         assert!(sent.windows(2).all(|two| two[0] != two[1]), "each packet is sent to a party at most once");
     }
+}
+
+/// Whatever befalls the edge or its standby, and at whatever moment. A young call's start-up copies are still being sent.
+#[test]
+fn no_fault_of_an_edge_or_a_standby_gets_a_packet_sent_twice() {
+    let faults: [fn(&mut World, RelayId, RelayId); 5] = [
+        |world, edge, standby| world.sever(address(edge), address(standby), true),
+        |world, edge, standby| _ = world.broken_paths.insert([address(edge), address(standby)]),
+        |world, edge, _| {
+            let relays = world.directory.clone();
+            world.broken_paths.extend(relays.relays().map(|relay| [address(edge), address(relay)]));
+        },
+        |world, edge, _| {
+            let now = world.now;
+            world.relay(edge).drain(now);
+        },
+        // It stalls, and then reads what has waited for it.
+        |world, edge, _| {
+            world.pause(address(edge));
+            let (since, before) = (world.now, world.tap.as_ref().unwrap().len());
+            world.run(ms(150));
+            world.wake(address(edge));
+            let (now, waiting) = (world.now, world.tap.as_ref().unwrap()[before..].to_vec());
+            for (from, _, mut datagram) in waiting.into_iter().filter(|it| it.1 == address(edge)) {
+                world.relay(edge).handle_waited(now, since, from, &mut datagram);
+            }
+        },
+    ];
+    let copies = faults.map(|fault| {
+        let copies =
+            [(2, 600), (2, 3_013), (3, 600), (3, 607), (3, 3_000), (3, 3_013)].map(|(relays, age_ms)| {
+                let mut world = World::new(directory(&[relays; 3], 100.0));
+                let credentials = world.mint_ice(VideoRate::NONE, [1, 0]);
+                let parties = credentials.each_ref().map(|it| world.browse(it));
+                world.run(ms(age_ms));
+                let mut sent = sent_to(&mut world, parties[0], |world| {
+                    world.run(ms(200));
+                    fault(world, credentials[0].edges[0].id, credentials[0].edges[1].id);
+                    world.run(ms(1_500));
+                });
+                sent.retain(|datagram| datagram[0] >> 6 == 2);
+                let count = sent.len();
+                sent.sort();
+                sent.dedup();
+                assert!(sent.len() > 60, "media flows again within a second");
+                count - sent.len()
+            });
+        copies.iter().sum::<usize>()
+    });
+    assert_eq!(copies, [0; 5], "each packet is sent to a party at most once");
 }

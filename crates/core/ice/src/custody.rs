@@ -1,0 +1,172 @@
+//! Who may send a party a packet, so that no two relays ever send it the same one. A stock client drops no copies.
+//!
+//! Every copy of a packet names the same edge and standby. The edge lets one copy go on, whether it sends it itself or
+//! hands it to a successor. That alone would lose all that is sent to a dead edge until the far edge hears of the next.
+//! So the standby may take a packet, if the edge can't have had it and will not use it:
+//!
+//! - The edge holds a *lease* for as long as its standby, or a third sibling that is their *witness*, acknowledges it.
+//! - The standby takes packets only just after neither of those two has heard the edge for a whole lease.
+//! - It takes only packets that would have been younger than the edge's *floor* when that lease ended.
+//! - The edge *lends* the standby each packet that it may take or have taken. The standby hands it back unless it has.
+//!
+//! A site of two relays has no witness, so there the standby takes nothing. Nor does a standby at another site.
+
+use std::collections::BTreeMap;
+
+use wire::{Directory, Instant, RelayId, Span, Timestamp};
+
+/// A sibling's trunk is read every 20 ms, and probed if nothing of the last 10 is confirmed. So this just lasts.
+const LEASE: Span = Span::from_millis(52);
+
+/// How long the standby takes packets after it has last found the lease lapsed.
+const TAKING: Span = Span::from_millis(100);
+
+/// A floor is this much below the least age that was seen.
+const SLACK: Span = Span::from_millis(3);
+
+/// The edge repeats its floor at this interval until that is confirmed.
+const REPEAT: Span = Span::from_millis(200);
+
+/// The sibling after the `edge` that is not its `standby`.
+pub fn witness(directory: &Directory, edge: RelayId, standby: RelayId) -> Option<RelayId> {
+    let others = directory.relays_at(edge.site).filter(|&it| it != edge && it != standby);
+    others.min_by_key(|it| it.index.wrapping_sub(edge.index)).filter(|_| standby.site == edge.site)
+}
+
+/// What an edge holds from one standby and their witness.
+struct Lease {
+    witness: RelayId,
+    until: Instant,
+    /// The standby has taken no packet that was sent since then.
+    clear_since: Instant,
+    /// When their trunks were last asked to be probed.
+    watched: Instant,
+}
+
+/// What a standby knows of one edge.
+#[derive(Default)]
+struct Lapse {
+    /// When the edge was last heard here.
+    heard: Instant,
+    /// When its lease ended, and until when its packets may be taken.
+    ended: Instant,
+    taking_until: Instant,
+}
+
+/// All of one lane's leases, and the lapses of its siblings'.
+#[derive(Default)]
+pub struct Custody {
+    leases: BTreeMap<RelayId, Lease>,
+    lapses: BTreeMap<RelayId, Lapse>,
+}
+
+impl Custody {
+    /// Begins a lease, or keeps it. Returns the siblings whose trunks must be probed for it, once a second.
+    pub fn keep(
+        &mut self,
+        now: Instant,
+        directory: &Directory,
+        me: RelayId,
+        standby: RelayId,
+    ) -> Option<[RelayId; 2]> {
+        if self.leases.get(&standby).is_some_and(|lease| now < lease.watched + Span::from_secs(1)) {
+            return None;
+        }
+        let before = self.leases.remove(&standby);
+        let witness = witness(directory, me, standby)?;
+        let new = Lease { witness, until: now, clear_since: Instant::NEVER, watched: now };
+        self.leases.insert(standby, Lease { witness, watched: now, ..before.unwrap_or(new) });
+        Some([standby, witness])
+    }
+
+    /// Whether it needs a lease from this `standby`. It does not if they have no witness.
+    pub fn needs_lease(&self, standby: RelayId) -> bool {
+        self.leases.contains_key(&standby)
+    }
+
+    /// Whether the lease from `standby` holds, and has ever since before a packet was `sent`.
+    pub fn is_clear(&self, now: Instant, standby: RelayId, sent: Timestamp) -> bool {
+        self.leases
+            .get(&standby)
+            .is_some_and(|lease| now < lease.until && sent.earliest() >= lease.clear_since)
+    }
+
+    /// Takes a reading of the trunk to a `sibling`. Says whether it has been silent for a whole lease.
+    pub fn on_trunk(&mut self, now: Instant, sibling: RelayId, heard: Instant, confirmed: Instant) -> bool {
+        for (_, lease) in self.leases.iter_mut().filter(|(to, it)| [**to, it.witness].contains(&sibling)) {
+            if now >= lease.until {
+                lease.clear_since = now + TAKING;
+            }
+            lease.until = lease.until.max(confirmed + LEASE);
+        }
+        self.lapses.entry(sibling).or_default().heard = heard;
+        now >= heard + LEASE
+    }
+
+    /// The witness was `asked` then, and had not heard the `edge` for this long a `silence`.
+    pub fn on_testimony(&mut self, now: Instant, edge: RelayId, asked: Instant, silence: Span) {
+        let Some(lapse) = self.lapses.get_mut(&edge) else { return };
+        let ended = lapse.heard.max(now - silence) + LEASE;
+        if ended <= asked && asked <= now {
+            lapse.ended = lapse.ended.max(ended);
+            lapse.taking_until = lapse.taking_until.max(asked + TAKING);
+        }
+    }
+
+    /// Whether this standby may take a packet that names an `edge` with this `floor`.
+    pub fn may_take(&self, now: Instant, edge: RelayId, sent: Timestamp, floor: Span) -> bool {
+        self.lapses.get(&edge).is_some_and(|it| now < it.taking_until && sent.earliest() + floor >= it.ended)
+    }
+}
+
+/// The age below which an edge lets no packet for one party go on without its standby. It only ever falls.
+#[derive(Default)]
+pub struct Floor {
+    /// As the edge: the latest that it has named, to which standby, and when it is due again.
+    named: Option<(Span, RelayId, Instant)>,
+    /// The highest that it has named, and the lowest that a standby has confirmed.
+    highest: Span,
+    confirmed: Option<(RelayId, Span)>,
+    /// As the standby: the lowest that an edge has named.
+    known: Option<(RelayId, Span)>,
+}
+
+impl Floor {
+    /// Notes a packet. Says whether it is below the floor, and gives the floor if the `standby` must be told it.
+    pub fn on_packet(&mut self, now: Instant, standby: RelayId, sent: Timestamp) -> (bool, Option<Span>) {
+        let age = now - (sent.at + sent.error);
+        let in_force =
+            self.confirmed.filter(|&(by, _)| by == standby).map_or(self.highest, |(_, floor)| floor);
+        let floor = self.named.map(|it| it.0).filter(|&floor| floor <= age).unwrap_or(age - SLACK);
+        let is_due = self.named.is_none_or(|(was, to, due)| (was, to) != (floor, standby) || now >= due);
+        if is_due {
+            (self.named, self.highest) = (Some((floor, standby, now + REPEAT)), self.highest.max(floor));
+        }
+        (age < in_force, is_due.then_some(floor))
+    }
+
+    pub fn confirm(&mut self, standby: RelayId, floor: Span) {
+        self.confirmed = Some(lowest(self.confirmed, standby, floor));
+        self.named
+            .iter_mut()
+            .filter(|it| (it.0, it.1) == (floor, standby))
+            .for_each(|it| it.2 = Instant::NEVER);
+    }
+
+    /// A `candidate` has offered itself, and may have restarted.
+    pub fn repeat_to(&mut self, candidate: RelayId) {
+        self.named.iter_mut().filter(|it| it.1 == candidate).for_each(|it| it.2 = Instant(0));
+    }
+
+    pub fn learn(&mut self, edge: RelayId, floor: Span) {
+        self.known = Some(lowest(self.known, edge, floor));
+    }
+
+    pub fn of(&self, edge: RelayId) -> Span {
+        self.known.filter(|&(from, _)| from == edge).map_or(Span::ZERO, |(_, floor)| floor)
+    }
+}
+
+fn lowest(before: Option<(RelayId, Span)>, relay: RelayId, floor: Span) -> (RelayId, Span) {
+    (relay, before.filter(|&(same, _)| same == relay).map_or(floor, |(_, before)| before.min(floor)))
+}
