@@ -61,8 +61,8 @@ impl Deframer {
 /// and late ones are dropped. Datagrams are encrypted, so their length is the only sign of their class.
 #[derive(Default)]
 pub struct SendQueue {
-    /// Short frames, then long ones, each with when it expires.
-    frames: [VecDeque<(Instant, Vec<u8>)>; 2],
+    /// Short frames, then long ones, each with when it was sent and when it expires.
+    frames: [VecDeque<([Instant; 2], Vec<u8>)>; 2],
     bytes: usize,
 }
 
@@ -76,7 +76,7 @@ impl SendQueue {
     pub fn push_until(&mut self, sent: Instant, datagram: &[u8], expires: Instant) {
         let frame = [&(datagram.len() as u16).to_be_bytes(), datagram].concat();
         self.bytes += frame.len();
-        self.frames[usize::from(datagram.len() > SHORT)].push_back((expires.min(sent + LONGEST_WAIT), frame));
+        self.frames[usize::from(datagram.len() > SHORT)].push_back(([sent, expires], frame));
         while self.bytes > MOST_WAITING_BYTES {
             let dropped = self.frames.iter_mut().rev().find_map(VecDeque::pop_front);
             self.bytes -= dropped.map_or(0, |(_, frame)| frame.len());
@@ -85,11 +85,16 @@ impl SendQueue {
 
     /// The next frame to write.
     pub fn pop(&mut self, now: Instant) -> Option<Vec<u8>> {
+        self.pop_with_expiry(now).map(|(frame, _)| frame)
+    }
+
+    /// The same, with the expiry that it was queued with.
+    pub fn pop_with_expiry(&mut self, now: Instant) -> Option<(Vec<u8>, Instant)> {
         loop {
-            let (expires, frame) = self.frames.iter_mut().find_map(VecDeque::pop_front)?;
+            let ([sent, expires], frame) = self.frames.iter_mut().find_map(VecDeque::pop_front)?;
             self.bytes -= frame.len();
-            if now < expires {
-                return Some(frame);
+            if now < expires.min(sent + LONGEST_WAIT) {
+                return Some((frame, expires));
             }
         }
     }

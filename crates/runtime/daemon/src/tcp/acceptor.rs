@@ -19,7 +19,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::arrival::{Arrival, Dating, Heartbeat};
 use super::rate_limit::RateLimit;
-use super::socket::Socket;
+use super::socket::{Expiry, Socket};
 use super::{BoundedTasks, accept};
 use crate::Problem;
 use crate::clock::Clock;
@@ -76,6 +76,7 @@ pub(crate) struct Accepted {
     pub stream: Box<dyn Stream>,
     /// The date of what the stream last gave. HTTP is not dated.
     pub arrival: Arrival,
+    pub expiry: Expiry,
 }
 
 /// The listener's end of a service: where [`listen`] sends the connections of one protocol.
@@ -182,16 +183,17 @@ impl Ready {
             (Protocol::of(self.head) != Protocol::Http).then(|| Dating::new(heartbeat, arrival.clone()));
         let is_framed = Protocol::of(self.head) == Protocol::Framed;
         let unsent_bytes = if is_framed { wire::framing::UNSENT_BYTES } else { UNSENT_BYTES };
+        let expiry = Expiry::new(matches!(self.transport, Transport::Tls(_)));
         let stream: Box<dyn Stream> = match self.transport {
             Transport::Plain(mut socket) => {
-                socket.move_here(unsent_bytes, dating).map(|()| Box::new(socket))?
+                socket.move_here(unsent_bytes, dating, expiry.clone()).map(|()| Box::new(socket))?
             }
             Transport::Tls(mut stream) => {
-                stream.get_mut().0.move_here(unsent_bytes, dating).map(|()| stream)?
+                stream.get_mut().0.move_here(unsent_bytes, dating, expiry.clone()).map(|()| stream)?
             }
         };
         let (reader, writer) = tokio::io::split(stream);
         let stream = Box::new(tokio::io::join(io::Cursor::new(self.head).chain(reader), writer));
-        Ok(Accepted { from: self.from, stream, arrival })
+        Ok(Accepted { from: self.from, stream, arrival, expiry })
     }
 }

@@ -23,6 +23,7 @@ use tokio::net::{TcpListener, TcpStream};
 pub(crate) use self::acceptor::{Accepted, Acceptor, Protocol, Service, Stream, Tls, listen};
 pub(crate) use self::arrival::Arrival;
 pub use self::config::{Certificate, TcpConfig};
+pub(crate) use self::socket::Expiry;
 pub(crate) use self::tasks::BoundedTasks;
 use crate::Problem;
 

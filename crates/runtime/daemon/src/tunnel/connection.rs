@@ -12,12 +12,12 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
-use wire::Purpose;
 use wire::framing::{Deframer, SendQueue, read_preface};
+use wire::{Instant, Purpose};
 
 use super::port::Output;
 use super::{Entrance, Shared};
-use crate::tcp::{Arrival, Stream};
+use crate::tcp::{Arrival, Expiry, Stream};
 
 /// Authentication timeout. Authentication takes two RTTs, and the hello may wait in the accept queue.
 const LONGEST_PROOF: Duration = Duration::from_secs(10);
@@ -33,14 +33,22 @@ pub(super) struct Connection {
     /// The address by which the lane knows this connection.
     address: SocketAddr,
     arrival: Arrival,
+    expiry: Expiry,
     shared: Arc<Shared>,
     is_proven: watch::Sender<bool>,
     was_used: AtomicBool,
 }
 
 impl Connection {
-    pub fn new(address: SocketAddr, arrival: Arrival, shared: Arc<Shared>) -> Self {
-        Self { address, arrival, shared, is_proven: watch::Sender::new(false), was_used: false.into() }
+    pub fn new(address: SocketAddr, arrival: Arrival, expiry: Expiry, shared: Arc<Shared>) -> Self {
+        Self {
+            address,
+            arrival,
+            expiry,
+            shared,
+            is_proven: watch::Sender::new(false),
+            was_used: false.into(),
+        }
     }
 
     /// Runs the connection until it is authenticated, and then moves it to a task in the set of clients.
@@ -96,9 +104,12 @@ impl Connection {
             while let Ok(next) = output.try_recv() {
                 self.enqueue(&mut queue, next);
             }
-            if let Some(frame) = queue.pop(self.shared.clock.now()) {
-                stream.write_all(&frame).await?;
-                stream.flush().await?;
+            if let Some((frame, expires)) = queue.pop_with_expiry(self.shared.clock.now()) {
+                let expires = (expires != Instant::NEVER).then(|| self.shared.clock.since_boot_at(expires));
+                if self.expiry.begin(expires) {
+                    stream.write_all(&frame).await?;
+                    stream.flush().await?;
+                }
             } else {
                 self.enqueue(&mut queue, output.recv().await.ok_or(io::ErrorKind::BrokenPipe)?);
             }

@@ -48,8 +48,8 @@ pub(crate) fn start(lanes: Vec<Entrance>, clock: Clock) -> Result<Service, Probl
 async fn serve(mut acceptor: Acceptor, shared: &Arc<Shared>) {
     let mut newcomers = BoundedTasks::new(MOST_NEWCOMERS);
     for number in (1..=u32::MAX).cycle() {
-        let Some(Accepted { from, stream, arrival }) = acceptor.next().await else { return };
-        let connection = Connection::new(port::address_of(from, number), arrival, shared.clone());
+        let Some(Accepted { from, stream, arrival, expiry }) = acceptor.next().await else { return };
+        let connection = Connection::new(port::address_of(from, number), arrival, expiry, shared.clone());
         newcomers.spawn(from.ip(), connection.serve(from.ip(), stream));
     }
 }

@@ -11,7 +11,7 @@ use wire::Instant;
 use super::{TurnConfig, WorkerHandle};
 use crate::Problem;
 use crate::clock::Clock;
-use crate::tcp::{self, Accepted, Acceptor, Arrival, Protocol, Service, Tls};
+use crate::tcp::{self, Accepted, Acceptor, Arrival, Expiry, Protocol, Service, Tls};
 
 /// Length of a client's send queue: a key frame, or 300 ms of video. When it is full, new messages are dropped.
 const WAITING_MESSAGES: usize = 64;
@@ -54,7 +54,7 @@ pub(super) fn start(
 
 async fn serve(mut acceptor: Acceptor, workers: Arc<[WorkerHandle]>, clock: Clock) {
     for (number, worker_handle) in (0..).zip(workers.iter().cycle()) {
-        let Some(Accepted { from, stream, arrival }) = acceptor.next().await else { return };
+        let Some(Accepted { from, stream, arrival, expiry }) = acceptor.next().await else { return };
         let client = Client { address: from, connection: Some(number) };
         let ((messages, to_write), (hold, let_go)) = (mpsc::channel(WAITING_MESSAGES), oneshot::channel());
         let connection = Connection { messages, _hold: hold, was_idle: false };
@@ -62,7 +62,7 @@ async fn serve(mut acceptor: Acceptor, workers: Arc<[WorkerHandle]>, clock: Cloc
         let worker_handle = worker_handle.clone();
         tokio::spawn(async move {
             tokio::select! {
-                _ = converse(stream, (clock, arrival), client, &worker_handle, to_write) => {}
+                _ = converse(stream, (clock, arrival, expiry), client, &worker_handle, to_write) => {}
                 _ = let_go => {}
             }
             worker_handle.tell(move |worker, now| worker.disconnect(now, client)).await;
@@ -72,7 +72,7 @@ async fn serve(mut acceptor: Acceptor, workers: Arc<[WorkerHandle]>, clock: Cloc
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite,
-    (clock, arrival): (Clock, Arrival),
+    (clock, arrival, expiry): (Clock, Arrival, Expiry),
     client: Client,
     worker_handle: &WorkerHandle,
     mut to_write: mpsc::Receiver<(Vec<u8>, Instant)>,
@@ -80,7 +80,7 @@ async fn converse(
     let (reader, mut writer) = tokio::io::split(stream);
     let write = async {
         while let Some((message, expires)) = to_write.recv().await {
-            if clock.now() < expires {
+            if expiry.begin((expires != Instant::NEVER).then(|| clock.since_boot_at(expires))) {
                 writer.write_all(&message).await?;
                 writer.flush().await?;
             }
