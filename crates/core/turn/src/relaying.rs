@@ -71,7 +71,11 @@ impl Server {
             Way::Overlay(site) => {
                 let Some(allocation) = self.allocations.at(port) else { return };
                 let quotas = allocation.user.calls(&self.rules);
-                self.overlay.send(now, near, Far { address: peer, site }, packet, quotas, &mut self.counters)
+                let far = Far { address: peer, site };
+                if let Some(payload) = &self.overlay.send(now, near, far, packet, quotas, &mut self.counters)
+                {
+                    self.deliver(now, port, peer, Packet { sent_at: now, payload }, sockets);
+                }
             }
             Way::Direct => {
                 self.counters.sent_direct += 1;

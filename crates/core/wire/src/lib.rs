@@ -27,6 +27,7 @@ mod timestamp;
 mod token;
 mod traffic;
 mod units;
+pub mod uplink;
 mod video;
 
 pub use batch::Batch;

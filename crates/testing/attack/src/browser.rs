@@ -12,6 +12,8 @@ pub struct Browser {
     pub client: WebRtcClient,
     /// How many packets of video it sends with each of audio. Each is 480 kbit/s.
     pub video_packets: usize,
+    /// Whether it sends audio.
+    pub has_microphone: bool,
     /// It sends no media at all.
     pub is_muted: bool,
     /// How many packets of audio and of video it has sent.
@@ -36,6 +38,7 @@ impl Browser {
         Self {
             client: WebRtcClient::new(now, credential, "", credential.party == Party::A, seed),
             video_packets: 0,
+            has_microphone: true,
             is_muted: false,
             said: [0; 2],
             heard: [0; 2],
@@ -72,7 +75,7 @@ impl Browser {
     }
 
     fn say(&mut self, now: Instant, stream: Stream, bytes: usize) {
-        if self.is_muted {
+        if self.is_muted || (stream == Stream::Audio && !self.has_microphone) {
             return;
         }
         let mut payload = wire::encode(&(&self.call, now));

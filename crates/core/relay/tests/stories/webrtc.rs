@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use attack::{FLEET_SECRET, Handle, World, address, directory};
+use caller::Stream;
 use emulation::Signer;
 use meshline_relay::{Blame, Reports};
 use wire::{
@@ -533,13 +534,26 @@ fn the_record_shows_the_gap_of_a_party_whose_site_went_dark() {
 /// A browser fails the story if it gets a packet late.
 #[test]
 fn what_waited_in_a_queue_on_the_senders_uplink_is_not_delivered_late() {
+    queue_on_the_uplink(Stream::Audio);
+}
+
+#[test]
+fn video_without_audio_is_not_delivered_late_either() {
+    queue_on_the_uplink(Stream::Video);
+}
+
+fn queue_on_the_uplink(stream: Stream) {
     let mut world = three_sites(100.0);
-    let (_, [a, b]) = call(&mut world, VideoRate::NONE);
+    let is_video = stream == Stream::Video;
+    let credentials = world.mint_ice(if is_video { VideoRate::USUAL } else { VideoRate::NONE }, [1, 0]);
+    let [a, b] = credentials.each_ref().map(|it| world.browse(it));
+    (world.browser(a).video_packets, world.browser(a).has_microphone) = (is_video.into(), !is_video);
+    world.run(Span::from_secs(3));
     world.broken_paths.extend(world.directory.clone().relays().map(|relay| [a, address(relay)]));
     let (mut queue, mut heard) = (VecDeque::new(), Vec::new());
     // The queue grows to 600 ms, drains, and stays empty.
     for depths in [(0..600).collect::<Vec<_>>(), (0..600).rev().collect(), vec![0; 500]] {
-        let before = world.browser(b).heard[0];
+        let before = world.browser(b).heard[stream as usize];
         for depth in depths {
             world.tap = Some(Vec::new());
             world.run(ms(2));
@@ -553,7 +567,7 @@ fn what_waited_in_a_queue_on_the_senders_uplink_is_not_delivered_late() {
                 out.iter().for_each(|(next, datagram)| world.inject(to, next, datagram));
             }
         }
-        heard.push(world.browser(b).heard[0] - before);
+        heard.push(world.browser(b).heard[stream as usize] - before);
     }
     assert!(heard[0] > 20 && heard[2] >= 49, "{heard:?}");
 }

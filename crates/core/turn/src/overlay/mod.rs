@@ -4,13 +4,14 @@
 //! - `pair`: the call between two allocations: when to open it, and when to hang up
 //! - `hello`: telling the far server to join
 //! - `classifier`: telling audio from video without decrypting either
-//! - `uplink`: how long a client's packets were held up on their way here
+//! - `last_mile`, `uplink`: how long a client's packets were held up on their way here
 //! - `video`: reserving video while it is sent
 //! - `framing`: delivering each packet whole, and at most once
 
 mod classifier;
 mod framing;
 mod hello;
+mod last_mile;
 mod pair;
 mod uplink;
 mod video;
@@ -155,6 +156,7 @@ impl Overlay {
         pair.map_or(Verdict::Refused, Pair::verdict)
     }
 
+    /// Returns a challenge for the client, which must seem to come from `far`, if one is due.
     pub fn send(
         &mut self,
         now: Instant,
@@ -163,11 +165,11 @@ impl Overlay {
         packet: Packet,
         quotas: CallQuotas,
         counters: &mut Counters,
-    ) {
+    ) -> Option<Vec<u8>> {
         let id = self.find_or_make(near, far, MOST_PAIRS);
-        if self.with(now, id, counters, |pair, cx| pair.send(cx, packet, quotas)).is_none() {
-            counters.unadmitted += 1;
-        }
+        let challenge = self.with(now, id, counters, |pair, cx| pair.send(cx, packet, quotas));
+        counters.unadmitted += u64::from(challenge.is_none());
+        challenge?
     }
 
     /// Joins the call that `far` has opened, if `datagram` is a valid hello for this allocation.

@@ -1,8 +1,9 @@
 //! Finds how long a client's packets were held up on their way here, from the RTP timestamps of its audio.
 //!
 //! A packet that follows a silence has waited for as much of it as its timestamp does not explain. But the sender may
-//! have let its timestamps stand still, and TURN has no challenge with which to tell. So a wait counts only while it
-//! drains, as it does when the packets that were held behind the first come in a rush.
+//! have let its timestamps stand still, and this is for a client that answers no challenge with which to tell. So such a
+//! wait counts only while it drains, as it does when the packets that were held behind the first come in a rush. One
+//! that has grown little by little counts for as long as it stands.
 
 use wire::{Instant, Span};
 
@@ -16,6 +17,9 @@ const JITTER: Span = Span::from_millis(10);
 /// A wait that has not fallen for this long is forgiven.
 const PATIENCE: Span = Span::from_millis(100);
 
+/// A sender's clock may be slow by one part in this many. A wait that grows no faster is forgiven.
+const DRIFT: u64 = 1_000;
+
 #[derive(Default)]
 pub struct Uplink {
     /// The SSRC, sequence number and timestamp of the newest audio, and when it arrived.
@@ -24,6 +28,8 @@ pub struct Uplink {
     wait: Span,
     /// The wait when it began or last fell, and when that was.
     mark: (Span, Instant),
+    /// The wait that has grown in steps of under `PATIENCE`.
+    standing: Span,
 }
 
 impl Uplink {
@@ -40,7 +46,7 @@ impl Uplink {
         if is_audio || self.newest.is_some_and(|it| it.0 == ssrc) {
             self.on_audio(arrived, ssrc, u16::from_be_bytes([s0, s1]), timestamp);
         }
-        self.wait
+        self.wait.max(self.standing)
     }
 
     fn on_audio(&mut self, arrived: Instant, ssrc: u32, sequence: u16, timestamp: u32) {
@@ -61,6 +67,9 @@ impl Uplink {
         let interval = arrived - last_arrived;
         let is_on_pace = interval.0.abs_diff(sending.0) < sending.0 / 4;
         self.is_followed = sending >= SHORTEST_PACKET && (self.is_followed || is_on_pace);
+        let is_opus = self.is_followed && sending.0.is_multiple_of(SHORTEST_PACKET.0);
+        let step = if interval < sending + PATIENCE { interval } else { sending };
+        self.standing = if is_opus { self.standing + step - sending - sending / DRIFT } else { Span::ZERO };
         let was_waiting = self.mark.0 > JITTER;
         self.wait = if self.is_followed { self.wait + interval - sending } else { Span::ZERO };
         if self.wait + JITTER <= self.mark.0 || (!was_waiting && self.wait > JITTER) {

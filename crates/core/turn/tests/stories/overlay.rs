@@ -388,7 +388,55 @@ fn timestamps_that_stand_still_cost_a_client_a_tenth_of_a_second_at_most() {
 
 /// The queue grows by a tenth of each packet's length, and holds the last ten for over 400 ms.
 #[test]
-#[should_panic(expected = "a packet was delivered late")]
-fn known_issue_what_waited_in_a_standing_queue_on_a_clients_uplink_is_delivered_late() {
+fn what_waited_in_a_standing_queue_on_a_clients_uplink_is_not_delivered_late() {
     assert!(heard_of(960, [(19, 20), (200, 22), (10, 22)])[2] == 0, "a packet was delivered late");
+}
+
+/// A client of ICE sends 20 ms of audio in so many `ticks`, for so many packets in each run. A run has its queue on the
+/// uplink, in ms, and says whether the timestamps stood still for a second before it. Returns how many are heard of each.
+fn heard_from_ice<const N: usize>(ticks: u32, runs: [(u32, u64, bool); N]) -> [usize; N] {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    a.send_on_channel(&mut world, &[&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat());
+    let (mut queue, mut sequence) = (std::collections::VecDeque::new(), 0_u32);
+    for (run, (packets, depth_ms, is_resumed)) in runs.into_iter().chain([(0, 0, true)]).enumerate() {
+        let silence = if is_resumed { 1_000 } else { 0 };
+        for ms in 0..silence + packets * 20 {
+            let (now, due) = (world.now, world.now + Span::from_millis(depth_ms));
+            if ms >= silence && ms % 20 == 0 {
+                sequence += 1;
+                let position = [&sequence.to_be_bytes()[2..], &(sequence * ticks).to_be_bytes()].concat();
+                let parts = [&[0x80, 0][..], &position, &[1; 60], &now.0.to_be_bytes(), &[run as u8]];
+                queue.push_back((due, parts.concat()));
+            }
+            for (_, challenge) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
+                queue.push_back((due, [&[1, 0x11, 0, 0], &challenge[8..24]].concat()));
+            }
+            while let Some((_, packet)) = queue.pop_front_if(|(due, _)| *due <= now) {
+                a.send_on_channel(&mut world, &packet);
+            }
+            world.run(Span::from_millis(1));
+        }
+    }
+    let mut heard = [0; N];
+    for packet in b.collect(&mut world).into_iter().skip(1) {
+        let (run, rest) = packet.payload.split_last().unwrap();
+        assert_eq!(rest[0], 0x80, "an echo was passed on");
+        let sent_at = Instant(u64::from_be_bytes(*rest.last_chunk().unwrap()));
+        assert!(packet.at - sent_at < wire::LIFETIME, "a packet was delivered late");
+        heard[usize::from(*run)] += 1;
+    }
+    heard
+}
+
+/// The uplink stops for half a second and stays that far behind, which looks just like timestamps that stood still.
+#[test]
+fn a_client_of_ice_is_heard_when_its_timestamps_stood_still_and_not_when_a_queue_stands() {
+    for ticks in [960, 160] {
+        let [before, queued, _, after, _, resumed] = heard_from_ice(
+            ticks,
+            [(50, 0, false), (100, 500, false), (25, 0, false), (50, 0, false), (2, 0, true), (50, 0, false)],
+        );
+        assert_eq!([before, queued, resumed], [50, 0, 50], "{ticks}");
+        assert!(after >= 45, "{after}");
+    }
 }

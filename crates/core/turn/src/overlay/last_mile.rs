@@ -1,0 +1,97 @@
+//! Measures a client's last mile during its call, with challenges to its ICE agent.
+//!
+//! TURN has no exchange that the server can begin. But any ICE agent rejects an unsigned Binding request from its peer,
+//! and that error comes back through this server. Only a client that has sent checks and RTP is challenged.
+
+use stun_types::message::{
+    BINDING, Message, MessageClass, MessageType, MessageWrite, MessageWriteExt, MessageWriteVec,
+};
+use wire::uplink::{NOTABLE, Uplink};
+use wire::{Instant, Kind, Span};
+
+use super::uplink;
+
+const MAGIC_COOKIE: [u8; 4] = [0x21, 0x12, 0xa4, 0x42];
+
+/// The interval between challenges while there seems to be a queue or samples are lacking, and otherwise.
+const INTERVALS: (Span, Span) = (Span::from_millis(80), Span::from_secs(2));
+
+/// A client that has answered none of so many is left alone.
+const MOST_UNANSWERED: u8 = 12;
+
+pub struct LastMile {
+    /// The RTT that is counted in every age anyway.
+    counted: Span,
+    /// How each challenge's identifier begins. It ends in when it was sent, in ms.
+    prefix: [u8; 8],
+    is_ice: bool,
+    /// How many challenges it has been sent, and when the last was.
+    challenges: (u8, Instant),
+    /// The latest RTTs, newest first, and the least of all.
+    round_trips: [Option<Span>; 3],
+    shortest: Option<Span>,
+    confirmed: Uplink,
+    unconfirmed: uplink::Uplink,
+}
+
+impl LastMile {
+    pub fn new(counted: Span, prefix: [u8; 8]) -> Self {
+        let (is_ice, challenges, round_trips, shortest, confirmed, unconfirmed) = Default::default();
+        Self { counted, prefix, is_ice, challenges, round_trips, shortest, confirmed, unconfirmed }
+    }
+
+    /// Says whether a `packet`, whose date counts the usual RTT, is the echo of a challenge.
+    pub fn on_echo(&mut self, dated: Instant, packet: &[u8]) -> bool {
+        let Some((head, &[a, b, c, d, ..])) = packet.split_at_checked(16) else { return false };
+        self.is_ice |= head[..2] == [0, 1] && head[4..8] == MAGIC_COOKIE;
+        if head[0] != 1 || head[8..] != self.prefix {
+            return false;
+        }
+        let ms = millis(dated + self.counted).wrapping_sub(u32::from_be_bytes([a, b, c, d]));
+        let round_trip = Span::from_millis(ms.cast_signed().try_into().unwrap_or(0));
+        self.round_trips.rotate_right(1);
+        self.round_trips[0] = Some(round_trip);
+        let shortest = self.shortest.unwrap_or(round_trip).min(round_trip);
+        self.shortest = Some(shortest);
+        self.confirmed.on_echo(round_trip - shortest);
+        true
+    }
+
+    /// How much older than its date a `packet` is, and the challenge that the client is due, if any.
+    pub fn on_packet(
+        &mut self,
+        now: Instant,
+        dated: Instant,
+        packet: &[u8],
+        kind: Kind,
+    ) -> (Span, Option<Vec<u8>>) {
+        let unconfirmed = self.unconfirmed.wait(dated, packet, kind == Kind::Audio);
+        let wait = self.confirmed.wait(dated, packet, kind == Kind::Video);
+        let is_urgent = wait >= NOTABLE || self.round_trips.contains(&None);
+        let is_due = now >= self.challenges.1 + if is_urgent { INTERVALS.0 } else { INTERVALS.1 };
+        let is_willing = self.is_ice && (self.shortest.is_some() || self.challenges.0 < MOST_UNANSWERED);
+        let challenge = (is_due && is_willing && matches!(packet, [128..=191, ..])).then(|| {
+            self.challenges = (self.challenges.0.saturating_add(1), now);
+            challenge([&self.prefix[..], &millis(now).to_be_bytes()].concat())
+        });
+        let measured = |shortest: Span| self.excess().max(shortest + wait - self.counted);
+        (self.shortest.map_or(unconfirmed, measured), challenge)
+    }
+
+    /// By how much the RTT is above what is counted anyway. It is the least of three, so that one stall is not taken for it.
+    pub fn excess(&self) -> Span {
+        self.round_trips.into_iter().min().flatten().unwrap_or_default() - self.counted
+    }
+}
+
+fn millis(time: Instant) -> u32 {
+    (time.0 / 1_000) as u32
+}
+
+fn challenge(id: Vec<u8>) -> Vec<u8> {
+    let id = id.into_iter().fold(0_u128, |id, byte| id << 8 | u128::from(byte));
+    let kind = MessageType::from_class_method(MessageClass::Request, BINDING);
+    let mut message = Message::builder(kind, id.into(), MessageWriteVec::new());
+    message.add_fingerprint().expect("it is finished once");
+    message.finish()
+}

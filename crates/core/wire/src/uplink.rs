@@ -1,0 +1,156 @@
+//! Finds how long a stock client's packets wait in a queue on its uplink, from their RTP timestamps.
+//!
+//! A packet's arrival less its timestamp is constant while nothing waits, so whatever is above the least is a wait. But
+//! a sender may also let its timestamps stand still. So while there seems to be a wait the client is challenged, and an
+//! echo, which has been through the same queue, says how much of it is real.
+
+use crate::{Instant, Span};
+
+/// A shorter wait needs no challenge: it is jitter.
+pub const NOTABLE: Span = Span::from_millis(40);
+
+/// Video always counts 90 kHz, and Opus 48 (RFC 7587), usually in packets of 20 ms or a multiple.
+const VIDEO_KHZ: u64 = 90;
+const OPUS_KHZ: u64 = 48;
+const OPUS_PACKET: Span = Span::from_millis(20);
+
+/// Any other stream's rate is measured, for at least this long, and is one of these.
+const MEASURING: Span = Span::from_millis(300);
+const RATES_KHZ: [u64; 5] = [8, 16, 32, OPUS_KHZ, VIDEO_KHZ];
+
+/// A longer silence, or step of the timestamps, says nothing of the rate.
+const PAUSE: Span = Span::from_millis(150);
+
+/// The most SSRCs followed: audio, three video layers and their retransmissions, and one more.
+const MOST_STREAMS: usize = 8;
+
+/// One client's streams.
+#[derive(Default)]
+pub struct Uplink {
+    streams: Vec<Stream>,
+}
+
+#[derive(Default)]
+struct Stream {
+    ssrc: u32,
+    /// Those of its newest packet.
+    sequence: u16,
+    timestamp: u32,
+    arrived: Instant,
+    /// Its rate, if that needs no measuring; and else so many ticks in so long.
+    khz: Option<u64>,
+    measured: (u64, Span),
+    wait: Span,
+}
+
+impl Uplink {
+    /// How long a `packet` that `arrived` then has waited. It has been in the same queue as the audio before it.
+    pub fn wait(&mut self, arrived: Instant, packet: &[u8], is_video: bool) -> Span {
+        let own = self.follow(arrived, packet, is_video);
+        let audio = self.streams.iter().filter(|it| it.rate().is_some_and(|khz| khz < VIDEO_KHZ));
+        // Video also waits for its encoder and its pacer, so its own wait counts only as far as audio is overdue.
+        audio
+            .max_by_key(|it| it.arrived)
+            .map_or(own, |audio| own.clamp(audio.wait, audio.wait + (arrived - audio.arrived - OPUS_PACKET)))
+    }
+
+    /// Takes the RTT of an echo, above the path's least. Nothing that came before it has waited for longer.
+    pub fn on_echo(&mut self, queue: Span) {
+        self.streams.iter_mut().for_each(|stream| stream.wait = stream.wait.min(queue));
+    }
+
+    fn follow(&mut self, arrived: Instant, packet: &[u8], is_video: bool) -> Span {
+        let &[128..=191, 0..192 | 224.., s0, s1, t0, t1, t2, t3, a, b, c, d, ..] = packet else {
+            return Span::ZERO;
+        };
+        let [ssrc, timestamp] = [[a, b, c, d], [t0, t1, t2, t3]].map(u32::from_be_bytes);
+        let sequence = u16::from_be_bytes([s0, s1]);
+        if let Some(stream) = self.streams.iter_mut().find(|it| it.ssrc == ssrc) {
+            stream.step(arrived, sequence, timestamp, is_video);
+            return stream.wait;
+        }
+        self.streams.sort_by_key(|it| std::cmp::Reverse(it.arrived));
+        self.streams.truncate(MOST_STREAMS - 1);
+        self.streams.push(Stream { ssrc, sequence, timestamp, arrived, ..Stream::default() });
+        Span::ZERO
+    }
+}
+
+impl Stream {
+    fn step(&mut self, arrived: Instant, sequence: u16, timestamp: u32, is_video: bool) {
+        let step = sequence.wrapping_sub(self.sequence).cast_signed();
+        // A retransmission has an old timestamp under a new number.
+        let Ok(ticks) = u64::try_from(timestamp.wrapping_sub(self.timestamp).cast_signed()) else { return };
+        if step <= 0 {
+            return;
+        }
+        let (interval, sending) = (arrived - self.arrived, |khz| Span(ticks * 1_000 / khz));
+        (self.sequence, self.timestamp, self.arrived) = (sequence, timestamp, arrived);
+        if interval < PAUSE && sending(VIDEO_KHZ) < PAUSE {
+            self.measured = (self.measured.0 + ticks, self.measured.1 + interval);
+        }
+        self.khz = match self.khz {
+            // A silence in audio of 8 or 16 kHz may happen to be as long as a packet of Opus.
+            Some(OPUS_KHZ) if matches!(ticks, 160 | 240 | 320) => None,
+            None if is_video => Some(VIDEO_KHZ),
+            None if step == 1 && ticks > 0 && ticks % (20 * OPUS_KHZ) == 0 => Some(OPUS_KHZ),
+            khz => khz,
+        };
+        self.wait = self.rate().map_or(Span::ZERO, |khz| self.wait + interval - sending(khz));
+    }
+
+    /// A measured rate is rounded up, since a growing queue makes it seem low. Too high a rate only costs challenges.
+    fn rate(&self) -> Option<u64> {
+        let (ticks, time) = self.measured;
+        let is_enough = |&khz: &u64| khz * time.0 >= ticks * 800;
+        self.khz.or_else(|| RATES_KHZ.into_iter().find(is_enough).filter(|_| time >= MEASURING && ticks > 0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn wait_ms(uplink: &mut Uplink, ms: u64, sequence: u16, timestamp: u32, is_video: bool) -> u64 {
+        let ssrc = [is_video.into(); 4];
+        let packet = [&[0x80, 96][..], &sequence.to_be_bytes(), &timestamp.to_be_bytes(), &ssrc].concat();
+        uplink.wait(Instant(ms * 1_000), &packet, is_video).0 / 1_000
+    }
+
+    /// The wait after a second on time, and then ten packets at this interval. Each has 20 ms in so many `ticks`.
+    fn after_ten(ticks: u32, interval_ms: u64) -> u64 {
+        let mut uplink = Uplink::default();
+        let arrival = |n: u64| n.min(50) * 20 + n.saturating_sub(50) * interval_ms;
+        let waits =
+            (0..=60).map(|n| wait_ms(&mut uplink, arrival(n), n as u16, n as u32 * ticks, ticks == 1_800));
+        waits.fold(0, |_, wait| wait)
+    }
+
+    #[test]
+    fn any_stream_that_arrives_more_slowly_than_it_was_sent_has_waited() {
+        for ticks in [160, 320, 640, 960, 1_800] {
+            assert_eq!([20, 30, 5].map(|interval| after_ten(ticks, interval)), [0, 100, 0], "{ticks}");
+        }
+    }
+
+    #[test]
+    fn one_silence_does_not_make_other_audio_count_as_opus() {
+        let (mut uplink, mut wait) = (Uplink::default(), 0);
+        for (sequence, frame) in (0..).zip([0].into_iter().chain(6..50)) {
+            wait = wait_ms(&mut uplink, u64::from(frame) * 20, sequence, frame * 160_u32, false);
+        }
+        assert_eq!(wait, 0);
+    }
+
+    #[test]
+    fn video_has_waited_only_as_long_as_audio_is_overdue() {
+        let waits = [0, 25].map(|more_audio: u16| {
+            let mut uplink = Uplink::default();
+            wait_ms(&mut uplink, 0, 0, 0, true);
+            (0..=1 + more_audio)
+                .for_each(|n| _ = wait_ms(&mut uplink, u64::from(n) * 20, n, u32::from(n) * 960, false));
+            wait_ms(&mut uplink, 530, 1, 2_700, true)
+        });
+        assert_eq!(waits, [490, 0]);
+    }
+}
