@@ -14,4 +14,4 @@ The stories are not part of `scripts/test`, and **none of these has a test there
 | P49: only the excess leaves a congested link | Where 32 calls of 40 fit, 27 stayed, at `9ddcb85` and at `84367a9`. The story asks for 28, and passed in three runs between | not traced | `way_round` |
 | P1, P32, P101, P103: media within 1 s | Gaps of 1.0 to 2.4 s, and small losses, with no relay at fault, at `377f02b` and `9ddcb85`. The checker itself stalled during each, and its cores were overloaded | probably the machine, but no quiet run has shown that | `one_at_a_time`, `stores`, `another_history`, `damaged_disks`, `edge_gone`, `turn_backlog` |
 
-At `99de439`, `address_reused` also broke P103: the newcomer at a reused address lost 10 packets of 281, in its first 0.4 s. That was not traced.
+At `99de439`, `address_reused` also broke P103: the newcomer at a reused address lost 10 packets of 281, in its first 0.4 s. That is [mended](bug-reused-address.md).

@@ -195,7 +195,9 @@ impl Session {
 
     pub(super) fn repeat_bid(&mut self, now: Instant, shared: &mut Shared) {
         let may_bid = now < self.election.bids_until && !shared.is_cut_off;
-        let Some(path) = self.paths.best(now).filter(|_| may_bid) else { return };
+        let Some(path) = self.paths.best(now).filter(|path| may_bid && !path.is_given_up(now)) else {
+            return;
+        };
         // Without a ticket it could not carry the media that would come.
         if self.election.ticket().is_some() {
             shared.outbox.push(path.address, &NUDGE);
