@@ -1,18 +1,24 @@
 # What waited in a stock client's uplink was delivered late
 
-Status: mended for WebRTC parties that send Opus, and partly for such TURN clients. Open for other senders.
+Status: mended for every client that sends RTP and does ICE. Partly mended for a TURN client without ICE, for which no more is possible.
 
-**How it showed.** A WebRTC party's packets were dated by their arrival at its edge, less a round trip that was measured every few seconds. A queue on its uplink was not counted, however deep.
+**How it showed.** A stock client's packets were dated by their arrival, less a round trip that was measured every few seconds, or for TURN only once. A queue on its uplink was not counted, however deep.
 
-**Fix** (`ice/src/uplink.rs`). The edge compares the arrival of the party's audio with its RTP timestamps, which are in the clear. What is above the least is a wait, and counts for its video too.
-A sender may also let its timestamps stand still, so from a wait of 40 ms the party is challenged, and each echo limits the wait to the queue that it has really met.
+**Fix** (`wire/src/uplink.rs`). The edge compares the arrival of each stream with its RTP timestamps, which are in the clear. What is above the least is a wait.
+Opus counts 48 kHz and video 90. Any other stream's rate is measured. Audio's wait counts for video too, and video's own counts as far as audio is overdue.
+A sender may also let its timestamps stand still, so from a wait of 40 ms it is challenged, and each echo limits the wait to the queue that it has really met.
 
-A TURN client's packets that had been held for a second were delivered too. Its server has no challenge, so there a wait counts only while it drains (`turn/src/overlay/uplink.rs`).
+TURN has no challenge, but the client's ICE agent has. The server sends it an unsigned Binding request in its peer's name, and keeps the answer (`turn/src/overlay/last_mile.rs`).
+It does so every 2 s anyway, so a last mile of over 100 ms, or one that has grown slower, now counts in both directions.
 
-**What it cost.** A sender whose timestamps stood still while it was muted loses a round trip of media when it resumes, or 100 ms over TURN.
+For a TURN client that answers no challenge, a wait in Opus counts while it drains, and also while it stands if it grew little by little (`turn/src/overlay/uplink.rs`).
 
-**What is left.** A WebRTC party that sends no Opus in packets of 20 ms, or a multiple, is not followed, nor is a TURN client that sends no Opus. Video that leaves the queue ahead of the first audio is not dated either.
-A TURN client's queue that grows slowly, or stands, looks the same as a sender whose timestamps run slow. To count it would silence such a sender for good.
+**What it cost.** A sender whose timestamps stood still while it was muted loses a round trip of media when it resumes, or 100 ms without ICE. In a call without audio, up to about 100 ms in the sender's encoder and pacer count as a wait.
+A TURN client without ICE whose clock is over 0.1% slow falls silent after some minutes.
 
-**Tests.** `what_waited_in_a_queue_on_the_senders_uplink_is_not_delivered_late` (relay stories); `what_was_held_up_in_a_clients_uplink_is_not_delivered_late`
-and `known_issue_what_waited_in_a_standing_queue_on_a_clients_uplink_is_delivered_late` (TURN stories).
+**What is left.** A TURN client without ICE whose uplink stops, and then stays that far behind, sends the very same bytes at the same times as one whose timestamps stood still. The server can ask it nothing, so it must deliver for both or for neither.
+The same holds for a client that sends no RTP, and for the first 0.3 s of audio that is not Opus.
+
+**Tests.** `what_waited_in_a_queue_on_the_senders_uplink_is_not_delivered_late` and `video_without_audio_is_not_delivered_late_either` (relay stories); `what_was_held_up_in_a_clients_uplink_is_not_delivered_late`,
+`what_waited_in_a_standing_queue_on_a_clients_uplink_is_not_delivered_late`, `a_client_of_ice_is_heard_when_its_timestamps_stood_still_and_not_when_a_queue_stands`
+and `known_issue_a_client_without_ice_stays_behind_after_a_stop` (TURN stories).

@@ -17,7 +17,7 @@ A TURN nonce is eight characters longer.
 
 - A link's steady round trip is still halved. Counting all of it would silence every call across an ocean. A link that has *always* been slower one way makes ages too low by half the difference,
   and so does a queue that stood perfectly still whenever the link was measured. Clocks that are set by satellite at each site would settle it.
-- TURN measures a last mile once, and believes at most 100 ms.
+- For a client without ICE, TURN measures a last mile only once, and believes at most 100 ms. Others are [challenged](bug-late-from-a-queued-uplink.md).
 - Clocks must still run within 100 ppm of each other.
 
 **Tests.** `a_last_mile_that_is_slower_one_way_flatters_nothing` and `known_issue_a_link_that_has_always_been_slower_one_way_flatters_ages` (trunk stories);

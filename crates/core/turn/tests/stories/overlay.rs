@@ -440,3 +440,10 @@ fn a_client_of_ice_is_heard_when_its_timestamps_stood_still_and_not_when_a_queue
         assert!(after >= 45, "{after}");
     }
 }
+
+/// These are the very packets of a client whose timestamps stood still, but here they have all waited for a second.
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_a_client_without_ice_stays_behind_after_a_stop() {
+    assert!(heard_of(960, [(19, 20), (1, 1_020), (50, 20)])[2] == 0, "a packet was delivered late");
+}
