@@ -40,8 +40,7 @@ fn the_shaper_makes_no_video_late_for_long_on_a_long_path() {
 }
 
 #[test]
-#[should_panic(expected = "media flows again within a second")]
-fn known_issue_the_shaper_leaves_no_gap_in_video_on_a_long_path() {
+fn the_shaper_leaves_no_gap_in_video_on_a_long_path() {
     recovers(include_str!("webrtc-shaper-on-a-long-path.toml"));
 }
 
