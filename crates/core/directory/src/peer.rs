@@ -48,6 +48,12 @@ impl Peer {
         self.status.as_ref().map(is_sure)
     }
 
+    /// Whether it has promised `version` or a newer one, or holds one.
+    pub fn knows_of(&self, version: Version) -> bool {
+        let promised = |it: &Status| it.promised.as_ref().map(|it| it.version).unwrap_or_default();
+        self.status.as_ref().is_some_and(|it| promised(it).max(it.head.version) >= version)
+    }
+
     pub fn note_announcement(&mut self, now: Instant) {
         self.retry = (self.retry * 2).clamp(FIRST_RETRY, LAST_RETRY);
         self.next_announcement = now + self.retry;

@@ -229,6 +229,7 @@ impl Replica {
         }
         if ballot.version > self.promised.version {
             self.promised = ballot.clone();
+            self.peers.values_mut().for_each(Peer::reset_backoff);
         }
         Some(Vote {
             relay: self.me,
@@ -424,7 +425,8 @@ impl Replica {
         self.peers.iter().filter(|(_, peer)| peer.is_neighbour).map(|(&id, _)| id)
     }
 
-    fn voters(&self) -> Voters {
+    /// The relays whose disks count.
+    pub fn voters(&self) -> Voters {
         let near = || Voters { present: self.neighbours().chain([self.me]).collect(), ..Voters::default() };
         self.voters.clone().unwrap_or_else(near)
     }
@@ -477,9 +479,11 @@ impl Replica {
     /// Sends the announcements that are due. Each replica takes its neighbours in an order of its own.
     fn announce(&mut self, now: Instant) -> Instant {
         let Status { head, stage, .. } = self.status.clone();
-        let cost = if stage == Stage::Behind { 0 } else { self.change };
+        // A promise spreads too, so that any witness can remind a relay that has lost its own.
+        let is_told = |peer: &Peer, promised| peer.serves(head.version) && peer.knows_of(promised);
+        let promised = self.promised.version;
         loop {
-            let waiting = self.peers.iter_mut().filter(|(_, it)| it.is_neighbour && !it.serves(head.version));
+            let waiting = self.peers.iter_mut().filter(|(_, it)| it.is_neighbour && !is_told(it, promised));
             let turn = |id: &RelayId| id.weight(self.me.weight(head.version.serial));
             let Some((&id, peer)) = waiting.min_by_key(|(id, it)| (it.next_announcement, turn(id))) else {
                 return Instant::NEVER;
@@ -488,6 +492,7 @@ impl Replica {
             if due > now {
                 return due;
             }
+            let cost = if stage == Stage::Behind || peer.serves(head.version) { 0 } else { self.change };
             peer.note_announcement(now);
             self.announcement_pace.charge(now, cost, SPREAD_RATE, Span(u64::MAX));
             self.send(id, &Message::Announce(self.told_status()));

@@ -32,13 +32,35 @@ impl Relay {
             .collect()
     }
 
-    /// The sites to which link state shows a way, and its own; and the neighbours there that are out of reach all the same,
-    /// since it hears others at their site and not them. If it hears no relay at all, its link state shows nothing.
-    pub fn within_reach(&self) -> (Vec<SiteId>, Vec<RelayId>) {
-        let (view, mut silent) = (&self.parts.view, self.silent_neighbours());
-        let heard: BTreeSet<_> =
-            self.neighbours().iter().filter(|it| !silent.contains(it)).map(|it| it.site).collect();
-        silent.retain(|it| it.site == view.me.site || heard.contains(&it.site));
+    /// Those of the `voters` that are out of its reach. If it leads its site, it advertises how many are there.
+    ///
+    /// It knows that of its siblings, and of its neighbours at a site where it hears any. Of the other voters at a site to
+    /// which link state shows a way, it knows only how many that site has lost.
+    pub fn voters_out_of_reach(&mut self, voters: &BTreeSet<RelayId>) -> BTreeSet<RelayId> {
+        let (me, silent) = (self.parts.view.me, BTreeSet::from_iter(self.silent_neighbours()));
+        let heard = &BTreeSet::from_iter(self.neighbours().into_iter().chain([me])) - &silent;
+        let reached = self.sites_within_reach();
+        let mut lost: BTreeSet<_> = voters.iter().copied().filter(|it| !reached.contains(&it.site)).collect();
+        for site in reached {
+            let here = RelayId { site, index: 0 }..=RelayId { site, index: u8::MAX };
+            let is_direct = heard.range(here.clone()).next().is_some();
+            let (known, unknown): (Vec<RelayId>, Vec<_>) = voters
+                .range(here)
+                .filter(|it| !heard.contains(it))
+                .partition(|it| is_direct && silent.contains(it));
+            if site == me.site {
+                self.parts.view.missing_voters = known.len() as u8;
+            }
+            let more = usize::from(self.parts.view.table.said(site, site).missing_voters())
+                .saturating_sub(known.len());
+            lost.extend(known.into_iter().chain(unknown.into_iter().take(more)));
+        }
+        lost
+    }
+
+    /// Its own site, and those to which link state shows a way. If it hears no relay at all, its link state shows nothing.
+    fn sites_within_reach(&self) -> BTreeSet<SiteId> {
+        let view = &self.parts.view;
         let mut unreached: Vec<_> =
             view.directory.sites.keys().copied().filter(|&it| it != view.me.site).collect();
         let (mut reached, mut next) = (Vec::new(), 0);
@@ -51,8 +73,7 @@ impl Relay {
             reached.extend(unreached.extract_if(.., works));
             (from, next) = (reached.get(next).copied(), next + 1);
         }
-        reached.push(view.me.site);
-        (reached, silent)
+        reached.into_iter().chain([view.me.site]).collect()
     }
 
     /// Renews the lease on its directory. When that has run out, it sends new calls elsewhere, and keeps admitted ones.

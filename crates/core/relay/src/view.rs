@@ -15,6 +15,8 @@ pub(crate) struct View {
     pub is_catching_up: bool,
     /// After this it starts no call, since it may have missed a directory.
     pub current_until: Instant,
+    /// How many of the directory's voters at this site it does not hear.
+    pub missing_voters: u8,
     pub policy: Policy,
     pub table: Table,
     /// What this lane may send in all: its share of the relay's rate.
@@ -50,6 +52,7 @@ impl View {
             directory,
             is_catching_up: false,
             current_until: Instant::NEVER,
+            missing_voters: 0,
             policy,
             table,
             rate,

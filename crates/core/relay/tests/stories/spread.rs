@@ -256,6 +256,23 @@ fn a_relay_that_restarts_learns_again_what_it_had_promised() {
     assert_eq!((vote.has_caught_up, vote.promised), (true, newer));
 }
 
+/// The publisher reached none of its witnesses.
+#[test]
+fn a_relay_that_restarts_in_a_large_fleet_learns_its_promise_from_its_witnesses() {
+    let (mut fleet, me) = (voting_fleet(&[7, 7]), relay(0, 3));
+    let [older, newer] = [3, 4].map(|serial| Ballot::new(version(serial).version(), &publisher()));
+    fleet.honest.get_mut(&me).unwrap().vote(&newer);
+    fleet.run(ms(300));
+    fleet.restart(me, &version(2));
+    run_voting(&mut fleet, 3);
+    let vote = fleet.honest.get_mut(&me).unwrap().vote(&older).unwrap();
+    assert_eq!((vote.has_caught_up, vote.promised), (true, newer));
+
+    let before = total(&fleet, |it| it.sent_bytes);
+    run_voting(&mut fleet, 4);
+    assert_eq!(total(&fleet, |it| it.sent_bytes), before);
+}
+
 #[test]
 fn a_directory_is_not_confirmed_by_a_relay_that_has_promised_a_newer_one_or_has_not_stored_it() {
     let mut replica = Replica::new(attack::START, FAR, version(2), vec![publisher().signing_key()]);

@@ -204,6 +204,25 @@ fn a_running_site_that_is_cut_off_from_most_relays_starts_no_call() {
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("paris/0", user)), [false, true]);
 }
 
+/// London reaches Rome only by way of Paris, and can't tell whether most of Rome has died or has been parted from the rest.
+#[test]
+fn a_relay_counts_only_the_voters_that_a_far_site_still_has() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome", "rome", "rome", "rome", "rome"], ipv4, "");
+    fleet.start();
+    let mut listing = fleet.listing();
+    let link = (listing.site("london").unwrap(), listing.site("rome").unwrap());
+    listing.directory.links.insert(link, wire::Rate::ZERO);
+    fleet.publish(&listing);
+    (2..5).for_each(|index| _ = fleet.stop(&format!("rome/{index}"), SIGKILL));
+    let starts_none = |fleet: &Deployment| fleet.report("london/0").directory.problem.is_some();
+    eventually("four of seven start calls", || starts_a_call(&fleet, "london/0", "ada"));
+
+    fleet.stop("rome/1", SIGKILL);
+    eventually("three of seven start none", || starts_none(&fleet));
+    fleet.start();
+    eventually("it starts calls again", || starts_a_call(&fleet, "london/0", "ada"));
+}
+
 #[test]
 fn a_denial_that_is_edited_into_the_file_holds_at_a_site_that_is_cut_off() {
     let (fleet, _admitted) = cut_off_london(false);

@@ -25,6 +25,9 @@ const FILE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long another publisher who has got promises is left to finish.
 const GIVE_WAY: Duration = Duration::from_secs(1);
 
+/// How long voters are left to tell their neighbours of a promise, if some voter has not given it. It allows for a loss.
+const TELLING: Duration = Duration::from_millis(300);
+
 /// How long voters have to store a promise.
 const STORING: Duration = Duration::from_secs(1);
 
@@ -267,9 +270,13 @@ impl<'a> Proposal<'a> {
         is_credible: impl Fn(&Vote) -> bool,
         needs_disks: bool,
     ) -> Result<(), Problem> {
-        let (began, version) = (Instant::now(), ballot.version);
+        let version = ballot.version;
         let has_promised = |vote: &Vote| vote.promised.version == version && is_credible(vote);
         let first = answered.ask(ballot, self.timeout());
+        if first.count(&voters.all(), has_promised) < voters.all().len() {
+            sleep(TELLING);
+        }
+        let began = Instant::now();
         loop {
             // One that forgot its promise before the others had given theirs would have had nobody to learn it from.
             let votes = answered.of(&first).ask(ballot, self.timeout());

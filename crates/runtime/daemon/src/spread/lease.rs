@@ -1,7 +1,6 @@
 //! The lease under which a running relay starts calls and makes TURN allocations. It runs out by itself, so a relay that
 //! wakes from a pause, or is cut off from most others, starts none until it has checked its directory again.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,11 +29,11 @@ pub(super) struct Lease {
 pub(crate) async fn keep(node: Arc<Node>) {
     let spread = &node.spread;
     loop {
-        let reach = node.lanes.first().ask(|lane, _| lane.relay.within_reach()).await.unwrap_or_default();
-        let (sites, silent) = (BTreeSet::from_iter(reach.0), BTreeSet::from_iter(reach.1));
+        let voters = spread.state().replica.voters().all();
+        let lost = node.lanes.first().ask(move |lane, _| lane.relay.voters_out_of_reach(&voters)).await;
         {
             let (now, mut state) = (node.services.clock.now(), spread.state());
-            state.replica.set_reach(now, |relay| sites.contains(&relay.site) && !silent.contains(&relay));
+            state.replica.set_reach(now, |relay| lost.as_ref().is_some_and(|it| !it.contains(&relay)));
             if state.lease.looked != Instant::default() && now >= state.lease.looked + PAUSE {
                 state.replica.doubt(now);
             }
