@@ -15,7 +15,7 @@ A relay offers its directory over HTTP to its first silent neighbour, and one wi
 
 **What has no fix.**
 
-- If every disk that had a change goes back, the relays are in the very state of a fleet that was never given it. Such a fleet must come up by itself, so these do too. The operator's file still has the change, and `meshline publish` brings it back.
+- If every disk that had a change goes back, the relays are in the very state of a fleet that was never given it. Such a fleet must come up by itself, so these do too. The operator's file still has the change, and `meshline publish --serial N` brings it back.
 - If the relays that return are all the voters that their old disks know of, and no later relay reaches them, they see what a fleet that never grew sees. That fleet must come up too. They catch up when one is heard.
 
 **Tests.** `most_relays_that_start_together_do_not_serve_without_a_confirmed_directory`, `a_relay_that_returns_with_an_old_disk_is_not_content_with_one_that_missed_the_change` and

@@ -209,7 +209,7 @@ impl Replica {
 
     /// Notes the newest promise that is on disk.
     pub fn set_stored_promise(&mut self, version: Version) {
-        self.stored_promise = self.stored_promise.max(version);
+        self.stored_promise = version;
     }
 
     /// Notes the directory that is both in force and on disk.
@@ -262,7 +262,7 @@ impl Replica {
     /// Sets the keys whose signatures are believed from now on.
     pub fn set_publishers(&mut self, publishers: Vec<PublicKey>) {
         if !self.promised.is_signed_by(&publishers) {
-            self.promised = Ballot::default();
+            (self.promised, self.stored_promise) = Default::default();
         }
         self.publishers = publishers;
     }

@@ -61,6 +61,13 @@ impl Settings {
         Ok(Self { is_from_disk, ..Self::assemble(document, config, Arc::new(signed), Arc::new(listing))? })
     }
 
+    /// The same for a relay whose new key is yet to be published, with the copy that it keeps, which may be the only one.
+    pub(crate) fn load_provisional(path: &Path) -> Option<(Self, Option<Signed>)> {
+        let this = Self::load_with(path, Some(disk::read_provisional(path)?)).ok()?;
+        let kept = disk::read(&this.document, &this.config).ok();
+        Some((Self { is_from_disk: true, ..this }, kept))
+    }
+
     /// Reads the files again, except for the directory. They must not stop fitting that.
     pub(crate) fn reread(&self) -> Result<Self, Problem> {
         let document = Document::read(&self.document.path)?;

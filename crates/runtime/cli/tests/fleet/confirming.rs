@@ -146,12 +146,15 @@ fn a_file_whose_change_was_lost_unconfirmed_undoes_no_later_one() {
         );
     }
     assert!(!fleet.admits("london/0", "y"));
+    copy_the_folder(&fleet, "copied");
+    fs::write(fleet.folder.path().join("copied/directory.toml"), in_force(&fleet, "london/0")).unwrap();
     fleet.stop("london/0", SIGKILL);
     obstacles.iter().for_each(|it| fs::remove_dir(it).unwrap());
     fleet.start();
 
     fleet.run("deny --user eve");
     assert!(!fleet.attempt("publish --directory other/directory.toml").status.success(), "it undid a denial");
+    assert!(!fleet.attempt("publish --directory copied/directory.toml").status.success(), "so did a copy");
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
 }
 

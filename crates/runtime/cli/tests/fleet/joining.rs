@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use nix::sys::signal::Signal::SIGKILL;
 
 use crate::conversation::Conversation;
-use crate::deployment::{Deployment, ipv4};
+use crate::deployment::{Deployment, eventually, ipv4};
 
 /// A running `meshline enrol`, and the arguments of the command that it printed.
 struct Registrar(Child, String);
@@ -82,6 +82,33 @@ fn a_fleet_grows_from_nothing_and_no_private_key_leaves_its_host() {
     assert_eq!(call.finish().lost, 0);
 }
 
+#[test]
+fn an_old_folder_that_gives_the_only_relay_a_new_key_undoes_no_denial() {
+    let mut fleet = Deployment::plan(&["london"], ipv4, "--open-admin");
+    fleet.leave_home();
+    let home = fleet.file("london/0", "");
+    fleet.start();
+    let old = fs::read_to_string(fleet.shared("directory.toml")).unwrap();
+    fleet.run("deny --user eve");
+    let newest = fs::read_to_string(fleet.shared("directory.toml")).unwrap();
+    fs::write(fleet.shared("directory.toml"), old).unwrap();
+
+    fleet.stop("london/0", SIGKILL);
+    fs::remove_file(home.join("relay.key")).unwrap();
+    let (registrar, line) = (Registrar::start(&fleet), fs::read_to_string(fleet.shared("../hosts")).unwrap());
+    let join = format!("{} --replace --out {} {line}", registrar.1, home.display());
+    assert!(!fleet.attempt(&join).status.success(), "a directory without the denial was confirmed");
+    fleet.spawn("london/0");
+    eventually("it runs", || fleet.admin("london/0").status().is_ok());
+    assert!(!fleet.attempt("publish").status.success(), "it undid a denial");
+
+    fs::write(fleet.shared("directory.toml"), newest).unwrap();
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+    fleet.wait_until_ready();
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
+}
+
 /// Passes connections on to `to`. Returns its address, and what clients have sent.
 fn eavesdrop(to: &str) -> (String, Arc<Mutex<Vec<u8>>>) {
     let (listener, heard) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Mutex<Vec<u8>>>::default());
@@ -142,7 +169,8 @@ fn a_host_that_replaces_another_is_given_no_key_that_has_since_been_changed() {
         });
     let line = fs::read_to_string(fleet.folder.path().join("hosts")).unwrap();
     let registrar = Registrar::start(&fleet);
-    fleet.run(&format!("{} --replace --out new {line}", registrar.1));
+    // No relay runs to confirm the directory, so the exit status says nothing.
+    assert_eq!(fleet.attempt(&format!("{} --replace --out new {line}", registrar.1)).stdout, b"london/0\n");
 
     let home = fleet.folder.path().join("new");
     let settings = daemon::Settings::load(&home.join("relay.toml")).unwrap();

@@ -108,12 +108,12 @@ impl<'a> Proposal<'a> {
         let (mut votes, shown) = self.survey();
         let (is_shown, newest) = (shown.is_some(), shown.unwrap_or_else(|| self.draft.clone()));
         let (known, overrules) = (newest.version.max(self.draft.version), self.change.serial.is_some());
-        let is_behind = newest.version > self.draft.version
-            && !unconfirmed::has(self.path, self.draft.version, newest.version);
+        let is_own = unconfirmed::has(self.path, self.draft.version, newest.version);
+        let is_behind = newest.version > self.draft.version && !is_own;
         if is_behind && !overrules && self.change.amendment.is_none() {
             let what = format!(
                 "the fleet has directory {}, which is newer than this file's {}",
-                known, self.draft.version
+                newest.version, self.draft.version
             );
             return Err(Problem::new(
                 what,
@@ -134,6 +134,9 @@ impl<'a> Proposal<'a> {
             } else {
                 Attempt::Again(problem)
             });
+        }
+        if !overrules {
+            self.follows(newest.version)?;
         }
         let ballots = votes.iter().map(|vote| &vote.promised);
         let rival =
@@ -207,6 +210,19 @@ impl<'a> Proposal<'a> {
             }
         }
         Ok(Attempt::Confirmed(confirmed, !voters.former.is_empty()))
+    }
+
+    /// Refuses a file that is ahead of the fleet's `newest` directory, unless it was made from that. It may have been copied
+    /// from a relay and then lost unconfirmed, and so lack a later change with a lower serial.
+    fn follows(&self, newest: Version) -> Result<(), Problem> {
+        let Edition { version, file, .. } = &self.draft;
+        if newest < *version && preamble::replaces(file).is_some_and(|it| it != newest) {
+            return Err(Problem::new(
+                format!("the fleet has directory {newest}, from which this file's {version} was not made"),
+                "if the relays' disks have gone back, publish the file with --serial; otherwise start from a relay's /v1/directory",
+            ));
+        }
+        Ok(())
     }
 
     fn timeout(&self) -> Duration {
@@ -401,7 +417,7 @@ impl<'a> Proposal<'a> {
             let is_known = votes.short_of_quorum(voters, has_it).is_none();
             // A relay that has it and can't read it keeps its lease.
             let is_refused =
-                votes.iter().any(|vote| vote.has_caught_up && vote.held >= version && !has_it(vote));
+                votes.count(&voters.present, |it| it.has_caught_up && it.held >= version && !has_it(it)) > 0;
             if unreached == 0 || is_last && is_known && !is_refused {
                 return Ok(unreached);
             }

@@ -9,6 +9,15 @@ use crate::config::DIRECTORY_FILE;
 use crate::document::{self, Document};
 use crate::{Config, Problem};
 
+/// What `meshline join` leaves beside the configuration if the fleet has yet to confirm the directory that lists the host.
+pub const PROVISIONAL_FILE: &str = "provisional.toml";
+
+/// That file, for a relay whose own copy does not list it as it is now.
+pub fn read_provisional(path: &Path) -> Option<Signed> {
+    let file = fs::read_to_string(path.with_file_name(PROVISIONAL_FILE)).ok()?;
+    Signed::open(&file, &Config::read(path).ok()?.publishers).ok()
+}
+
 /// The newer of the copy that the relay keeps, and the one that came with its configuration. Either may be damaged.
 pub fn read(document: &Document, config: &Config) -> Result<Signed, Problem> {
     if config.publishers.is_empty() {

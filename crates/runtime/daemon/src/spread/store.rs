@@ -33,7 +33,7 @@ pub(crate) async fn run(node: Arc<Node>) {
                 state.stored = version;
                 state.note_kept();
             })
-        } else if promised.version > stored_promise.max(stored) {
+        } else if promised.version > stored && promised.version != stored_promise {
             let version = promised.version;
             write(&node, move |config| disk::write_promise(config, &promised)).await.map(|()| {
                 stored_promise = version;

@@ -7,7 +7,9 @@ use ureq::Agent;
 use wire::{Identity, Secret};
 
 use super::message::{Answer, Application, Ephemeral, seal};
+use crate::config::DIRECTORY_FILE;
 use crate::fleet::{hosts, make_folder};
+use crate::spread::disk::PROVISIONAL_FILE;
 use crate::{Problem, document, secrets};
 
 /// The registrar takes one host at a time, so a host may wait for many others.
@@ -60,12 +62,23 @@ pub fn join(
             for (file, text) in
                 files.iter().filter_map(|(file, text)| Some((Path::new(file).file_name()?, text)))
             {
-                let path = out.join(file);
-                document::replace(&path, text, 0o600).map_err(|error| Problem::io("write", &path, &error))?;
+                let mut path = out.join(file);
+                // The copy that is there may have a change that this one lacks.
+                if file == DIRECTORY_FILE && !is_published {
+                    if !path.exists() {
+                        write(&path, text)?;
+                    }
+                    path.set_file_name(PROVISIONAL_FILE);
+                }
+                write(&path, text)?;
             }
             Ok((name, is_published))
         }
     }
+}
+
+fn write(path: &Path, text: &str) -> Result<(), Problem> {
+    document::replace(path, text, 0o600).map_err(|error| Problem::io("write", path, &error))
 }
 
 /// Posts a `request`, or else asks for a challenge.
