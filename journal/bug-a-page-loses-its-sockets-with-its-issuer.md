@@ -8,7 +8,7 @@ Status: mended
 
 **Fix.** A relay remembers the digest of a page's token for two minutes after it last told that page that its call is admitted, and vouches for it. A socket whose token no listed issuer signed asks the page's edges.
 
-**What it cost.** A token that is well formed and forged is rejected after 1.2 s, and not at once.
+**What it cost.** A token that is well formed and forged is rejected after 0.4 s, and not at once.
 
 **What has no fix.** A party that returns for its mail after its call has a token that no edge knows. [A thief could have made the same](bug-a-credential-dies-with-its-secret.md).
 
