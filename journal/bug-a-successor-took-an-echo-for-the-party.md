@@ -11,6 +11,6 @@ Status: mended
 stream of the party's, lifts the doubt. An address that has had neither for 20 s gets no media.
 
 **Cost.** One more message between ICE candidates, sent three times to each successor when a party leaves. After an outage of over 0.7 s, a party that sends nothing at all hears
-its new edge only from its next check there. One pinned world now [has a gap in video](bug-webrtc-shaper-spoils-video.md).
+its new edge only from its next check there. One pinned world then had a gap in video, [which was the shaper's](bug-webrtc-shaper-spoils-video.md).
 
 **Test.** `no_successor_sends_media_to_an_address_that_its_party_has_left` and `echoes_alone_do_not_keep_media_going_to_an_address` in the relay's stories; `address_reused` in `tests/outside`.

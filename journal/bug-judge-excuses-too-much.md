@@ -19,7 +19,6 @@ Two allowances remain:
 | `last-mile-taken-for-a-queue` | 3 s after a site's only relay is back, its callers return and overfill a thin link |
 | `asks-out-of-order` | a gap of 380 ms on a full link, 3.1 s after that link stopped losing 27% |
 | `away-from-a-full-home` | WebRTC video [overfills a small relay](bug-webrtc-fills-a-small-relay.md) before any fault |
-| `young-calls` | a [young call](bug-webrtc-young-call.md) whose edge dies, which a later fault had excused |
 
 **Not tried.** To demand a share of the audio in each second.
 

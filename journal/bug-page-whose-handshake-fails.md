@@ -6,7 +6,7 @@ Status: the page recovers; why the handshake failed is not known
 Chromiums reported DTLS as failed, with ICE connected. Messages went on, and audio never returned.
 
 **Cause.** The page's only remedy was to restart ICE, which does not revive DTLS. What ended the handshake was not traced: 259 aimed trials did not show it again.
-A packet of an earlier handshake may have come late, since edges give DTLS no expiry.
+A packet of an earlier handshake may have come late, since edges gave DTLS no expiry. They now drop it after 1 s (`a_handshake_that_waited_through_a_pause_is_not_passed_on`).
 
 **Fix.** If DTLS fails, or takes 6 s with ICE connected and the other page in reach, the page asks the app for a new connection. The other page then does as after a reload.
 

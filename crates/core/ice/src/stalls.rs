@@ -38,6 +38,9 @@ impl Stalls {
         self.latest
     }
 
+    /// The most that [`Self::usual_wait`] and [`Self::margin`] can come to.
+    pub const WORST: [Span; 2] = [AUDIO_INTERVAL, LONGEST];
+
     /// What [`Self::on_packet`] returns for audio that comes on time.
     pub fn usual_wait(&self) -> Span {
         self.longest.min(AUDIO_INTERVAL)

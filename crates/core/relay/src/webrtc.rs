@@ -50,7 +50,15 @@ impl Relay {
         let Self { edge, parts, .. } = self;
         match parts.webrtc.agent.poll_action() {
             None => return false,
-            Some(Action::Arrived(claims)) => edge.on_webrtc_arrival(now, parts, claims),
+            Some(Action::Arrived(claims)) => {
+                for site in parts.view.directory.edge_sites(claims.homes[0], claims.leg.call) {
+                    let link = parts.view.table.said(parts.view.me.site, site);
+                    if link.works() {
+                        parts.webrtc.agent.set_round_trip(site, link.delay() * 2);
+                    }
+                }
+                edge.on_webrtc_arrival(now, parts, claims);
+            }
             Some(Action::Signal(leg, signal)) => edge.on_webrtc_signal(now, parts, leg, signal),
             Some(Action::Release(media, packet)) => self.send_webrtc_media(now, media, &packet),
             Some(Action::Superseded(leg)) => edge.on_webrtc_superseded(now, parts, leg),

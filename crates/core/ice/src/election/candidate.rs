@@ -20,6 +20,9 @@ const REMEMBERED: Span = Span::from_secs(15);
 const BID_INTERVAL: Span = Span::from_millis(40);
 const BID_LIFETIME: Span = Span::from_secs(1);
 
+/// However soon the party answers, an edge at another site has two more pings to answer.
+const SHORTEST_SUSPICION: Span = Span(PING_INTERVAL.0 * 2);
+
 /// A former edge keeps carrying the party's media for an RTT plus this long, by when the party has moved.
 const LINGER: Span = Span::from_millis(300);
 
@@ -78,6 +81,11 @@ impl Session {
     pub(super) fn follow(&mut self, now: Instant, shared: &mut Shared, lead: Lead) {
         let (edge, is_listed) = (lead.edge, lead.successors.contains(&shared.me));
         let is_refused = lead.is_refused();
+        let incarnation = lead.epoch.incarnation;
+        // The other party's edge may have heard from this one last, so the real edge must know that it had a rival.
+        if self.own_lead().is_some_and(|own| own.epoch.incarnation != incarnation) && edge != shared.me {
+            self.send_lead(shared, edge, false);
+        }
         let has_moved = self.election.lead.replace(lead).is_some_and(|before| before.edge != edge);
         if is_refused {
             return self.note_refusal(now, shared);
@@ -91,6 +99,11 @@ impl Session {
             self.election.has_settled |= now >= self.election.edge_since + SETTLED;
             shared.actions.push_back(Action::Superseded(self.leg()));
             self.election.set(Timer::Ticket, None);
+            (self.election.preferred, self.election.ousted_by) = (None, Some(edge));
+            self.release_handshake(now, shared);
+        }
+        // The media that a lost bid has drawn here does not show that the party has left the winner.
+        if was_edge || (has_moved && self.election.is_set(Timer::Bid)) {
             self.election
                 .set(Timer::Linger, Some(now + self.paths.round_trip(now).unwrap_or_default() + LINGER));
         }
@@ -127,13 +140,24 @@ impl Session {
         let Lead { edge, successors, .. } = self.election.lead.as_ref()?;
         let is_sibling = |relay: &RelayId| relay.site == edge.site;
         let mut alike = successors.iter().filter(|other| is_sibling(other) == is_sibling(&shared.me));
-        let turn = alike.position(|&other| other == shared.me)?;
+        // An edge that hears none of its siblings lists none. The one that it took the party from watches it all the same.
+        let is_ousted = self.election.ousted_by == Some(*edge) && is_sibling(&shared.me);
+        let is_unlisted = is_ousted && !successors.iter().any(is_sibling);
+        let turn = alike.position(|&other| other == shared.me).or(is_unlisted.then_some(0))?;
         let watched = match (is_sibling(&shared.me), successors.iter().any(is_sibling)) {
             (true, _) => Watched::Sibling(*edge),
             (false, true) => Watched::Site(edge.site),
             (false, false) => Watched::Relay(*edge),
         };
         Some((watched, turn as u64))
+    }
+
+    /// How long the news takes to come here that the first successor at another site has taken over.
+    pub(super) fn news_delay(&self, shared: &Shared) -> Span {
+        let lead = self.election.lead.as_ref().filter(|lead| lead.edge.site != shared.me.site);
+        let first = lead.and_then(|lead| lead.successors.iter().find(|it| it.site != lead.edge.site));
+        let elsewhere = first.filter(|first| first.site != shared.me.site);
+        elsewhere.and_then(|first| shared.round_trips.get(&first.site)).map_or(Span::ZERO, |&it| it / 2)
     }
 
     /// An edge that was back before its trunk missed it has lost its parties all the same.
@@ -148,7 +172,10 @@ impl Session {
     }
 
     fn is_unanswered(&self, shared: &Shared) -> bool {
-        let patience = if self.election.lead.is_some() { PATIENCE } else { 0 };
+        // With no word of an edge, the call may yet have one at the farthest of its sites.
+        let sites = shared.directory.edge_sites(self.claims.homes[0], self.leg().call);
+        let farthest = sites.filter_map(|site| shared.round_trips.get(&site)).max().map_or(0, |it| it.0);
+        let patience = if self.election.lead.is_some() { PATIENCE } else { (farthest / TURN.0).min(2) as u8 };
         self.election.unanswered_offers > patience + self.rank(shared) as u8
     }
 
@@ -181,7 +208,11 @@ impl Session {
     pub(super) fn confirm_suspicion(&mut self, now: Instant) {
         if let Some(Suspicion { since, confirmed: confirmed @ None }) = &mut self.election.suspicion {
             let lateness = now - *since - self.paths.round_trip(now).unwrap_or_default();
-            *confirmed = Some(now + lateness.min(BID_LIFETIME) + PING_INTERVAL);
+            // A prompt answer is to the first challenge, which left together with a ping.
+            let at = now + lateness.min(BID_LIFETIME) + (lateness + PING_INTERVAL / 4).min(PING_INTERVAL);
+            let at = at.max(*since + SHORTEST_SUSPICION);
+            *confirmed = Some(at);
+            self.election.set(Timer::Turn, Some(at));
         }
     }
 

@@ -358,6 +358,9 @@ impl CallLeg {
         bytes: usize,
     ) -> Option<TrafficClass> {
         self.packets += 1;
+        if std::mem::take(&mut allowance.is_excess) {
+            return allowance.tolerates(cx.now, kind, bytes).then_some(TrafficClass::BestEffort);
+        }
         let is_minimal = kind == Kind::Video && self.allowed_video().video <= wire::VideoRate::LEAST;
         let is_shaped = is_minimal && cx.webrtc.legs.contains_key(&self.id);
         allowance.classify(cx.now, self.video(), (is_minimal, is_shaped), kind, bytes).or_else(|| {

@@ -40,7 +40,7 @@ pub(super) struct ClientSession {
     revision: u32,
     /// The other party's latest location, kept by a standby in case both parties move at once.
     overheard: Option<Box<LegState>>,
-    allowance: Allowance,
+    pub allowance: Allowance,
     told_detached: Instant,
     is_sent_away: bool,
 }

@@ -31,6 +31,7 @@ impl Edge {
         } else if let Some(id) = session_of(parts, media.leg) {
             self.with(now, parts, id, |client, cx| {
                 client.meter(cx, Sample::rtp(media.kind, media.sent, packet));
+                client.allowance.is_excess = media.is_excess;
                 client.on_packet(cx, media.kind, packet)
             });
         }

@@ -291,6 +291,21 @@ fn a_packet_is_dated_by_its_arrival_and_goes_to_the_socket_with_its_expiry() {
     }
 }
 
+/// A page may have reloaded meanwhile, and a packet of its earlier handshake would end the new one.
+#[test]
+fn a_handshake_that_waited_through_a_pause_is_not_passed_on() {
+    for (waited, is_sent) in [(500, true), (1_500, false)] {
+        let mut world = World::new(directory(&[1, 1], 100.0));
+        let parties = world.mint_ice(VideoRate::NONE, [0, 0]).map(|it| world.browse(&it));
+        world.run(Span::from_secs(3));
+        let (mut packet, edge) = ([22; 100], edge_of(&mut world, parties[0]));
+        let (now, mut out) = (world.now, Outbox::default());
+        world.relay(edge).handle_waited(now, now - ms(waited), parties[0], &mut packet);
+        world.relay(edge).advance(now, &mut out);
+        assert_eq!(out.iter().any(|sent| sent == (parties[1], &packet[..])), is_sent);
+    }
+}
+
 fn media_sent_to(world: &mut World, to: Handle) -> usize {
     sent_to(world, to, |_| {}).iter().filter(|datagram| datagram[0] >> 6 == 2).count()
 }
@@ -506,8 +521,7 @@ fn a_party_is_moved_when_only_its_own_path_to_its_edge_or_its_home_fails() {
 }
 
 #[test]
-#[should_panic(expected = "media flows again within a second")]
-fn known_issue_a_party_is_moved_when_its_path_fails_only_towards_it() {
+fn a_party_is_moved_when_its_path_fails_only_towards_it() {
     let mut world = three_sites(100.0);
     let (credentials, parties) = call(&mut world, VideoRate::NONE);
     assert!(gap(&mut world, parties) < ms(100));

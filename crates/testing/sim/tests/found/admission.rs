@@ -198,7 +198,7 @@ fn known_issue_the_pings_of_thousands_of_callers_fill_a_thin_link() {
 #[test]
 #[should_panic(expected = "an admitted call was degraded")]
 fn known_issue_webrtc_video_overfills_a_small_relay() {
-    for report in on_more_seeds(include_str!("webrtc-fills-a-small-relay.toml"), 20) {
+    for report in on_more_seeds(include_str!("late-in-the-receivers-stall.toml"), 20) {
         assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
     }
 }

@@ -51,6 +51,6 @@ fn known_issue_a_packet_that_is_held_up_after_the_last_edge_is_delivered_late() 
 #[test]
 #[should_panic(expected = "media did not flow again within a second")]
 fn known_issue_a_path_that_is_within_the_last_edges_margin_carries_nothing() {
-    let report = run(include_str!("late-on-a-long-backup.toml"));
+    let report = run(&include_str!("late-on-a-long-backup.toml").replace("for_s = 0.67", "for_s = 3"));
     assert!(report.promises.recovery == Verdict::Held, "media did not flow again within a second: {report}");
 }

@@ -26,13 +26,12 @@ fn a_standby_that_the_party_has_forgotten_does_not_hold_up_a_failover() {
 }
 
 #[test]
-#[should_panic(expected = "media flows again within a second")]
-fn known_issue_a_key_frame_that_the_shaper_passes_at_the_minimum_rate_arrives_whole() {
+fn a_key_frame_that_the_shaper_passes_at_the_minimum_rate_arrives_whole() {
     let text = include_str!("webrtc-frames-split-at-the-minimum.toml");
     (1..=24).for_each(|seed| recovers(&text.replace("seed = 1", &format!("seed = {seed}"))));
 }
 
-/// The gap was 4 s, which the expected failure below would not notice.
+/// The gap was 4 s.
 #[test]
 fn the_shaper_makes_no_video_late_for_long_on_a_long_path() {
     let report = run(include_str!("webrtc-shaper-on-a-long-path.toml"));
@@ -45,8 +44,7 @@ fn the_shaper_leaves_no_gap_in_video_on_a_long_path() {
 }
 
 #[test]
-#[should_panic(expected = "media flows again within a second")]
-fn known_issue_a_call_outlives_an_edge_that_dies_as_it_is_admitted() {
+fn a_call_outlives_an_edge_that_dies_as_it_is_admitted() {
     recovers(include_str!("young-calls.toml"));
 }
 
@@ -54,4 +52,70 @@ fn known_issue_a_call_outlives_an_edge_that_dies_as_it_is_admitted() {
 #[should_panic(expected = "media flows again within a second")]
 fn known_issue_a_bare_browser_outlives_long_outages_of_all_its_candidates_in_turn() {
     recovers(include_str!("rolling-outages.toml"));
+}
+
+fn figure(report: &Report, key: &str) -> f64 {
+    report.get(key).unwrap().as_f64().unwrap()
+}
+
+/// The gap is counted from when they are back. The bidders that had lost took the parties from the one that had won.
+#[test]
+fn parties_that_come_back_online_stay_with_the_first_relay_that_they_answer() {
+    let report = run(include_str!("webrtc-back-online.toml"));
+    assert!(figure(&report, "calls.admitted") == 20.0 && figure(&report, "gap_ms.max") < 500.0, "{report}");
+}
+
+/// They had no word of the edge within 150 ms, took the calls for new, and drew the other parties' media to themselves.
+#[test]
+fn relays_that_return_to_a_partys_home_wait_for_word_from_its_distant_edge() {
+    let report = run(include_str!("webrtc-home-returns.toml"));
+    assert!(figure(&report, "calls.admitted") == 12.0 && figure(&report, "gap_ms.max") < 100.0, "{report}");
+}
+
+#[test]
+fn a_call_is_refused_if_the_margins_for_stalls_will_leave_it_silent() {
+    let report = run(include_str!("webrtc-admitted-into-silence.toml"));
+    assert!(figure(&report, "calls.admitted") >= 4.0 && figure(&report, "gap_ms.max") < 200.0, "{report}");
+}
+
+#[test]
+fn a_party_whose_site_goes_dark_is_taken_to_one_from_which_its_call_works() {
+    let report = run(include_str!("webrtc-nearest-site-too-far.toml"));
+    assert!(figure(&report, "calls.admitted") == 6.0 && figure(&report, "gap_ms.max") < 600.0, "{report}");
+}
+
+/// It took 980 ms, so that one lost packet broke the promise.
+#[test]
+fn a_distant_site_takes_over_with_time_to_spare() {
+    let report = run(include_str!("webrtc-lone-relay-far-from-the-next.toml"));
+    assert!(figure(&report, "calls.admitted") == 6.0 && figure(&report, "gap_ms.max") < 900.0, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "media flows again within a second")]
+fn known_issue_video_outlives_an_uplink_that_its_own_sender_overfills() {
+    recovers(include_str!("webrtc-narrow-uplink.toml"));
+}
+
+/// The sibling that their edge preferred had not heard them yet, so they stayed, and overfilled it.
+#[test]
+fn new_calls_move_to_the_sibling_that_has_capacity_for_them() {
+    let report = run(include_str!("webrtc-fills-a-small-relay.toml"));
+    assert_eq!(figure(&report, "calls.admitted"), 39.0, "{report}");
+    assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
+}
+
+#[test]
+#[should_panic(expected = "media flows again within a second")]
+fn known_issue_a_very_distant_site_takes_over_within_a_second() {
+    let link = "[[world.link]]\nbetween = ['mumbai', 'sao-paulo']\nrtt_ms = 400\n[[calls]]";
+    recovers(&include_str!("webrtc-lone-relay-far-from-the-next.toml").replace("[[calls]]", link));
+}
+
+#[test]
+#[should_panic(expected = "media flows again within a second")]
+fn known_issue_whole_frames_cross_a_link_with_a_policer() {
+    let policer = "load_share = 0.3\nqueue = 'policer'\nqueue_ms = 15";
+    let text = include_str!("webrtc-frames-split-at-the-minimum.toml").replace("load_share = 0.4", policer);
+    (1..=24).for_each(|seed| recovers(&text.replace("seed = 1", &format!("seed = {seed}"))));
 }

@@ -80,8 +80,7 @@ fn a_relay_that_is_cut_off_gives_up_the_webrtc_parties_that_it_has_won() {
 }
 
 #[test]
-#[should_panic(expected = "media stopped for a second")]
-fn known_issue_webrtc_parties_wait_at_a_relay_that_has_lost_only_some_others() {
+fn webrtc_parties_do_not_wait_at_a_relay_that_has_lost_only_some_others() {
     crate::assert_media_flows_again(include_str!("webrtc-deaf-to-half.toml"));
     crate::assert_media_flows_again(include_str!("webrtc-severed-twice.toml"));
 }
