@@ -36,6 +36,8 @@ pub struct Sent {
     pub written: u64,
     pub acked: u64,
     pub delivered: u64,
+    /// The last message that the app was told is acknowledged. Those up to `acked` wait for a read of the record.
+    pub told: u64,
     /// The goodbye was written.
     pub closed: bool,
     /// See [`crate::ControlError::StaleState`].
@@ -65,7 +67,7 @@ impl Checkpoint {
 
     /// How many of those it knew to be acknowledged. The rest will be, as events.
     pub fn acked(&self) -> u64 {
-        self.sent.acked
+        self.sent.told
     }
 
     /// The number of the last message that it had dealt with.

@@ -61,6 +61,8 @@ struct Snapshot {
     theirs: Option<Record>,
     /// Our record was this incarnation's.
     is_ours: bool,
+    /// No incarnation of this party had written a record.
+    is_vacant: bool,
     /// The other party can't have been acknowledged since, because of our record.
     is_closed: bool,
     /// The other party would still come for what we had stored.
@@ -177,7 +179,7 @@ impl Control {
             (open(envelopes.party, &records.own), open(envelopes.party.other(), &records.theirs));
         let [is_ours_foreign, is_theirs_foreign] = [(&records.own, &ours), (&records.theirs, &theirs)]
             .map(|(sealed, it)| sealed.is_some() && it.is_none());
-        let findings = &mut self.findings;
+        let (findings, is_vacant) = (&mut self.findings, records.own.is_none());
         if (is_ours_foreign || is_theirs_foreign) && !findings.is_ours_foreign && !findings.is_theirs_foreign
         {
             events.push_back(Event::ControlFailed(ControlError::NameInUse));
@@ -200,6 +202,7 @@ impl Control {
             expired,
             theirs,
             is_ours: ours.as_ref().is_some_and(|it| it.mark == self.outgoing.mark),
+            is_vacant,
             is_closed: is_ours_foreign || ours.is_some_and(|it| it.goodbye.is_some()),
             is_peer_open,
         }
@@ -247,14 +250,18 @@ impl Control {
             self.handle_receipt(now, theirs.received.cursor, &theirs.received.earlier, events);
             self.findings.is_theirs_closed |= theirs.goodbye.is_some();
         }
+        if snapshot.is_ours || snapshot.is_vacant {
+            self.check.handle_answer(&mut self.outgoing, snapshot.from);
+        }
         match Fence::after(&self.outgoing, snapshot.from) {
             Some(number) if snapshot.is_ours => {
+                self.outgoing.check_through(number);
                 self.fence.pass(number);
                 if snapshot.is_peer_open
                     && !self.findings.acknowledges_nothing()
                     && !self.findings.has_carried
                 {
-                    self.outgoing.ack_through(number, events);
+                    self.outgoing.ack_through(number);
                 }
             }
             Some(_) => self.recorder.doubt(),
@@ -354,6 +361,13 @@ impl Control {
         self.recorder.send(now, post)
     }
 
+    /// Whether the mailbox could acknowledge the messages of a later incarnation.
+    pub(super) fn needs_checks(&self) -> bool {
+        self.mailbox != Mailbox::Absent
+            && !self.findings.acknowledges_nothing()
+            && !self.findings.is_ours_foreign
+    }
+
     fn is_denied(&self) -> bool {
         self.own_goodbye(0).is_some_and(|goodbye| goodbye.is_denial())
     }
@@ -381,6 +395,10 @@ impl Control {
             if self.safe() > self.outgoing.acked.number {
                 deadline = deadline.min(self.fence.send(now, stream, self.safe(), post));
             }
+        }
+        // While the other party is away, the fence does the work of the check.
+        if self.needs_checks() && (present || self.outgoing.has_untold()) {
+            deadline = deadline.min(self.check.send(now, &self.outgoing, post));
         }
         let is_closed = self.findings.is_ours_foreign && self.goodbye.is_some()
             || self.own_record().is_some_and(|record| record.goodbye.is_some());

@@ -9,7 +9,7 @@ use wire::mail::{Rejection, Request};
 use wire::{Instant, Span};
 
 use super::outgoing::{Outgoing, Pending};
-use super::{MAIL_RETRY, Post};
+use super::{MAIL_RETRY, Post, slot};
 use crate::backoff::Backoff;
 use crate::event::{ControlError, Event, Events};
 
@@ -22,6 +22,45 @@ pub const AFTER_REJECTION: Span = Span::from_secs(5);
 /// Marks a fence: a fetch from beyond every fragment, which returns only the records. The low bits hold the slot up
 /// to which all was stored when it was sent, so that even a late reply is unambiguous.
 const FENCE: u64 = 1 << 62;
+
+/// Marks a check, which is a fetch of the same kind. The low bits hold the stream, and how many messages it had then.
+const CHECK: u64 = FENCE + slot::LAST;
+
+/// The read of the record that shows this incarnation to have been the live one when it wrote a message.
+///
+/// A receipt does not show that. The other party may have missed a takeover, or have been replaced itself.
+#[derive(Default)]
+pub struct Check {
+    retry: Backoff,
+}
+
+impl Check {
+    /// Sends a check unless every message has had one, and returns when to retry.
+    pub fn send(&mut self, now: Instant, outgoing: &Outgoing, post: &mut Post) -> Instant {
+        let is_needed = outgoing.checked < outgoing.written.seq && !outgoing.stale;
+        let Some(stream) = outgoing.stream.filter(|_| is_needed) else {
+            self.hurry();
+            return Instant::NEVER;
+        };
+        if self.retry.is_due(now) {
+            post.mail(now, Request::fetch(CHECK + stream + outgoing.count()), self.retry.was_tried());
+            self.retry.tried(now, MAIL_RETRY);
+        }
+        self.retry.at
+    }
+
+    /// Handles an answer to the fetch `from` this slot, in which no other incarnation has taken over.
+    pub fn handle_answer(&mut self, outgoing: &mut Outgoing, from: u64) {
+        let count = from.checked_sub(CHECK).and_then(|at| outgoing.number_of(at));
+        if count.is_some_and(|count| outgoing.check(count)) {
+            self.hurry();
+        }
+    }
+
+    pub fn hurry(&mut self) {
+        self.retry = Backoff::default();
+    }
+}
 
 /// The latest fence that was answered, and the retry timer for the next.
 #[derive(Default)]
