@@ -198,17 +198,13 @@ pub enum ControlError {
         /// The last of them.
         seq: u64,
     },
-    /// This party resumed from old state, so the messages after [`crate::Checkpoint::sent`] may have left after all.
-    /// The call goes on.
-    #[error("the saved state was out of date: messages that it knows nothing of may have been sent")]
-    OldState,
     /// The call's name was used before, with another secret. Only receipts acknowledge messages.
     #[error(
         "the mailbox belongs to another call with this name, so messages can't be stored; use a new name for each call"
     )]
     NameInUse,
-    /// This party resumed from old state, and has unacknowledged messages that would come out of order or may be repeats.
-    /// It sends neither those nor any more.
+    /// This party resumed from old state, so the messages after [`crate::Checkpoint::sent`] may have left after all. It
+    /// sends no more, since they may be repeats, and none is acknowledged. It still receives.
     #[error("the saved state is out of date, so this party's messages can't be sent; join without it")]
     StaleState,
 }

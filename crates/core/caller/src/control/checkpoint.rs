@@ -36,8 +36,6 @@ pub struct Sent {
     pub written: u64,
     pub acked: u64,
     pub delivered: u64,
-    /// The last message that the app was told is acknowledged. Those up to `acked` wait for a read of the record.
-    pub told: u64,
     /// The goodbye was written.
     pub closed: bool,
     /// See [`crate::ControlError::StaleState`].
@@ -46,6 +44,10 @@ pub struct Sent {
     pub receipt: Cursor,
     /// Those of the messages that are not acknowledged.
     pub fragments: Vec<MessageFragment>,
+    /// The last message that the app was told is acknowledged. Those up to `acked` wait for a read of the record.
+    pub told: u64,
+    /// The messages after this one were written after resuming, and may be repeats. None of them has left.
+    pub unproven: Option<u64>,
 }
 
 impl Checkpoint {
@@ -60,7 +62,8 @@ impl Checkpoint {
         self.leg == crate::leg_of(credential)
     }
 
-    /// How many messages the party had sent. Any that it sent later never left, and must be sent again.
+    /// How many messages the party had sent. The app sends later ones again. If this is an old copy, and they
+    /// had left after all, it gets [`crate::ControlError::StaleState`] and they do not leave again.
     pub fn sent(&self) -> u64 {
         self.sent.written
     }

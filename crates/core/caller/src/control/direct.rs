@@ -106,7 +106,7 @@ impl Direct {
         if self.overdue.is_due(now) {
             self.overdue.tried(now, [self.timeout(), LONGEST_PAUSE]);
             // If all have arrived then the receipt was lost, and retransmitting one fragment will get another.
-            self.position = self.arrived.min(stream.saved.saturating_sub(1));
+            self.position = self.arrived.min(stream.released().saturating_sub(1));
             self.stalled = Some(self.position.max(stream.first() - 1) + FRAGMENTS_WHILE_STALLED);
         }
     }

@@ -63,6 +63,8 @@ struct Snapshot {
     is_ours: bool,
     /// No incarnation of this party had written a record.
     is_vacant: bool,
+    /// Nor had one of the other party.
+    is_peer_vacant: bool,
     /// The other party can't have been acknowledged since, because of our record.
     is_closed: bool,
     /// The other party would still come for what we had stored.
@@ -203,6 +205,7 @@ impl Control {
             theirs,
             is_ours: ours.as_ref().is_some_and(|it| it.mark == self.outgoing.mark),
             is_vacant,
+            is_peer_vacant: records.theirs.is_none(),
             is_closed: is_ours_foreign || ours.is_some_and(|it| it.goodbye.is_some()),
             is_peer_open,
         }
@@ -228,7 +231,9 @@ impl Control {
         if self.is_superseded() {
             return;
         }
-        if own.is_none() {
+        if own.is_none() && self.succession.is_ancestor_of(&record) {
+            self.give_up_messages(now, events);
+        } else if own.is_none() {
             self.judge_lineage(now, events);
         }
         self.incoming.adopt(&record.received, events);
@@ -249,6 +254,10 @@ impl Control {
             self.incoming.adopt(&Progress { cursor: theirs.delivered, earlier: Vec::new() }, events);
             self.handle_receipt(now, theirs.received.cursor, &theirs.received.earlier, events);
             self.findings.is_theirs_closed |= theirs.goodbye.is_some();
+        }
+        if snapshot.is_peer_vacant && !self.findings.acknowledges_nothing() {
+            // Nothing can have gone directly, and the answer has shown what was stored.
+            self.outgoing.unproven = None;
         }
         if snapshot.is_ours || snapshot.is_vacant {
             self.check.handle_answer(&mut self.outgoing, snapshot.from);
@@ -341,10 +350,8 @@ impl Control {
         record.goodbye != goodbye || passes_stored || passes_end || took_stored
     }
 
-    fn keep_record(&mut self, now: Instant, present: bool, post: &mut Post) -> Instant {
-        // The other party's first note may show that the state is old.
-        let awaits_note = self.resumed_after.is_some() && present && !self.succession.has_heard;
-        if self.findings.is_ours_foreign || !self.succession.is_saved || awaits_note && !self.is_live() {
+    fn keep_record(&mut self, now: Instant, post: &mut Post) -> Instant {
+        if self.findings.is_ours_foreign || !self.succession.is_saved {
             return Instant::NEVER;
         }
         if self.recorder.is_idle() && self.is_record_behind() {
@@ -353,6 +360,7 @@ impl Control {
             self.recorder.write(Record {
                 stream,
                 mark: self.outgoing.mark,
+                origin: self.succession.lineage[0],
                 goodbye: self.own_goodbye(stream),
                 delivered: self.outgoing.receipt,
                 received: self.incoming.latest_saved(self.recorder.stored.as_ref().map(|it| &it.received)),
@@ -405,7 +413,7 @@ impl Control {
         let is_done = self.findings.is_drained && self.incoming.is_closed();
         let insists = !is_done && (!present || self.incoming.stream() < self.incoming.latest)
             || is_closed && !self.findings.is_drained;
-        deadline.min(self.keep_record(now, present, post)).min(self.collecting.fetch(
+        deadline.min(self.keep_record(now, post)).min(self.collecting.fetch(
             now,
             &self.incoming,
             insists,

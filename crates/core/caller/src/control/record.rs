@@ -25,6 +25,9 @@ pub struct Record {
     pub delivered: Cursor,
     /// How far this party has dealt with the other's messages.
     pub received: Progress,
+    /// The first mark in its lineage.
+    #[serde(default)]
+    pub origin: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -105,8 +105,8 @@ impl Fence {
 /// Puts the fragments that are due, and returns when more will be.
 pub fn put(now: Instant, outgoing: &mut Outgoing, post: &mut Post) -> Instant {
     let Some(stream) = outgoing.stream else { return Instant::NEVER };
-    let (claim, saved, mut next, mut highest) = (outgoing.claim(), outgoing.saved, Instant::NEVER, 0);
-    let ready = outgoing.unacked_mut().take_while(|pending| pending.fragment.number <= saved);
+    let (claim, last, mut next, mut highest) = (outgoing.claim(), outgoing.released(), Instant::NEVER, 0);
+    let ready = outgoing.unacked_mut().take_while(|pending| pending.fragment.number <= last);
     for pending in ready.filter(|pending| !pending.stored).take(PUTS_IN_FLIGHT) {
         if pending.put.is_due(now) {
             if post.opens_at(now) > now {

@@ -4,13 +4,14 @@
 //! writing its party's record. Where the mailbox acknowledges nothing, the other party's word on the latest stream will do.
 
 use super::fragment::MessageStreamId;
+use super::record::Record;
 use super::slot;
 
 /// How many incarnations a checkpoint names. More restarts than this in a row, none of which got a stream, make it stale.
 const LINEAGE_KEPT: usize = 64;
 
 pub struct Succession {
-    /// The marks of the incarnations that have handed the state down, ending with our own.
+    /// The marks of the incarnations that have handed the state down: the first, and the latest up to our own.
     pub lineage: Vec<MessageStreamId>,
     mark: MessageStreamId,
     /// The latest stream that another incarnation is known to have begun.
@@ -37,7 +38,7 @@ impl Succession {
         durable: bool,
     ) -> Self {
         lineage.push(mark);
-        lineage.drain(..lineage.len().saturating_sub(LINEAGE_KEPT));
+        lineage.drain(1..lineage.len().saturating_sub(LINEAGE_KEPT).max(1));
         let rival = slot::stream_of(inherited);
         let (is_recorded, is_accepted, has_heard, is_superseded) = Default::default();
         Self {
@@ -71,6 +72,11 @@ impl Succession {
     /// new as a party without state.
     pub fn is_heir(&self) -> bool {
         self.inherited == 0 || self.lineage.iter().any(|&mark| slot::is_by(self.rival, mark))
+    }
+
+    /// Whether `record` was written from a later version of the same state.
+    pub fn is_ancestor_of(&self, record: &Record) -> bool {
+        record.origin == self.lineage[0] && !self.lineage.contains(&record.mark)
     }
 
     /// Whether a fragment in the slot `at` shows that the state is old. None leaves before it is saved.

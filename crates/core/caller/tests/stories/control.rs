@@ -17,7 +17,7 @@ fn durable(seed: u64) -> World {
 }
 
 #[test]
-fn a_healthy_call_is_acknowledged_in_a_round_trip_and_leaves_the_store_alone() {
+fn a_healthy_call_is_acknowledged_in_a_round_trip_and_stores_no_message() {
     let mut world = World::talking(2);
     world.apps[B].talks = false;
     let requests = world.store.requests;
@@ -29,7 +29,8 @@ fn a_healthy_call_is_acknowledged_in_a_round_trip_and_leaves_the_store_alone() {
         world.run(ms(5_000));
     }
     assert_eq!(world.apps[B].messages(), bodies);
-    assert_eq!((requests, world.store.requests), (4, 4), "each party writes and reads once, as it joins");
+    assert_eq!((requests, world.store.puts), (4, 2), "each party writes and reads once, as it joins");
+    assert_eq!(world.store.requests, requests + bodies.len(), "a message costs one read");
 }
 
 #[test]
@@ -58,6 +59,9 @@ fn with_nowhere_safe_to_go_there_is_no_acknowledgement_but_back_pressure() {
 
     world.apps[B].offline = false;
     world.run(ms(8_000));
+    assert_eq!((world.apps[A].acked(), world.apps[B].messages().len()), (0, taken));
+    world.store.down = false;
+    world.run(ms(2_000));
     assert_eq!((world.apps[A].acked(), world.apps[B].messages().len()), (taken as u64, taken));
 }
 
@@ -199,7 +203,7 @@ fn a_sender_that_resumes_from_old_state_gets_an_error_and_no_acknowledgement() {
 }
 
 #[test]
-fn a_sender_that_has_been_told_that_its_state_is_old_may_go_on() {
+fn a_sender_that_has_been_told_that_its_state_is_old_goes_on_without_it() {
     let mut world = durable(1).joined();
     let old = world.apps[A].disk.clone();
     world.send(A, b"forgotten");
@@ -207,7 +211,12 @@ fn a_sender_that_has_been_told_that_its_state_is_old_may_go_on() {
     (world.apps[A].disk, world.apps[A].events) = (old, Vec::new());
     world.join(A);
     world.run(ms(500));
-    assert!(world.apps[A].saw(&failed(ControlError::OldState)));
+    assert!(world.apps[A].saw(&failed(ControlError::StaleState)));
+    // An app that has yet to read that would send again what came after its checkpoint.
+    let now = world.now;
+    assert_eq!(world.caller(A).send_control(now, b"forgotten"), Err(SendError::StaleState));
+    world.apps[A].disk = None;
+    world.join(A);
     world.send(A, b"in its place");
     world.run(ms(3_000));
     assert_eq!(world.apps[A].acked(), 1);

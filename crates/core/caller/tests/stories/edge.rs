@@ -48,6 +48,7 @@ pub struct Store {
     pub assurance: Assurance,
     pub rejects: Option<Rejection>,
     pub requests: usize,
+    pub puts: usize,
 }
 
 impl Store {
@@ -77,6 +78,7 @@ impl Store {
 
     pub fn answer(&mut self, party: Party, request: Request) -> Vec<Reply> {
         self.requests += 1;
+        self.puts += usize::from(matches!(request, Request::Put(..)));
         let replies = match request {
             _ if self.down => Vec::new(),
             Request::Put(fragment, claim) => {

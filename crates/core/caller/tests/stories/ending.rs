@@ -23,8 +23,8 @@ fn an_ordinary_hang_up_takes_two_round_trips_and_one_more_with_a_mailbox() {
         assert_eq!((world.apps[A].messages(), world.apps[A].acked()), (vec![b"wait".to_vec()], 1));
         assert_eq!((world.apps[B].messages(), world.apps[B].acked()), (vec![b"bye".to_vec()], 1));
         assert_eq!(world.apps[B].ended().unwrap().received, world.apps[A].spoken);
-        // Each records its goodbye and then reads. Messages that cross the goodbyes add to that.
-        assert_eq!(world.store.requests, requests + if has_mailbox { 7 } else { 0 });
+        // Each records its goodbye and then reads. Messages that cross the goodbyes add to that, and each has its check.
+        assert_eq!(world.store.requests, requests + if has_mailbox { 9 } else { 0 });
         assert!(world.edges.values().all(|edge| edge.clients() == 0));
         let now = world.now;
         assert_eq!(world.caller(B).send_control(now, b"hello?"), Err(SendError::Ended));

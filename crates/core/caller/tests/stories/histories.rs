@@ -360,9 +360,9 @@ impl History {
     /// Judges what `party` got, and returns how many of the other's messages were acknowledged.
     fn judge(&self, party: usize) -> usize {
         let of = |party| self.lives.iter().filter(move |life| life.party == party);
-        let is_told_old = of(party).flat_map(|life| &life.events).any(|(_, event)| {
-            matches!(event, Event::ControlFailed(ControlError::OldState | ControlError::StaleState))
-        });
+        let is_told_old = of(party)
+            .flat_map(|life| &life.events)
+            .any(|(_, event)| matches!(event, Event::ControlFailed(ControlError::StaleState)));
         assert!(
             self.is_forgetful[party] || !is_told_old,
             "party {party} kept its state, and was told otherwise"

@@ -82,7 +82,7 @@ fn parties_that_know_that_they_join_for_the_first_time_are_heard_while_the_store
     let mut world = world.joined();
     world.send(A, b"direct");
     world.run(ms(200));
-    assert_eq!(world.apps[A].acked(), 1);
+    assert_eq!((world.apps[A].acked(), world.apps[B].messages()), (0, vec![b"direct".to_vec()]));
 
     (world.apps[B].caller, world.store.down, world.options.is_first_join) = (None, false, false);
     world.send(A, b"stored");
