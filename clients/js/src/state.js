@@ -8,14 +8,17 @@
 const fresh = () => ({
   /** The latest incarnation of this party that is known. */
   latest: "",
-  /** @type {(Message & {seq?: number})[]} Not yet acknowledged. The app's messages have a `seq`. */
+  /** The last incarnation that had this state and wrote to the mailbox. */
+  writer: "",
+  /** @type {(Message & {seq?: number})[]} With no receipt, and not safe in the mailbox. The app's messages have a `seq`. */
   pending: [],
   /** @type {import("./control/format.js").Cursor[]} The last message handled here, of each incarnation. The latest is last. */
   cursors: [],
   /** Every message in the other party's log, up to this record, has been handled here. */
   collected: 0,
-  /** Counts of the app's own messages. */
+  /** Counts of the app's own messages. Those that are `safe` and not yet `acked` wait for a read of the mailbox. */
   sent: 0,
+  safe: 0,
   acked: 0,
   received: 0,
   wasAdmitted: false,
@@ -41,7 +44,7 @@ export class State {
   constructor({ call, party }, storage) {
     this.#storage = storage;
     this.#key = `meshline/2/${call}/${party}`;
-    this.saved = JSON.parse(storage.getItem(this.#key) ?? "null") ?? fresh();
+    this.saved = { ...fresh(), ...JSON.parse(storage.getItem(this.#key) ?? "{}") };
     const time = Math.max(Date.now(), (parseInt(this.saved.latest.slice(0, 9), 36) || 0) + 1);
     const random = crypto.getRandomValues(new Uint32Array(1))[0];
     this.id = time.toString(36).padStart(9, "0") + random.toString(36);

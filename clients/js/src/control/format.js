@@ -16,10 +16,13 @@ export const Kind = { APP: 1, SIGNAL: 2, GOODBYE: 3 };
 
 /** @typedef {[from: string, number: number]} Cursor A message, and with it all earlier ones of that incarnation. */
 
+/** Whether `cursor` has come to a message. @param {Cursor | undefined} cursor @param {Cursor} message */
+export const covers = (cursor, [from, number]) => cursor?.[0] === from && cursor[1] >= number;
+
 /** @typedef {{bytes: Bytes, isFirst: boolean, isLast: boolean}} Piece */
 
 /** With the longest header and the seal, this fits the 1,150 bytes that relays carry. */
-const PIECE_BYTES = 800;
+const PIECE_BYTES = 760;
 
 const NEWLINE = 10;
 

@@ -2,8 +2,11 @@
 //
 // Each way has them in order, and leaves out only those that had a receipt. The direct way also leaves out those
 // that the mailbox acknowledged, so each of its messages names the record of the log that it must wait for.
+//
+// The storage may go with its tab. So a message waits until the sender or the mailbox knows of the one before, and a page
+// without state is handed at most one again.
 
-import { Kind } from "./format.js";
+import { Kind, covers } from "./format.js";
 
 /** @typedef {import("./format.js").Message} Message */
 /** @typedef {import("./format.js").Cursor} Cursor */
@@ -20,11 +23,19 @@ export class Inbox {
   receipt;
   /** Messages of the log have been handled, and this party's own log does not say so yet. */
   hasNews = false;
+  /** @type {Cursor | undefined} The last of the app's messages that this incarnation has handed over. */
+  #last;
   #state;
   #deliver;
+  #isRemembered;
 
-  /** @param {import("../state.js").State} state @param {(message: Message, seq: number) => boolean} deliver */
-  constructor(state, deliver) {
+  /**
+   * @param {import("../state.js").State} state
+   * @param {(message: Message, seq: number) => boolean} deliver
+   * @param {(last: Cursor, mayEcho: boolean) => boolean} isRemembered Says whether a later incarnation would skip it.
+   */
+  constructor(state, deliver, isRemembered) {
+    this.#isRemembered = isRemembered;
     this.#state = state;
     this.#deliver = deliver;
   }
@@ -44,11 +55,11 @@ export class Inbox {
     for (let batch; (batch = this.logged[0]); this.logged.shift()) {
       if (batch.number <= this.#state.saved.collected) continue;
       if (batch.number > this.checked) break;
-      if (!batch.messages.every((message) => this.#hand(message))) return;
+      if (!batch.messages.every((message) => this.#hand(message, false))) return;
       this.hasNews ||= batch.messages.length > 0;
       this.#state.update({ collected: batch.number, hasPeerClosed: this.#state.saved.hasPeerClosed || batch.isClosed });
     }
-    for (let next; (next = this.direct[0]) && next.after <= this.#state.saved.collected && this.#hand(next); ) {
+    for (let next; (next = this.direct[0]) && next.after <= this.#state.saved.collected && this.#hand(next, true); ) {
       this.receipt = [next.from, next.number];
       this.direct.shift();
     }
@@ -57,19 +68,24 @@ export class Inbox {
   /**
    * The cursor is saved after the app has had the message, so a crash between the two repeats it and can't lose it.
    * @param {Message} message
+   * @param {boolean} isDirect
    */
-  #hand(message) {
+  #hand(message, isDirect) {
     const { from, number, kind } = message;
     if (this.#isHandled([from, number])) return true;
     const received = this.#state.saved.received + Number(kind === Kind.APP);
-    if (kind === Kind.APP && !(this.#state.flush() && this.#deliver(message, received))) return false;
+    if (kind === Kind.APP) {
+      if (this.#last && !this.#isRemembered(this.#last, isDirect && covers(this.receipt, this.#last))) return false;
+      if (!(this.#state.flush() && this.#deliver(message, received))) return false;
+      this.#last = [from, number];
+    }
     this.#advance([from, number], received);
     return true;
   }
 
   /** @param {Cursor} cursor */
-  #isHandled([from, number]) {
-    return this.#state.saved.cursors.some((cursor) => cursor[0] === from && cursor[1] >= number);
+  #isHandled(cursor) {
+    return this.#state.saved.cursors.some((it) => covers(it, cursor));
   }
 
   /** @param {Cursor} cursor */

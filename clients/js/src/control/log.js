@@ -4,9 +4,10 @@
 // log has no holes. Each record also says how far its writer has come, for an incarnation that has no state.
 
 import { fromBase64 } from "../seal.js";
-import { Batches, cut, decode, encode } from "./format.js";
+import { Batches, covers, cut, decode, encode } from "./format.js";
 
 /** @typedef {import("./format.js").Message} Message */
+/** @typedef {import("./format.js").Cursor} Cursor */
 
 /** An answer is overdue after a round trip of the longest path. */
 export const OVERDUE_MS = 400;
@@ -22,6 +23,9 @@ const CURSORS = 3;
 
 /** A party that is denied may store one more record, with this added to its number. The store takes none after it. */
 const FINAL = 2 ** 40;
+
+/** A check is a fetch from a random number above this, which is beyond every record. Its answer names that number. */
+const CHECK = 2 ** 48;
 
 /**
  * @typedef {object} Hooks
@@ -47,6 +51,10 @@ export class Log {
   isInDoubt = false;
   /** The other page has been loaded again, and may not know of records that the store has lost. A fetch would say so. */
   owesFetch = false;
+  /** No other incarnation had taken over when the app's messages up to this one were sent. */
+  checked = 0;
+  /** The store may have lost records of this call. What it has is still read, but it is given and vouches for no more. */
+  isLossy = false;
   #state;
   #seal;
   #inbox;
@@ -55,8 +63,14 @@ export class Log {
   #reported;
   #wasClosed = false;
   #isFinal = false;
-  /** The store may have lost records of this call. What it has is still read, but it is given and vouches for no more. */
-  #isLossy = false;
+  /** This incarnation has stored a record. An earlier one must read that before it can store another, and then yields. */
+  #hasTakenOver = false;
+  /** The store has no space for the last record. */
+  #isFull = false;
+  /** @type {Cursor[]} What the last record that was stored says of the other party's messages. */
+  #recorded = [];
+  /** @type {{from: number, sent: number, dueAt: number, attempt: number} | undefined} The check that is unanswered. */
+  #check;
   /** The store has taken a record without vouching for it, so only receipts acknowledge. */
   #hasCarried = false;
   #claim = crypto.getRandomValues(new Uint32Array(1))[0];
@@ -64,7 +78,8 @@ export class Log {
   #appended = new WeakSet();
   /** @type {ReturnType<typeof cut> & {isClosing: boolean} | undefined} The batch that is being stored. */
   #batch;
-  /** @type {{number: number, isFinal: boolean, body: Promise<string>} | undefined} The record that is being stored. */
+  // The record that is being stored.
+  /** @type {{number: number, isFinal: boolean, cursors: Cursor[], hasNews: boolean, body: Promise<string>} | undefined} */
   #record;
   /** @type {{number: number, last?: Message, isClosing: boolean, fence?: number}[]} Batches that await their fence. */
   #stored = [];
@@ -96,6 +111,11 @@ export class Log {
     return this.#reported !== undefined && this.#reported <= this.highest;
   }
 
+  /** Whether no earlier incarnation can have a message acknowledged by the mailbox, which later ones would overtake. */
+  get maySend() {
+    return !this.isInDoubt && (this.#hasTakenOver || this.isLossy || this.#isFinal);
+  }
+
   /** Whether the other party's log says that it has hung up. */
   get hasPeerClosed() {
     return this.#state.saved.hasPeerClosed || this.#inbox.logged.some((batch) => batch.isClosed);
@@ -111,10 +131,27 @@ export class Log {
     return this.#appended.has(message);
   }
 
+  /**
+   * Whether a later incarnation would skip the other party's messages up to `last`. If that takes a record, one is written.
+   * @param {Cursor} last
+   * @param {boolean} [isEchoed] Whether the sender has had the receipt. Leave it out if that can't be expected.
+   */
+  remembers(last, isEchoed) {
+    /** @param {Cursor[]} cursors */
+    const says = (cursors) => cursors.some((it) => covers(it, last));
+    if (says(this.#recorded)) return true;
+    if (this.isLossy || this.#isFinal || this.#isFull) return isEchoed ?? true;
+    const mayBeLogged = this.peerHighest > this.#state.saved.collected || this.#inbox.hasNews;
+    if (isEchoed !== undefined && !mayBeLogged && !this.#record?.hasNews) return isEchoed;
+    this.#inbox.hasNews ||= !says(this.#record?.cursors ?? []);
+    return false;
+  }
+
   /** @param {number} now @param {{isOverdue: boolean, isAway: boolean}} direct How the direct way fares. */
   tick(now, { isOverdue, isAway }) {
     this.#passFences();
-    if (this.isCurrent && !this.#isFinal && !this.#isLossy) this.#append(now, isOverdue);
+    if (this.isCurrent && !this.#isFinal && !this.isLossy) this.#append(now, isOverdue);
+    this.#sendCheck(now, isAway);
     const awaitsFence = this.#stored.some(({ fence }) => fence === undefined);
     const isUnsure = !this.isCurrent || this.isInDoubt || this.#inbox.checked < this.#read;
     const isBehind = this.owesFetch || this.peerHighest >= this.#next;
@@ -125,6 +162,12 @@ export class Log {
     const number = (this.#reported ?? 0) + (this.#isFinal ? FINAL : 0);
     if (number && !this.isCurrent) this.#hooks.send({ type: "recall", attempt, copy, number });
     else this.#hooks.send({ type: "fetch", attempt, copy, from: this.#next });
+  }
+
+  /** The mailbox, or the other page, says that mail may be lost. */
+  noteLoss() {
+    this.isLossy = true;
+    this.#hooks.trouble("the mailbox can't tell what was stored for this call");
   }
 
   /** @param {any} message One of the mailbox's answers. */
@@ -144,6 +187,7 @@ export class Log {
     } else if (type === "carried") {
       this.#hasCarried = true;
     } else if (type === "rejected" && record && !message.is_taken) {
+      this.#isFull = true;
       this.#hooks.trouble(message.reason);
     }
   }
@@ -156,12 +200,27 @@ export class Log {
     return this.#inbox.hasNews && !this.#isFinal;
   }
 
+  /**
+   * A receipt does not show that this incarnation is the latest: the other page may have missed a takeover.
+   * @param {number} now
+   * @param {boolean} isAway
+   */
+  #sendCheck(now, isAway) {
+    const { sent, safe, acked } = this.#state.saved;
+    if (!this.isCurrent || this.isLossy || Math.max(this.checked, acked) >= (isAway ? safe : sent)) return;
+    const from = () => CHECK + crypto.getRandomValues(new Uint32Array(1))[0];
+    const check = (this.#check ??= { from: from(), sent, dueAt: now, attempt: 0 });
+    if (now < check.dueAt) return;
+    check.dueAt = now + (check.attempt < 2 ? OVERDUE_MS : POLL_MS);
+    this.#hooks.send({ type: "fetch", attempt: check.attempt++ % 256, copy: 0, from: check.from });
+  }
+
   /** @param {number} now @param {boolean} isOverdue */
   #append(now, isOverdue) {
     const { pending, hasHungUp, cursors } = this.#state.saved;
     if (this.isDenied && !this.#record?.isFinal) [this.#batch, this.#record] = [{ ...cut([]), isClosing: true }, undefined];
     const mustClose = hasHungUp && !this.#hasClosed;
-    if (!this.#batch && (isOverdue || mustClose || this.#inbox.hasNews)) {
+    if (!this.#batch && (isOverdue || mustClose || !this.#hasTakenOver || this.#inbox.hasNews)) {
       const rest = isOverdue || hasHungUp ? pending.filter((message) => !this.has(message)) : [];
       const batch = cut(rest);
       rest.slice(0, rest.findIndex((it) => it === batch.last) + 1).forEach((message) => this.#appended.add(message));
@@ -174,8 +233,10 @@ export class Log {
       const { progress } = this.#inbox;
       const [by, isFinal] = [this.#state.id, this.isDenied];
       const header = { by, isFinal, isFirst, isLast, isClosed, progress, cursors: cursors.slice(-CURSORS) };
+      const body = this.#seal.close(number, encode(header, bytes));
+      this.#record = { number, isFinal, cursors: header.cursors, hasNews: this.#inbox.hasNews, body };
       this.#inbox.hasNews = false;
-      this.#record = { number, isFinal, body: this.#seal.close(number, encode(header, bytes)) };
+      if (this.#state.saved.writer !== by) this.#state.update({ writer: by });
       this.#put = { dueAt: now, attempt: 0 };
     }
     if (now < this.#put.dueAt) return;
@@ -190,6 +251,7 @@ export class Log {
     const batch = this.#batch;
     if (!batch) return;
     this.#isFinal ||= this.#record?.isFinal ?? false;
+    [this.#hasTakenOver, this.#isFull, this.#recorded] = [true, false, this.#record?.cursors ?? []];
     [this.highest, this.#record, this.#put.attempt] = [number, undefined, 0];
     if (!batch.pieces.shift()?.isLast) return;
     this.#batch = undefined;
@@ -251,8 +313,7 @@ export class Log {
   #onFetched({ from, highest, own_highest, expired, assurance }) {
     if (assurance === "one_copy") return this.#hooks.acknowledgesNothing();
     this.owesFetch = false;
-    this.#isLossy ||= assurance !== "replicated";
-    if (this.#isLossy) this.#hooks.trouble("the mailbox can't tell what was stored for this call");
+    if (assurance !== "replicated") this.noteLoss();
     if (highest >= 2 * FINAL) return this.#hooks.trouble("the other party uses the library, which a page can't call");
     if (Math.max(highest, own_highest) > FINAL) this.#hooks.denied();
     this.#isFinal ||= own_highest > FINAL;
@@ -260,9 +321,13 @@ export class Log {
     const wasCurrent = this.isCurrent;
     this.#reported = Math.max(this.#reported ?? 0, own_highest);
     this.peerHighest = Math.max(this.peerHighest, highest);
+    if (from === this.#check?.from) {
+      if (own_highest <= this.highest) this.checked = Math.max(this.checked, this.#check.sent);
+      this.#check = undefined;
+    }
     if (expired && from === this.#next) this.#hooks.trouble("a message waited in the mailbox for too long, and is gone");
     [this.#inbox.checked, this.isInDoubt] = [this.#read, false];
-    if (this.#isLossy) this.#stored = [];
+    if (this.isLossy) this.#stored = [];
     for (const batch of this.#stored) if (batch.number <= own_highest) batch.fence ??= highest;
     this.#noteAnswer(!this.isCurrent ? !wasCurrent : this.#next > this.#fetch.from);
   }
