@@ -116,6 +116,11 @@ export class Log {
     return !this.isInDoubt && (this.#hasTakenOver || this.isLossy || this.#isFinal);
   }
 
+  /** Whether messages may be in the mailbox beyond `highest`. */
+  get isStoring() {
+    return this.#batch?.last !== undefined && !this.isLossy && !this.#isFull;
+  }
+
   /** Whether the other party's log says that it has hung up. */
   get hasPeerClosed() {
     return this.#state.saved.hasPeerClosed || this.#inbox.logged.some((batch) => batch.isClosed);

@@ -8,6 +8,7 @@ use wire::mail::{self, Assurance, Records, Rejection, Reply};
 
 use super::fragment::Cursor;
 use super::incoming::Progress;
+use super::outgoing::Outgoing;
 use super::record::{Goodbye, Record};
 use super::storing::{self, Fence};
 use super::{Control, Envelopes, Mailbox, Post, WAIT_FOR_MAILBOX, slot};
@@ -257,7 +258,7 @@ impl Control {
         }
         if snapshot.is_peer_vacant && !self.findings.acknowledges_nothing() {
             // Nothing can have gone directly, and the answer has shown what was stored.
-            self.outgoing.unproven = None;
+            self.release(now, events);
         }
         if snapshot.is_ours || snapshot.is_vacant {
             self.check.handle_answer(&mut self.outgoing, snapshot.from);
@@ -345,8 +346,9 @@ impl Control {
         // With no message in the stream, its beginning is its end, and takes no receipt to reach.
         let passes_end =
             goodbye.is_some_and(|it| it.after > record.stream.max(recorded) && it.after <= delivered);
+        let stored = self.collecting.highest.max(self.may_be_stored());
         let took_stored = record.received.cursor.last != self.incoming.saved.cursor.last
-            && (goodbye.is_some() || record.received.cursor.slot < self.collecting.highest);
+            && (goodbye.is_some() || record.received.cursor.slot < stored);
         record.goodbye != goodbye || passes_stored || passes_end || took_stored
     }
 
@@ -397,7 +399,10 @@ impl Control {
         }
         let mut deadline = Instant::NEVER;
         if let Some(stream) = self.outgoing.stream.filter(|_| self.may_store()) {
-            if self.mailbox == Mailbox::Always || !present || self.direct.is_stalled() {
+            // What may be stored waits for the receiver's record, so a store that does not answer is not tried in haste.
+            let Outgoing { checked, acked, written, .. } = self.outgoing;
+            let is_answering = checked > acked.seq || checked >= written.seq || !self.needs_checks();
+            if self.mailbox == Mailbox::Always || !present || self.direct.is_stalled() && is_answering {
                 deadline = storing::put(now, &mut self.outgoing, post);
             }
             if self.safe() > self.outgoing.acked.number {

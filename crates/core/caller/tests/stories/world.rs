@@ -42,6 +42,8 @@ pub struct Weather {
 pub struct World {
     pub now: Instant,
     pub apps: [App; 2],
+    /// Incarnations that were replaced, and still run.
+    pub replaced: Vec<App>,
     pub edges: BTreeMap<RelayId, Edge>,
     /// The share of their datagrams that these relays lose.
     pub lossy: BTreeMap<RelayId, f64>,
@@ -103,6 +105,7 @@ impl World {
         let mut world = Self {
             now: Instant(1_000_000),
             apps: Issuer::new(&Secret([6; 32])).mint(&directory, &invitation).map(app),
+            replaced: Vec::new(),
             edges: BTreeMap::new(),
             lossy: BTreeMap::new(),
             weather: Weather { delay: ms(30), jitter: Span::ZERO, loss: 0.0, duplication: 0.0 },
@@ -185,7 +188,7 @@ impl World {
         let (end, mut turns_at_once) = (self.now + span, 0);
         loop {
             self.turn();
-            let apps = self.apps.iter().map(App::deadline);
+            let apps = self.apps.iter().chain(&self.replaced).map(App::deadline);
             let edges = self.edges.values().map(|edge| edge.trunks.deadline());
             let next = apps.chain(edges).chain(self.in_flight.keys().next().map(|key| key.0)).min().unwrap();
             turns_at_once = if next > self.now { 0 } else { turns_at_once + 1 };
@@ -211,14 +214,15 @@ impl World {
                 }
             }
         }
-        for party in [A, B] {
-            let app = &mut self.apps[party];
+        for index in 0..2 + self.replaced.len() {
+            let app = self.apps.iter_mut().chain(&mut self.replaced).nth(index).unwrap();
             app.give_input(now);
             if let Some(caller) = app.caller.as_mut().filter(|caller| caller.deadline() <= now) {
                 caller.advance(now, &mut out);
             }
             app.take_output(now);
-            self.transmit(self.apps[party].address, &mut out);
+            let address = app.address;
+            self.transmit(address, &mut out);
         }
         for id in self.edges.keys().copied().collect::<Vec<_>>() {
             let edge = self.edges.get_mut(&id).unwrap();
@@ -268,7 +272,8 @@ impl World {
                 .iter()
                 .find(|(id, _)| ends.contains(&address(**id)))
                 .map_or(0.0, |(_, loss)| *loss);
-            let cut_off = self.apps.iter().any(|app| app.offline && ends.contains(&app.address));
+            let cut_off =
+                self.apps.iter().chain(&self.replaced).any(|app| app.offline && ends.contains(&app.address));
             if !cut_off && !self.random.random_bool(loss) {
                 let queue = if from == self.apps[A].address { self.uplink_queue } else { Span::ZERO };
                 let delay = ms(if site(from) == site(to) { 10 } else { 25 }) + queue;
@@ -282,7 +287,7 @@ impl World {
         if let Some(edge) = self.edges.values_mut().find(|edge| address(edge.id) == to) {
             edge.handle_datagram(self.now, from, bytes, &mut self.fleet);
         } else if let Some(App { caller: Some(caller), .. }) =
-            self.apps.iter_mut().find(|app| app.address == to)
+            self.apps.iter_mut().chain(&mut self.replaced).find(|app| app.address == to)
         {
             caller.handle_datagram(self.now, from, bytes);
         }

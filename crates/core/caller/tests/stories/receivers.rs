@@ -1,0 +1,71 @@
+//! A receiver is started again without its latest state, while the earlier one still runs or has just been killed.
+//!
+//! `MESHLINE_RECEIVERS=FIRST..END` chooses other seeds.
+
+use std::collections::BTreeSet;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::world::{A, B, Weather, World, ms};
+
+/// Returns the messages that the earlier and the later receiver were each handed.
+fn play(seed: u64) -> [BTreeSet<Vec<u8>>; 2] {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut world = World::new(2, true, seed);
+    world.apps.iter_mut().for_each(|app| app.talks = false);
+    (world.apps[B].pace, world.apps[B].durable) = (Some(ms(random.random_range(0..3))), random.random());
+    let mut world = world.joined();
+    let (jitter, loss) = (ms(random.random_range(0..100)), [0.0, 0.03, 0.2][random.random_range(0..3)]);
+    world.weather = Weather { delay: ms(20), jitter, loss, duplication: 0.05 };
+    let (old, restart, mut sent) = (world.apps[B].disk.clone(), random.random_range(5..25), 0_u8);
+    for step in 0..30 {
+        match random.random_range(0..20) {
+            0 => world.apps[B].offline ^= true,
+            1 => world.store.down ^= true,
+            _ => {
+                for _ in 0..[1, 1, 4][random.random_range(0..3)] {
+                    sent += 1;
+                    world.send(A, &[sent]);
+                }
+            }
+        }
+        if step == restart {
+            let mut earlier = world.apps[B].pause();
+            earlier.offline = false;
+            earlier.caller.take_if(|_| random.random());
+            let later = &mut world.apps[B];
+            (later.pace, later.durable) = (earlier.pace, earlier.durable);
+            later.disk = old.clone().filter(|_| random.random());
+            world.replaced.push(earlier);
+            world.join(B);
+        }
+        world.run(ms(random.random_range(0..300)));
+    }
+    (world.apps[B].offline, world.store.down, world.weather.loss) = (false, false, 0.0);
+    world.run(ms(40_000));
+    let had = [&world.replaced[0], &world.apps[B]].map(|app| BTreeSet::from_iter(app.messages()));
+    assert_eq!(
+        (had[0].union(&had[1]).count(), world.apps[A].acked()),
+        (sent.into(), sent.into()),
+        "seed {seed}"
+    );
+    had
+}
+
+#[test]
+fn only_the_last_message_that_the_earlier_receiver_was_handed_can_come_again() {
+    let chosen = std::env::var("MESHLINE_RECEIVERS").unwrap_or("0..500".into());
+    let (first, end) = chosen.split_once("..").expect("the seeds are given as FIRST..END");
+    let (mut repeated, mut broken) = (0, Vec::new());
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        let [earlier, later] = play(seed);
+        let twice: Vec<_> = earlier.intersection(&later).collect();
+        repeated += twice.len();
+        if twice.iter().any(|&message| Some(message) != earlier.last()) {
+            broken.push((seed, twice.len()));
+        }
+    }
+    println!("{repeated} messages came again");
+    assert!(broken.is_empty(), "{} seeds, with the count of their repeats: {broken:?}", broken.len());
+}
