@@ -232,7 +232,7 @@ impl Control {
         if self.is_superseded() {
             return;
         }
-        if own.is_none() && self.succession.is_ancestor_of(&record) {
+        if own.is_none() && self.succession.is_outdated_by(&record) {
             self.give_up_messages(now, events);
         } else if own.is_none() {
             self.judge_lineage(now, events);
@@ -363,6 +363,7 @@ impl Control {
                 stream,
                 mark: self.outgoing.mark,
                 origin: self.succession.lineage[0],
+                is_stale: self.outgoing.stale,
                 goodbye: self.own_goodbye(stream),
                 delivered: self.outgoing.receipt,
                 received: self.incoming.latest_saved(self.recorder.stored.as_ref().map(|it| &it.received)),

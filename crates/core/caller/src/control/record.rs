@@ -28,6 +28,9 @@ pub struct Record {
     /// The first mark in its lineage.
     #[serde(default)]
     pub origin: u32,
+    /// Its state was old. So is any earlier copy of that.
+    #[serde(default)]
+    pub is_stale: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

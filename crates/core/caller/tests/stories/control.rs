@@ -265,6 +265,28 @@ fn a_crash_while_it_takes_over_does_not_make_stale_state_good() {
 }
 
 #[test]
+fn a_copy_from_before_the_verdict_does_not_make_stale_state_good() {
+    let mut world = durable(1).joined();
+    world.apps[A].offline = true;
+    world.send(A, b"passed over");
+    world.run(ms(500));
+    let old = world.apps[A].disk.take();
+    world.apps[A].offline = false;
+    world.join(A);
+    world.send(A, b"later");
+    world.run(ms(2_000));
+    world.apps[A].disk = old;
+    world.join(A);
+    world.run(ms(20));
+    let copy = world.apps[A].disk.clone();
+    world.run(ms(2_000));
+    world.apps[A].disk = copy;
+    world.join(A);
+    world.run(ms(3_000));
+    assert_eq!(world.apps[B].messages(), [b"later"]);
+}
+
+#[test]
 fn a_party_that_loses_its_state_and_crashes_before_it_has_taken_over_still_resumes() {
     let mut world = durable(1).joined();
     (world.apps[A].disk, world.store.down) = (None, true);
