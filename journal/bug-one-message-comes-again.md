@@ -6,9 +6,10 @@ Status: no fix is possible
 
 **Why.** A crash just before the hand-over leaves the same traces at the sender and in the mailbox. Skipping the message would lose it in that case. The same holds with a state file for the message in hand, unless the app saves the checkpoint in its own transaction.
 
-**What was done.** The message has the same `stream` and `seq` both times, in the library, in C and in `connect`. Without a state file, the next message is handed over only once the sender has echoed the last receipt or the record has it, so only one comes again.
-More can if the receiver restores an old copy of its state, or if the sender forgets the receipts too.
+**What was done.** The message has the same `stream` and `seq` both times, in the library, in C and in `connect`. The next message is handed over only once the sender has echoed the last receipt or the record has it, so only one comes again.
+That also holds [for an old copy of a state, and while the earlier process still runs](bug-two-receivers-were-handed-the-same-messages.md): a process that is slow to give its receipt leaves the same traces as one that has crashed.
+More can come again if the sender loses the receipts too, or if a mailbox of one file carried them. Only a replicated write for every message would prevent that.
 
-**Cost.** Without a state file, one message for each round trip to the sender or the store. Each that comes from the mailbox costs a write.
+**Cost.** One message for each round trip to the sender or the store. Each that comes from the mailbox costs a write.
 
 **Test.** `known_issue_a_receiver_without_state_is_given_one_message_again`, and the two `…at_most_one…` stories, in `crates/core/caller/tests/stories/promise.rs`.
