@@ -26,6 +26,10 @@ function chatter({ page }) {
 
 async function assertEachMessageCameOnceInOrder(from, to) {
   const sent = await from.page.evaluate(() => ((window.isQuiet = true), call.counts.sent));
+  // Each message takes a round trip, so the patience is for twenty.
+  for (let count = 0; count < sent; count += 20) {
+    await until("more messages", () => to.page.evaluate((count) => call.counts.received >= count, count));
+  }
   await until("every acknowledgement", () => from.page.evaluate(() => call.counts.acked === call.counts.sent));
   const messages = await until("every message", () => to.events("message").then((all) => all.length >= sent && all));
   const numbers = Array.from({ length: sent }, (_, place) => place + 1);

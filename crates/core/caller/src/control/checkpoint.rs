@@ -69,6 +69,7 @@ impl Checkpoint {
     }
 
     /// How many of those it knew to be acknowledged. The rest will be, as events.
+    #[expect(clippy::misnamed_getters, reason = "the app knows only of what it was told")]
     pub fn acked(&self) -> u64 {
         self.sent.told
     }

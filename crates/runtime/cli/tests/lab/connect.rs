@@ -187,7 +187,10 @@ fn a_party_whose_reader_is_far_behind_holds_nothing_up_and_a_kill_then_repeats_n
     receiver.party.process.0.kill().and_then(|()| receiver.party.process.0.wait()).unwrap();
     receiver.party.start_reading();
     receiver.crash();
-    eventually("the last message", || receiver.received().contains(&UNREAD).then_some(()));
+    // Each message takes a round trip, so the patience is for twenty.
+    for seq in (20..=UNREAD).step_by(20) {
+        eventually("more messages", || receiver.received().contains(&seq).then_some(()));
+    }
     assert_eq!(receiver.received(), (1..=UNREAD).collect::<Vec<_>>());
 }
 
