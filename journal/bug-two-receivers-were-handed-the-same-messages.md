@@ -13,6 +13,7 @@ So this was not [the one repeat that can't be helped](bug-one-message-comes-agai
 
 **Fix.** [Two rules](../docs/control.md#one-message-at-a-time), for every receiver. A later incarnation takes nothing from notes until the sender has taken it for the live one. A message that may be in the mailbox must be in the receiver's record, which only the live one can write, before the next is handed over.
 So that a short stall does not stop delivery during an outage, a sender whose peer is there stores only if its last check was answered.
+A large backlog now takes longer than a party lingers, so each message that it deals with extends that.
 
 **Cost.** One message for each round trip, now also with a state file. A write for each message that was stored. If messages may have been stored and the cell is down, delivery waits for it. Notes have one more field.
 

@@ -69,3 +69,18 @@ fn only_the_last_message_that_the_earlier_receiver_was_handed_can_come_again() {
     println!("{repeated} messages came again");
     assert!(broken.is_empty(), "{} seeds, with the count of their repeats: {broken:?}", broken.len());
 }
+
+#[test]
+fn a_receiver_stays_for_a_backlog_that_takes_longer_than_it_lingers() {
+    let mut world = World::new(2, true, 1);
+    world.apps[B].pace = Some(ms(1));
+    let mut world = world.joined();
+    world.apps[B].caller = None;
+    (0..1_000_u16).for_each(|number| world.send(A, &number.to_be_bytes()));
+    world.run(ms(20_000));
+    assert_eq!(world.apps[A].acked(), 1_000);
+    world.apps[A].caller = None;
+    world.join(B);
+    world.run(ms(120_000));
+    assert_eq!(world.apps[B].messages().len(), 1_000);
+}
