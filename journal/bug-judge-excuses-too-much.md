@@ -17,7 +17,7 @@ Two allowances remain:
 | world | what happens |
 |---|---|
 | `last-mile-taken-for-a-queue` | 3 s after a site's only relay is back, its callers return and overfill a thin link |
-| `asks-out-of-order` | a gap of 380 ms on a full link, 3.1 s after that link stopped losing 27% |
+| `asks-out-of-order` | a gap of 380 ms on a full link, 3.1 s after that link stopped losing 27%. It has since passed, by a change of timing alone |
 | `away-from-a-full-home` | WebRTC video [overfills a small relay](bug-webrtc-fills-a-small-relay.md) before any fault |
 
 **Not tried.** To demand a share of the audio in each second.
