@@ -15,6 +15,6 @@ So this was not [the one repeat that can't be helped](bug-one-message-comes-agai
 So that a short stall does not stop delivery during an outage, a sender whose peer is there stores only if its last check was answered.
 A large backlog now takes longer than a party lingers, so each message that it deals with extends that.
 
-**Cost.** One message for each round trip, now also with a state file. A write for each message that was stored. If messages may have been stored and the cell is down, delivery waits for it. Notes have one more field.
+**Cost.** One message for each round trip, now also with a state file. A write for each message that was stored. In the lab, on an overloaded machine, a party in New York collected 2.4 a second. If messages may have been stored and the cell is down, delivery waits for it. Notes have one more field.
 
 **Test.** `only_the_last_message_that_the_earlier_receiver_was_handed_can_come_again` in `crates/core/caller/tests/stories/receivers.rs`.
