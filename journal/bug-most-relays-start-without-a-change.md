@@ -11,7 +11,7 @@ A fleet's first relay, back with a directory that listed nobody else, did so alo
 A relay offers its directory over HTTP to its first silent neighbour, and one with no neighbours waits 2 s for that.
 
 **What it cost.** A fleet's first start waits for every relay. So do relays that return after most voters were down together, as in a fleet of three where one is dead and another restarts.
-`meshline publish --serial N` is the operator's word to go on.
+`meshline publish --serial N` is the operator's word to go on. A fleet of one relay serves 2 s later than it did.
 
 **What has no fix.**
 
