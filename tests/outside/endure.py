@@ -21,7 +21,7 @@ from world import World, clock
 SITES = ["london", "paris", "frankfurt", "new-york"]
 SETTINGS = {"sites": SITES, "relays_per_site": 3, "relay_mbps": 200, "link_mbps": 100, "loss_percent": 0.1}
 CALLS = 16
-QUIET_S = 45  # Time for soft state to run out once the last call has gone.
+QUIET_S = 89  # Time for soft state to run out once the last call has gone: 15 s more than a silent party's reservation is kept.
 
 
 def immortal(relay):

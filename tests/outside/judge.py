@@ -215,8 +215,10 @@ def judge_media(party, stream, verdicts):
 
 def is_several(fault, faults):
     """Whether a fault is more than promise 1 covers. One congested link never is, whatever its story says."""
+    if fault.single:  # At once: after hundreds of faults, the rest would stall the checker for seconds.
+        return False
     alone = not any(other is not fault and overlap((fault.start, fault.end), [(other.start, other.end)]) for other in faults)
-    return not fault.single and not (alone and fault.what.startswith("congest"))
+    return not (alone and fault.what.startswith("congest"))
 
 
 def judge_recovery(call, stalls, verdicts):
