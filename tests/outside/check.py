@@ -3,6 +3,7 @@
 
 import argparse
 import asyncio
+import collections
 import ctypes
 import multiprocessing
 import multiprocessing.connection
@@ -21,13 +22,13 @@ from saboteur import blind_spots, sabotage
 from testbed import Testbed
 from stories import abuse, ages, admission, choices, commands, details, disks, failures, floods, hostile, lanes, library, limits, mayhem, memory, messages, networks, operators
 from stories import overload, pages, partial, power, publishing, quorums, rates, readers, records, replacing, runbook, shedding, starving, states, stock, storms, strangers, tls, turn
-from world import Skipped
+from world import Skipped, clock
 
 # By the cores that each keeps busy at its peaks, and then the longest first. Those that need none wait for over ten minutes.
 BY_CORES = {
     0: [details.patience, memory.kept_while_the_token_is_good, records.alerts],
     4: [storms.link_state_storm],
-    1.8: [failures.one_at_a_time, overload.full_links, overload.full_relays, mayhem.mayhem, messages.parties, readers.slow_readers, messages.stores],
+    2.1: [failures.one_at_a_time, overload.full_links, overload.full_relays, mayhem.mayhem, messages.parties, readers.slow_readers, messages.stores],
     1.3: [failures.late_or_twice, stock.stock_one_at_a_time, starving.starved, pages.pages, states.state_files, failures.edge_gone, shedding.way_round],
     0.9: [
         networks.real_queues, shedding.only_link, failures.stopped_while_writing,
@@ -90,18 +91,34 @@ def tell(name, args, result):
     result.send(verdicts)
 
 
+class Load:
+    """How many of our cores were busy in the last two seconds. A story costs up to twice as much when the rest of the machine is busy."""
+
+    def __init__(self):
+        self.cores, self.readings = {f"cpu{core}" for core in os.sched_getaffinity(0)}, collections.deque(maxlen=3)
+
+    def measure(self):
+        rows = [list(map(int, row[1:9])) for row in map(str.split, Path("/proc/stat").read_text().splitlines()) if row[0] in self.cores]
+        self.readings.append((sum(row[3] + row[4] for row in rows), sum(map(sum, rows))))
+        idle, total = (last - first for first, last in zip(self.readings[0], self.readings[-1]))
+        return len(self.cores) * (1 - idle / total) if total else 0
+
+
 def tell_all(args):
-    """Each story has a process of its own, and starts as soon as there are cores for it."""
-    verdicts, waiting, running = Verdicts(), list(args.stories), {}
+    """Each story has a process of its own, and starts as soon as there are cores for it. load.log says how busy they were."""
+    verdicts, waiting, running, load = Verdicts(), list(args.stories), {}, Load()
     while waiting or running:
-        busy = sum(CORES[name] for name, _ in running.values())
-        if name := next((name for name in waiting if not busy or busy + CORES[name] <= args.cores + 1e-9), None):
+        planned, measured = sum(CORES[name] for name, _ in running.values()), load.measure()
+        with open(args.out / "load.log", "a") as log:
+            print(clock(time.time()), f"{measured:.1f} of {len(load.cores)}:", *(name for name, _ in running.values()), file=log)
+        verdicts.figures["how busy our cores were, %"].append(100 * measured / len(load.cores))
+        if name := next((name for name in waiting if not planned or max(planned, measured) + CORES[name] <= args.cores + 1e-9), None):
             ours, theirs = multiprocessing.Pipe(duplex=False)
             (process := multiprocessing.Process(target=tell, args=(name, args, theirs))).start()
             theirs.close(), waiting.remove(name)
             running[ours] = name, process
             time.sleep(STAGGER_S)
-        for ours in multiprocessing.connection.wait(running, 0 if name else None):
+        for ours in multiprocessing.connection.wait(running, 0 if name else STAGGER_S):
             name, process = running.pop(ours)
             try:
                 verdicts.absorb(ours.recv())

@@ -228,16 +228,19 @@ async def stores_out_of_reach(testbed):
         pausing = asyncio.create_task(fleet.pause(fleet.stores, 65))
         await asyncio.sleep(0.3)
         second, receiver, leaver = await overtaken.join(A), await overtaken.join(B, True), await lingering.join(B, True)
-        await asyncio.gather(overtaken.talk(second, 3, due=False), direct.talk(a, 5), direct.talk(b, 5))
+        _, *last = await asyncio.gather(overtaken.talk(second, 3, due=False), direct.talk(a, 5, due=False), direct.talk(b, 5, due=False))
+        is_acked = lambda: all(bodies[-1] in direct.acked(side) for side, bodies in enumerate(last))
+        testbed.verdicts.expect("P60: its messages are acknowledged meanwhile", await until(is_acked, 10), direct.name)
         first = await loadgen.book("first-join", "london", "paris", says_per_s=5)
         for party in first.parties:
             party.flags = ["--first-join"]
             party.start()
-        testbed.verdicts.expect("P132: a first join has messages while the store is down", await until(first.a.acked, 5), first.a.events[:3])
+        testbed.verdicts.expect("P132: a first join has messages while the store is down", await until(lambda: first.b.saw("control"), 5), first.a.events[:3])
         testbed.verdicts.expect("P60: a call keeps its control channel while the store is down", len(a.saw("control")) == 5, a.events[-3:])
         leaver.hang_up()
         await pausing
         await fleet.serving(fleet.stores)
+        testbed.verdicts.expect("P51: messages are acknowledged when they can be", await until(is_acked, 15), direct.name)
         await until(leaver.life.done, 10)
         await leaver.kill()
         await asyncio.gather(overtaken.collect(receiver, 20), lingering.collect(await lingering.join(B, True)), direct.collect(b))
