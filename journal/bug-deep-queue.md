@@ -8,20 +8,36 @@ Ten audio calls on a link at 40% of their load were silent for 3.7 s.
 **Cause.** Only the estimator could slow a gateway, and its feedback came through both queues, at a fraction of the pace. Meanwhile the trunks looked silent, so replays and probes raised the load,
 and the link was reported down, so no sender was told to send less. Acknowledgements and probes pass no shaper, and kept the queue full by themselves.
 
-**Fix.** [The brake](../docs/congestion.md#the-brake). A trunk that sees the delay rise quickly, in either direction, makes its gateway send very little until the queue has drained.
-It needs a delay that keeps rising, so a stall, a cut in one direction or a longer path does not set it off.
+**Fix.** [The brake](../docs/congestion.md#the-brake). Its first version acted only on a delay that kept rising, and left gaps of 1 to 3 s. A trace of every datagram showed why:
 
-The call of the first case now has a gap of 1.1 to 2.6 s, on eight seeds, and then flows. At 0.5 Mbit/s one seed of eight has a gap of over a second.
-A caller also leaves its site's only relay as soon as that owns up to heavy loss: it had waited for siblings that did not exist, and a pinned world's video stopped for 1.2 s meanwhile.
+| cause | now |
+|---|---|
+| A trunk with few calls gets a sample only with each frame, and behind a queue frames come several times further apart. An idle gateway got none | video waits once acknowledgements are overdue, and gateways share an overflow |
+| The estimate was up to seven times too high, so the queue filled again. Or its test failed, and it was undone | the rate is measured as the queue drains |
+| A silent trunk's packets were replayed into the same queue, and copied to callers' fallback relays by the same link | neither is done behind a queue |
+| Probes and acknowledgements took most of a thin link | they are spaced by the link's rate and its number of trunks |
+| A buffer of 12 ms dropped every bundle | packets leave one at a time |
+| An estimate that was too low for the audio took over 2 s to grow | the flat start of the probing curve is skipped |
 
-**What it cost.** Most audio is dropped for a round trip or more after a quick fall, even if the queue then proves shallow, or is only in the other direction. Each trunk over a link keeps about 150 bytes more.
+In 120 worlds whose only link falls to between 12% and 85% of its load, 30 had a gap of a second with the first version, and 12 have now. Counting trickles, 49 broke promise 1, and 22 do.
+Four video calls on 1 Mbit/s now keep the promise, also in one run on real processes.
 
-**Test.** `a_deep_queue_is_drained_before_the_estimator_has_heard_of_it` in `sim/tests/recovery`. Of 64 worlds with one link that falls to between a seventh and 90% of its load, 27 broke promise 1 before, and 9 after. Other changes came between the two runs.
+**What it cost.** Most audio is dropped for a round trip or more after a quick fall, even if the queue is only in the other direction.
+When a link with no quick way round grows longer, video waits until the delay has levelled off: its gap was 586 ms instead of 292 for 257 ms more. Heavy jitter made the mean longest gap 104 ms instead of 74.
+A far gateway's death on a thin link is noticed up to 200 ms later.
+
+**Tests.** In `sim/tests/recovery`: `a_deep_queue_is_drained_before_the_estimator_has_heard_of_it`, `video_waits_as_soon_as_a_link_falls_behind`, `a_deep_queue_fills_only_once` and `a_buffer_that_is_smaller_than_a_bundle_passes_its_share_of_audio`.
+
+**The bound.** Let a link fall to 1/k of its load, and let the first sign of that reach a gateway after T. That is one way's delay if both directions narrow, and otherwise a round trip.
+What was sent by then takes kT to get through, and nothing overtakes it. The last packet in time arrives within about 0.4 s, so the gap is at least kT − 0.4 s.
+For k = 8 and a round trip of 180 ms that is over a second, whatever a relay does, unless it always keeps the link's load far below what the calls need.
+A key frame that leaves within T adds its own length, which is about 0.8 s at 0.3 Mbit/s. Only pacing every key frame could avoid that, and it would delay them on healthy links too; it was not tried.
+The brake does not quite reach the bound. It acts 30 to 70 ms after T, which adds k times that, and it can learn a round trip late that the queue has drained.
 
 **What is left.** Each has a test there that is expected to fail.
 
 | when | gap | why |
 |---|---|---|
-| the link falls to about a third of its load or less, behind a deep queue | mostly 1.0 to 1.5 s, and up to 2.6 s; 2.2 s once on real processes | The brake acts about 150 ms after the fall. At a seventh, that has queued a second already, and nothing can take it back. A relay can't know sooner than one way's delay and two or three datagrams. The longer gaps have another cause, not traced: the link stays full for 2 s in spite of the brake |
-| about 100 kbit/s are left between sites with four gateways each | the whole fault | Sixteen trunks' acknowledgements and probes fill it, even at the brake's spacing. They would have to share one budget for the link, or idle trunks stop altogether |
-| the link's buffer holds only one packet of audio | 1.5 to 3.5 s for some streams | Not traced. Probably every bundle of two packets is dropped, and the same streams always share one |
+| the link falls to about a fifth of its load or less, behind a deep queue; a third on the longest links | 1.0 to 2.8 s | mostly the bound. On a long link a replay can still get ahead of the brake, if its gateway has heard nothing at all |
+| about 100 kbit/s are left between sites with four gateways each | 2.6 s, and no longer the whole fault | The probes of sixteen trunks, as they fall silent, fill the queue before anyone knows of it. Callers' own probes to a standby across the link pass no shaper |
+| the link's buffer holds only one packet of audio | 1.6 s for some streams | The estimate rests on a few packets, and loss at random sizes makes it swing |

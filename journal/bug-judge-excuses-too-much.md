@@ -1,11 +1,11 @@
 # The simulator's judge excuses more than the promises allow
 
-Status: partly mended
+Status: mended
 
 **How it showed.** Of 3,338 library seeds that passed at `84367a9`, 146 had a call that was unusable outside the window of the fault that hit it,
 most often with its video held low. In 18, under half of the audio came a second after a failure.
 
-**Cause.** A call that any fault hit was never judged for promise 4. Any one packet ends a gap.
+**Cause.** A call that any fault hit was never judged for promise 4. Any one packet ended a gap.
 
 **Fix for promise 4.** A fault excuses a call that it hits only while it is in force, and for 3 s after. Before and after that the call is judged like any other. A `clock` or store fault excuses nothing.
 Two allowances remain:
@@ -20,7 +20,9 @@ Two allowances remain:
 | `asks-out-of-order` | a gap of 380 ms on a full link, 3.1 s after that link stopped losing 27%. It has since passed, by a change of timing alone |
 | `away-from-a-full-home` | WebRTC video [overfills a small relay](bug-webrtc-fills-a-small-relay.md) before any fault |
 
-**Not tried.** To demand a share of the audio in each second.
+**Fix for promise 1.** A [trickle](../docs/reports.md#words) of audio for a second breaks it too. Video is still judged by its gaps alone, since it may be cut to the minimum.
+So is audio on a path of 350 ms or more, where jitter alone makes packets late, and which has [its own entry](bug-silent-on-a-path-just-in-time.md).
+That uncovered [estimates that were far too low for the audio](bug-deep-queue.md), and [a caller that went back and forth between two edges](bug-a-caller-flapped-between-two-edges.md).
 
 **Tests.** In `crates/testing/check/tests/judge/admission.rs`: `a_call_is_judged_again_long_after_the_fault_that_hit_it`, `a_call_is_judged_before_the_fault_that_hits_it_too`,
-`a_drain_lasts_until_its_relay_has_left`, `a_step_of_a_clock_excuses_nothing` and `known_issue_one_packet_a_second_is_no_recovery`.
+`a_drain_lasts_until_its_relay_has_left`, `a_step_of_a_clock_excuses_nothing` and `one_packet_a_second_is_no_recovery`.

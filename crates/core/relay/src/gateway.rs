@@ -75,7 +75,8 @@ impl Gateway {
         let trunks = || link.far.ranked.iter().filter_map(|&relay| neighbours.quality(relay));
         let best = trunks().map(|trunk| trunk.health).min().filter(|&best| best < trunk::Health::Silent);
         // Behind a deep queue every trunk is silent, yet the link works, and senders must be told to send less.
-        let best = best.or_else(|| trunks().map(|trunk| trunk.health).min().filter(|_| link.is_braking()));
+        let best =
+            best.or_else(|| trunks().map(|trunk| trunk.health).min().filter(|_| link.is_behind_a_queue(now)));
         // A draining relay reports its links down, so that calls leave its site if it was the only gateway.
         let Some(best) = best.filter(|_| !neighbours.is_leaving(now, cx.view.me)) else {
             let down = Reading { far, link_metrics: LinkMetrics::DOWN, sent: Rate::ZERO };

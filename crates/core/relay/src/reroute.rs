@@ -125,7 +125,7 @@ impl Reroute {
     ) {
         redirect_queued(now, switch, relay);
         let is_queued = switch.neighbours.quality(relay).is_some_and(|trunk| trunk.queueing_delay > QUEUE)
-            || switch.links.get(relay.site).is_some_and(|link| link.is_delay_rising(switch.neighbours));
+            || switch.links.get(relay.site).is_some_and(|link| link.has_queue(now, switch.neighbours));
         let avoids = avoids.or(Some(relay.site).filter(|&far| is_queued && far != switch.view.me.site));
         let mut unanswered = Payloads::default();
         switch.neighbours.endpoint.reclaim_since(now, Peer::Relay(relay), since, &mut unanswered);

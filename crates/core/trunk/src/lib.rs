@@ -136,6 +136,14 @@ pub struct Quality {
     pub awaited: Instant,
     /// The smoothed RTT above its recent minimum. A queue in either direction raises it, as does a longer path.
     pub queueing_delay: Span,
+    /// The last RTT that was measured, queues included.
+    pub last_rtt: Span,
+    /// How much longer than `rtt` it has lately been, at most.
+    pub scatter: Span,
+    /// The bytes that have been sent since the newest datagram that was acknowledged.
+    pub in_flight: u32,
+    /// How long the peer may wait before it acknowledges.
+    pub ack_delay: Span,
     /// A queue is growing on the way to a relay, or on the way back.
     pub is_delay_rising: bool,
     /// That queue fills so fast that the sender must not wait for its link's [`Estimator`].

@@ -73,6 +73,8 @@ pub struct Edge {
     pub failed_over_at: Option<Instant>,
     /// When the caller last left it for packet loss.
     pub left_for_loss_at: Option<Instant>,
+    /// When the caller last left it because its media was late from there.
+    pub left_late_at: Option<Instant>,
     /// Why it refused the call.
     pub refused: Option<Reason>,
     pub report: Report,
@@ -89,6 +91,7 @@ impl Edge {
             redial: Backoff::default(),
             failed_over_at: None,
             left_for_loss_at: None,
+            left_late_at: None,
             refused: None,
             report: Report::default(),
         };

@@ -196,7 +196,8 @@ impl Attachment {
         let sends_video = self.admission.video.request.video.is_some();
         let is_policed = self.trunks.is_last_mile_limited(self.session(active).id) || sends_video && !waited;
         let is_to_blame = self.is_reported_failing(now) || !is_policed;
-        is_to_blame && self.loss_move_backoff.is_due(now) && (as_near || waited && is_close)
+        let was_late = self.candidates[next].left_late_at.is_some_and(|at| now - at < LOSSY_HOLD_DOWN);
+        is_to_blame && !was_late && self.loss_move_backoff.is_due(now) && (as_near || waited && is_close)
     }
 
     /// Whether to return to `next` before its [`LOSSY_HOLD_DOWN`] is over: it has recovered, and is much nearer.
@@ -249,6 +250,9 @@ impl Attachment {
         self.admission.is_failover =
             has_failed && old.is_some_and(|old| !self.candidates[old].has_rejected());
         (self.recommended, self.reported, self.overtaken) = (None, Instant::default(), None);
+        if let Some(old) = old.filter(|_| self.admission.is_late) {
+            self.candidates[old].left_late_at = Some(now);
+        }
         if let Some(home) = old.filter(|&old| self.candidates[old].distance == 0) {
             self.last_mile = self.trunks.base_rtt(Peer::Access(self.session(home).id)).or(self.last_mile);
         }

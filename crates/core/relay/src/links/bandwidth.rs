@@ -6,10 +6,11 @@
 //! Each lane of a gateway takes part in that as a gateway of its own.
 
 use routing::{BANDS, Offered, Pressure, Shedding};
-use trunk::{Estimator, Feedback, LinkLoad, Load, Meter, Overflow};
+use trunk::{Estimator, Feedback, LinkLoad, Load, Meter};
 use wire::{Instant, LaneId, Rate, RelayId, Span, TrafficClass};
 
 use super::Report;
+use super::brake::{Backlog, Brake};
 use super::shares::{self, Declared};
 
 /// The share of the link's rate at which its gateways together send, so that its queue drains despite small errors.
@@ -33,9 +34,13 @@ const LEAST_HEADROOM: Rate = Rate::from_kbps(2_000);
 /// A link whose rate falls below this share of its load has been dropping or delaying too much to repair by itself.
 const OVERFLOW: f64 = 0.75;
 
-/// While a queue overflows, a gateway sends this share of what the link kept up with, and at least `TRICKLE`.
-const BRAKED: f64 = 0.15;
-const TRICKLE: Rate = Rate::from_kbps(16);
+/// While the estimate is too low for the audio, there is no time for the flat start of the probing curve. This much of
+/// the curve is skipped, and more for a first estimate, which is often far too low.
+const SKIPPED: f64 = 0.3;
+const SKIPPED_IF_FIRST: f64 = 0.5;
+
+/// How long it takes to find a first estimate, and to test it.
+const FIRST_ESTIMATE: Span = Span::from_millis(800);
 
 /// After a deep queue has drained, video stays at the minimum until the estimate is confirmed, or for this long.
 const THINNED_FOR: Span = Span::from_secs(1);
@@ -53,8 +58,8 @@ pub(crate) struct Situation<'a> {
     pub acknowledged: Instant,
     /// Whether there is a quick way round the link. It is needed only while the link is limited.
     pub can_leave: bool,
-    /// Its queue overflows, and there is no such way.
-    pub overflow: Option<Overflow>,
+    /// How far it has fallen behind, if there is no such way.
+    pub backlog: Backlog,
 }
 
 /// What the relay must do after a review.
@@ -93,9 +98,10 @@ pub(crate) struct Bandwidth {
     pub offload: Option<Box<Offload>>,
     /// At the last review, while the link is limited: this gateway's rate, and whether it pads up to that.
     pace: Option<(Rate, bool)>,
-    /// While a queue overflows: what this gateway was sending before, which the estimator's feedback is about, and its
-    /// admitted load then.
-    brake: Option<(LinkLoad, Rate)>,
+    limited_since: Option<Instant>,
+    pub(super) brake: Brake,
+    /// The link had a confirmed limit when the brake last came on.
+    was_confirmed: bool,
     /// All calls are shed until then, whatever the estimate.
     thinned_until: Option<Instant>,
 }
@@ -131,8 +137,16 @@ impl Bandwidth {
         active: usize,
         load: impl FnOnce() -> LinkLoad,
     ) -> bool {
+        self.brake.handle_feedback(now, feedback);
+        if feedback.sent_at < self.brake.drained && self.brake.measured(now).is_some() {
+            return true;
+        }
+        // With its video held back, the link says nothing of the rate that is being tested.
+        if self.brake.is_about_held_load(feedback) {
+            return self.has_news;
+        }
         let offloaded = self.offloaded();
-        let load = || self.brake.map_or_else(load, |(before, _)| before);
+        let load = || self.brake.load_before().unwrap_or_else(load);
         let load = || {
             let (LinkLoad { sent, sent_to_callers, .. }, fresh) = (load(), fresh(&self.heard, now));
             let unheard = unheard(active, self.lanes, fresh.clone().map(|(from, _)| from)) as u64;
@@ -178,7 +192,7 @@ impl Bandwidth {
         let report = self.report(now, situation);
         let rate = self.share(now, situation);
         let rate = most.map_or(rate, |most| rate.min(most));
-        let probes = self.estimator.is_probing(now) && most.is_none();
+        let probes = self.estimator.is_probing(now) && !self.brake.is_on();
         self.pace = (self.is_limited() || most.is_some()).then_some((rate, probes));
         match &self.offload {
             Some(offload) => {
@@ -225,7 +239,7 @@ impl Bandwidth {
 
     /// Whether this gateway sends little, so that a queue drains.
     pub fn is_braking(&self) -> bool {
-        self.brake.is_some()
+        self.brake.overflow().is_some()
     }
 
     /// The threshold that this gateway applies itself. It is the higher while the link's queue is being drained.
@@ -243,20 +257,41 @@ impl Bandwidth {
     /// The most that may be sent while a queue overflows. The estimate comes too late for that.
     fn brake(&mut self, now: Instant, situation: &Situation) -> Option<Rate> {
         self.thinned_until.take_if(|until| now >= *until || self.estimator.is_confirmed(now));
-        let Some(Overflow { pace, is_deep }) = situation.overflow else {
-            self.brake = None;
-            return None;
-        };
-        if is_deep {
-            self.thinned_until = Some(now + THINNED_FOR);
-        }
-        self.has_news |= self.estimator.note_overflow(now);
-        if self.brake.is_none() {
+        let (was_on, load) = (self.brake.is_on(), situation.load);
+        // A gateway that carries little has too few samples to see an overflow by itself.
+        let (mut brake, mut backlog) = (std::mem::take(&mut self.brake), situation.backlog);
+        let recent =
+            self.heard.iter().filter(|(_, at, _)| now < *at + REPORT_LIFETIME && *at > brake.released);
+        let theirs = recent.filter_map(|(.., report)| report.overflow).filter(|_| backlog.is_overdue);
+        backlog.overflow = backlog.overflow.into_iter().chain(theirs).max_by_key(|it| it.is_deep);
+        let stage = |brake: &Brake| brake.overflow().map(|it| it.is_deep);
+        let before = stage(&brake);
+        brake.review(now, backlog, || (load, self.own_load(now, load.overhead).0.total().min(load.sent)));
+        self.has_news |= stage(&brake) != before;
+        self.brake = brake;
+        if self.brake.is_on() && !was_on {
+            self.was_confirmed = self.estimator.is_confirmed(now);
             self.shedding.note_load(self.pressure(now, situation).offered);
         }
-        let now_admitted = self.own_load(now, situation.load.overhead).0.total().min(situation.load.sent);
-        let (_, admitted) = *self.brake.get_or_insert((situation.load, now_admitted));
-        Some(admitted.scaled(f64::from(pace) * BRAKED).max(TRICKLE))
+        if let Some(overflow) = self.brake.overflow() {
+            self.thinned_until = Some(now + THINNED_FOR).filter(|_| overflow.is_deep).or(self.thinned_until);
+            self.has_news |= self.estimator.note_overflow(now);
+        }
+        if self.brake.drained == now {
+            self.has_news |= self.estimator.note_drained(now);
+        }
+        if let Some(own) = self.brake.measured(now).filter(|_| self.offload.is_none()) {
+            let heard = fresh(&self.heard, now);
+            let unheard = unheard(situation.siblings.len(), self.lanes, heard.clone().map(|(from, _)| from));
+            let pace = (own.0 as f64 / self.brake.sent_before.0.max(1) as f64).min(1.0);
+            let others: Rate =
+                heard.map(|(_, report)| report.delivered.unwrap_or(report.sent.scaled(pace))).sum();
+            let rate = own * (1 + unheard as u64) + others;
+            if !self.was_confirmed || self.brake.was_deep() || rate > self.available {
+                self.has_news |= self.estimator.set_measured(self.brake.drained, rate);
+            }
+        }
+        self.brake.most()
     }
 
     /// Sets both thresholds, and says whether the link has just overflowed.
@@ -264,6 +299,11 @@ impl Bandwidth {
         let before = std::mem::replace(&mut self.available, self.estimator.available(now));
         if self.is_limited() {
             let pressure = self.pressure(now, situation);
+            let is_first = now < *self.limited_since.get_or_insert(now) + FIRST_ESTIMATE;
+            let drops_audio = !pressure.can_leave && pressure.offered.threshold(self.available, false) == 100;
+            if drops_audio && self.brake.delivered(now).is_none() {
+                self.estimator.hurry_probing(now, if is_first { SKIPPED_IF_FIRST } else { SKIPPED });
+            }
             self.shedding.note_load(pressure.offered);
             if self.estimator.is_confirmed(now) {
                 self.shedding.review(now, self.available, pressure);
@@ -278,7 +318,8 @@ impl Bandwidth {
                 return self.available < before.min(pressure.offered.total()).scaled(OVERFLOW);
             }
         }
-        if self.brake.is_none() {
+        self.limited_since = None;
+        if !self.brake.is_on() {
             (self.shedding, self.diverted) = Default::default();
         }
         false
@@ -318,8 +359,9 @@ impl Bandwidth {
         let &Situation { load, siblings, .. } = situation;
         let is_short = situation.queued_bytes > self.share(now, situation).bytes_in(SHORT);
         let wants_answer = self.has_news || is_short || self.estimator.is_suspicious();
-        let is_wanted =
-            wants_answer || self.is_asked || (self.is_limited() && now >= self.reported + REPORT_INTERVAL);
+        let is_wanted = wants_answer
+            || self.is_asked
+            || ((self.is_limited() || self.is_braking()) && now >= self.reported + REPORT_INTERVAL);
         let relays_told = siblings.len() as u64 + u64::from(self.lanes > 1);
         let may_report = self.declared.is_confirmed() && now >= self.reported + REPORT_SPACING * relays_told;
         if !(self.has_news || (is_wanted && may_report)) {
@@ -333,10 +375,12 @@ impl Bandwidth {
         self.declared.declare(now, load.needs);
         Some(Report {
             needs: load.needs,
-            sent: self.brake.map_or(load.sent, |(before, _)| before.sent) + self.offloaded(),
+            sent: self.brake.load_before().unwrap_or(load).sent + self.offloaded(),
             estimate: self.estimator.share(now),
             load: is_alert.then(|| Box::new(self.own_load(now, load.overhead))),
             wants_answer,
+            delivered: self.brake.delivered(now),
+            overflow: situation.backlog.overflow.filter(|_| self.is_braking()),
         })
     }
 }

@@ -1,10 +1,11 @@
 //! One link out of this site, as one relay sees it.
 
 use routing::{Gateways, SiteBandwidthModel};
-use trunk::{Health, Overflow, Quality};
+use trunk::{Health, Quality};
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
 use super::Bandwidth;
+use super::brake::{Backlog, STEP};
 use super::round_robin::RoundRobin;
 use crate::neighbours::{Neighbours, Tier};
 use crate::view::{Cached, View};
@@ -20,6 +21,10 @@ const HANDOVER: Span = Span::from_secs(5);
 
 /// An acknowledgement that is this much later than the RTT is overdue.
 const OVERDUE: Span = Span::from_millis(30);
+
+/// Video waits for one that is this much later than usual. What is usual grows by one part in so many of the time.
+const UNUSUAL: Span = Span::from_millis(25);
+const SCATTER_GROWTH: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct Link {
@@ -38,6 +43,10 @@ pub(crate) struct Link {
     pub bandwidth: Option<Box<Bandwidth>>,
     pub(super) choice: Choice,
     pub(super) doubted_since: Option<Instant>,
+    /// When video should next make it check whether acknowledgements are overdue.
+    pub(super) next_check: Instant,
+    /// How late acknowledgements usually come, and when that was worked out.
+    scatter: (Span, Instant),
     pub(super) detours: Option<Box<[Cached; DETOURS]>>,
 }
 
@@ -111,20 +120,60 @@ impl Link {
         self.bandwidth.as_ref().is_some_and(|bandwidth| bandwidth.is_limited())
     }
 
-    /// The overflow of its queue, if a trunk has seen one. It begins only if most of what is sent is overdue, since a
-    /// queue at one far gateway is not the link's. It ends when any trunk is answered promptly.
-    pub(super) fn overflow(&self, now: Instant, neighbours: &Neighbours) -> Option<Overflow> {
-        let trunks = trunks(&self.far, neighbours);
-        let overflow = trunks.clone().filter_map(|it| it.overflow).max_by_key(|it| it.is_deep)?;
-        let overdue = trunks.clone().filter(|it| now - it.awaited > it.rtt + OVERDUE).map(|it| it.sent);
-        let is_shared = overdue.sum::<Rate>() * 2 > trunks.clone().map(|it| it.sent).sum();
-        let is_prompt = |it: Quality| it.overflow.is_none() && now - it.confirmed < it.rtt + OVERDUE;
-        (is_shared || self.is_braking() && !trunks.clone().any(is_prompt)).then_some(overflow)
+    /// How far it has fallen behind. A queue at one far gateway is not the link's, so an acknowledgement on any trunk
+    /// answers for all that was sent before, and an overflow counts only if most of what is sent is overdue.
+    pub(super) fn backlog(&mut self, now: Instant, neighbours: &Neighbours) -> Backlog {
+        let trunks: Vec<_> = trunks(&self.far, neighbours).collect();
+        let latest = |of: fn(&Quality) -> Instant| trunks.iter().map(of).max().unwrap_or_default();
+        let (heard, promptly) = (latest(|it| it.heard), latest(|it| it.heard_promptly));
+        let confirmed = latest(|it| it.confirmed);
+        let scatter = trunks.iter().filter(|it| it.confirmed == confirmed).map(|it| it.scatter).max();
+        let most = self.scatter.0 + (now - self.scatter.1) / SCATTER_GROWTH;
+        self.scatter = (scatter.unwrap_or_default().min(most), now);
+        let released = self.bandwidth.as_ref().map_or(Instant(0), |it| it.brake.released);
+        let waited = |trunk: &Quality| now - trunk.awaited.max(confirmed).max(released);
+        let overdue = trunks.iter().filter(|it| now - it.awaited > it.rtt + OVERDUE).map(|it| it.sent);
+        let is_shared = overdue.sum::<Rate>() * 2 > trunks.iter().map(|it| it.sent).sum();
+        let overflows = trunks.iter().filter_map(|it| it.overflow).filter(|it| it.rose > released);
+        let is_slow = |trunk: &Quality| trunk.confirmed == confirmed && trunk.last_rtt >= trunk.rtt + STEP;
+        let unusual = trunks.iter().map(|it| waited(it) - (it.rtt + it.ack_delay + self.scatter.0));
+        let unusual = unusual.max().unwrap_or_default();
+        let waiting = trunks.iter().filter(|it| now - it.awaited > it.rtt + it.ack_delay + STEP);
+        Backlog {
+            overdue: trunks.iter().map(|it| waited(it) - it.rtt).max().unwrap_or_default(),
+            // The replays for a silent gateway must not get ahead of the brake.
+            is_overdue: unusual > if self.doubted_since.is_some() { UNUSUAL / 3 } else { UNUSUAL },
+            is_prompt: unusual <= UNUSUAL / 3 && heard - promptly < OVERDUE + self.scatter.0,
+            in_flight: trunks.iter().map(|it| u64::from(it.in_flight)).sum(),
+            rtt: trunks.iter().map(|it| it.rtt).min().unwrap_or_default(),
+            inbound: (heard - promptly >= OVERDUE).then_some(now - promptly),
+            is_the_links: self.is_cut()
+                || waiting.count() > 1
+                || heard - promptly >= STEP
+                || trunks.iter().any(is_slow),
+            heard,
+            confirmed,
+            overflow: overflows.max_by_key(|it| it.is_deep).filter(|_| is_shared || self.is_braking()),
+        }
     }
 
     /// Whether a queue is growing on it, either way.
     pub fn is_delay_rising(&self, neighbours: &Neighbours) -> bool {
         trunks(&self.far, neighbours).any(|trunk| trunk.is_delay_rising)
+    }
+
+    /// Whether there is any sign of a queue on it, even one late datagram.
+    pub fn has_queue(&self, now: Instant, neighbours: &Neighbours) -> bool {
+        let latest = trunks(&self.far, neighbours).max_by_key(|it| it.heard);
+        let is_late = |it: Quality| it.heard - it.heard_promptly >= STEP + self.scatter.0;
+        self.is_behind_a_queue(now) || self.is_delay_rising(neighbours) || latest.is_some_and(is_late)
+    }
+
+    /// Whether its trunks are silent for a queue, if they are.
+    pub fn is_behind_a_queue(&self, now: Instant) -> bool {
+        self.bandwidth.as_ref().is_some_and(|bandwidth| {
+            bandwidth.brake.is_for_a_queue() || bandwidth.brake.measured(now).is_some()
+        })
     }
 
     /// Whether this gateway sends it little, so that its queue drains.

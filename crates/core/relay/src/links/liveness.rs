@@ -28,6 +28,7 @@ impl Link {
     pub fn doubt(&mut self, now: Instant, far: RelayId, neighbours: &mut Neighbours) {
         let rtt = neighbours.quality(far).map_or(Span::ZERO, |trunk| trunk.rtt);
         self.doubted_since = Some(now - rtt - AFTER_THE_TROUBLE);
+        self.next_check = now;
         self.bandwidth.iter_mut().for_each(|bandwidth| bandwidth.note_silence());
         self.probe(now, neighbours);
     }

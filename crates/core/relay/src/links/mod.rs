@@ -4,9 +4,11 @@
 //! - `gateway_choice`, `round_robin`: which gateways to use at each end, avoiding dead ones
 //! - `liveness`: whether a silent gateway means that the link has failed
 //! - `bandwidth`: how much a link can carry, and which calls must leave it
+//! - `brake`: what it is sent when it suddenly falls behind
 //! - `shares`, `report`: how its gateways divide that bandwidth
 
 mod bandwidth;
+mod brake;
 mod gateway_choice;
 mod link;
 mod liveness;
@@ -17,7 +19,7 @@ mod shares;
 use std::ops::{Index, IndexMut};
 
 use trunk::{Feedback, LinkId, Peer};
-use wire::{Instant, Path, RelayId, SiteId, Span};
+use wire::{Instant, Path, Rate, RelayId, SiteId, Span};
 
 pub(crate) use self::bandwidth::Bandwidth;
 pub use self::bandwidth::Offload;
@@ -25,6 +27,7 @@ use self::bandwidth::Situation;
 pub(crate) use self::link::{DETOURS, Link};
 pub(crate) use self::liveness::Trust;
 pub(crate) use self::report::Report;
+use crate::Steering;
 use crate::neighbours::Neighbours;
 use crate::outputs::Outputs;
 use crate::signal::{Local, Signal};
@@ -32,6 +35,13 @@ use crate::view::View;
 
 /// How often a link is reviewed while it is limited, or has packets waiting.
 const REVIEW_INTERVAL: Span = Span::from_millis(2);
+
+/// How often a link that carries video is checked for overdue acknowledgements: with no way round, and with one.
+const CHECK_INTERVALS: (Span, Span) = (Span::from_millis(4), Span::from_millis(250));
+
+/// A link that is limited to less than this, and loses so much, may have a buffer that is smaller than a bundle.
+const SLOW_LINK: Rate = Rate::from_kbps(2_400);
+const SHALLOW_LOSS: f32 = 0.05;
 
 /// A call is better off on a congested link than on a path where packets are older than this at the far site.
 pub(crate) const USABLE_AGE: Span = Span::from_millis(285);
@@ -96,7 +106,12 @@ impl Links {
         // With no quick detour, only the ingress edges can repair the link's failure. They hear of
         // it once every gateway has probed the link, so the others begin now, and not an RTT later
         // when the site leader tells them to.
-        if !link.is_cut() && !link.siblings().is_empty() && !self.has_way_round(view, far) {
+        // With no detour at all there is nothing to gain, and their probes may be what fills a narrow link.
+        if !link.is_cut()
+            && !link.siblings().is_empty()
+            && !self.has_way_round(view, far)
+            && self.way_round(view, far, far, 0).is_some()
+        {
             self[far]
                 .siblings()
                 .iter()
@@ -152,6 +167,18 @@ impl Links {
             || neighbours.quality(gateway).is_some_and(|trunk| trunk.overflow.is_some())
     }
 
+    /// Whether the link to `far`, which is about to be sent video, has fallen behind and needs a review first.
+    pub fn is_behind(&mut self, now: Instant, far: SiteId, view: &View, neighbours: &Neighbours) -> bool {
+        if now < self[far].next_check {
+            return false;
+        }
+        let has_way_round = self.has_way_round(view, far);
+        self[far].next_check = now + if has_way_round { CHECK_INTERVALS.1 } else { CHECK_INTERVALS.0 };
+        !has_way_round
+            && view.policy.steering == Steering::Reserved
+            && self[far].backlog(now, neighbours).is_overdue
+    }
+
     /// The links that are limited or have packets `waiting`, if it is time to review them.
     pub fn take_due(&mut self, now: Instant, waiting: &[LinkId]) -> Vec<SiteId> {
         if now < self.next_review || (waiting.is_empty() && self.limited.is_empty()) {
@@ -181,17 +208,23 @@ impl Links {
         let id = LinkId::to_site(far);
         let Some(link) = self.by_site.get_mut(far.index()).filter(|link| link.is_served) else {
             neighbours.endpoint.set_link_rate(now, id, view.rate, None);
+            neighbours.endpoint.hold_video(id, false);
             return false;
         };
         link.refresh(now, view.me, neighbours);
         let can_leave = link.is_limited() && view.policy.makes_detours() && self.has_way_round(view, far);
         let is_rising = self[far].is_delay_rising(neighbours);
         // With a way round, the calls leave a link whose acknowledgements are overdue, and need no brake.
-        let overflow = self[far].overflow(now, neighbours).filter(|_| !self.has_way_round(view, far));
+        let mut backlog = self[far].backlog(now, neighbours);
+        if (backlog.is_overdue || backlog.overflow.is_some()) && self.has_way_round(view, far) {
+            (backlog.is_overdue, backlog.is_prompt, backlog.overflow) = (false, true, None);
+        }
 
         let link = &mut self.by_site[far.index()];
         let (siblings, probed) = (link.siblings().to_vec(), link.gateway_to_probe(view.me));
         let confirmed = siblings.iter().filter_map(|&sibling| Some(neighbours.quality(sibling)?.confirmed));
+        let is_lossy = link::trunks(&link.far, neighbours).any(|it| it.loss >= SHALLOW_LOSS);
+        let trunks = link.far.ranked.len() as u64;
         let acknowledged = confirmed.min().unwrap_or(now);
         let situation = Situation {
             load: neighbours.endpoint.link_load(now, id),
@@ -200,12 +233,15 @@ impl Links {
             siblings: &siblings,
             acknowledged,
             can_leave,
-            overflow,
+            backlog,
         };
         let Some(bandwidth) = link.bandwidth() else { return false };
         let shed_before = bandwidth.shed_percent();
         let decision = bandwidth.review(now, &situation);
 
+        neighbours
+            .endpoint
+            .set_shallow(id, is_lossy && bandwidth.is_limited() && bandwidth.available() < SLOW_LINK);
         neighbours.endpoint.set_link_rate(
             now,
             id,
@@ -213,10 +249,15 @@ impl Links {
             probed.filter(|_| decision.probes).map(Peer::Relay),
         );
         // An idle gateway has next to no share, and must still be able to probe.
-        neighbours
-            .endpoint
-            .space_probes(id, bandwidth.available() / ((siblings.len() as u64 + 1) * view.lanes()));
-        let is_limited = bandwidth.is_limited() || is_rising;
+        let share = bandwidth.available() / ((siblings.len() as u64 + 1) * view.lanes());
+        let share = bandwidth
+            .brake
+            .kept_up_with()
+            .filter(|_| bandwidth.brake.is_for_a_queue())
+            .map_or(share, |it| it.min(share));
+        neighbours.endpoint.space_probes(id, share / trunks);
+        neighbours.endpoint.hold_video(id, bandwidth.brake.is_on());
+        let is_limited = bandwidth.is_limited() || is_rising || bandwidth.brake.is_on();
         self.limited.extend(is_limited.then_some(far));
         self.changed.extend((bandwidth.shed_percent() != shed_before).then_some(far));
         for (&sibling, report) in siblings.iter().zip(decision.report.iter().cycle()) {

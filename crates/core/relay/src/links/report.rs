@@ -2,7 +2,7 @@
 
 use routing::Offered;
 use serde::{Deserialize, Serialize};
-use trunk::SharedEstimate;
+use trunk::{Overflow, SharedEstimate};
 use wire::Rate;
 
 use super::shares::Needs;
@@ -16,4 +16,10 @@ pub(crate) struct Report {
     /// While congestion is suspected or known: the load by hash bucket, and the audio that could not leave.
     pub(super) load: Option<Box<(Offered, Rate)>>,
     pub(super) wants_answer: bool,
+    /// While its brake is on, and shortly after: the rate at which its bytes have left the link's queue.
+    #[serde(default)]
+    pub(super) delivered: Option<Rate>,
+    /// One of its own trunks sees the queue overflow.
+    #[serde(default)]
+    pub(super) overflow: Option<Overflow>,
 }

@@ -42,6 +42,12 @@ impl Switch<'_> {
         let (Some(elsewhere), Some(mut packet)) = (elsewhere, packet.diverted()) else {
             return Fate::Stranded;
         };
+        // From this site the copy would cross the same link, and pass no shaper.
+        if elsewhere.edge.site == self.view.me.site
+            && self.links.get(site).is_some_and(|it| it.is_behind_a_queue(now))
+        {
+            return Fate::Stranded;
+        }
         let Some(path) = self.links.way_round(self.view, elsewhere.edge.site, site, 0) else {
             return Fate::Stranded;
         };

@@ -158,7 +158,9 @@ impl Switch<'_> {
         let is_new = link.bandwidth.is_none();
         let is_shed = class.is_admitted()
             && link.bandwidth().is_some_and(|it| it.offer(now, leg.call.hash_bucket(), class, bytes));
-        if is_new {
+        if is_new
+            || class >= TrafficClass::Video && self.links.is_behind(now, next, self.view, self.neighbours)
+        {
             self.links.review(now, next, self.view, self.neighbours, self.out);
         }
         if !is_shed {

@@ -51,6 +51,7 @@ impl Quality {
             silent_since: self.silent_since.min(other.silent_since),
             false_alarm: self.false_alarm.max(other.false_alarm),
             sent: self.sent + other.sent,
+            in_flight: self.in_flight.saturating_add(other.in_flight),
             heard: self.heard.max(other.heard),
             heard_promptly: self.heard_promptly.max(other.heard_promptly),
             confirmed: self.confirmed.max(other.confirmed),

@@ -65,7 +65,17 @@ impl Endpoint {
         self.padded.extend(probed.map(|peer| (link, peer)));
     }
 
-    /// Spaces the probes of the trunks on `link`, so that they take only a small part of `rate`.
+    /// Sets whether `link` is sent its packets one at a time, from the next change of its rate on.
+    pub fn set_shallow(&mut self, link: LinkId, is_shallow: bool) {
+        self.shared.scheduler.set_shallow(link, is_shallow);
+    }
+
+    /// Sets whether video for `link`, and all of a lower class, waits in the scheduler.
+    pub fn hold_video(&mut self, link: LinkId, holds: bool) {
+        self.shared.scheduler.hold_video(link, holds);
+    }
+
+    /// Spaces the probes and acknowledgements of each trunk on `link`, so that they take only a small part of `rate`.
     pub fn space_probes(&mut self, link: LinkId, rate: Rate) {
         self.shared.scheduler.space_probes(link, rate);
     }

@@ -68,8 +68,14 @@ const LONGEST_TEST: Span = Span::from_millis(200);
 const PROBE_START: f64 = 0.95;
 const PROBE_TIME: Span = Span::from_millis(2_500);
 
+/// A rate that was measured as a queue drained errs low, so its curve starts this far along.
+const MEASURED_START: Span = Span::from_millis(600);
+
 /// The least gain over `PROBE_TIME`, since a very low estimate rests on few packets and is often wrong.
 const LEAST_PROBE: Rate = Rate::from_kbps(1_000);
+
+/// Behind a deep queue that gain is at most so many times the estimate, or a probe would fill the queue again.
+const MOST_PROBE_IF_DEEP: u64 = 3;
 
 /// A last mile is probed with its call's video instead of padding, so its curve is slower by this factor.
 const ONE_CALL_SLOWNESS: f64 = 1.4;
@@ -127,6 +133,8 @@ pub struct Estimator {
     /// Feedback on what was sent before this can't show the effect of the last change.
     changed: Instant,
     test: Option<Test>,
+    /// When the queue drained from which the rate was last [measured](Self::set_measured).
+    measured: Instant,
     random_loss: (f32, Instant),
     round_trip: Span,
     /// The extra delay before the link was first limited.
@@ -203,6 +211,40 @@ impl Estimator {
         is_news
     }
 
+    /// Notes that a queue drained while the sender held back. That confirms a cut for rising delay, as its test would.
+    pub fn note_drained(&mut self, now: Instant) -> bool {
+        if self.test.is_some_and(|test| test.load.is_some()) {
+            self.correct(now);
+        }
+        self.test.is_some_and(|test| test.risen_to.is_some()) && self.note_overflow(now)
+    }
+
+    /// Sets the estimate to the `rate` at which the link emptied a queue, which it had done by the time `drained`.
+    /// Returns whether that is news, and not a correction.
+    pub fn set_measured(&mut self, drained: Instant, rate: Rate) -> bool {
+        let (rate, is_news) = (rate.max(LEAST_RATE), self.limit.is_none() || self.measured < drained);
+        if rate >= self.capacity.scaled(FULL_RATE) {
+            return false;
+        }
+        if is_news {
+            self.measured = drained;
+            self.change(
+                drained,
+                Some(Limit { rate, found: drained - MEASURED_START, drain: Span::ZERO, is_tested: true }),
+            );
+        }
+        self.limit.iter_mut().filter(|limit| limit.drain == Span::ZERO).for_each(|limit| limit.rate = rate);
+        is_news
+    }
+
+    /// Skips this `share` of the time in which the probing curve doubles, once the limit has been tested and its queue
+    /// drained.
+    pub fn hurry_probing(&mut self, now: Instant, share: f64) {
+        if let Some(limit) = self.limit.as_mut().filter(|it| it.is_tested && now >= it.found + it.drain) {
+            limit.found = limit.found.min(now - limit.drain - PROBE_TIME.scaled(share));
+        }
+    }
+
     /// Moves the probing curve back by `elapsed`, a time in which the sender could not use its rate.
     pub(crate) fn postpone_probing(&mut self, now: Instant, elapsed: Span) {
         if let Some(limit) = &mut self.limit {
@@ -256,6 +298,7 @@ impl Estimator {
         };
         let is_lifted = self.limit.as_ref().is_some_and(is_proven);
         if is_lifted {
+            self.measured = Instant(0);
             self.change(now, None);
         }
         is_lifted
@@ -297,6 +340,8 @@ impl Estimator {
         }
         let (slowness, least) = if self.detector.is_for_one_call {
             (ONE_CALL_SLOWNESS, LEAST_PROBE_FOR_ONE_CALL)
+        } else if self.measured > Instant(0) {
+            (1.0, LEAST_PROBE.min(limit.rate * MOST_PROBE_IF_DEEP))
         } else {
             (1.0, LEAST_PROBE)
         };

@@ -44,6 +44,8 @@ pub struct Overflow {
     pub pace: f32,
     /// The queue has proved deep enough to make packets late.
     pub is_deep: bool,
+    /// When it was last seen to grow.
+    pub rose: Instant,
 }
 
 /// The rise of the delay in one direction.
@@ -131,10 +133,11 @@ impl DeepQueue {
         if known.is_none() && (steps < STEPS || expected < HARMFUL) {
             return false;
         }
-        let (before, since, _) = known.unwrap_or((Overflow { pace, is_deep: false }, now, now));
+        let (before, since, _) = known.unwrap_or((Overflow { pace, is_deep: false, rose: now }, now, now));
+        let rose = if step.is_some() { now } else { before.rose };
         let is_deep = before.is_deep || delay >= DEEP;
         let until = if is_deep { since + LONGEST } else { now + UNSEEN };
-        self.overflow = Some((Overflow { is_deep, ..before }, since, until));
+        self.overflow = Some((Overflow { is_deep, rose, ..before }, since, until));
         known.is_none() || is_deep != before.is_deep
     }
 }

@@ -12,10 +12,10 @@ const CLASSES: usize = TrafficClass::ALL.len();
 const CONTROL_SHARE: u64 = 4;
 const CONTROL_BURST: Span = Span::from_millis(500);
 
-/// Probes are sent whatever the queues hold, so each trunk's may take only one part in so many of a link.
-const PROBE_SHARE: u64 = 16;
+/// Probes are sent whatever the queues hold, so they may take only one part in so many of a trunk's share of its link.
+const PROBE_SHARE: u64 = 12;
 const PROBE_BITS: u64 = 600;
-const LONGEST_PROBE_SPACING: Span = Span::from_millis(200);
+const LONGEST_PROBE_SPACING: Span = Span::from_millis(500);
 
 /// A link needs the rate that would clear its queues in this time, on top of what is arriving.
 const CLEARING_TIME: Span = Span::from_millis(50);
@@ -42,6 +42,8 @@ pub struct Link {
     queues: Option<Box<[FairQueue; CLASSES]>>,
     pub rate: Option<Rate>,
     pub probe_spacing: Span,
+    /// Video and all below it wait, whatever the shaper allows.
+    pub holds_video: bool,
     control: Bucket,
     acknowledgements: Bucket,
     offered: [Meter<50>; CLASSES],
@@ -55,6 +57,11 @@ impl Link {
     pub fn set_rate(&mut self, now: Instant, rate: Rate) {
         self.rate = Some(rate);
         self.shaper.set_rate(now, rate);
+    }
+
+    /// Whether it takes packets of this `class` now.
+    pub fn is_open_to(&self, class: TrafficClass) -> bool {
+        !self.holds_video || class < TrafficClass::Video
     }
 
     pub fn space_probes(&mut self, rate: Rate) {

@@ -124,12 +124,23 @@ impl Scheduler {
         self.link(link).space_probes(rate);
     }
 
+    pub fn set_shallow(&mut self, link: LinkId, is_shallow: bool) {
+        self.link(link).shaper.is_shallow = is_shallow;
+    }
+
+    pub fn hold_video(&mut self, link: LinkId, holds: bool) {
+        self.link(link).holds_video = holds;
+    }
+
     /// Returns whether `payload` may go to its trunk at once. If not, it is queued for [`Self::serve`].
     pub fn submit(&mut self, now: Instant, id: LinkId, to: Peer, payload: &Payload) -> bool {
         let size = PAYLOAD_HEADER + payload.head.len() + payload.body.len();
         let class = self.existing(id).map_or(payload.class, |link| link.offer(now, payload.class, size));
-        let is_ahead = |waiting: TrafficClass| waiting <= class;
-        if self.has_capacity(now, id, allowance(class), is_ahead) {
+        // A caller has a window of its own, and may have come here because the link's gateways are dead.
+        let passes =
+            matches!(to, Peer::Access(_)) && self.existing(id).is_some_and(|it| !it.is_open_to(class));
+        let rank = if passes { TrafficClass::AudioProtection } else { class };
+        if self.has_capacity(now, id, rank, allowance(class), |waiting| waiting <= rank) {
             self.charge_payload(now, id, size);
             return true;
         }
@@ -178,7 +189,7 @@ impl Scheduler {
         while idle_turns < self.waiting.len() {
             let id = self.waiting[0];
             let link = self.links[id.0 as usize].as_mut().expect("a link with a queue exists");
-            let is_its_turn = link.first_waiting() == Some(class);
+            let is_its_turn = link.first_waiting() == Some(class) && link.is_open_to(class);
             let bursts = allowance(class) - if turns < self.waiting.len() { BATCH } else { 0.0 };
             let has_capacity = is_its_turn
                 && (turns < self.waiting.len() || link.is_being_served)
@@ -211,12 +222,12 @@ impl Scheduler {
 
     /// Whether a retransmission or parity of this `class` may be sent now. It goes ahead of that class's queue.
     pub fn allows_repair(&mut self, now: Instant, id: LinkId, class: TrafficClass) -> bool {
-        self.has_capacity(now, id, URGENT, |waiting| waiting < class)
+        self.has_capacity(now, id, class, URGENT, |waiting| waiting < class)
     }
 
     /// Whether a link has capacity that nothing else wants.
     pub fn allows_padding(&mut self, now: Instant, id: LinkId) -> bool {
-        self.has_capacity(now, id, PADDING, |_| true)
+        self.has_capacity(now, id, TrafficClass::BestEffort, PADDING, |_| true)
     }
 
     /// Charges for a retransmission or parity.
@@ -291,13 +302,16 @@ impl Scheduler {
         &mut self,
         now: Instant,
         id: LinkId,
+        class: TrafficClass,
         bursts: f32,
         is_ahead: impl Fn(TrafficClass) -> bool,
     ) -> bool {
         !self.blocked.is_some_and(&is_ahead)
             && self.machine.is_within(now, bursts)
             && self.existing(id).is_none_or(|link| {
-                !link.first_waiting().is_some_and(&is_ahead) && link.shaper.is_within(now, bursts)
+                link.is_open_to(class)
+                    && !link.first_waiting().is_some_and(&is_ahead)
+                    && link.shaper.is_within(now, bursts)
             })
     }
 

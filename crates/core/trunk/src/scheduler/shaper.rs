@@ -9,6 +9,9 @@ const BURST: Span = Span::from_millis(5);
 const LONGEST_BURST: Span = Span::from_millis(25);
 const LEAST_BURST_BYTES: u64 = 1_500;
 
+/// The burst where a slow link drops what is sent together.
+const SHALLOW_BURST: Span = Span::from_millis(2);
+
 /// Most credit that the shaper keeps when its thread runs late, so that a stall does not cost throughput.
 const MOST_CREDIT: Span = Span::from_millis(30);
 
@@ -28,13 +31,15 @@ pub struct Shaper {
     updated: Instant,
     /// Packets are waiting for it.
     is_backlogged: bool,
+    /// The network's queue may hold no more than one small packet.
+    pub is_shallow: bool,
 }
 
 impl Shaper {
     pub fn set_rate(&mut self, now: Instant, rate: Rate) {
         self.refill(now);
-        self.burst = units(rate, BURST)
-            .max(((LEAST_BURST_BYTES * UNITS_PER_BYTE) as i64).min(units(rate, LONGEST_BURST)));
+        let least = ((LEAST_BURST_BYTES * UNITS_PER_BYTE) as i64).min(units(rate, LONGEST_BURST));
+        self.burst = if self.is_shallow { units(rate, SHALLOW_BURST) } else { units(rate, BURST).max(least) };
         self.rate = Some(rate);
     }
 

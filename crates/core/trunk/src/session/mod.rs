@@ -49,6 +49,9 @@ const FIRST_ROUND_TRIPS: u32 = 2;
 /// them on its probes, unless it has loss or a queue to report (as in QUIC's acknowledgement frequency extension).
 const LAZY_ACK_DELAY: Span = Span::from_millis(200);
 
+/// So may a relay whose link can afford probes no more often than this.
+const THIN: Span = Span::from_millis(25);
+
 /// Which end of which kind of trunk this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -258,6 +261,11 @@ impl Session {
         self.side == Side::Caller && now >= self.spoke + LAZY_ACK_DELAY
     }
 
+    /// Whether its link is so narrow that prompt acknowledgements would take much of it.
+    fn is_thin(&self) -> bool {
+        self.side.is_relay() && self.probe_spacing >= THIN
+    }
+
     fn open_outflow(&mut self, now: Instant) -> &mut Outflow {
         self.worked = Some(now);
         self.outflow.get_or_insert_with(|| {
@@ -373,6 +381,10 @@ impl Session {
             loss: self.loss.proven(),
             sent: self.steady_meter.rate(now),
             queueing_delay: self.rtt.queueing_delay(),
+            last_rtt: self.rtt.latest,
+            scatter: self.rtt.usual - self.rtt.path + self.rtt.spread * 2,
+            in_flight: self.flight.bytes_in_flight(),
+            ack_delay: self.flight.ack_delay,
             is_delay_rising: self.deep_queue.as_ref().is_some_and(|it| it.is_rising(now)),
             overflow: self.overflow(now),
             heard: self.heard,

@@ -143,8 +143,12 @@ impl Session {
             self.receipts.owe_at_once(now, header.purpose);
         } else if header.body_kind != BodyKind::Nothing {
             let may_wait = is_routine && self.receipts.delays_acks && self.is_muted(now);
-            self.receipts
-                .owe(now + if may_wait { LAZY_ACK_DELAY } else { self.side.ack_delay() }, header.purpose);
+            let delay = match self.receipts.delays_acks {
+                _ if may_wait => LAZY_ACK_DELAY,
+                true if self.is_thin() => self.probe_spacing.min(LAZY_ACK_DELAY),
+                _ => self.side.ack_delay(),
+            };
+            self.receipts.owe(now + delay, header.purpose);
         }
     }
 
@@ -227,7 +231,7 @@ impl Session {
         self.flight.reordering = ack.reordering;
         self.compression.missed = ((newest + 1) as u16).wrapping_sub(ack.count);
         self.flight.ack_delay =
-            if ack.delays_acks && self.side == Side::Edge { LAZY_ACK_DELAY } else { self.side.ack_delay() };
+            if ack.delays_acks && self.side != Side::Caller { LAZY_ACK_DELAY } else { self.side.ack_delay() };
         self.disowned.take_if(|number| *number <= newest);
 
         let (rtt, arrived) = (now - sent.at - ack.ack_delay, stamp - ack.ack_delay.0 as i64);
@@ -274,7 +278,8 @@ impl Session {
         let outflow = self.outflow.as_mut()?;
         // What a starved machine loses or delays, at either end, says nothing of the link.
         let was_starved = self.side.is_relay() && (sent.at < shared.stall.woke || is_machines && !timely);
-        if (was_silent && timely) || is_own_doing || was_starved {
+        let was_queued = self.deep_queue.as_ref().is_some_and(|it| it.is_rising(now));
+        if (was_silent && timely && !was_queued) || is_own_doing || was_starved {
             outflow.sampler.skip();
         }
         let arrived =

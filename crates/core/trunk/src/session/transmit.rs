@@ -246,7 +246,7 @@ impl Session {
             let (is_behind, mtu) = (shared.stall.is_recent(now), self.mtu.size());
             self.receipts.write_ack(
                 now,
-                (is_behind, self.is_muted(now)),
+                (is_behind, self.is_muted(now) || self.is_thin()),
                 mtu,
                 &mut shared.scratch,
                 &mut shared.ack,

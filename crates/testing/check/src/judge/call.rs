@@ -1,6 +1,6 @@
 //! One measured call, examined packet by packet.
 
-use wire::{Party, SiteId};
+use wire::{Party, SiteId, VideoRate};
 
 use super::Setting;
 use super::census::Head;
@@ -104,6 +104,29 @@ impl<'a> Examination<'a> {
     pub fn unexcused_gap(&self, at_least: Time) -> Option<Gap> {
         let gaps = self.flows.iter().flat_map(|flow| &flow.findings.gaps).filter(|gap| gap.len() >= at_least);
         gaps.filter(|gap| !self.setting.faults.excuse(gap.0.start)).copied().max_by_key(|gap| gap.len())
+    }
+
+    /// The longest time after a single failure in which only a trickle of audio arrived, if it is so long.
+    pub fn unexcused_trickle(&self, at_least: Time) -> Option<Gap> {
+        let faults = &self.setting.faults;
+        let tight = self.last_miles.spells().filter_map(|it| it.too_tight_for(VideoRate::NONE));
+        let only_just = self.setting.paths.only_just(self.story.call.homes, &self.last_miles);
+        let tight: Periods = tight.chain(only_just.iter()).collect();
+        let possible = |period: Period| {
+            let in_force = faults.strikes.iter().filter(|strike| strike.in_force.overlap(period) > 0);
+            let left = in_force.map(|strike| strike.audio_left());
+            let left = left.chain(self.last_miles.profiles_in(period).map(|profile| 1.0 - profile.loss));
+            if tight.overlap(period) > 0 { 0.0 } else { left.product() }
+        };
+        let audio =
+            self.flows.iter().filter(|flow| flow.stream == Stream::Audio && flow.findings.lost.len() > 1);
+        let follows_a_failure = |gap: &Gap| {
+            faults.strikes.iter().any(|it| it.is_single_failure() && it.window.overlap(gap.0) > 0)
+        };
+        audio
+            .flat_map(|flow| flow.trace.trickles(&self.terms, possible))
+            .filter(|gap| gap.len() >= at_least && follows_a_failure(gap) && !faults.excuse(gap.0.start))
+            .max_by_key(|gap| gap.len())
     }
 
     /// An overfilled queue on the call's way, if the call is unusable but would not be without the time

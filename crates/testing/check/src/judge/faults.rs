@@ -14,6 +14,9 @@ pub const AFTERMATH: Time = 3 * SECOND;
 /// A gap begins at the last delivery, which can be a video frame (33 ms) and some jitter before its cause.
 pub const LEAD: Time = 50 * MS;
 
+/// What one stream of audio takes of a link, with every header and acknowledgement.
+const AUDIO: Rate = Rate::from_kbps(125);
+
 /// A relay that drains has left by then.
 const LONGEST_DRAIN: Time = 3_800 * MS;
 
@@ -122,6 +125,20 @@ impl Strike<'_> {
             (_, Target::Link(link)) => link.contains(&a) && link.contains(&b),
             (_, Target::Site(site)) => [a, b].contains(site),
             _ => false,
+        }
+    }
+
+    /// The share of audio that its target can still carry, with no repair and no way round.
+    pub fn audio_left(&self) -> f64 {
+        match self.struck.action {
+            // The narrower a link, the more of it the trunks need for themselves.
+            Action::Link(_, LinkHarm::Congest(..)) => self.struck.capacity.map_or(1.0, |capacity| {
+                (capacity.0 as f64 / (AUDIO.0 as f64 * self.struck.hit.len().max(1) as f64)).min(1.0).powi(2)
+            }),
+            Action::Link(_, LinkHarm::Degrade(worse)) => (1.0 - worse.loss) * (1.0 - worse.corrupt),
+            // A packet both enters and leaves it.
+            Action::Relay(_, RelayHarm::Lossy(loss)) if loss < 1.0 => (1.0 - loss).powi(2),
+            _ => 1.0,
         }
     }
 

@@ -28,6 +28,8 @@ pub struct Outcome<'a> {
     pub no_path: Time,
     /// A gap that breaks the promise of recovery.
     pub unrecovered: Option<Gap>,
+    /// A time in which too little audio arrived to keep that promise.
+    pub trickle: Option<Gap>,
     /// What made it unusable, apart from the faults that hit it.
     pub crowded_out: Option<(Culprit, Box<Case>)>,
     /// Whether its audio was usable over its whole lifetime.
@@ -123,6 +125,7 @@ impl<'a> Outcome<'a> {
             offline: call.offline.overlap(lifetime),
             no_path: call.no_path.overlap(lifetime),
             unrecovered: call.unexcused_gap(RECOVERY),
+            trickle: call.unexcused_trickle(RECOVERY),
             audio_usable: call.is_audio_usable(),
             crowded_out: if call.is_usable(None) {
                 None

@@ -63,6 +63,11 @@ impl Paths {
         self.at_least(SLOW - PLAUSIBLE_STRETCH, homes, last_miles)
     }
 
+    /// When the best path had so little time to spare that jitter alone could make many packets late.
+    pub fn only_just(&self, homes: [SiteId; 2], last_miles: &LastMiles) -> Periods {
+        self.at_least(LIFETIME - PLAUSIBLE_STRETCH, homes, last_miles)
+    }
+
     /// When one direction or the other had no path under 400 ms.
     pub fn none(&self, homes: [SiteId; 2], last_miles: &LastMiles) -> Periods {
         self.at_least(LIFETIME, homes, last_miles)

@@ -37,7 +37,7 @@ pub fn judge(setting: &Setting, heads: &[Head], outcomes: &[Outcome]) -> (Promis
         recovery: verdict(
             "recovery",
             strikes.iter().any(|strike| strike.is_single_failure() && !strike.struck.hit.is_empty()),
-            drops.chain(breaches(&|outcome| outcome.unrecovered.map(|gap| gap.to_string()))).collect(),
+            drops.chain(breaches(&unrecovered)).collect(),
         ),
         at_most_once: verdict(
             "at_most_once",
@@ -67,6 +67,11 @@ pub fn judge(setting: &Setting, heads: &[Head], outcomes: &[Outcome]) -> (Promis
         ),
     };
     (promises, evidence)
+}
+
+fn unrecovered(outcome: &Outcome) -> Option<String> {
+    let trickle = || outcome.trickle.map(|gap| format!("{gap}, but for a trickle of audio"));
+    outcome.unrecovered.map(|gap| gap.to_string()).or_else(trickle)
 }
 
 fn unexcused_drop(setting: &Setting, head: &Head) -> Option<String> {

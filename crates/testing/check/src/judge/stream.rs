@@ -13,6 +13,10 @@ pub const SLOW: Time = 300 * MS;
 /// ...and loses at most one in a hundred, or this many.
 const LOSSES_ALLOWED: usize = 5;
 
+/// Audio flows where this share arrives of so many packets in a row, which is half a second. Less is a trickle.
+const FLOWING: f64 = 0.8;
+const FLOW_PACKETS: usize = 25;
+
 /// Video that is withheld counts as lost in packets of this many bytes.
 const FULL_PACKET: u64 = 1_200;
 
@@ -186,7 +190,7 @@ impl Trace {
 
     /// With another delay from which a packet counts as `slow`.
     pub fn judge_with(&self, terms: &Terms, slow: Time) -> Findings {
-        let mut findings = Findings { gaps: self.gaps(terms), ..Findings::default() };
+        let mut findings = Findings { gaps: self.gaps(&self.deliveries, terms), ..Findings::default() };
         for fate in self.fates.iter().filter(|fate| terms.lifetime.contains(fate.sent) && terms.counts(fate))
         {
             let in_time = fate.delay.filter(|&delay| delay <= LIFETIME);
@@ -217,16 +221,32 @@ impl Trace {
         })
     }
 
+    /// As gaps, but only audio that flows ends one. `possible` is the share that could arrive of what is sent in a period.
+    pub fn trickles(&self, terms: &Terms, possible: impl Fn(Period) -> f64) -> Vec<Gap> {
+        let (size, mut flowing, mut taken) = (FLOW_PACKETS.min(self.fates.len()).max(1), Vec::new(), 0);
+        for (first, run) in self.fates.windows(size).enumerate() {
+            let arrived = run.iter().filter(|fate| completed(&[**fate]).is_some()).count() as f64;
+            let sent = Period { start: run[0].sent, end: run[size - 1].sent + LIFETIME };
+            let owed = || run.iter().filter(|fate| terms.counts(fate)).count() as f64 * possible(sent);
+            if arrived >= FLOWING * size as f64 || arrived >= (FLOWING * owed()).floor() {
+                flowing.extend(self.fates[taken.max(first)..first + size].chunks(1).filter_map(completed));
+                taken = first + size;
+            }
+        }
+        flowing.sort();
+        self.gaps(&flowing, terms)
+    }
+
     /// The silences from when the first packet could have arrived to when the call, or the sending, ended.
-    fn gaps(&self, terms: &Terms) -> Vec<Gap> {
+    fn gaps(&self, deliveries: &[Time], terms: &Terms) -> Vec<Gap> {
         // A stream that is told to stop is still being sent.
         let sent = self.fates.iter().map(|fate| fate.sent).chain(self.withheld.iter().map(|&(at, _)| at));
         let sent = sent.filter(|&sent| terms.lifetime.contains(sent));
         let Some((first, last)) = sent.clone().min().zip(sent.max()) else { return Vec::new() };
         let start = first.max(terms.lifetime.start + terms.first_detour) + terms.best;
         let end = terms.lifetime.end.min(last + terms.best);
-        let deliveries = self.deliveries.iter().copied().filter(|&now| start < now && now < end);
-        let (mut gaps, mut previous) = (Vec::with_capacity(self.deliveries.len() + 1), start);
+        let (mut gaps, mut previous) = (Vec::with_capacity(deliveries.len() + 1), start);
+        let deliveries = deliveries.iter().copied().filter(|&now| start < now && now < end);
         for now in deliveries.chain([end]) {
             let silence = Period { start: std::mem::replace(&mut previous, now), end: now };
             terms.unfair_to_expect.cut_from(silence, |rest| gaps.push(Gap(rest)));

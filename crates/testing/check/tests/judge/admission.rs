@@ -134,12 +134,24 @@ fn a_drain_lasts_until_its_relay_has_left() {
 }
 
 #[test]
-#[should_panic(expected = "the judge sees the broken promise")]
-fn known_issue_one_packet_a_second_is_no_recovery() {
+fn one_packet_a_second_is_no_recovery() {
     let mut play = Play::new();
     play.call(|sent| (sent < 5_000 || sent % 900 == 0).then_some(BEST));
     play.strike(5_000, "kind = 'crash', target = 'london/1'", &[0]);
     assert_eq!(play.report().promises.recovery, Verdict::Broken, "the judge sees the broken promise");
+}
+
+#[test]
+fn two_thirds_of_the_audio_are_a_recovery_only_while_that_much_is_being_lost() {
+    for (fault, verdict) in [
+        ("kind = 'crash', target = 'london/1'", Verdict::Broken),
+        ("kind = 'degrade', target = ['london', 'new-york'], loss_percent = 33", Verdict::Held),
+    ] {
+        let mut play = Play::new();
+        play.call(|sent| (sent < 5_000 || sent / 20 % 3 != 0).then_some(BEST));
+        play.strike(5_000, fault, &[0]);
+        assert_eq!(play.report().promises.recovery, verdict, "{fault}");
+    }
 }
 
 #[test]

@@ -63,9 +63,38 @@ fn one_gateways_loss_does_not_collapse_the_estimate_of_the_whole_link() {
 }
 
 #[test]
-#[should_panic(expected = "media stopped for a second")]
-fn known_issue_a_sevenfold_fall_queues_over_a_second_before_any_relay_can_know() {
+fn video_waits_as_soon_as_a_link_falls_behind() {
     assert_media_flows_again(include_str!("sevenfold-fall.toml"));
+}
+
+/// Calls from London to `far`, whose only link falls to a `share` of its load behind a queue of `queue_ms`.
+fn assert_survives_a_fall(far: &str, relays: u8, (calls, video): (u8, f32), share: f32, queue_ms: u32) {
+    assert_media_flows_again(&format!(
+        "seed = 1
+        duration_s = 9
+        world = {{ sites = ['london', '{far}'], relays_per_site = {relays}, relay_mbps = 400, link_mbps = 200 }}
+        calls = [{{ name = 'c', count = {calls}, from = 'london', to = '{far}', video_share = {video}, ramp_s = 1 }}]
+        [[fault]]
+        at_s = 3.5
+        for_s = 5
+        kind = 'congest'
+        target = ['london', '{far}']
+        load_share = {share}
+        queue = 'tail-drop'
+        queue_ms = {queue_ms}"
+    ));
+}
+
+/// The estimate was several times too high, so the queue filled again. Replays and copies to callers added to it.
+#[test]
+fn a_deep_queue_fills_only_once() {
+    assert_survives_a_fall("singapore", 3, (4, 1.0), 0.3, 2_000);
+    assert_survives_a_fall("paris", 2, (30, 0.5), 0.15, 2_000);
+}
+
+#[test]
+fn a_buffer_that_is_smaller_than_a_bundle_passes_its_share_of_audio() {
+    assert_survives_a_fall("singapore", 3, (3, 0.0), 0.6, 12);
 }
 
 #[test]
