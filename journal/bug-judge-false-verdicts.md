@@ -11,6 +11,8 @@ The first packet was expected by the best path of a world without faults.
 **Fix.** A queue is not blamed for a WebRTC call that has no gap, is not slow, and loses no more than its last miles' own share beyond the
 usual 1%. The first packet is expected by the best path at that moment.
 
+Nor is one blamed for a call's only slow packet, on a path of 150 ms or more whose link loses packets at random. In a call of a second that is over 1%, and any retransmission there is slow. `levelled-onto-a-lossy-relay` showed it.
+
 **Cost.** A queue that adds a little loss to such a call, within that share, is no longer seen.
 
 **Test.** `crates/testing/sim/tests/found/judge.rs`.

@@ -132,7 +132,8 @@ impl<'a> Examination<'a> {
     /// An overfilled queue on the call's way, if the call is unusable but would not be without the time
     /// in which such queues were overfilled.
     pub fn spoiled_by_overfilling(&self) -> Option<Place> {
-        if self.is_usable(None) || self.terms.best >= SLOW || self.lost_only_on_last_miles() {
+        let is_by_chance = || self.lost_only_on_last_miles() || self.has_only_one_resent_packet();
+        if self.is_usable(None) || self.terms.best >= SLOW || is_by_chance() {
             return None;
         }
         let suspects = self.setting.overfilled.iter().filter(|(place, periods)| {
@@ -145,6 +146,18 @@ impl<'a> Examination<'a> {
         let left_out = overfilled.chain(self.offline.iter()).chain(self.no_path.iter()).collect();
         let terms = self.terms.leaving_out(&left_out);
         self.flows.iter().all(|flow| flow.trace.judge(&terms).is_usable(None)).then_some(*worst)
+    }
+
+    /// Whether it is usable but for one slow packet, on a way with random loss where a retransmission is slow.
+    fn has_only_one_resent_packet(&self) -> bool {
+        let ([a, b], world) = (self.story.call.homes, &self.setting.scenario.world);
+        let findings = || self.flows.iter().map(|flow| &flow.findings);
+        let is_smooth = |it: &Findings| it.longest_gap(None).is_none_or(|gap| gap.len() < AUDIBLE_GAP);
+        a != b
+            && world.link(a, b).loss > 0.0
+            && self.terms.best * 2 >= SLOW
+            && findings().map(|it| it.slow).sum::<usize>() == 1
+            && findings().all(|it| is_smooth(it) && !it.lost_too_many())
     }
 
     /// Whether it is usable but for the loss that its last miles make, which nobody repairs for a WebRTC client.
