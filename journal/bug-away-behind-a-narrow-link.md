@@ -8,6 +8,9 @@ A world of only such calls has gaps of 1.5 to 2.6 s on 6 seeds of 6. At `84367a9
 **Cause.** Those callers' own trunks cross the link, where no gateway schedules them, so its queue stays full. Their media crosses it twice, which brings it close to 400 ms, and it is dropped as late.
 With a queue of 70 ms instead of 100, or last miles of 12 ms instead of 25, that seed's gap is 0.7 s. It has probably grown worse because [a last mile now counts in full](bug-late-on-an-uneven-last-mile.md) in a packet's age.
 
-**Tried.** Nothing. Callers that are away could send less audio while they see a standing queue.
+A trace of the link shows that repair makes it worse. Within a second the callers' retransmissions and parity double their load, to three times what the link carries, and its queue is full in both directions.
+
+**Tried.** Nothing; [the brake](bug-deep-queue.md) acts only at gateways. An away trunk that sees a standing queue and loss could stop its repair and put three packets of audio in a datagram, which would save about a third.
+That is only just enough for this world, so it would also have to drop audio until the queue has drained.
 
 **Test.** `known_issue_callers_away_from_home_keep_a_narrow_link_full` in `crates/testing/sim/tests/found`.

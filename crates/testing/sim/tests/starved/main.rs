@@ -79,3 +79,11 @@ fn relays_keep_the_time_to_take_over_from_a_sibling_and_refuse_the_rest() {
 fn known_issue_a_relay_has_no_time_for_more_than_an_equal_share_of_a_siblings_callers() {
     (3..=80).for_each(admits_what_two_relays_can_carry);
 }
+
+/// The hosts have under half of the time that their calls need, as if they had grown slower since admitting them.
+#[test]
+#[should_panic(expected = "admitted calls suffer")]
+fn known_issue_an_overloaded_host_stays_overloaded() {
+    let report = lose_an_edge(0.03);
+    assert_eq!(report.broken, [""; 0], "admitted calls suffer: {report}");
+}
