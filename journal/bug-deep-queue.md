@@ -19,7 +19,7 @@ and the link was reported down, so no sender was told to send less. Acknowledgem
 | A buffer of 12 ms dropped every bundle | packets leave one at a time |
 | An estimate that was too low for the audio took over 2 s to grow | the flat start of the probing curve is skipped |
 
-In 120 worlds whose only link falls to between 12% and 85% of its load, 30 had a gap of a second with the first version, and 12 have now. Counting trickles, 49 broke promise 1, and 22 do.
+In 120 worlds whose only link falls to between 12% and 85% of its load, 30 had a gap of a second with the first version, and 13 have now. Nine more have a trickle of a second or longer.
 Four video calls on 1 Mbit/s now keep the promise, also in one run on real processes.
 
 **What it cost.** Most audio is dropped for a round trip or more after a quick fall, even if the queue is only in the other direction.
