@@ -24,6 +24,7 @@ Four video calls on 1 Mbit/s now keep the promise, also in one run on real proce
 
 **What it cost.** Most audio is dropped for a round trip or more after a quick fall, even if the queue is only in the other direction.
 When a link with no quick way round grows longer, video waits until the delay has levelled off: its gap was 586 ms instead of 292 for 257 ms more. Heavy jitter made the mean longest gap 104 ms instead of 74.
+When only the way back is cut, or one gateway hears nothing, some video is lost on the way that works: a gap of 234 ms instead of 73 in the second case.
 A far gateway's death on a thin link is noticed up to 200 ms later.
 
 **Tests.** In `sim/tests/recovery`: `a_deep_queue_is_drained_before_the_estimator_has_heard_of_it`, `video_waits_as_soon_as_a_link_falls_behind`, `a_deep_queue_fills_only_once` and `a_buffer_that_is_smaller_than_a_bundle_passes_its_share_of_audio`.
