@@ -21,7 +21,8 @@ from world import World, clock
 SITES = ["london", "paris", "frankfurt", "new-york"]
 SETTINGS = {"sites": SITES, "relays_per_site": 3, "relay_mbps": 200, "link_mbps": 100, "loss_percent": 0.1}
 CALLS = 16
-QUIET_S = 89  # Time for soft state to run out once the last call has gone: 15 s more than a silent party's reservation is kept.
+QUIET_S = 45  # Time for soft state to run out once the last call has gone.
+CALM_S = 44  # Calls go on for so long after the last fault. A fault can lose a hang-up, and that reservation is then kept for 74 s.
 
 
 def immortal(relay):
@@ -132,8 +133,8 @@ async def endure(args):
     fork = lambda: random.Random(seeds.random())
     async with World(args.program, args.out / "world", SETTINGS) as world:
         loadgen, end = LoadGenerator(world, fork()), time.time() + args.minutes * 60
-        print(clock(time.time()), f"seed {args.seed}, in {args.out}, until {clock(end + QUIET_S)}", flush=True)
-        callers = [churn(loadgen, fork(), end, args.length_s, slot < 2, verdicts) for slot in range(CALLS)]
+        print(clock(time.time()), f"seed {args.seed}, in {args.out}, until {clock(end + CALM_S + QUIET_S)}", flush=True)
+        callers = [churn(loadgen, fork(), end + CALM_S, args.length_s, slot < 2, verdicts) for slot in range(CALLS)]
         rows, *_ = await asyncio.gather(watch(world, end, verdicts), harm(world, fork(), end, verdicts), *callers)
         await asyncio.sleep(QUIET_S)
         for relay in world.relays():

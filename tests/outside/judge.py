@@ -118,7 +118,7 @@ def outages(call, stream):
     windows = [(first, first + size) for first in range(len(stream.sent) - size + 1)]
     if stream.label[2] and getattr(call, "follows_rate", False):  # Half a second then has fewer packets.
         ends = (max(bisect(stream.sent, at + FLOW_S), first + 3) for first, at in enumerate(stream.sent))
-        windows = [(first, min(end, first + size)) for first, end in enumerate(ends) if end <= len(stream.sent)]
+        windows = [(first, min(end, first + size)) for first, end in enumerate(ends) if end < len(stream.sent)]  # None is cut short by the call's end.
     flowing, reached = set(), 0
     for first, end in windows:
         if before[end] - before[first] >= FLOWING * (end - first):

@@ -47,14 +47,15 @@ async def sabotage(testbed):
     testbed.verdicts = verdicts
 
 
-def made_up(arrives=lambda at: True, faults=(), since=100, a=(), b=(), end="hung_up"):
-    """The record of a call from 100 s to 130 s, with a packet each way every 20 ms."""
+def made_up(arrives=lambda at: True, faults=(), since=100, a=(), b=(), end="hung_up", is_slow_video=False):
+    """The record of a call from 100 s to 130 s, with a packet each way every 20 ms, or every 100 ms if it is video that follows a low rate."""
     call = Thing(name="call", since=since, until=130, joined=99, away=[], media_due=True, sites=["x", "y"], world=Thing(faults=list(faults)))
+    call.follows_rate, per_s = is_slow_video, 10 if is_slow_video else 50
     call.parties = call.a, call.b = Party.__new__(Party), Party.__new__(Party)
     for party, peer, events in ((call.a, call.b, a), (call.b, call.a, b)):
-        sent = [100 + n / 50 for n in range(1500 * bool(since))]
+        sent = [100 + n / per_s for n in range(30 * per_s * bool(since))]
         numbers = [n for n, at in enumerate(sent) if arrives(at)]
-        stream = Thing(label=(0, 0, 0), sent=sent, numbers=numbers, arrived=[sent[n] + 0.05 for n in numbers], strange=[])
+        stream = Thing(label=(0, 0, int(is_slow_video)), sent=sent, numbers=numbers, arrived=[sent[n] + 0.05 for n in numbers], strange=[])
         events = [event | {"at": 101, "life": 0} for event in events] + [{"event": "ended", "reason": end, "settled": True, "at": 131, "life": 0}]
         vars(party).update(name="party", peer=peer, streams=[stream], said=[], events=events, exits=[int(end == "refused")])
     call.streams = lambda: call.a.streams + call.b.streams
@@ -63,13 +64,16 @@ def made_up(arrives=lambda at: True, faults=(), since=100, a=(), b=(), end="hung
 
 
 async def blind_spots(testbed):
-    """Records that an earlier judge passed, though each breaks a promise; and two that break none."""
+    """Records that an earlier judge passed, though each breaks a promise; and three that break none."""
     refusal, cut = {"event": "refused", "reason": "capacity"}, [Fault("cut", 110, 130, True)]
     for name, is_broken, call in [
         ("nothing amiss", False, made_up()),
         ("0.9 s of silence after a cut", False, made_up(lambda at: not 110 < at < 110.9, cut)),
         ("one packet in each 0.9 s", True, made_up(lambda at: at < 110 or round(at * 50) % 45 == 0, cut)),
         ("half is lost after a cut", True, made_up(lambda at: at < 110 or round(at * 50) % 2, cut)),
+        ("slow video loses one packet in ten after a cut", False, made_up(lambda at: at < 110 or round(at * 10) % 10, cut, is_slow_video=True)),
+        ("slow video loses half after a cut", True, made_up(lambda at: at < 110 or round(at * 10) % 2, cut, is_slow_video=True)),
+        ("slow video is a trickle in its last 1.4 s", True, made_up(lambda at: not 128.6 < at < 129.65 or round(at * 10) % 3 == 0, cut, is_slow_video=True)),
         ("one congested link, noted as several faults", True, made_up(lambda at: not 110 < at < 118, [Fault("congest", 110, 118, False)])),
         ("admitted, and then refused", True, made_up(since=None, a=[{"event": "admitted"}, refusal], b=[refusal], end="refused")),
         ("2% is lost with no fault", True, made_up(lambda at: round(at * 50) % 50)),

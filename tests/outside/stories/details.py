@@ -30,6 +30,13 @@ async def costs_and_pace(testbed, world, loadgen):
     await until(lambda: call.a.acked() == len(call.a.said), 15)
     pace = 12 * 16.384 / (time.time() - start)
     expect("P61: messages are paced to about 28 kB a second", 20 < pace < 40, pace)
+    await asyncio.sleep(1)
+    before = await world.count("mailbox_stored")
+    whole = await loadgen.place("whole", "london", "paris", says_per_s=0)
+    await asyncio.sleep(1)
+    await whole.end()
+    stored = await world.count("mailbox_stored") - before
+    expect("P133: a healthy call costs the store two writes for each party", whole.since and stored <= 4, f"{stored} by its end")
 
 
 async def counts(testbed, loadgen):

@@ -69,8 +69,8 @@ def connection(number, target, data):
     return sock
 
 
-def repeat(step, per_s, *words):
-    """In a process of its own. It keeps the sockets that `step` gives."""
+def repeat(done, step, per_s, *words):
+    """In a process of its own. It keeps the sockets that `step` gives, and counts the steps that worked."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     kept, start = collections.deque(maxlen=9500), time.time()
     for number in range(per_s * FLOOD_S):
@@ -78,6 +78,7 @@ def repeat(step, per_s, *words):
             time.sleep(max(0, start + number / per_s - time.time()))
             with contextlib.suppress(OSError):
                 kept.append(step(number, *words))
+                done.value += 1
 
 
 @contextlib.asynccontextmanager
@@ -85,13 +86,16 @@ async def flood(testbed, fleet, what, most, *words):
     """The body runs late in the flood. Meanwhile London's relay may hold `most` more descriptors."""
     pid = fleet.processes()["london/0"]["pid"]
     before, held = memory_mb(pid), [len(os.listdir(f"/proc/{pid}/fd"))]
-    sender = multiprocessing.get_context("spawn").Process(target=repeat, args=words)
+    spawn = multiprocessing.get_context("spawn")
+    sender = spawn.Process(target=repeat, args=(done := spawn.RawValue("i"), *words))
     await asyncio.to_thread(sender.start)
     for _ in range(FLOOD_S - 3):
         await asyncio.sleep(1)
         held.append(len(await asyncio.to_thread(os.listdir, f"/proc/{pid}/fd")))
     yield
     await asyncio.to_thread(sender.join)
+    testbed.verdicts.expect("own: a flood took place", sender.exitcode == 0 and done.value >= words[1], f"{what}: {done.value} steps, exit {sender.exitcode}")
+    testbed.verdicts.figures[f"steps of a flood: {what}"].append(done.value)
     testbed.verdicts.expect("P82 P125: a flood of connections is held to its limit", max(held) - held[0] <= most, f"{what}: {held}")
     testbed.verdicts.expect("P75: a flood leaves memory bounded", memory_mb(pid) - before < FLOOD_MB, f"{what}: {memory_mb(pid) - before} MB")
 

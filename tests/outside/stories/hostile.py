@@ -40,7 +40,8 @@ async def empty_packet(testbed):
                 sender.attach()
                 await asyncio.sleep(0.1)
             second = Rogue(call.b.credential(), sender.edge["name"])
-            if is_admitted and await second.welcomed():
+            testbed.verdicts.expect("own: our own caller is welcomed", is_welcome := await second.welcomed(), call.name)
+            if is_admitted and is_welcome:
                 for number in range(110):
                     sender.send(bytes([VIDEO]) + bytes([number]) * 1000)
                 sender.send(bytes([VIDEO]), bytes([AUDIO]), bytes([CONTROL]), bytes([SIGNAL]), b"")

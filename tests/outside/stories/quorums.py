@@ -78,7 +78,7 @@ async def starting_together(testbed):
                 fleet.start(forgetful), fleet.start(absent)
                 await fleet.serving([forgetful, absent], 15)
                 claim = f"P8 P9 P113: relays that start together, with {'one old disk' if is_missed else 'two old disks'} of three, serve nobody who was denied"
-                testbed.verdicts.hold(claim, [user] * (confirmed and await admits(testbed, loadgen, user, forgetful)))
+                testbed.verdicts.hold(claim, [user] * (confirmed and await admits(testbed, loadgen, user, forgetful)), confirmed)
             testbed.verdicts.expect("P94 P113: they serve once all have answered", await fleet.serving(fleet.hosts, 20), user)
             await asyncio.sleep(2)
             await stands(testbed, loadgen, user, confirmed, "most relays started without it")

@@ -29,6 +29,8 @@ async def replaced(testbed, loadgen, for_s, is_paused, is_away):
     it.say(new := await it.join(A))
     await until(lambda: new.saw("acked"), end - 0.05 - time.time())
     testbed.verdicts.figures["replacements that stored a message unheard, %"].append(100 * bool(new.saw("acked")))
+    if for_s >= 3:
+        testbed.verdicts.expect("P51: messages are acknowledged when they can be", new.saw("acked"), f"{new.name}: {new.events[-3:]}")
     await new.kill()
     await pausing
     nat.uplink = nat.downlink = passing

@@ -89,6 +89,7 @@ async def stuck_threads(testbed):
         for relay, name in (("london/0", "lane-0"), ("paris/0", "turn")):
             process = fleet.running[relay]
             thread = next(int(task.name) for task in Path(f"/proc/{process.pid}/task").iterdir() if (task / "comm").read_text().strip() == name)
+            testbed.verdicts.expect("P127: a sound relay passes `/healthz`", await fleet.admin(relay, "/healthz") is not None, relay)
             holder = multiprocessing.get_context("spawn").Process(target=hold_still, args=(thread, 20))
             fleet.note(Fault(f"{relay}'s {name} is stuck", time.time(), time.time() + 22, True))
             await asyncio.to_thread(holder.start)

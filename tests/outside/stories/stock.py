@@ -189,5 +189,5 @@ async def denied_webrtc_user(testbed):
         [later] = await by_ice(loadgen, "barred", 1, minting=("--users", "bob", "eve"), patience_s=4)
         later.is_judged = False
         await asyncio.sleep(DENIAL_S + 1)
-        leaked = sum(at > since + DENIAL_S for call in (denied, later) for stream in call.streams() for at in stream.arrived)
+        leaked = sum(at > since + DENIAL_S for stream in denied.streams() for at in stream.arrived) + sum(len(stream.arrived) for stream in later.streams())
         testbed.verdicts.expect("P79 P136: a denied user's WebRTC call stops within 1 s, and no new one starts", denied.since and not leaked, leaked)
