@@ -148,7 +148,9 @@ class Conversation:
             return [f"{self.name}{'ab'[side]}: {len(numbers)} of {len(acked)} acknowledged, such as {numbers[:10]}; the receiver said {endings[-2:] + errors[:1]}"] * bool(numbers)
 
         least = len(place) * (getattr(self.call.world, "stores", None) == [])  # One file may rightly acknowledge none, and deliver none.
-        five, twice = f"P5 {self.about}".strip(), list((collections.Counter(got) - collections.Counter(set(got))).elements())
+        # Where every copy is gone there may be nothing to deliver, and what the story puts to the test is `settled`.
+        five, told = (f"P5 {self.about}".strip(), "P54") if self.is_recoverable else ("P5", f"P54 P119 {self.about}".strip())
+        twice = list((collections.Counter(got) - collections.Counter(set(got))).elements())
         verdicts.hold(f"{five}: no message is made up or changed", tell(body for body in got if body not in place), len(got) or least)
         verdicts.hold(f"{five}: no message is repeated", tell(twice), len(got) or least)
         if self.amnesias[1 - side]:
@@ -162,6 +164,6 @@ class Conversation:
         came = {event["body"]: event["at"] for event in handed[::-1]}
         for end in ends:
             lacking = [body for body, at in acked.items() if body not in came or at < end["at"] < came[body]]
-            verdicts.hold(f"P54{' P119' * (not self.is_recoverable)}: `settled` is true only with every acknowledged message", tell(lacking) * end["settled"])
+            verdicts.hold(f"{told}: `settled` is true only with every acknowledged message", tell(lacking) * end["settled"])
         receipts = [body for life in self.lives[side] for body in life.told("delivered")]
         verdicts.hold("P53: `delivered` means that the other party has it", tell(body for body in receipts if body not in came), len(receipts))

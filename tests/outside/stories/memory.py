@@ -292,14 +292,14 @@ async def lost_disks(testbed):
         await asyncio.gather(*map(fleet.stop, fleet.stores))
         await asyncio.gather(*(copy(disk, disk.with_name("backup")) for disk in disks))
         await fleet.start_all()
-        (later := await left(testbed, loadgen, "after-the-backup", "P119")).is_recoverable = False
+        (later := await left(testbed, loadgen, "after-the-backup", "")).is_recoverable = False
         await asyncio.gather(*map(fleet.stop, fleet.stores))
         await asyncio.gather(*(copy(disk.with_name("backup"), disk) for disk in disks))
         await fleet.start_all()
         await fetch([earlier, later])
 
         await fleet.stop(fleet.stores[2])
-        (gone := await left(testbed, loadgen, "two-empty-disks", "P119")).is_recoverable = False
+        (gone := await left(testbed, loadgen, "two-empty-disks", "")).is_recoverable = False
         await asyncio.gather(*map(fleet.stop, fleet.stores[:2]))
         for disk in disks[:2]:
             shutil.rmtree(disk)
@@ -407,7 +407,7 @@ async def all_goes_back(testbed):
             await asyncio.gather(*map(fleet.stop, list(fleet.hosts)))
             await asyncio.gather(*(copy(fleet.home(name), fleet.home(name).with_suffix(".backup")) for name in fleet.hosts))
             await fleet.start_all()
-            (later := await left(testbed, loadgen, f"after-the-{age}-backup", "P135")).is_recoverable = False
+            (later := await left(testbed, loadgen, f"after-the-{age}-backup", "P135" * (age == "old"))).is_recoverable = False
             await asyncio.sleep(wait_s)
             await asyncio.gather(*map(fleet.stop, list(fleet.hosts)))
             for home in map(fleet.home, fleet.hosts):
