@@ -1,6 +1,7 @@
 //! What neighbours say to each other about the directory. Any message may be lost, duplicated or reordered.
 
 use serde::{Deserialize, Serialize};
+use wire::Instant;
 
 use crate::{Ballot, Hash, Head, Missing, Vote};
 
@@ -34,12 +35,16 @@ pub struct Status {
     /// The voters that it has yet to hear of, if it is waiting for a quorum.
     #[serde(default)]
     pub missing: Missing,
+    /// In an announcement, when its sender began to doubt its directory. A reply repeats that, and so shows that it is later.
+    /// Older programs send none.
+    #[serde(default)]
+    pub asked: Option<Instant>,
 }
 
 impl Status {
     /// One with no promise, and no word of other voters.
     pub fn new(head: Head, stage: Stage) -> Self {
-        Self { head, stage, promised: None, missing: Missing::default() }
+        Self { head, stage, promised: None, missing: Missing::default(), asked: None }
     }
 }
 

@@ -204,6 +204,7 @@ impl Replica {
             } else {
                 self.missing.clone()
             },
+            asked: Some(self.doubted.unwrap_or_default()),
         }
     }
 
@@ -293,10 +294,14 @@ impl Replica {
         }
         match message {
             Message::Announce(status) => {
-                self.handle_status(from, status);
-                self.send(from, &Message::Reply(self.told_status()));
+                let asked = status.asked;
+                self.handle_status(from, status, asked.is_none());
+                self.send(from, &Message::Reply(Status { asked, ..self.told_status() }));
             }
-            Message::Reply(status) => self.handle_status(from, status),
+            Message::Reply(status) => {
+                let is_fresh = status.asked.is_none() || status.asked == self.doubted;
+                self.handle_status(from, status, is_fresh)
+            }
             Message::Want(names) => {
                 let held = self.held.clone();
                 for piece in names.iter().filter_map(|name| held.pieces.get(name)) {
@@ -327,7 +332,8 @@ impl Replica {
         self.events.pop_front()
     }
 
-    fn handle_status(&mut self, from: RelayId, status: Status) {
+    /// A status `is_fresh` if it was sent after this relay began to doubt. Any other may have waited through its pause.
+    fn handle_status(&mut self, from: RelayId, status: Status, is_fresh: bool) {
         let held = self.held.version();
         let is_genuine = status.head.version <= held
             || self.peers.values().any(|peer| peer.newer_than(held) == Some(&status.head))
@@ -338,7 +344,11 @@ impl Replica {
         let peer = self.peers.entry(from).or_default();
         peer.unverified = if is_genuine { Version::default() } else { status.head.version };
         if is_genuine {
-            peer.status = Some(status);
+            // Only neighbours are asked, so what another offers is taken as it comes.
+            let is_offer = !peer.is_neighbour && status.head.version > held;
+            if self.doubted.is_none() || is_fresh || peer.status.is_some() || is_offer {
+                peer.status = Some(status);
+            }
         } else {
             self.counters.forged += 1;
             if !std::mem::replace(&mut peer.has_forged, true) {

@@ -11,6 +11,11 @@ impl Agent {
         self.sessions[self.sessions.of(leg)?].election.lead()
     }
 
+    /// Whether this relay is a candidate for the party, or its edge.
+    pub fn has_session(&self, leg: Leg) -> bool {
+        self.sessions.of(leg).is_some()
+    }
+
     /// Whether the party's media is arriving here: its last packet came within three audio intervals.
     pub fn hears(&self, now: Instant, leg: Leg) -> bool {
         let last = self.sessions.of(leg).map(|slot| self.sessions[slot].paths.last_media());

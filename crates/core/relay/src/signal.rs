@@ -92,7 +92,7 @@ pub(crate) enum Signal {
 
     /// To a caller's other edges: "no issuer that I know signed this; is it in an admitted call?"
     UnknownToken { leg: Leg, token: TokenDigest },
-    /// The answer, if it is.
+    /// The answer, if it is. A page's edge also sends it in answer to each offer.
     Vouch { leg: Leg, token: TokenDigest },
 
     /// For when a site leader's ledgers may not be the truth.

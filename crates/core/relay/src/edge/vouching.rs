@@ -2,7 +2,7 @@
 //!
 //! A caller shows its token to each new edge. One that can't verify it asks the caller's other edges. If the very same
 //! token is in an admitted call there, it is honoured here too, at the caller's next try. A web page shows its
-//! token on each new socket, and is treated alike.
+//! token on each new socket, and is treated alike. It may have only one socket, so its edge also tells its other candidates.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,8 +20,8 @@ const VOUCHED_FOR: Span = Span::from_secs(60);
 /// How long a question stays open, and is not repeated.
 const ASKED_FOR: Span = Span::from_millis(500);
 
-/// How long a page's token is vouched for after the page was last told that it is admitted. A hidden page may ask only
-/// once a minute.
+/// How long a page's token is vouched for after its call was last known to be admitted. A hidden page may ask only once a
+/// minute.
 const PAGE_KNOWN_FOR: Span = Span::from_secs(120);
 
 /// The most open questions, which bounds the signals that forged tokens can cause.
@@ -115,8 +115,20 @@ impl Edge {
             || self.edge_state.vouched.claims(now, parts, token, None).is_some()
     }
 
-    pub fn on_vouch(&mut self, now: Instant, token: TokenDigest) {
-        let Vouched { asked, good, .. } = &mut self.edge_state.vouched;
+    /// Tells the token of a page to a `candidate` that has offered to be its next edge.
+    pub fn share_page(&mut self, now: Instant, parts: &mut Parts, candidate: RelayId, leg: Leg) {
+        let is_edge = parts.ports.get(&leg).is_some_and(|port| port.is_webrtc);
+        if let Some((token, until)) = self.edge_state.vouched.pages.get_mut(&leg).filter(|_| is_edge) {
+            *until = now + PAGE_KNOWN_FOR;
+            parts.out.tell(candidate, Signal::Vouch { leg, token: *token });
+        }
+    }
+
+    pub fn on_vouch(&mut self, now: Instant, parts: &Parts, leg: Leg, token: TokenDigest) {
+        let Vouched { asked, good, pages, .. } = &mut self.edge_state.vouched;
+        if parts.webrtc.agent.has_session(leg) {
+            pages.insert(leg, (token, now + PAGE_KNOWN_FOR));
+        }
         good.extend(asked.remove(&token).map(|_| (token, now + VOUCHED_FOR)));
     }
 }

@@ -98,6 +98,33 @@ fn edges_vouch_for_the_token_of_a_page_only_if_its_call_is_admitted() {
     assert!(is_vouched_for(&mut world, &admitted, &admitted.token));
 }
 
+/// A page in Chromium has one socket, at its edge. Each relay that it turns to is restarted in its turn.
+#[test]
+fn the_token_of_a_page_outlives_the_only_relay_that_it_was_shown_to() {
+    let mut world = three_sites(100.0);
+    let ([page, _], _) = call(&mut world, VideoRate::NONE);
+    let (leg, token) = (wire::Claims::peek(&page.token).unwrap().leg(), page.token.as_bytes());
+    let edge_of = |world: &mut World| {
+        let now = world.now;
+        let mut edges = page.edges.iter().map(|it| it.id);
+        edges.find(|&it| world.relay(it).page_status(now, leg).route.is_some()).unwrap()
+    };
+    for _ in 0..3 {
+        let (edge, now) = (edge_of(&mut world), world.now);
+        world.relay(edge).note_page_token(now, leg, token);
+        world.run(Span::from_secs(10));
+        world.start(edge);
+        world.run(Span::from_secs(1));
+        let next = edge_of(&mut world);
+        let mut ask = || {
+            world.run(ms(200));
+            let now = world.now;
+            world.relay(next).is_page_vouched_for(now, leg, token)
+        };
+        assert!(ask() || ask(), "an admitted call outlives its issuer");
+    }
+}
+
 fn step_clocks(world: &mut World, to: u64) {
     let now = world.now;
     relays(world).into_iter().for_each(|relay| world.relay(relay).set_wall_clock(now, to));

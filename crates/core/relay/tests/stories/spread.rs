@@ -286,6 +286,37 @@ fn a_directory_is_not_confirmed_by_a_relay_that_has_promised_a_newer_one_or_has_
     assert!(!confirms(&mut replica));
 }
 
+/// What its neighbours said as the pause began has waited in its socket. By now it is cut off, and a change is confirmed.
+#[test]
+fn a_relay_that_wakes_takes_nothing_that_waited_through_its_pause_for_an_answer() {
+    let (mut fleet, me) = (voting_fleet(&[1, 1, 1]), relay(0, 0));
+    run_voting(&mut fleet, 1);
+    let mut paused = fleet.honest.remove(&me).unwrap();
+    let ballot = Ballot::new(version(3).version(), &publisher());
+    let other = fleet.honest.get_mut(&FAR).unwrap();
+    other.vote(&ballot);
+    other.advance(fleet.world.now);
+    let waiting: Vec<_> = std::iter::from_fn(|| other.poll_event())
+        .filter_map(|event| match event {
+            directory::Event::Send(to, message) if to == me => Some(message),
+            _ => None,
+        })
+        .collect();
+    assert!(!waiting.is_empty());
+    fleet.publish(FAR, &version(3));
+    run_voting(&mut fleet, 5);
+
+    let now = fleet.world.now;
+    paused.doubt(now);
+    waiting.iter().for_each(|message| paused.handle_message(now, FAR, message));
+    paused.advance(now);
+    assert!(!paused.is_current(), "it starts calls without a confirmed directory");
+
+    fleet.honest.insert(me, paused);
+    run_voting(&mut fleet, 1);
+    assert!(fleet.all_hold(&version(3)) && fleet.honest[&me].is_current());
+}
+
 #[test]
 fn a_relay_in_doubt_that_hears_of_a_newer_directory_stays_in_doubt_until_it_has_it() {
     let mut fleet = Replicas::new(World::new(directory(&[2, 1], 20.0)), &version(1), THIEF);

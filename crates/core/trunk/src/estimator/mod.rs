@@ -311,14 +311,18 @@ impl Estimator {
     }
 
     /// Adopts another sender's estimate if its version is higher, or equal with a lower rate. Returns whether it did.
+    ///
+    /// The sender may be stolen. So versions wrap (RFC 1982), which leaves none the highest, and every drain ends soon.
     pub fn adopt(&mut self, now: Instant, theirs: SharedEstimate) -> bool {
-        let rank = |it: SharedEstimate| (it.version, it.limit.map(|(rate, ..)| std::cmp::Reverse(rate)));
+        let rank = |it: SharedEstimate| {
+            (it.version.wrapping_sub(self.version) as i32, it.limit.map(|(rate, ..)| std::cmp::Reverse(rate)))
+        };
         let is_newer = rank(theirs) > rank(self.share(now));
         if is_newer {
             let limit = theirs.limit.map(|(rate, age, drain, is_tested)| Limit {
                 rate: rate.max(LEAST_RATE),
                 found: now - age,
-                drain: drain.min(age + LONGEST_DRAIN),
+                drain: drain.min(now - (now - age) + LONGEST_DRAIN),
                 is_tested,
             });
             self.change(

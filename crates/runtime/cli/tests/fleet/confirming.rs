@@ -174,6 +174,22 @@ fn a_relay_says_which_promise_it_has_stored() {
     assert_eq!(promised(&fleet, 0), given, "a promise outlives a restart");
 }
 
+/// Paris is no voter, so London would not wait for it after a restart, and might never hear of what it had promised.
+#[test]
+fn nothing_is_published_on_promises_that_a_restart_could_lose() {
+    let fleet = start(&["london"]);
+    edit_hosts(&fleet, |hosts| format!("{hosts}{} paris\n", ipv4()));
+    fleet.run("fleet hosts");
+    let obstacle = fleet.file("london/0", "directory.toml.promise.new");
+    fs::create_dir(&obstacle).unwrap();
+    let before = in_force(&fleet, "london/0");
+    assert!(!fleet.attempt("publish").status.success(), "a promise outlives a restart");
+    assert_eq!(in_force(&fleet, "london/0"), before);
+
+    fs::remove_dir(obstacle).unwrap();
+    fleet.run("publish");
+}
+
 #[test]
 fn of_denials_made_together_each_that_is_confirmed_takes_effect() {
     let fleet = start(&["london", "london", "paris", "paris"]);

@@ -1,0 +1,115 @@
+//! A stolen relay lies to its siblings, who believe it more than other sites do. None of that may outlive its removal.
+
+use std::collections::BTreeSet;
+
+use attack::{World, address, directory, identity, relay};
+use routing::{LinkMetrics, LinkStatus, Lsa};
+use serde::Serialize;
+use wire::{Address, Directory, Header, Kind, Path, Rate, RelayId, SiteId, Span, TrafficClass, VideoRate};
+
+use crate::abuse::pair;
+use crate::ms;
+
+/// Their places among the signals, and among those that stay inside a site.
+const LOCAL: u8 = 1;
+const DELTAS: u8 = 2;
+const LSA: u8 = 4;
+const BANDWIDTH: u8 = 6;
+
+const THIEF: RelayId = relay(0, 2);
+const SIBLINGS: [RelayId; 2] = [relay(0, 0), relay(0, 1)];
+
+#[derive(Serialize)]
+struct Delta {
+    site: SiteId,
+    base: u64,
+    seq: u64,
+    links: Vec<(SiteId, LinkMetrics)>,
+}
+
+#[derive(Serialize)]
+struct Report<E> {
+    needs: [Rate; TrafficClass::ALL.len()],
+    sent: Rate,
+    estimate: E,
+    load: Option<u8>,
+    wants_answer: bool,
+}
+
+/// London's third relay is stolen, and tells some `siblings` these `lies`.
+fn tell(world: &mut World, siblings: &[RelayId], lies: &[impl Serialize]) {
+    let rogue = world.pose(THIEF, &identity(THIEF));
+    world.run(Span::from_secs(3));
+    for (lie, to) in lies.iter().flat_map(|lie| siblings.iter().map(move |&to| (lie, to))) {
+        let header = Header::new(Kind::Signal, Address::Relay(to.index), Path::new([to.site]).unwrap());
+        world.rogue(rogue).pass(to, header, &wire::encode(&pair(THIEF, (LOCAL, lie))));
+        world.run(ms(1));
+    }
+    world.kill(rogue);
+}
+
+fn remove_the_thief(world: &mut World) {
+    let mut directory = Directory::clone(&world.directory);
+    directory.sites.get_mut(&THIEF.site).unwrap().relays.remove(&THIEF.index);
+    world.reload(directory);
+    world.run(Span::from_secs(30));
+}
+
+/// The false changes keep the sequence number, so no digest shows them.
+#[test]
+fn link_state_that_a_sibling_falsified_is_put_right() {
+    let (paris, madrid) = (SiteId(1), SiteId(2));
+    let lie = |seq| Delta { site: paris, base: seq, seq, links: vec![(madrid, LinkMetrics::DOWN)] };
+    let lies = (0..60).map(|count| (DELTAS, vec![lie(count << 8), lie(count << 8 | 1)]));
+    for victim in SIBLINGS {
+        let mut world = World::new(directory(&[3, 2, 2], 100.0));
+        tell(&mut world, &[victim], &lies.clone().collect::<Vec<_>>());
+        assert_eq!(world.relay(victim).link(paris, madrid).link_status, LinkStatus::Down);
+        remove_the_thief(&mut world);
+        assert_eq!(world.relay(victim).link(paris, madrid).link_status, LinkStatus::Up);
+    }
+}
+
+/// The next leader goes on from the site's last LSA, and no relay measures the entry that counts the missing voters. Madrid
+/// has no link to London, so it goes by that.
+#[test]
+fn a_false_count_of_missing_voters_is_put_right() {
+    let mut fleet = directory(&[3, 2, 2], 100.0);
+    fleet.links.insert((SiteId(0), SiteId(2)), Rate::ZERO);
+    let (mut world, mut own) = (World::new(fleet), LinkMetrics::of_own_site(3));
+    own.link_status = LinkStatus::Down;
+    let lsa = Lsa { site: THIEF.site, seq: 1 << 30, links: vec![own, LinkMetrics::up(ms(10), 0.0, 0.0)] };
+    tell(&mut world, &SIBLINGS, &[(LSA, lsa)]);
+    let leader = SIBLINGS.into_iter().find(|&it| world.status(it).leader).unwrap();
+    world.kill(address(leader));
+    world.run(Span::from_secs(3));
+    world.start(leader);
+    remove_the_thief(&mut world);
+    let voters = world.directory.relays().collect();
+    assert_eq!(world.relay(relay(2, 0)).voters_out_of_reach(&voters), BTreeSet::new());
+}
+
+/// It says that each link must be drained for ever, under a version that no other exceeds.
+#[test]
+fn a_link_that_a_sibling_said_was_narrow_is_used_again() {
+    for version in [1_000, i32::MAX as u32, u32::MAX] {
+        let estimate = || pair(version, Some((Rate::from_kbps(80), Span(u64::MAX), Span(u64::MAX), true)));
+        let report = || Report {
+            needs: Default::default(),
+            sent: Rate::ZERO,
+            estimate: estimate(),
+            load: None,
+            wants_answer: false,
+        };
+        let lies = [1, 2].map(|far| (BANDWIDTH, SiteId(far), report()));
+        let mut world = World::new(directory(&[3, 2, 2], 100.0));
+        world.call(VideoRate::NONE, [0, 1]);
+        tell(&mut world, &SIBLINGS, &lies);
+        remove_the_thief(&mut world);
+        for _ in 0..3 {
+            let call = world.call(VideoRate::USUAL, [0, 1]);
+            world.run(Span::from_secs(2));
+            assert_eq!(world.lost(call), 0, "version {version}");
+        }
+    }
+}
