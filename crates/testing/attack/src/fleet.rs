@@ -45,7 +45,8 @@ pub fn directory(relays: &[u8], link_mbps: f64) -> Directory {
     let site = |(site, &count): (u8, &u8)| {
         let neighbours = (site > 0).then(|| SiteId(site - 1)).into_iter().collect();
         let relays = (0..count).map(|index| (index, member(relay(site, index)))).collect();
-        (SiteId(site), Site { neighbours, ..Site::new(SITES[usize::from(site)], relays) })
+        let name = SITES.get(usize::from(site)).map_or_else(|| format!("site-{site}"), |&it| it.into());
+        (SiteId(site), Site { neighbours, ..Site::new(&name, relays) })
     };
     let (sites, issuers) = ((0..).zip(relays).map(site).collect(), vec![Issuer::new(&APP_KEY).public_key()]);
     Directory { issuers, ..Directory::new(sites, Rate::from_mbps(link_mbps)) }

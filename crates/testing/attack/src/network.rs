@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use scenario::{INSIDE_SITE, QUEUE};
 use wire::{Bucket, IP_UDP_OVERHEAD, Instant, Rate, Span};
 
-/// One way, in milliseconds. From London to Madrid it is 20 through Paris, and 40 direct.
+/// One way, in milliseconds. From London to Madrid it is 20 through Paris, and 40 direct. Further sites repeat these.
 const DELAYS: [[u64; 5]; 5] =
     [[0, 10, 40, 30, 25], [10, 0, 10, 25, 30], [40, 10, 0, 25, 45], [30, 25, 25, 0, 35], [25, 30, 45, 35, 0]];
 
@@ -23,7 +23,8 @@ pub struct Network {
 impl Network {
     pub fn send(&mut self, now: Instant, link_rate: Rate, datagram: Datagram) {
         let (from, to) = (site_of(datagram.0), site_of(datagram.1));
-        let mut arrival = now + INSIDE_SITE + Span::from_millis(DELAYS[from][to]);
+        let mut arrival =
+            now + INSIDE_SITE + Span::from_millis(DELAYS[from % DELAYS.len()][to % DELAYS.len()]);
         if from != to {
             let queue = self.queues.entry((from, to)).or_default();
             if !queue.take(now, datagram.2.len() + IP_UDP_OVERHEAD, link_rate, QUEUE) {

@@ -24,6 +24,14 @@ fn full_link(video: VideoRate) -> (World, Plot, Vec<[Handle; 2]>) {
     (world, plot, honest)
 }
 
+/// Sends so many packets of 1,000 bytes at once. They differ, or the far edge would drop them as repeats.
+fn burst(world: &mut World, sender: Handle, kind: Kind, count: u64) {
+    for number in 0..count {
+        let body = wire::mix(world.now.0, number).to_be_bytes().repeat(125);
+        world.rogue(sender).say(kind, &body);
+    }
+}
+
 /// Party A sends 24 Mbit/s for three seconds, and plays a `trick` every 20 ms. Gives the kbit/s that arrive.
 fn flood(
     world: &mut World,
@@ -35,10 +43,12 @@ fn flood(
     for _ in 0..150 {
         let until = world.now + ms(20);
         sender = trick(world, sender);
-        (0..60).for_each(|_| world.rogue(sender).say(kind, &[0; 1_000]));
+        burst(world, sender, kind, 60);
         world.run(until - world.now);
     }
-    world.rogue(plot.parties[1]).payloads(kind).count() * 8 / 3
+    let kbps = world.rogue(plot.parties[1]).payloads(kind).count() * 8 / 3;
+    assert!(kbps > 200, "only {kbps} kbit/s of {kind:?} were carried");
+    kbps
 }
 
 #[test]
@@ -52,6 +62,25 @@ fn a_caller_that_sends_beyond_its_class_harms_only_itself() {
         assert!(kbps as u64 <= video.wire_rate().0 / 1_000 * 12 / 10 + 460, "{kbps} kbit/s of {kind:?}");
         assert!(world.status(plot.edge(0)).counters.policed > 8_000);
         assert!(honest.iter().all(|&call| world.lost(call) == 0), "{video:?} {kind:?}");
+    }
+}
+
+/// It saves up its whole allowance, and sends that at once.
+#[test]
+fn a_caller_that_sends_in_bursts_takes_nothing_from_other_calls() {
+    for link_mbps in [6.0, 8.0, 20.0] {
+        let mut world = World::new(directory(&[1, 1], link_mbps));
+        let plot = Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
+        let honest = crate::abuse::fill(&mut world);
+        honest.iter().flatten().for_each(|&it| world.phone(it).longest_gap = Span::ZERO);
+        for _ in 0..10 {
+            burst(&mut world, plot.parties[0], Kind::Video, 130);
+            world.run(ms(700));
+        }
+        let carried = world.rogue(plot.parties[1]).payloads(Kind::Video).count();
+        assert!(carried > 500, "only {carried} were carried");
+        let (lost, gap) = crate::abuse::harm(&mut world, &honest);
+        assert!(lost == 0 && gap < ms(100), "{link_mbps} Mbit/s: {lost} lost, and a gap of {gap:?}");
     }
 }
 

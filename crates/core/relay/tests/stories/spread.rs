@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use attack::{Handle, Replicas, World, directory, identity, publisher, relay, signed};
+use attack::{Handle, Replicas, World, address, directory, identity, publisher, relay, signed};
 use directory::{Ballot, Head, Message, Replica, Signed, Stage, Status, Voters};
 use wire::{RelayId, Span, VideoRate};
 
@@ -344,4 +344,24 @@ fn most_relays_that_start_together_do_not_serve_without_a_confirmed_directory() 
     fleet.restart(FAR, &version(2));
     fleet.run(Span::from_secs(4));
     assert!(fleet.all_hold(&version(2)) && fleet.caught_up.len() == 3);
+}
+
+/// No call crosses the cut, so only probes and link state can show it. A publisher waits this long, and for a lease.
+#[test]
+fn relays_of_a_large_fleet_notice_a_cut_within_the_time_that_a_publisher_allows() {
+    for (sites, cut_off) in [(&[1; 80][..], 30), (&[48, 2], 20)] {
+        let mut world = World::empty(directory(sites, 100.0));
+        let all: Vec<_> = world.directory.relays().collect();
+        all.iter().for_each(|&id| world.start(id));
+        world.run(Span::from_secs(12));
+        let (voters, (few, most)) = (all.iter().copied().collect(), all.split_at(cut_off));
+        let has_half =
+            |world: &mut World, id| world.relay(id).voters_out_of_reach(&voters).len() * 2 <= all.len();
+        assert!(all.iter().all(|&id| has_half(&mut world, id)));
+
+        few.iter().for_each(|&a| most.iter().for_each(|&b| world.sever(address(a), address(b), true)));
+        world.run(meshline_relay::time_to_notice_a_cut(&world.directory));
+        assert!(!few.iter().any(|&id| has_half(&mut world, id)), "a relay that is cut off keeps its lease");
+        assert!(most.iter().all(|&id| has_half(&mut world, id)));
+    }
 }

@@ -1,4 +1,4 @@
-//! A stolen relay lies to its siblings, who believe it more than other sites do. None of that may outlive its removal.
+//! The lies of a stolen relay. Its siblings believe it more than other sites do, and none of that may outlive its removal.
 
 use std::collections::BTreeSet;
 
@@ -87,6 +87,26 @@ fn a_false_count_of_missing_voters_is_put_right() {
     remove_the_thief(&mut world);
     let voters = world.directory.relays().collect();
     assert_eq!(world.relay(relay(2, 0)).voters_out_of_reach(&voters), BTreeSet::new());
+}
+
+/// Paris's only relay lies between London and Madrid. Only hops can measure a packet's age, so it can hide a second of that.
+#[test]
+#[should_panic(expected = "a packet came late")]
+fn known_issue_a_stolen_relay_passes_an_old_packet_off_as_new() {
+    let mut fleet = directory(&[1, 1, 1], 100.0);
+    fleet.links.insert((SiteId(0), SiteId(2)), Rate::ZERO);
+    let (mut world, thief) = (World::new(fleet), relay(1, 0));
+    world.call(VideoRate::NONE, [0, 2]);
+    let rogue = world.pose(thief, &identity(thief));
+    world.run(Span::from_secs(1));
+    for packet in world.rogue(rogue).heard.clone() {
+        let (header, sealed) = Header::decode(&packet).unwrap();
+        for to in [relay(0, 0), relay(2, 0)].into_iter().filter(|_| header.kind == Kind::Audio) {
+            let path = Path::new([thief.site, to.site]).unwrap();
+            world.rogue(rogue).pass(to, Header::new(Kind::Audio, header.to, path), sealed);
+        }
+    }
+    world.run(Span::from_secs(1));
 }
 
 /// It says that each link must be drained for ever, under a version that no other exceeds.

@@ -134,6 +134,25 @@ fn a_relay_of_two_confirms_its_own_removal() {
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
 }
 
+/// As the runbook says. The first relay has the one-file mailbox, which `meshline fleet` will not leave without a proxy.
+#[test]
+fn the_first_relay_can_be_removed_at_once_if_it_is_stolen() {
+    let fleet = start(&["london", "paris", "rome"]);
+    edit_hosts(&fleet, |hosts| hosts.split_inclusive('\n').skip(1).collect());
+    assert!(String::from_utf8(fleet.attempt("fleet hosts").stderr).unwrap().contains("stolen"));
+
+    let mut listing = fleet.listing();
+    listing.directory.retiring.insert(wire::CellId(0));
+    fleet.publish(&listing);
+    let mut listing = fleet.listing();
+    (listing.directory.cells, listing.directory.retiring, listing.directory.one_file) = Default::default();
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+    assert!(!in_force(&fleet, "paris/0").contains("name = \"london\""));
+    assert!(fleet.admits("paris/0", "ada"));
+}
+
 #[test]
 fn a_file_whose_change_was_lost_unconfirmed_undoes_no_later_one() {
     let mut fleet = start(&["london"]);

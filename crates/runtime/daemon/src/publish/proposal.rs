@@ -14,6 +14,7 @@ use super::voting::{Urls, Votes};
 use super::{Change, Confirmed, PATIENCE, preamble, unconfirmed};
 use crate::admin::{Client, in_parallel};
 use crate::document::{self, Document};
+use crate::spread::lease::LEASE;
 use crate::{Listing, Problem};
 
 /// How long a relay has to vote: a connection and a request to the far side of the world. Later attempts allow more.
@@ -33,9 +34,6 @@ const STORING: Duration = Duration::from_secs(1);
 
 /// After this long, relays that the overlay has not brought the directory to are given it directly.
 const SPREADING: Duration = Duration::from_secs(3);
-
-/// By then a relay that is cut off has noticed, and its lease of 2 s has run out.
-const LEASES_END: Duration = Duration::from_secs(4);
 
 const POLL: Duration = Duration::from_millis(25);
 
@@ -204,7 +202,8 @@ impl<'a> Proposal<'a> {
         if self.confirmed.is_none() && !(self.change.is_enrolment && only_adds(newest, next)) {
             let running =
                 newest.listing.directory.relays().chain(voters.former.iter().flatten().copied()).collect();
-            match self.outwait_leases(signed, &running, &answered, voters) {
+            let [old, new] = [newest, next].map(|it| relay::time_to_notice_a_cut(&it.listing.directory));
+            match self.outwait_leases(signed, &running, &answered, voters, (old.max(new) + LEASE).into()) {
                 Ok(unreached) => confirmed.unreached = unreached,
                 Err(problem) => return Ok(Attempt::Failed(problem)),
             }
@@ -398,19 +397,20 @@ impl<'a> Proposal<'a> {
     }
 
     /// Waits until the relays that may be `running` have `signed` in force, or those that lack it have stopped starting
-    /// calls. Returns how many those are.
+    /// calls, as they do by the time that `leases_end`. Returns how many those are.
     fn outwait_leases(
         &self,
         signed: &Signed,
         running: &BTreeSet<RelayId>,
         answered: &Urls,
         voters: &Voters,
+        leases_end: Duration,
     ) -> Result<usize, Problem> {
         let (began, ballot) = (Instant::now(), Ballot::new(Version::default(), &self.publisher));
         let (version, mut was_given) = (signed.version(), false);
         let has_it = |vote: &Vote| vote.in_force.max(vote.kept) >= version;
         loop {
-            let is_last = began.elapsed() >= LEASES_END;
+            let is_last = began.elapsed() >= leases_end;
             let votes = answered.ask(&ballot, self.timeout());
             let unreached = running.len() - votes.count(running, has_it);
             // The others have had their time to hear of it only if most voters have had it all along.
@@ -421,7 +421,7 @@ impl<'a> Proposal<'a> {
             if unreached == 0 || is_last && is_known && !is_refused {
                 return Ok(unreached);
             }
-            if began.elapsed() >= LEASES_END + PATIENCE {
+            if began.elapsed() >= leases_end + PATIENCE {
                 let what = format!(
                     "directory {version} is confirmed, but it may NOT be in force at {unreached} relays"
                 );

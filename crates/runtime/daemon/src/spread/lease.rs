@@ -11,7 +11,7 @@ use super::State;
 use crate::node::Node;
 
 /// It is longer than a failover or a stall, neither of which should refuse a call.
-const LEASE: Span = Span::from_secs(2);
+pub(crate) const LEASE: Span = Span::from_secs(2);
 
 /// A gap this long between renewals was a pause.
 const PAUSE: Span = Span::from_millis(1_250);
