@@ -7,7 +7,7 @@ most often with its video held low. In 18, under half of the audio came a second
 
 **Cause.** A call that any fault hit was never judged for promise 4. Any one packet ended a gap.
 
-**Fix for promise 4.** A fault excuses a call that it hits only while it is in force, and for 3 s after. Before and after that the call is judged like any other. A `clock` or store fault excuses nothing.
+**Fix for promise 4.** A fault excuses a call that it hits only while it is in force, and for 3 s after. Before and after that the call is judged like any other, as if all had gone well in between. A `clock` or store fault excuses nothing.
 Two allowances remain:
 - A sender may be held to a lower video rate for 3 s longer, while links and callers wait out their hold-down times. Without that, ten more pinned worlds fail; in them the full rate is back within 4.7 s of the fault's end.
 - A drain lasts until its relay has left, which can take 3.8 s however soon it is undone. That was why `drained-to-nowhere` was said to break promise 4: its calls were hit by the relay's exit, and one began while the relay took no callers.

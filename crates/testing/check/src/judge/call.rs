@@ -79,7 +79,10 @@ impl<'a> Examination<'a> {
         self.flows.iter_mut().for_each(|flow| flow.trace.excuse_withheld(&slowed));
         self.offline = self.offline.iter().chain(periods.iter()).collect();
         self.terms = self.terms.leaving_out(&self.offline.iter().chain(self.no_path.iter()).collect());
-        self.flows.iter_mut().for_each(|flow| flow.findings = flow.trace.judge(&self.terms));
+        for flow in &mut self.flows {
+            flow.trace.forgiven = flow.findings.owed.saturating_sub(flow.trace.judge(&self.terms).owed);
+            flow.findings = flow.trace.judge(&self.terms);
+        }
         self
     }
 

@@ -43,6 +43,8 @@ pub struct Trace {
     pub late: u64,
     /// Deliveries that bear the sender's label, but which it never sent.
     pub unsent: u64,
+    /// So many packets that are left out count as delivered promptly, so that shares are still those of the whole call.
+    pub forgiven: usize,
 }
 
 /// A silence, none of which is left out.
@@ -190,7 +192,12 @@ impl Trace {
 
     /// With another delay from which a packet counts as `slow`.
     pub fn judge_with(&self, terms: &Terms, slow: Time) -> Findings {
-        let mut findings = Findings { gaps: self.gaps(&self.deliveries, terms), ..Findings::default() };
+        let mut findings = Findings {
+            gaps: self.gaps(&self.deliveries, terms),
+            owed: self.forgiven,
+            delivered: self.forgiven,
+            ..Findings::default()
+        };
         for fate in self.fates.iter().filter(|fate| terms.lifetime.contains(fate.sent) && terms.counts(fate))
         {
             let in_time = fate.delay.filter(|&delay| delay <= LIFETIME);
