@@ -32,13 +32,21 @@ const PAGE: usize = 88;
 pub(crate) struct Gateway {
     started: Instant,
     reported: BTreeMap<SiteId, LinkMetrics>,
+    /// The limits that the site leader has been told.
+    limits: BTreeMap<SiteId, Rate>,
     reported_to: Option<RelayId>,
     next_report: Instant,
 }
 
 impl Gateway {
     pub fn new(now: Instant) -> Self {
-        Self { started: now, reported: BTreeMap::new(), reported_to: None, next_report: now }
+        Self {
+            started: now,
+            reported: BTreeMap::new(),
+            limits: BTreeMap::new(),
+            reported_to: None,
+            next_report: now,
+        }
     }
 
     /// Reports changes on the link to `only`, or on every link. A full report goes when due, or to a new site leader.
@@ -66,6 +74,24 @@ impl Gateway {
         });
         for page in readings.chunks(PAGE) {
             cx.out.tell(leader, Signal::Local(Local::Readings(page.to_vec())));
+        }
+        if only.is_none() {
+            self.report_limits(cx, leader, all);
+        }
+    }
+
+    /// Tells the `leader` what limited links carry, unless it is one of their gateways: `all`, or those that have changed.
+    fn report_limits(&mut self, cx: &mut Control, leader: RelayId, all: bool) {
+        for (far, link) in cx.links.iter() {
+            let Some(bandwidth) = link.bandwidth.as_ref().filter(|_| !link.near.ranked.contains(&leader))
+            else {
+                continue;
+            };
+            let (limit, told) = (bandwidth.limit(), self.limits.remove(&far));
+            self.limits.extend(limit.map(|limit| (far, limit)));
+            if limit != told || (all && limit.is_some()) {
+                cx.out.tell(leader, Signal::Local(Local::Limit(far, limit)));
+            }
         }
     }
 

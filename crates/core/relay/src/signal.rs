@@ -11,7 +11,7 @@ use routing::{
     Delta, Holdings, Lsa, Overbooking, Reading, Refresh, Requester, ReservationRequest, Resource, Shortage,
 };
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Lane, LaneId, Leg, RelayId, SiteId, TrafficClass, mail};
+use wire::{CellId, Lane, LaneId, Leg, Rate, RelayId, SiteId, TrafficClass, VideoRate, mail};
 
 use crate::LegReport;
 use crate::edge::{LegState, TokenDigest};
@@ -118,6 +118,11 @@ pub(crate) enum Audit {
     Missing(Leg),
     /// The answer, if it is so: "it has another edge."
     Found(Leg),
+
+    /// Edge to the edge that wrote a ticket: "this leg has come here with a ticket of yours, of this date and for so much video."
+    Resumed { leg: Leg, video: VideoRate, written: u64 },
+    /// The answer, if it is so: "only this much is still kept for it, or nothing."
+    Released(Leg, Option<VideoRate>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,6 +143,8 @@ pub(crate) enum Local {
     Bandwidth(SiteId, Report),
     /// To a sibling that has just started: "this site has been serving callers all along."
     Warm,
+    /// Gateway to a site leader that is none: "the link to this site is known to carry only so much", or no longer is.
+    Limit(SiteId, Option<Rate>),
 }
 
 /// The start of an encoded [`Envelope`].
@@ -168,6 +175,7 @@ impl Envelope {
             | Signal::Ice(ice::Message::UnknownPassword { leg, .. } | ice::Message::Password { leg, .. })
             | Signal::Ice(ice::Message::Absent { leg } | ice::Message::Floor { leg, .. })
             | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
+            | Signal::Audit(Audit::Resumed { leg, .. } | Audit::Released(leg, _))
             | Signal::Ice(ice::Message::Offer { leg, .. } | ice::Message::Lead { leg, .. }) => {
                 only(leg.call.lane_key())
             }

@@ -34,7 +34,7 @@ pub use paths::Tree;
 pub use planner::{FallbackSite, Planner, Trip};
 pub use reading::Reading;
 pub use request::{Requester, ReservationRequest, Shortage, Stream};
-pub use reservation_table::{Balance, Holdings, Overbooking, ReservationTable};
+pub use reservation_table::{Balance, GRANT_LIFETIME, Holdings, Overbooking, ReservationTable};
 pub use shedding::{BANDS, Offered, Pressure, Shedding};
 pub use survey::Survey;
 pub use table::{Change, Delta, Lsa, Table};

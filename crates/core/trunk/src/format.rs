@@ -54,6 +54,11 @@ pub fn ping_and_pong(nonce: u32) -> [Vec<u8>; 2] {
     [Unsealed::Ping, Unsealed::Pong].map(|unsealed| unsealed.write(nonce))
 }
 
+/// What a relay answers in place of that pong while many hellos wait.
+pub fn busy_pong(nonce: u32) -> Vec<u8> {
+    Unsealed::Busy.write(nonce)
+}
+
 /// Whether this is such a ping. It belongs to no session, so it may be sent to any of a relay's addresses.
 pub fn is_ping(datagram: &[u8]) -> bool {
     Purpose::of(datagram) == Purpose::Handshake && matches!(Unsealed::read(datagram), Ok((Unsealed::Ping, _)))
@@ -116,6 +121,8 @@ pub enum Unsealed {
     Ping,
     /// The reply to a ping.
     Pong,
+    /// The reply in a surge: "I am here, and busy. Send nothing to other sites for now."
+    Busy,
 }
 
 impl Unsealed {
@@ -132,6 +139,7 @@ impl Unsealed {
             Self::HelloWithCookie(cookie) => (6, &cookie.to_le_bytes()),
             Self::Ping => (7, b"ping"),
             Self::Pong => (8, b"pong"),
+            Self::Busy => (9, b"busy"),
         };
         [&[kind << 2 | Purpose::Handshake as u8], &session.to_le_bytes()[..], rest].concat()
     }
@@ -152,6 +160,7 @@ impl Unsealed {
             6 => Self::HelloWithCookie(u64::from_le_bytes(reader.array()?)),
             7 if reader.0 == b"ping" => Self::Ping,
             8 if reader.0 == b"pong" => Self::Pong,
+            9 if reader.0 == b"busy" => Self::Busy,
             _ => return Err(Malformed),
         };
         Ok((unsealed, reader.0))

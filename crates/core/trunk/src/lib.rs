@@ -33,7 +33,7 @@ use wire::{Instant, Rate, RelayId, Span};
 
 pub use endpoint::Endpoint;
 pub use estimator::{Estimator, Feedback, Load, SharedEstimate};
-pub use format::{is_ping, ping_and_pong, session_of};
+pub use format::{busy_pong, is_ping, ping_and_pong, session_of};
 pub use measure::Overflow;
 pub use measure::{ClockFilter, Meter};
 pub use payloads::{Payload, Payloads};

@@ -159,7 +159,10 @@ impl Attachment {
 
     /// Dials the most promising of the relays that are `wanted` and have no trunk.
     pub(super) fn dial_first(&mut self, now: Instant, wanted: impl Fn(&Edge) -> bool) {
-        let free = self.candidates.iter_mut().filter(|edge| edge.session.is_none() && wanted(edge));
+        // In a surge, the hellos of all who are kept waiting would fill the links to other sites.
+        let stays_home = self.admission.ticket.is_none() && self.nearest_site.is_home_busy(now);
+        let is_free = |edge: &Edge| edge.session.is_none() && !(stays_home && edge.distance > 0);
+        let free = self.candidates.iter_mut().filter(|edge| is_free(edge) && wanted(edge));
         // When no relay answers, try them all in turn, whatever their distance.
         let by_distance = usize::from(self.need < Need::Anything);
         let promise =

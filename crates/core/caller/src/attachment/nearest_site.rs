@@ -2,6 +2,9 @@
 //!
 //! Every edge at the guessed home, and one at each other site, is pinged beside the first hellos. If the guessed home answers about as soon as any, that is all, and
 //! nothing has waited. If another site is nearer in every round, it becomes the caller's home for the whole call.
+//!
+//! What goes to another site may cross a link where nothing can rank it below admitted calls. So in a surge the home
+//! answers "busy": the guess then stands, and for a while no other site is dialled.
 
 use std::net::SocketAddr;
 
@@ -16,6 +19,9 @@ const ROUNDS: u32 = 3;
 /// The guess stands if the rounds have not ended by then, because pings were lost.
 const LONGEST_SEARCH: Span = Span::from_secs(1);
 
+/// How long a home that is busy is waited for. In that time each of its relays can answer 10,000 hellos.
+const BUSY_FOR: Span = Span::from_millis(2_500);
+
 /// The search, from the first ping until it is over.
 pub struct NearestSite {
     /// In the credential's order, so the first is at the guessed home.
@@ -28,6 +34,7 @@ pub struct NearestSite {
     /// Hard to guess, so that nobody off the path can answer for a site.
     nonce: u32,
     ends: Instant,
+    busy_until: Instant,
 }
 
 struct Target {
@@ -44,7 +51,15 @@ impl NearestSite {
         let mut targets: Vec<_> = edges.iter().filter(|_| has_choice).map(target).collect();
         // Pings to another site cross a link where nothing can rank them below admitted calls, so one each must do.
         targets.dedup_by(|next, kept| next.site == kept.site && next.site != edges[0].id.site);
-        Self { targets, rounds: 0, began: now, is_sent: false, nonce, ends: now + LONGEST_SEARCH }
+        Self {
+            targets,
+            rounds: 0,
+            began: now,
+            is_sent: false,
+            nonce,
+            ends: now + LONGEST_SEARCH,
+            busy_until: now,
+        }
     }
 
     /// Writes the round of pings that is due, if one is.
@@ -70,7 +85,14 @@ impl NearestSite {
 
     /// Takes a datagram that may be a pong. If it proves the guess wrong, gives all the sites, nearest first.
     pub fn handle_datagram(&mut self, now: Instant, datagram: &[u8]) -> Option<Vec<SiteId>> {
-        let index = (0..self.targets.len()).find(|&index| self.ping_and_pong(index)[1] == datagram)?;
+        let is_busy = |index| trunk::busy_pong(self.nonce(index)) == datagram;
+        let index =
+            (0..self.targets.len()).find(|&it| self.ping_and_pong(it)[1] == datagram || is_busy(it))?;
+        if is_busy(index) && self.targets[index].site == self.targets[0].site {
+            self.busy_until = now + BUSY_FOR;
+            self.stop();
+            return None;
+        }
         let (guess, rtt, target) = (self.targets[0].site, now - self.began, &mut self.targets[index]);
         target.least_rtt = Some(target.least_rtt.map_or(rtt, |least| least.min(rtt)));
         if target.site != guess {
@@ -95,6 +117,11 @@ impl NearestSite {
         self.rounds > 0 && !self.targets.is_empty()
     }
 
+    /// Whether the guessed home is known to be alive, and only slow to answer its hellos.
+    pub fn is_home_busy(&self, now: Instant) -> bool {
+        now < self.busy_until
+    }
+
     fn stop(&mut self) {
         self.targets = Vec::new();
     }
@@ -104,7 +131,11 @@ impl NearestSite {
     }
 
     fn ping_and_pong(&self, index: usize) -> [Vec<u8>; 2] {
-        trunk::ping_and_pong(self.nonce.wrapping_add(index as u32 * ROUNDS + self.rounds))
+        trunk::ping_and_pong(self.nonce(index))
+    }
+
+    fn nonce(&self, index: usize) -> u32 {
+        self.nonce.wrapping_add(index as u32 * ROUNDS + self.rounds)
     }
 }
 

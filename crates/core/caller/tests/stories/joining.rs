@@ -135,3 +135,20 @@ fn a_caller_that_nobody_answers_dials_ever_more_slowly_but_tries_every_relay() {
     world.run(ms(9_000));
     assert_eq!(world.edge(), last);
 }
+
+/// In a surge, the hellos of all who are kept waiting would fill the links to other sites.
+#[test]
+fn a_new_caller_waits_for_a_home_that_is_busy_but_not_for_ever() {
+    for is_busy in [false, true] {
+        let mut world = World::new(3, true, 1);
+        let home = world.apps[A].credential.edges[0].id.site;
+        world.edges.retain(|id, _| id.site != home);
+        world.is_busy = is_busy;
+        world.join(A);
+        let is_abroad = |world: &World| world.edges.values().any(|edge| edge.clients() > 0);
+        world.run(ms(2_400));
+        assert_eq!(is_abroad(&world), !is_busy);
+        world.run(ms(6_000));
+        assert!(is_abroad(&world));
+    }
+}

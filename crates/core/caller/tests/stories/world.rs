@@ -60,6 +60,8 @@ pub struct World {
     pub bytes: usize,
     /// How many of them were pings.
     pub pings: usize,
+    /// Every ping is answered with "busy", even where no relay runs.
+    pub is_busy: bool,
     directory: Arc<Directory>,
     fleet: Fleet,
     in_flight: BTreeMap<(Instant, u64), InFlight>,
@@ -116,6 +118,7 @@ impl World {
             datagrams: 0,
             bytes: 0,
             pings: 0,
+            is_busy: false,
             directory: directory.clone(),
             fleet: Fleet::default(),
             in_flight: BTreeMap::new(),
@@ -265,6 +268,10 @@ impl World {
                     self.hellos.extend(trunk::session_of(bytes))
                 }
                 _ => {}
+            }
+            if let Some(nonce) = bytes[1..].first_chunk().filter(|_| self.is_busy && trunk::is_ping(bytes)) {
+                let bytes = trunk::busy_pong(u32::from_le_bytes(*nonce));
+                self.launch(ms(20), InFlight::Datagram { from: to, to: from, bytes });
             }
             self.datagrams += u64::from(from == self.apps[A].address);
             let loss = self

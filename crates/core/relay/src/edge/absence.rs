@@ -23,7 +23,7 @@ const MISSING_AFTER: Span = Span::from_secs(2);
 /// The reservation of a party whose session has timed out.
 pub(super) struct Absentee {
     pass: Pass,
-    held: Reservation,
+    pub held: Reservation,
     until: Instant,
 }
 
@@ -36,6 +36,7 @@ impl Edge {
 
     /// Releases the reservations of parties that can no longer come back.
     pub(super) fn expire_absentees(&mut self, now: Instant, parts: &Parts) {
+        self.edge_state.handovers.retain(|_, &mut (_, until)| now < until);
         let is_over = |_: &Leg, Absentee { pass, until, .. }: &mut Absentee| {
             now >= *until || parts.view.directory.denied.lists(pass.leg.call, pass.user)
         };
@@ -103,6 +104,7 @@ impl CallLeg {
 
     /// Ends what was kept for this leg. If it has come back with its ticket, that is a handover like any other.
     pub fn end_absence(&self, cx: &mut Context) {
+        cx.edge_state.handovers.remove(&self.pass.leg);
         let Some(Absentee { held, .. }) = cx.edge_state.absentees.remove(&self.pass.leg) else { return };
         cx.edge_state.local_reservations.release(held);
         if self.route_state.is_some() {

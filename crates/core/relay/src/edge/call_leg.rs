@@ -129,6 +129,7 @@ impl CallLeg {
             is_odd_audio: false,
             policed: 0,
         };
+        admission.iter().for_each(|ticket| call_leg.check_ticket(cx, ticket));
         if let Some(TicketContents { route_state, edge, history, .. }) = admission {
             call_leg.inherit_history(cx, history, edge.unwrap_or(cx.view.me), route_state.route.primary);
             if let Some(edge) = edge.filter(|edge| edge.site == cx.view.me.site) {

@@ -13,6 +13,7 @@ use super::absence::Absentee;
 use super::policer::Allowance;
 use super::request_window::RequestWindow;
 use super::shortages::Shortages;
+use super::succession::Handovers;
 use super::ticket::TicketSealer;
 use super::vouching::Vouched;
 use crate::ice_agent::WebRtc;
@@ -28,6 +29,7 @@ use crate::view::{Cached, View};
 pub(super) struct EdgeState {
     pub local_reservations: LocalReservations,
     pub absentees: BTreeMap<Leg, Absentee>,
+    pub handovers: Handovers,
     pub load: EdgeLoad,
     pub shortages: Shortages,
     /// The token buckets of legs that have just left, kept until they have refilled.
@@ -56,6 +58,7 @@ impl EdgeState {
         Self {
             local_reservations: LocalReservations::default(),
             absentees: BTreeMap::new(),
+            handovers: Handovers::new(),
             load: EdgeLoad::default(),
             shortages: Shortages::default(),
             debts: FxHashMap::default(),

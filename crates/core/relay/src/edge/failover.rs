@@ -145,6 +145,7 @@ impl CallLeg {
     /// Leaves the leg's reservation to the edge that the party is moving to. If both refreshed it, it would count twice.
     pub fn hand_over(&mut self, cx: &mut Context) {
         self.renew_handover(cx);
+        self.note_handover(cx);
         self.stop_refreshing(cx);
     }
 

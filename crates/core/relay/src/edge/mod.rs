@@ -20,6 +20,7 @@
 //! - `standby_watch`: telling callers that their edge has failed
 //! - `history`: a leg's moves and the quality of its media, for the call's record
 //! - `ticket`: proof of admission, with which another edge resumes a call
+//! - `succession`: asking a ticket's edge whether its reservation is still there
 //! - `vouching`: the tokens of admitted calls whose issuer has been removed
 
 mod absence;
@@ -44,6 +45,7 @@ mod route_state;
 mod shortages;
 mod standby_watch;
 mod startup_copies;
+mod succession;
 mod ticket;
 mod vouching;
 mod webrtc;

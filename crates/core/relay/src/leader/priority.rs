@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use routing::{Requester, ReservationRequest, ReservationTable, Resource, Role, Shortage};
-use wire::{Instant, Span};
+use wire::{Instant, Rate, SiteId, Span};
 
 use crate::parts::Control;
 
@@ -16,6 +16,9 @@ const HOLD_DOWN: Span = Span::from_millis(1_200);
 
 /// How long a resource is kept for a stranded call that was denied it. The call tries again within this time.
 const WAITING_LIST: Span = Span::from_millis(2_500);
+
+/// How long a gateway's limit is believed. It is repeated every second, and one repeat may be lost.
+const LIMIT_LIFETIME: Span = Span::from_millis(2_500);
 
 /// The answer to a request: granted now, left until later, or denied.
 pub(super) enum Turn {
@@ -33,9 +36,15 @@ pub(super) struct Priority {
     unsettled: BTreeMap<Resource, Instant>,
     /// The resources that stranded calls were denied, and until when they are kept for them.
     wanted: BTreeMap<Resource, Instant>,
+    /// What links are known to carry, and until when, if this relay is not one of their gateways.
+    limits: BTreeMap<SiteId, (Option<Rate>, Instant)>,
 }
 
 impl Priority {
+    pub fn on_limit(&mut self, now: Instant, far: SiteId, limit: Option<Rate>) {
+        self.limits.insert(far, (limit, now + LIMIT_LIFETIME));
+    }
+
     /// One of this site's links has failed, or has come back.
     pub fn on_link_change(&mut self, now: Instant, link: Resource) {
         self.hold_down_until = now + HOLD_DOWN;
@@ -75,9 +84,9 @@ impl Priority {
         let needed: Vec<_> = request.primary_needs_at(cx.view.me.site).collect();
         // A ledger's capacity is the configured one. A link that is known to carry less takes only what fits in that.
         let exceeds_estimate = |own, to| {
-            let limited =
-                cx.links.get(to).and_then(|link| link.bandwidth.as_deref()).filter(|it| it.is_limited());
-            limited.is_some_and(|it| reservation_table.exceeds(own, it.available(), &cx.view.directory))
+            let reported = || self.limits.get(&to).filter(|&&(_, until)| now < until)?.0;
+            let limit = cx.links.get(to).and_then(|link| link.bandwidth.as_ref()?.limit()).or_else(reported);
+            limit.is_some_and(|limit| reservation_table.exceeds(own, limit, &cx.view.directory))
         };
         let is_taken = |own| {
             (is_new && is_listed(&self.wanted, own))

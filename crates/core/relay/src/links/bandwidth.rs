@@ -222,6 +222,11 @@ impl Bandwidth {
         self.pace
     }
 
+    /// What the whole link is known to carry, while it is limited.
+    pub fn limit(&self) -> Option<Rate> {
+        self.is_limited().then_some(self.available)
+    }
+
     /// The rate that the whole link is known to carry.
     pub fn available(&self) -> Rate {
         self.available

@@ -2,7 +2,7 @@
 //! last give way.
 
 use attack::{Handle, World, address, directory, relay};
-use wire::{Rate, RelayId, SiteId, Span, VideoRate};
+use wire::{Credential, Rate, RelayId, SiteId, Span, VideoRate};
 
 use crate::reservations::leader;
 use crate::{Plot, ms, streams_held};
@@ -210,15 +210,35 @@ fn of_calls_that_come_together_from_both_ends_as_many_are_admitted_as_fit() {
 /// The link is configured for 100 Mbit/s, but carries 3. The first two calls find that out.
 #[test]
 fn a_link_that_is_known_to_carry_less_takes_only_what_fits_in_that() {
-    let mut fleet = directory(&[1, 1], 3.0);
+    takes_only_what_fits(narrow_link(1));
+}
+
+#[test]
+fn so_does_one_whose_leaders_are_not_its_gateways() {
+    let is_gateway = |world: &mut World, site: u8| {
+        let leader = leader(world, site);
+        routing::Gateways::of(&world.directory, SiteId(site), SiteId(1 - site)).ranked.contains(&leader)
+    };
+    let large = |relays| Some(narrow_link(relays)).take_if(|it| !is_gateway(it, 0) && !is_gateway(it, 1));
+    takes_only_what_fits((10..20).find_map(large).unwrap());
+}
+
+fn narrow_link(relays: u8) -> World {
+    let mut fleet = directory(&[relays; 2], 3.0);
     fleet.links.insert((SiteId(0), SiteId(1)), Rate::from_mbps(100.0));
-    let mut world = World::new(fleet);
+    World::new(fleet)
+}
+
+fn takes_only_what_fits(mut world: World) {
     let first =
         [0; 2].map(|_| world.mint(VideoRate::USUAL, [0, 1]).map(|it| world.join(&it, VideoRate::USUAL)));
     world.run(Span::from_secs(3));
     let now = world.now;
     first.iter().for_each(|call| world.phone(call[0]).caller.hang_up(now));
     world.run(Span::from_secs(3));
+    while world.relay(relay(0, 0)).links().iter().any(|link| link.shed > 0) {
+        world.run(ms(100));
+    }
     let next =
         [0; 2].map(|_| world.mint(VideoRate::USUAL, [0, 1]).map(|it| world.join(&it, VideoRate::USUAL)));
     world.run(Span::from_secs(1));
@@ -304,21 +324,74 @@ fn calls_that_have_given_way_do_not_get_their_rank_back_by_resuming_again() {
     }
 }
 
-/// No relay remembers that the call has ended, and its ticket says that it came first.
-#[test]
-#[should_panic(expected = "an admitted call was degraded")]
-fn known_issue_the_tickets_of_a_call_that_has_hung_up_take_nothing_from_its_successor() {
+/// A call saves its tickets and then `ends`. Its successor is admitted, `then` something happens, and its parties come back.
+fn old_tickets_take_nothing(ends: impl Fn(&mut World, Call), then: impl Fn(&mut World, &mut Credential)) {
     let mut world = World::new(directory(&[2, 2], 3.0));
-    let credentials = world.mint(VideoRate::USUAL, [0, 1]);
+    let mut credentials = world.mint(VideoRate::USUAL, [0, 1]);
     let old = credentials.each_ref().map(|it| world.join(it, VideoRate::USUAL));
     world.run(Span::from_secs(1));
-    let (saved, now) = (old.map(|party| world.phone(party).caller.checkpoint()), world.now);
-    world.phone(old[0]).caller.hang_up(now);
+    let saved = old.map(|party| world.phone(party).caller.checkpoint());
+    ends(&mut world, old);
     world.run(Span::from_secs(5));
     old.into_iter().for_each(|party| world.kill(party));
     let new = world.call(VideoRate::USUAL, [0, 1]);
+    credentials.iter_mut().for_each(|credential| then(&mut world, credential));
     assert_eq!(are_whole(&mut world, &[new]), [true]);
-    credentials.iter().zip(saved).for_each(|(it, saved)| _ = world.resume(it, VideoRate::USUAL, saved));
+    let back: Vec<_> =
+        credentials.iter().zip(saved).map(|(it, saved)| world.resume(it, VideoRate::USUAL, saved)).collect();
+    for _ in 0..3 {
+        assert_eq!(are_whole(&mut world, &[new]), [true], "an admitted call was degraded");
+    }
+    assert!(back.into_iter().all(|party| world.phone(party).has_heard()));
+}
+
+fn hang_up(world: &mut World, call: Call) {
+    let now = world.now;
+    world.phone(call[0]).caller.hang_up(now);
+}
+
+#[test]
+fn the_tickets_of_a_call_that_has_hung_up_take_nothing_from_its_successor() {
+    old_tickets_take_nothing(hang_up, |_, _| {});
+}
+
+#[test]
+fn nor_do_those_from_before_it_turned_its_video_off() {
+    let turn_off = |world: &mut World, call: Call| {
+        let now = world.now;
+        call.into_iter()
+            .for_each(|party| world.phone(party).caller.request_video(now, VideoRate::NONE).unwrap());
+    };
+    old_tickets_take_nothing(turn_off, |_, _| {});
+}
+
+#[test]
+fn nor_do_they_at_another_edge() {
+    old_tickets_take_nothing(hang_up, |_, credential| credential.edges.swap(0, 1));
+}
+
+/// It says that it is only changing edge.
+#[test]
+fn nor_does_that_of_a_party_that_lies() {
+    let mut world = World::new(directory(&[2, 2], 3.0));
+    let plot = Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
+    plot.parties.into_iter().for_each(|party| world.rogue(party).stand_by());
     world.run(Span::from_secs(5));
-    assert_eq!(are_whole(&mut world, &[new]), [true], "an admitted call was degraded");
+    let new = world.call(VideoRate::USUAL, [0, 1]);
+    world.run(Span::from_secs(2));
+    let back = world.intrude(plot.edge(1), &plot.credentials[0].token);
+    (0..2).for_each(|_| world.rogue(back).stand_by());
+    world.rogue(back).attach(Some(plot.tickets[0].clone()), None);
+    world.run(Span::from_secs(4));
+    assert_eq!(are_whole(&mut world, &[new]), [true]);
+}
+
+/// No relay remembers that the call has ended, and its ticket says that it came first.
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_nor_do_they_if_the_edges_that_wrote_them_have_restarted() {
+    old_tickets_take_nothing(hang_up, |world, credential| {
+        world.start(credential.edges[0].id);
+        world.run(Span::from_secs(5));
+    });
 }

@@ -27,7 +27,7 @@ use crate::{
 const REFRESH_LIFETIME: Span = Span(REFRESH.0 * 9 / 2);
 
 /// How long a grant is valid: enough for the reply, the signal to the far edge, and two tries at its refresh.
-const GRANT_LIFETIME: Span = Span(REFRESH.0 * 3);
+pub const GRANT_LIFETIME: Span = Span(REFRESH.0 * 3);
 
 /// A leg makes fewer requests than this while one is in flight. Another edge starts at an unrelated attempt number.
 const REQUESTS_IN_FLIGHT: u32 = 64;

@@ -26,6 +26,8 @@ const PACE_IF_INCOMPLETE: Span = Span::from_millis(2);
 const CREDIT: [u64; 4] = [5_120, 4_096, 3_072, 2_048];
 /// Queue length per rank, for relays and for callers.
 const QUEUE: [usize; 2] = [1_024, 4_096];
+/// With this many waiting, later ones may overtake the first for long.
+const LONG: usize = 48;
 /// The longest that a hello may wait. By then its sender has retransmitted it.
 const QUEUE_TIMEOUT: Span = Span::from_secs(1);
 /// Hellos from a network that has this many waiting get a lower rank, so that one flood cannot block others.
@@ -94,6 +96,11 @@ impl AcceptQueue {
         }
         *self.waiting.entry(pending_hello.source).or_default() += 1;
         self.ranks[rank][kind].push_back(pending_hello);
+    }
+
+    /// Whether so many hellos wait that some may wait for long.
+    pub fn is_long(&self) -> bool {
+        self.ranks.iter().flatten().map(VecDeque::len).sum::<usize>() > LONG
     }
 
     /// When the next hello may be answered.

@@ -43,7 +43,9 @@ impl Endpoint {
                 Ok((Unsealed::Welcome, message)) => self.handle_welcome(now, id, message),
                 Ok((Unsealed::UnknownSession(number), _)) => self.handle_unknown(now, id, number),
                 Ok((Unsealed::Ping, _)) if self.relay.is_some() => self.responder.answer_ping(now, from, id),
-                Ok((Unsealed::Ping | Unsealed::Pong, _)) | Err(_) => self.shared.counters.malformed += 1,
+                Ok((Unsealed::Ping | Unsealed::Pong | Unsealed::Busy, _)) | Err(_) => {
+                    self.shared.counters.malformed += 1
+                }
             },
             None => self.shared.counters.malformed += 1,
         }

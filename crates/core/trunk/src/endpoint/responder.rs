@@ -20,9 +20,11 @@ use crate::{Event, Peer};
 
 /// The timeout of an offer. With the accept queue's credit, this bounds their number to about 8,000.
 const OFFER_LIFETIME: Span = Span::from_secs(5);
-/// The rate limit for unknown-session notices, and separately for pongs: 20,000 a second, in bursts of 200.
+/// The rate limit for unknown-session notices: 20,000 a second, in bursts of 200.
 const UNKNOWN_RATE: Rate = Rate::from_kbps(20 * 8);
 const UNKNOWN_BURST: Span = Span::from_millis(10);
+/// Pongs have the same rate, in bursts of 10,000: a joining caller that gets none takes its site for dark.
+const PONG_BURST: Span = Span::from_millis(500);
 
 pub struct Offer {
     pub peer: Peer,
@@ -100,8 +102,9 @@ impl Responder {
 
     /// Sends a pong. It is as long as the ping, so it can't amplify an attack.
     pub fn answer_ping(&mut self, now: Instant, from: SocketAddr, nonce: u32) {
-        if self.pongs.take(now, 1, UNKNOWN_RATE, UNKNOWN_BURST) {
-            self.replies.push((SourcePort::LISTENING, from, Unsealed::Pong.write(nonce)));
+        if self.pongs.take(now, 1, UNKNOWN_RATE, PONG_BURST) {
+            let pong = if self.accept_queue.is_long() { Unsealed::Busy } else { Unsealed::Pong };
+            self.replies.push((SourcePort::LISTENING, from, pong.write(nonce)));
         }
     }
 

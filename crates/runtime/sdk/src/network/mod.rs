@@ -34,7 +34,7 @@ struct Sockets {
     udp: Vec<Socket>,
     /// The probe of a UDP address, its expected answer, and the probe of a TLS connection.
     ping: Vec<u8>,
-    pong: Vec<u8>,
+    pongs: [Vec<u8>; 2],
     preface: Vec<u8>,
 }
 
@@ -74,8 +74,9 @@ impl Network {
         let mut nonce = [0; 4];
         aws_lc_rs::rand::fill(&mut nonce).expect("the system has a source of randomness");
         let [ping, pong] = trunk::ping_and_pong(u32::from_le_bytes(nonce));
+        let pongs = [pong, trunk::busy_pong(u32::from_le_bytes(nonce))];
         let sockets =
-            Sockets { poll, udp, ping, pong, preface: framing::preface(CallId::named(&credential.call)) };
+            Sockets { poll, udp, ping, pongs, preface: framing::preface(CallId::named(&credential.call)) };
         Ok((Self { sockets, edges, routes: Vec::new(), last_pong: Instant(0), prefers_ipv6: true }, waker))
     }
 
@@ -120,7 +121,7 @@ impl Network {
             let mut route = self.routes.iter_mut().find(|route| route.race.udp.contains(&from));
             for datagram in datagrams {
                 match &mut route {
-                    Some(route) if *datagram == self.sockets.pong => {
+                    Some(route) if self.sockets.pongs.iter().any(|pong| pong == datagram) => {
                         route.on_answer(shared.now(), &self.sockets, Transport::Udp(from));
                         (self.last_pong, self.prefers_ipv6) = (shared.now(), from.is_ipv6());
                     }

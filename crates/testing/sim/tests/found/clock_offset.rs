@@ -13,6 +13,17 @@ fn nothing_is_delivered_late_when_trunks_or_calls_begin_behind_a_full_link() {
     }
 }
 
+/// About one seed in thirty shows it.
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_a_call_that_begins_behind_a_full_link_which_then_grows_longer_gets_nothing_late() {
+    let text = include_str!("joined-behind-a-full-link.toml");
+    for seed in 2..300 {
+        let report = run(&text.replace("seed = 538", &format!("seed = {seed}")));
+        assert_eq!(report.promises.at_most_once, Verdict::Held, "a packet was delivered late: {report}");
+    }
+}
+
 /// A site's only relay died, which left a path of 341 ms. The error bounds of two new hops made it seem too slow.
 #[test]
 fn a_path_that_is_slow_but_in_time_carries_media() {

@@ -1,0 +1,103 @@
+//! Whether a ticket's reservation is still there. A ticket can't know that its call has since hung up, left or lowered
+//! its rate, and that the bandwidth is another call's by now. The edge that wrote it does, so the next edge asks.
+//!
+//! The call is resumed meanwhile. An edge that has died or restarted gives no answer, and the ticket is then believed.
+
+use std::collections::BTreeMap;
+
+use routing::GRANT_LIFETIME;
+use trunk::Peer;
+use wire::{Instant, Leg, RelayId, Span, VideoRate};
+
+use super::route_state::RouteState;
+use super::ticket::TicketContents;
+use super::{CallLeg, Context, Edge};
+use crate::parts::Parts;
+use crate::signal::{Audit, Signal};
+use crate::switch::Port;
+
+/// The legs that have just left, each with its rate, and until when the site leaders keep that for its next edge.
+pub(super) type Handovers = BTreeMap<Leg, (VideoRate, Instant)>;
+
+impl Edge {
+    /// Tells `edge` if a ticket that was `written` here claims more `video` than is still kept for `leg`.
+    pub fn on_resumed(
+        &mut self,
+        now: Instant,
+        parts: &mut Parts,
+        edge: RelayId,
+        (leg, video): (Leg, VideoRate),
+        written: u64,
+    ) {
+        let cx = Context::new(now, parts, &mut self.edge_state);
+        let here = || self.clients.get(cx.ports.get(&leg)?.id.slot())?.as_ref()?.call_leg.as_ref()?.kept();
+        let kept = here().max(kept_for(&cx, leg));
+        if is_of_this_run(&cx, written) && kept < Some(video) {
+            cx.out.tell(edge, Signal::Audit(Audit::Released(leg, kept)));
+        }
+    }
+
+    /// The last edge of `leg` has `kept` only so much for it. If that news is old, the leg may have a grant of its own.
+    pub fn on_released(&mut self, now: Instant, parts: &mut Parts, leg: Leg, kept: Option<VideoRate>) {
+        let Some(&Port { id, .. }) = parts.ports.get(&leg) else { return };
+        self.with_call_leg(now, parts, id, |call_leg, cx| {
+            let claims_more =
+                |it: &RouteState| kept < Some(it.video) && now < call_leg.started + GRANT_LIFETIME;
+            if let Some(route_state) = call_leg.route_state.filter(claims_more) {
+                call_leg.has_given_way = true;
+                call_leg.set_route_state(cx, Some(RouteState { is_reserved: false, ..route_state }));
+            }
+        });
+    }
+}
+
+impl CallLeg {
+    /// Finds out whether the reservation in the leg's `ticket` is still there. Only a library caller holds its own.
+    ///
+    /// A caller that only changes edge has its latest ticket. It may lie, so another relay is asked about it too, but
+    /// only where that matters.
+    pub fn check_ticket(&mut self, cx: &mut Context, ticket: &TicketContents) {
+        let (leg, video, written) = (self.pass.leg, ticket.route_state.video, ticket.written);
+        let is_held_by_caller = cx.neighbours.endpoint.quality(Peer::Access(self.id)).is_some();
+        let Some(edge) = ticket.edge.filter(|_| is_held_by_caller && !self.has_given_way) else { return };
+        if edge == cx.view.me {
+            self.has_given_way = is_of_this_run(cx, written) && kept_for(cx, leg) < Some(video);
+        } else if (self.epoch.moves <= 1 || would_overfill(cx, ticket.route_state))
+            && (edge.site != cx.view.me.site || cx.neighbours.tier(cx.now, edge).answers())
+        {
+            cx.out.tell(edge, Signal::Audit(Audit::Resumed { leg, video, written }));
+        }
+    }
+
+    /// Notes that the site leaders keep the leg's reservation for its next edge.
+    pub fn note_handover(&self, cx: &mut Context) {
+        cx.edge_state
+            .handovers
+            .extend(self.kept().map(|video| (self.pass.leg, (video, cx.now + GRANT_LIFETIME))));
+    }
+
+    fn kept(&self) -> Option<VideoRate> {
+        self.route_state.filter(|_| !self.has_given_way).map(|route_state| route_state.video)
+    }
+}
+
+/// The rate that is kept for a leg which is not attached here.
+fn kept_for(cx: &Context, leg: Leg) -> Option<VideoRate> {
+    let moving = cx.edge_state.handovers.get(&leg).filter(|&&(_, until)| cx.now < until);
+    moving.map(|&(video, _)| video).max(cx.edge_state.absentees.get(&leg).map(|it| it.held.video))
+}
+
+/// Whether this relay was already running when a ticket was `written`.
+fn is_of_this_run(cx: &Context, written: u64) -> bool {
+    cx.unix_time()
+        .checked_sub(written)
+        .is_some_and(|age| Span::from_secs(age + 1) < cx.now - cx.neighbours.started)
+}
+
+/// Whether a link of the leg's path is too full to take it on top of its load.
+fn would_overfill(cx: &Context, RouteState { route, video, .. }: RouteState) -> bool {
+    route.primary.links().any(|(from, to)| {
+        let capacity = cx.view.directory.capacity(from, to);
+        capacity.scaled(cx.view.table.said(from, to).load().into()) + video.wire_rate() > capacity
+    })
+}
