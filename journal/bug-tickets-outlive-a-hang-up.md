@@ -11,7 +11,7 @@ It takes the parties' old state, or their ill will.
 **Fix.** The edge that wrote a ticket knows what it still keeps for the leg: it is attached, is away, or left within the last 3 s. The next edge resumes the call and asks (`relay/edge/succession.rs`).
 If less is kept than the ticket says, the leg gives way as if its ticket had lapsed, and asks for a reservation of its own. Another relay is asked when the party has just been started, or when a link of its path has no room for it.
 
-**What it cost.** Two new signals, `Resumed` and `Released`. A party that returns with a ticket of an edge that it left long ago has to be granted its bandwidth again.
+**What it cost.** Two new signals, `Resumed` and `Released`. They are best effort, or a caller that attached at every relay would fill a link with them. A party that returns with a ticket of an edge that it left long ago has to be granted its bandwidth again.
 
 **What is left.** An edge that has died or restarted knows nothing, and its tickets are believed. An edge could tell its siblings of each hang-up; that was not built.
 A party that lies also gets by with the ticket of an edge that it left under 3 s ago, or on a link that is reserved but not yet seen to be loaded.

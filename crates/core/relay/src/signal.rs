@@ -235,7 +235,9 @@ impl Signal {
             | Self::UnknownToken { .. }
             | Self::Vouch { .. }
             | Self::Ice(ice::Message::UnknownPassword { .. })
-            | Self::Audit(Audit::Missing(_) | Audit::Found(_))
+            | Self::Audit(
+                Audit::Missing(_) | Audit::Found(_) | Audit::Resumed { .. } | Audit::Released(..),
+            )
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {

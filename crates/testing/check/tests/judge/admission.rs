@@ -124,6 +124,21 @@ fn a_call_is_judged_before_the_fault_that_hits_it_too() {
     assert_eq!(spoiled(|play| _ = play.strike(7_000, cut, &[0])).promises.admission, Verdict::Broken);
 }
 
+/// The fault excuses half of the call. It may still lose one packet in a hundred of the whole, and no more.
+#[test]
+fn a_call_that_was_hit_may_lose_as_much_outside_the_fault_as_any_other() {
+    let verdict = |lost: u64| {
+        let mut play = Play::new();
+        play.call(|sent| {
+            let is_lost = (20_000..20_000 + lost * 200).contains(&sent) && sent / 20 % 10 == 0;
+            (!is_lost && !(2_000..2_300).contains(&sent)).then_some(BEST)
+        });
+        play.strike(2_000, "kind = 'cut', target = ['london', 'new-york'], for_s = 12", &[0]);
+        play.report().promises.admission
+    };
+    assert_eq!([12, 18].map(verdict), [Verdict::Held, Verdict::Broken]);
+}
+
 #[test]
 fn a_drain_lasts_until_its_relay_has_left() {
     let verdict = |kind| {

@@ -26,10 +26,7 @@ fn a_video_call_is_not_sent_where_its_key_frames_would_be_slow() {
 /// A call's second request overtook its first, which then took its grant away. The capacity was given out again.
 #[test]
 fn an_ask_that_was_overtaken_does_not_undo_the_grant_that_followed_it() {
-    let mut failures = failures(include_str!("asks-out-of-order.toml"));
-    // That one is listed in `promises/known-issues.txt`.
-    failures.retain(|failure| !failure.contains("outside the faults that hit it"));
-    assert_eq!(failures, [""; 0]);
+    assert_eq!(failures(include_str!("asks-out-of-order.toml")), [""; 0]);
 }
 
 /// A stalled edge's requests arrived twice. The second copy was refused, which took back the grant of a running call.
