@@ -37,7 +37,9 @@ pub(super) struct LegLoad {
     asked: Option<(RelayId, Instant)>,
     leaving: Rate,
     /// The leg came when the edge was already full, so its video has lower priority than that of the others.
-    is_surplus: bool,
+    pub is_surplus: bool,
+    /// It is no newcomer, since it left this edge only a moment ago.
+    pub keeps_place: bool,
     /// The leg was resumed from another edge.
     pub has_fled: bool,
     /// The bandwidth saved, in both directions, while its video is limited to the minimum.
@@ -148,7 +150,7 @@ impl CallLeg {
         {
             *edge.leaving.entry(sibling).or_default() -= std::mem::take(&mut leg.leaving);
         }
-        leg.is_surplus = (before == Rate::ZERO || leg.is_surplus)
+        leg.is_surplus = ((before == Rate::ZERO && !leg.keeps_place) || leg.is_surplus)
             && self.route_state.is_some()
             && edge.reserved > cx.view.bandwidth_model.each;
         if let Some(port) = cx.ports.get_mut(&self.pass.leg) {

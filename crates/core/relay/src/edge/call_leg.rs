@@ -137,6 +137,7 @@ impl CallLeg {
             }
             cx.out.counters.resumed += 1;
             call_leg.load.has_fled = true;
+            call_leg.load.keeps_place = call_leg.is_back_at_once(cx);
             call_leg.stage = Stage::Admitted(route_state.route);
             call_leg.take_over(cx);
             call_leg.resume(cx, route_state.at(video.min(pass.video_limit)));

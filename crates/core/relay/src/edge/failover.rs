@@ -191,6 +191,9 @@ impl CallLeg {
         let is_lost = planner.is_broken(&primary)
             || planner.is_needlessly_late(trip, &primary)
             || planner.is_needlessly_lossy(trip, &primary);
+        // Without a reservation it has none to lose, and the grant for a quicker path may be long in coming.
+        let gains_nothing_by_staying =
+            || !route_state.is_reserved && planner.is_needlessly_slow(trip, &primary);
         let backup_is_better = leaving.zip(backup).is_some_and(|(leaving, backup)| match staying {
             _ if is_lost && planner.is_usable(trip, &backup) => true,
             Some(_) if planner.is_needlessly_late(trip, &backup) => false,
@@ -206,7 +209,7 @@ impl CallLeg {
 
         if let Some(backup) = backup.filter(|_| backup_is_better && route_state.suits(trip)) {
             self.displace(cx, route_state, backup);
-        } else if !route_state.suits(trip) || is_lost {
+        } else if !route_state.suits(trip) || is_lost || gains_nothing_by_staying() {
             // With no path at all, one that ends in the right place still lets gateways try detours.
             let direct = || Path::new([trip.from, trip.to]).filter(|_| !route_state.suits(trip));
             let is_home = !self.pass.is_away(cx) && trip.to == self.pass.homes[1];

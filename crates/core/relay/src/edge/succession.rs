@@ -16,8 +16,25 @@ use crate::parts::Parts;
 use crate::signal::{Audit, Signal};
 use crate::switch::Port;
 
-/// The legs that have just left, each with its rate, and until when the site leaders keep that for its next edge.
-pub(super) type Handovers = BTreeMap<Leg, (VideoRate, Instant)>;
+/// A caller that is back within this time had left by mistake. Its place has hardly been given to another.
+const BACK_AT_ONCE: Span = Span::from_millis(250);
+
+/// The legs that have just left.
+pub(super) type Handovers = BTreeMap<Leg, Handover>;
+
+/// What the site leaders keep for a leg's next edge.
+pub(super) struct Handover {
+    video: VideoRate,
+    left: Instant,
+    /// This edge had the bandwidth for it.
+    had_place: bool,
+}
+
+impl Handover {
+    pub fn is_kept(&self, now: Instant) -> bool {
+        now < self.left + GRANT_LIFETIME
+    }
+}
 
 impl Edge {
     /// Tells `edge` if a ticket that was `written` here claims more `video` than is still kept for `leg`.
@@ -71,9 +88,14 @@ impl CallLeg {
 
     /// Notes that the site leaders keep the leg's reservation for its next edge.
     pub fn note_handover(&self, cx: &mut Context) {
-        cx.edge_state
-            .handovers
-            .extend(self.kept().map(|video| (self.pass.leg, (video, cx.now + GRANT_LIFETIME))));
+        let handover = |video| Handover { video, left: cx.now, had_place: !self.load.is_surplus };
+        cx.edge_state.handovers.extend(self.kept().map(|video| (self.pass.leg, handover(video))));
+    }
+
+    /// Whether the leg had a place at this edge until a moment ago.
+    pub fn is_back_at_once(&self, cx: &Context) -> bool {
+        let handover = cx.edge_state.handovers.get(&self.pass.leg);
+        handover.is_some_and(|it| it.had_place && cx.now < it.left + BACK_AT_ONCE)
     }
 
     fn kept(&self) -> Option<VideoRate> {
@@ -83,8 +105,8 @@ impl CallLeg {
 
 /// The rate that is kept for a leg which is not attached here.
 fn kept_for(cx: &Context, leg: Leg) -> Option<VideoRate> {
-    let moving = cx.edge_state.handovers.get(&leg).filter(|&&(_, until)| cx.now < until);
-    moving.map(|&(video, _)| video).max(cx.edge_state.absentees.get(&leg).map(|it| it.held.video))
+    let moving = cx.edge_state.handovers.get(&leg).filter(|it| it.is_kept(cx.now));
+    moving.map(|it| it.video).max(cx.edge_state.absentees.get(&leg).map(|it| it.held.video))
 }
 
 /// Whether this relay was already running when a ticket was `written`.
