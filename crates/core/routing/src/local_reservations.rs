@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use wire::{Leg, SiteId, Span};
 
-use crate::{Demand, Load, Reservation, Resource};
+use crate::{Demand, Load, Reservation, Resource, Risk};
 
 /// How often an edge refreshes its reservations at each site.
 pub const REFRESH: Span = Span::from_secs(1);
@@ -76,6 +76,16 @@ impl LocalReservations {
         here.settled.extend(new.map(|_| leg));
         // A party that goes home needs the same link again, for its route.
         here.is_urgent |= old.is_some() && new.is_none();
+    }
+
+    /// Changes what a party that is away keeps of its `home`'s relays. It ranks as a backup, so new calls can't have it,
+    /// and calls that have lost their reservation can.
+    pub fn keep_at_home(&mut self, home: SiteId, old: Load, new: Load) {
+        let here = self.sites.entry(home).or_default();
+        for (load, sign) in [(old, -1), (new, 1)] {
+            let demand = Demand { primary: Load::default(), backups: vec![(Risk::Site(home), load)] };
+            here.demands.entry(Resource::Site(home)).or_default().adjust(&demand, sign);
+        }
     }
 
     /// Tells the site leaders to keep a reservation just released, until the edge that `leg` may have moved to

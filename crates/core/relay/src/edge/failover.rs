@@ -131,7 +131,7 @@ impl CallLeg {
         let held = self.route_state.filter(|_| !self.pass.is_stray && cx.now >= self.refresh_from);
         let held = held.map(|route_state| route_state.held(cx.view.me.site));
         if held == self.refreshed {
-            return;
+            return self.keep_place_at_home(cx);
         }
         let reservations = &mut cx.edge_state.local_reservations;
         held.inspect(|&held| reservations.hold(held));
@@ -140,6 +140,7 @@ impl CallLeg {
             // The leg has a grant from its admission, or one that was kept for it while it changed edge.
             None => held.into_iter().for_each(|held| reservations.settle(self.pass.leg, held)),
         }
+        self.keep_place_at_home(cx);
     }
 
     /// Leaves the leg's reservation to the edge that the party is moving to. If both refreshed it, it would count twice.

@@ -4,7 +4,7 @@
 //! bandwidth on that link from this site's leader. Without it a new call is refused, and an admitted one keeps its
 //! audio but only minimum video, so that a dark site's callers don't congest the link.
 
-use routing::{Requester, Reservation, ReservationRequest, Stream};
+use routing::{Load, Requester, Reservation, ReservationRequest, Stream};
 use trunk::{AccessId, Peer};
 use wire::access::FAR_FALLBACK_SITE;
 use wire::{Instant, Path, Route, Span, VideoRate};
@@ -40,6 +40,8 @@ pub(super) struct RemoteAccess {
     request: ReservationRequest,
     tenure: Tenure,
     next_request: Instant,
+    /// What is kept of the home site's relays, for the caller's return.
+    at_home: Load,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,7 +85,7 @@ impl RemoteAccess {
         let next_request = if gives_way { cx.now + GIVING_WAY } else { cx.now };
         let request =
             ReservationRequest { leg: pass.leg, attempt: ATTEMPT, route, stream, back: None, requester };
-        Some(Box::new(Self { request, tenure: Tenure::Awaited, next_request }))
+        Some(Box::new(Self { request, tenure: Tenure::Awaited, next_request, at_home: Load::default() }))
     }
 }
 
@@ -107,6 +109,20 @@ impl CallLeg {
         } else if remote_access.tenure != Tenure::Granted && cx.now >= remote_access.next_request {
             remote_access.next_request = cx.now + REQUEST_AGAIN;
             cx.out.tell_leader(cx.view.me.site, Signal::ReservationRequest(remote_access.request));
+        }
+    }
+
+    /// Keeps the caller's place at its home site, since it returns without asking. A route by that site has it already.
+    pub fn keep_place_at_home(&mut self, cx: &mut Context) {
+        let ([home, far_home], mut load) = (self.pass.homes, Load::default());
+        let Some(remote_access) = &mut self.remote_access else { return };
+        if let Some(held) = self.refreshed.filter(|held| !held.route.primary.sites().contains(&home)) {
+            load = Load::of(held.video);
+            load.adjust(Load::of(self.rates.far), (far_home != home).into());
+        }
+        let old = std::mem::replace(&mut remote_access.at_home, load);
+        if old != load {
+            cx.edge_state.local_reservations.keep_at_home(home, old, load);
         }
     }
 
