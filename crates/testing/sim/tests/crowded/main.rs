@@ -111,10 +111,9 @@ fn the_odd_call_of_a_full_site_keeps_its_video_when_an_edge_dies() {
     assert!(report.get("media.loss_percent").unwrap().as_f64().unwrap() < 0.1, "{report}");
 }
 
-/// About a quarter of that world's other seeds fail.
+/// Its own callers left it for a millisecond as a sibling woke, and were then taken for the last to have come.
 #[test]
-#[should_panic(expected = "an admitted call was degraded")]
-fn known_issue_the_last_small_relay_of_a_site_degrades_its_own_calls() {
+fn the_last_small_relay_of_a_site_keeps_its_own_calls_whole() {
     for seed in 102..140 {
         let text = include_str!("two-relays-of-three-down.toml").replace("62139", &seed.to_string());
         let report = pinned::run(&pinned::parse("crowded", &text));

@@ -208,3 +208,20 @@ fn an_edge_that_returns_to_a_full_link_costs_no_call_its_reservation() {
         assert_eq!((report.all.calls.admitted, report.promises.admission), (15, Verdict::Held), "{report}");
     }
 }
+
+/// A caller goes home without asking, and new calls had been given its place there.
+#[test]
+fn a_caller_that_is_away_keeps_its_place_at_home_and_no_more() {
+    let text = include_str!("place-taken-while-away.toml");
+    for (mbps, fit) in [(11, 2), (20, 4)] {
+        let report = run(&text.replace("relay_mbps = 11", &format!("relay_mbps = {mbps}")));
+        assert_eq!((report.all.calls.admitted, report.promises.admission), (fit, Verdict::Held), "{report}");
+    }
+}
+
+/// It waited for a grant of the quick path, although it had none for the slow one either.
+#[test]
+fn a_call_without_a_reservation_does_not_stay_on_a_path_that_is_too_slow() {
+    let report = run(include_str!("stranded-on-a-slow-path.toml"));
+    assert_eq!(report.promises.admission, Verdict::Held, "{report}");
+}
