@@ -116,7 +116,10 @@ impl CallLeg {
     pub fn keep_place_at_home(&mut self, cx: &mut Context) {
         let ([home, far_home], mut load) = (self.pass.homes, Load::default());
         let Some(remote_access) = &mut self.remote_access else { return };
-        if let Some(held) = self.refreshed.filter(|held| !held.route.primary.sites().contains(&home)) {
+        // A site that is dark admits nobody, and its leader would not hear.
+        let is_up = cx.view.signal_paths().cost_to(home).is_some();
+        if let Some(held) = self.refreshed.filter(|held| is_up && !held.route.primary.sites().contains(&home))
+        {
             load = Load::of(held.video);
             load.adjust(Load::of(self.rates.far), (far_home != home).into());
         }
