@@ -1,13 +1,18 @@
-# Calls that return to a small relay after a fault can overfill it
+# Calls that go home after a fault can find no room there
 
-Status: open
+Status: partly mended
 
-**How it shows.** Seed 910012 of the plain sweep. A site's only relay, of 19 Mbit/s, is lossy for 2 s. Its callers move to another site, and new calls are admitted there.
-They all return later, and one that no fault hit has its video cut to the minimum for 4 s. That breaks promise 4.
+**How it showed.** A site's only relay has room for two calls. It is paused, and they move to the next site. It wakes and admits two more. Then the first two return, and lose their video, on 6 seeds of 6.
 
-**Cause.** Probably that a caller returns home without asking whether there is room, while calls that were admitted away from home hold nothing there. Not traced further.
-It is not new: this world broke the promise on 5 of 16 other seeds before the fixes for admission and recovery, and on 1 of 16 after.
+**Cause.** A caller goes home without asking, and held nothing there while it was away.
 
-**Tried.** Nothing. A caller could reserve at its home edge before it leaves one that works, and stay away if it is refused.
+**Fix.** The edge of a caller that is away keeps its share of the home site's relays, as soon as that site can be reached (`relay/edge/remote_access.rs`). It ranks as a backup: new calls can't have it, and calls that have lost their reservation can.
 
-**Test.** `known_issue_calls_that_return_to_a_small_relay_overfill_it`, in `sim/tests/recovery`.
+**What it cost.** That share is idle until the caller returns, some 5 to 8 s after its home has. In the world that first showed this, five seeds admitted 390 calls where they had admitted 399.
+
+**What is left.** A call that *begins* away from home is admitted by what the other site has. If more begin there than fit at home, they still all go home, and some lose their video.
+The home's ledger then stays over its capacity, as in seed 7100332 of the plain sweep. No link is kept for the way home either (seed 73000885 of the second sweep, and the pinned world `away-from-a-full-home`).
+The fix above was tried on the first of those, and does not help. A caller would have to ask before it leaves an edge that works, and stay if it is refused. That was not built.
+
+**Tests.** `a_caller_that_is_away_keeps_its_place_at_home_and_no_more` in `sim/tests/found/admission.rs`.
+`known_issue_calls_that_began_away_from_home_overfill_it_when_they_go_there`, in `sim/tests/degraded`, is expected to fail.

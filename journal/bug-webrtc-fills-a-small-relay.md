@@ -12,5 +12,6 @@ Status: partly mended
 
 **What is left.** Where one call takes a third to a half of a relay, calls that fit the site may not fit its relays, and a sibling that is chosen by its last report may have filled meanwhile.
 Admission would have to reserve on one relay, and not on the site.
+And a party that was moved does not stay moved. In `late-in-the-receivers-stall`, where hosts stall, the first edge takes it back within a second, and is then full while its sibling is idle. The election of an edge knows nothing of load.
 
 **Test.** `new_calls_move_to_the_sibling_that_has_capacity_for_them` in `crates/testing/sim/tests/found/webrtc_recovery.rs`. `known_issue_webrtc_video_overfills_a_small_relay`, in `admission.rs` beside it, has `late-in-the-receivers-stall`, whose hosts also stall.

@@ -164,6 +164,19 @@ fault = [
 ]
 "#;
 
+/// The simulator has a core for control for each 25 Gbit/s. At this rate all four can resume callers, as lanes would.
+#[test]
+fn one_big_edge_dies_unnoticed_by_the_calls_of_siblings_that_use_all_their_cores() {
+    let text = BIG_EDGES.replace("relay_mbps = 4000", "relay_mbps = 100000, lanes = 4");
+    let text = text.lines().filter(|line| !line.contains("pause")).collect::<Vec<_>>().join("\n");
+    let text = text.replace("duration_s = 9", "duration_s = 7.5");
+    let scenario = Scenario::parse(&text, Path::new("test"), Atlas::built_in()).unwrap();
+    let sample = Sample::of(&scenario, Some(40));
+    let (run, recordings) = meshline_sim::run_sampled(&scenario, sample, Policy::default(), 2, &mut ());
+    let report = check::judge(&run, &recordings);
+    assert_eq!((report.all.calls.refused, report.promises.admission), (0, check::Verdict::Held), "{report}");
+}
+
 #[test]
 #[should_panic(expected = "an admitted call was degraded")]
 fn known_issue_the_loss_of_a_big_edge_degrades_its_siblings_own_calls() {

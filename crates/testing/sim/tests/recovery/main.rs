@@ -48,16 +48,6 @@ fn known_issue_a_sixfold_fall_stops_a_call_for_over_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "an admitted call was degraded")]
-fn known_issue_calls_that_return_to_a_small_relay_overfill_it() {
-    for seed in [910_012].into_iter().chain(1..=80) {
-        let text = include_str!("home-to-a-full-relay.toml").replace("910012", &seed.to_string());
-        let report = pinned::run(&pinned::parse("recovery", &text));
-        assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
-    }
-}
-
-#[test]
 fn one_gateways_loss_does_not_collapse_the_estimate_of_the_whole_link() {
     assert_media_flows_again(include_str!("one-gateways-loss.toml"));
 }

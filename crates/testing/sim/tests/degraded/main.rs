@@ -1,0 +1,44 @@
+//! The ways in which an admitted call can still be degraded. Each has an entry in the journal.
+
+#[path = "../common/pinned.rs"]
+mod pinned;
+
+/// Fails at the first seed, of the world's own and so many others, that fails this `check`.
+fn holds(check: &str, text: &str, seeds: u64) {
+    let own = text.lines().find(|line| line.starts_with("seed =")).unwrap();
+    let others = (1..=seeds).map(|seed| text.replace(own, &format!("seed = {seed}")));
+    for text in [text.to_owned()].into_iter().chain(others) {
+        let failures = pinned::failures(&pinned::parse("degraded", &text));
+        assert!(!failures.iter().any(|it| it.starts_with(check)), "{check} did not hold: {failures:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "admission did not hold")]
+fn known_issue_calls_that_began_away_from_home_overfill_it_when_they_go_there() {
+    holds("admission", include_str!("admitted-away-from-home.toml"), 0);
+}
+
+#[test]
+#[should_panic(expected = "admission did not hold")]
+fn known_issue_a_relay_that_is_losing_packets_admits_calls() {
+    holds("admission", &include_str!("admitted-at-a-lossy-relay.toml").replace("= 19.0", "= 9.0"), 120);
+}
+
+#[test]
+#[should_panic(expected = "admission did not hold")]
+fn known_issue_a_failover_holds_up_the_video_of_a_call_on_its_new_link() {
+    holds("admission", include_str!("bystander-of-a-failover.toml"), 20);
+}
+
+#[test]
+#[should_panic(expected = "admission did not hold")]
+fn known_issue_video_is_admitted_to_a_long_link_whose_loss_it_can_not_bear() {
+    holds("admission", include_str!("long-lossy-link.toml"), 20);
+}
+
+#[test]
+#[should_panic(expected = "ledgers did not hold")]
+fn known_issue_a_ledger_is_over_for_a_moment_while_callers_are_moved() {
+    holds("ledgers", include_str!("moved-twice.toml"), 200);
+}
