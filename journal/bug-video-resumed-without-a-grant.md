@@ -7,8 +7,8 @@ Soon it sends at its full rate again. The link overfills, and a call that has a 
 
 **Cause.** An edge remembers a denial for 700 ms, and asks again after about 1.5 s. In between, it took the link to have room.
 
-**Fix.** Once a call without a reservation is cut to the minimum, it stays so until it is granted one, or changes its path (`relay/edge/failover.rs`).
+**Fix.** Once a call without a reservation is cut to the minimum for a denial, it stays so until it is granted one, or changes its path (`relay/edge/failover.rs`).
 
-**What it cost.** After a passing shortage, full video returns up to 1.5 s later. Where two of a site's four [big edges](bug-a-big-edge-fails.md) fail, 97.9% of video is delivered, where 99.5% was.
+**What it cost.** After a passing shortage, full video returns up to 1.5 s later.
 
 **Test.** That world is off the list in `promises/known-issues.txt`. Without the fix, `a_caller_away_from_home_does_not_take_its_last_mile_for_a_queue` fails too.

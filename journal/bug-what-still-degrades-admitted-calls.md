@@ -9,7 +9,7 @@ These are the others. Each has a test in `crates/testing/sim/tests/degraded`, wh
 |---|---|---|---|
 | `bystander-of-a-failover` | One frame is held up, which makes a gap of 200 to 300 ms. Audio is whole | Calls fail over onto its link, which is full for some 300 ms. Their backups are reserved, but not their replays | More headroom on thin links |
 | `admitted-at-a-lossy-relay` | A new call loses video in its first second | Its edge loses 20% of its packets, and goes on admitting calls | The edge could send new callers away. But it can take a lossy link for its own fault, and then none would be admitted |
-| `long-lossy-link` | With no fault, video of 2.5 Mbit/s has gaps and is cut to the minimum | Not traced. A retransmission is too slow there, so parity must repair all of 1% | |
+| `distant-mobile-networks` | With no fault, video of 2.5 Mbit/s has gaps and is cut to the minimum | Not traced. Its uplinks have 4 Mbit/s and stall, on a path with little time to spare | |
 | `moved-twice` | A site's ledger is over by one stream at one reading, with no fault. No call suffers | Probably a caller that is moved twice within 100 ms, and is counted at two edges until the first has said so | |
 
 WebRTC calls fail more often: on 16 of 200 seeds from 7,300,000. Those have not been traced, apart from [small relays](bug-webrtc-fills-a-small-relay.md).

@@ -58,6 +58,8 @@ pub(super) struct CallLeg {
     /// A party has just gone home, which frees what it had of the link to its fallback site. So until this leg has an
     /// answer of its own, it does not give up its video because others were denied.
     pub is_homecoming: bool,
+    /// It has no reservation, and its present path was found full.
+    pub is_path_denied: bool,
     /// When to ask next whether the caller has moved, if it is silent.
     pub next_inquiry: Instant,
     /// The caller's status and ticket are out of date.
@@ -116,6 +118,7 @@ impl CallLeg {
             refresh_from: cx.now,
             has_given_way: admission.as_ref().is_some_and(|it| it.has_lapsed(cx.unix_time())),
             is_homecoming: false,
+            is_path_denied: false,
             next_inquiry: cx.now,
             has_news: true,
             reroutes: 0,

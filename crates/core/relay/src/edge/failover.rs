@@ -222,8 +222,9 @@ impl CallLeg {
         } else {
             let route = Route { primary, backup: backup.filter(|backup| !planner.is_broken(backup)) };
             // The memory of a denial fades, but only a grant shows that there is capacity again.
-            let is_full = || route_state.is_video_shed || self.is_full(cx, &primary);
-            let lacks_capacity = self.is_remote_access_denied() || (!route_state.is_reserved && is_full());
+            let was_denied = self.is_path_denied && route_state.is_video_shed;
+            self.is_path_denied = !route_state.is_reserved && (was_denied || self.is_full(cx, &primary));
+            let lacks_capacity = self.is_remote_access_denied() || self.is_path_denied;
             let is_video_shed =
                 route_state.video.is_some() && (lacks_capacity || planner.sheds_video(&primary, trip.call));
             self.set_route_state(cx, Some(RouteState { route, is_video_shed, ..route_state }));

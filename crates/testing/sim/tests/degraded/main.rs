@@ -33,8 +33,8 @@ fn known_issue_a_failover_holds_up_the_video_of_a_call_on_its_new_link() {
 
 #[test]
 #[should_panic(expected = "admission did not hold")]
-fn known_issue_video_is_admitted_to_a_long_link_whose_loss_it_can_not_bear() {
-    holds("admission", include_str!("long-lossy-link.toml"), 20);
+fn known_issue_video_stutters_between_two_distant_mobile_networks() {
+    holds("admission", include_str!("distant-mobile-networks.toml"), 20);
 }
 
 #[test]
