@@ -30,6 +30,9 @@ const FLAWLESS: Span = Span::from_millis(1);
 const SLOW_RELAY: Span = Span::from_millis(75);
 const TOLERANT_FOR: Span = Span::from_secs(60);
 
+/// A caller that would lose its video at the fallback site bears a silence this long, which a busy host's stall can cause.
+const BEFORE_LOSING_VIDEO: Span = Span::from_millis(100);
+
 /// When all relays are silent, no more are dialled for this long, which outlasts most stalls.
 const LONGEST_STALL: Span = Span::from_millis(300);
 
@@ -107,7 +110,9 @@ impl Attachment {
         let has_lasted = |span: Span| self.overtaken.is_some_and(|since| heard >= since + span);
         if self.trunks.has_forgotten(Peer::Access(self.session(index).id)) {
             return true;
-        } else if now < edge.heard + if now < self.tolerant_until { SLOW_RELAY } else { HEARD_EVERY } {
+        } else if now < edge.heard + if now < self.tolerant_until { SLOW_RELAY } else { HEARD_EVERY }
+            || self.waits_for_videos_sake(now, index, next)
+        {
             return has_lasted(ONE_WAY_CONFIRMATION);
         }
         let is_clean = edge.loss == 0.0 && now >= self.session(next).since + LONGEST_STALL;
@@ -124,6 +129,15 @@ impl Attachment {
         self.reported > edge.heard
             || has_lasted(confirmation)
             || edge.health >= Health::Silent && is_far && is_flawless && self.standby == Some(next)
+    }
+
+    /// Whether the edge at `index` has been silent too briefly for a move to `next` that would cut the call's video.
+    pub(super) fn waits_for_videos_sake(&self, now: Instant, index: usize, next: usize) -> bool {
+        let is_brief =
+            |edge: Quality| edge.health >= Health::Silent && now < edge.heard + BEFORE_LOSING_VIDEO;
+        self.admission.is_fallback_site_narrow
+            && self.candidates[next].distance > self.candidates[index].distance
+            && self.quality(index).is_some_and(is_brief)
     }
 
     /// Notes that the relay at `index` answers again. If it was left a moment ago, then that was a false alarm.

@@ -316,7 +316,8 @@ impl Attachment {
             let choosing = !self.admission.has_asked() && self.need < Need::Anything;
             return if choosing { QUICK_REVIEW } else { REVIEW };
         }
-        if self.is_edge_in_doubt() {
+        let waits = |(edge, standby)| self.waits_for_videos_sake(now, edge, standby);
+        if self.is_edge_in_doubt() || self.active.zip(self.standby).is_some_and(waits) {
             return QUICK_REVIEW;
         }
         let roles = [self.active, self.standby, self.fallback()].iter().flatten().count();

@@ -225,3 +225,10 @@ fn a_call_without_a_reservation_does_not_stay_on_a_path_that_is_too_slow() {
     let report = run(include_str!("stranded-on-a-slow-path.toml"));
     assert_eq!(report.promises.admission, Verdict::Held, "{report}");
 }
+
+/// A caller took the stall for its edge's death, and went to a site where there was no bandwidth for its video.
+#[test]
+fn a_short_stall_of_a_sites_only_relay_costs_no_call_its_video() {
+    let report = run(include_str!("lone-relay-stalls.toml"));
+    assert_eq!(report.promises.admission, Verdict::Held, "{report}");
+}
