@@ -18,6 +18,7 @@ for that. It now asks the standby and the far edge, and lets go when the caller 
 
 **What it cost.** A fleet is ready 1.7 s later. The bandwidth of a call that vanishes is idle for 74 s instead of 30. A split site admits nothing to a ledger that either side has half filled.
 On 150 seeds of the first sweep, from 31,000,000, 5,280 calls were admitted where 5,344 had been: 1.2% fewer, counting the other fixes of that time. A simulated surge of 3,200 calls admitted 151 before and after.
+With all later fixes for admission, those seeds admit 5,270: 1.4% fewer. The surge still admits 151, and a simulated herd all of its 1,200.
 
 **Limits.** Pre-emption takes about two seconds, in which all calls on the link may lose video. Calls are ordered by the second of their admission, on their edges' clocks.
 A site that is split three ways can be granted one and a half times, and one that hears no other site can't find out that it is split. Pre-emption then has to do the rest, once the split is over.

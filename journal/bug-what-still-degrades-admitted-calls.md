@@ -3,7 +3,11 @@
 Status: open
 
 The commonest cause is a call that is [admitted just after a link has narrowed](bug-admitted-as-a-fault-begins.md). Another is a call that [goes home to no room](bug-calls-return-to-a-full-relay.md).
-These are the others. Each has a test in `crates/testing/sim/tests/degraded`, which is expected to fail. No fix has been tried for them.
+Of 5,000 seeds of the second sweep, from 73,000,000, 59 broke the promise before the fixes for admission. 25 of those still do, and other seeds may have joined them.
+In 12 the call began within 0.6 s of a link's narrowing, which is often more than a round trip: a link that carries little shows nothing until a call overfills it.
+Three are bystanders of a failover, one goes home to no room, one joins two mobile networks, and eight have not been traced.
+
+These are the other causes that are known. Each has a test in `crates/testing/sim/tests/degraded`, which is expected to fail. No fix has been tried for them.
 
 | world | how it shows | cause | what might mend it |
 |---|---|---|---|
