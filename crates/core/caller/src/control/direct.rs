@@ -22,6 +22,9 @@ const LONGEST_PAUSE: Span = Span::from_secs(2);
 /// the rate limit to the mailbox.
 const FRAGMENTS_WHILE_STALLED: u64 = 4;
 
+/// How long a receiver may take to record a stored message: a few tries at a cell on three continents.
+const LONGEST_WRITE: Span = Span::from_secs(5);
+
 /// A go-back-N sender. Each hop repairs its own losses, so end-to-end loss comes in long runs.
 pub struct Direct {
     /// Fragments up to this one have been sent.
@@ -34,12 +37,27 @@ pub struct Direct {
     overdue: Backoff,
     /// While a receipt is overdue: the last fragment to be tried meanwhile.
     stalled: Option<u64>,
+    /// The slot that the receiver last waited to record, and until when that explains an overdue receipt.
+    recording: (u64, Instant),
 }
 
 impl Direct {
     pub fn new() -> Self {
         let overdue = Backoff::starting(Instant::NEVER);
-        Self { position: 0, arrived: 0, round_trip: None, timed: None, overdue, stalled: None }
+        let recording = Default::default();
+        Self { position: 0, arrived: 0, round_trip: None, timed: None, overdue, stalled: None, recording }
+    }
+
+    /// Notes that the receiver has the next message, and waits for its record to pass the stored one in `slot`.
+    pub fn handle_recording(&mut self, now: Instant, slot: u64) {
+        if slot > self.recording.0 {
+            self.recording = (slot, now + LONGEST_WRITE);
+        }
+    }
+
+    /// Whether the receiver is working through stored messages. If more were stored for that, it might never catch up.
+    pub fn is_receiver_recording(&self, now: Instant) -> bool {
+        now < self.recording.1
     }
 
     /// Whether a receipt is overdue.

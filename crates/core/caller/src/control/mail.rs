@@ -6,7 +6,7 @@
 use wire::Instant;
 use wire::mail::{self, Assurance, Records, Rejection, Reply};
 
-use super::fragment::Cursor;
+use super::fragment::{Cursor, MessageId};
 use super::incoming::Progress;
 use super::outgoing::Outgoing;
 use super::record::{Goodbye, Record};
@@ -239,6 +239,10 @@ impl Control {
         }
         self.incoming.adopt(&record.received, events);
         self.outgoing.receipt = self.outgoing.receipt.max(record.delivered);
+        if own.is_none() && self.outgoing.ack_carried(self.own_seq(record.delivered)) {
+            // The checkpoint is from before their receipts. A receiver without state would take them again.
+            self.restart_outgoing(now, |_| true, events);
+        }
         if let Some(Goodbye { refusal, .. }) = record.goodbye {
             self.goodbye.get_or_insert(refusal);
             if own.is_none() {
@@ -332,6 +336,26 @@ impl Control {
         if self.cannot_record() { self.incoming.saved.cursor.slot } else { recorded }
     }
 
+    /// The number of the last message before `cursor`, if this state's lineage wrote it, and otherwise 0.
+    fn own_seq(&self, Cursor { last: MessageId(mark, seq), .. }: Cursor) -> u64 {
+        if self.succession.lineage.contains(&mark) { seq } else { 0 }
+    }
+
+    /// Whether there is a receipt that only the record can keep from a checkpoint that goes back. The receiver can't,
+    /// since it may lose its state too.
+    fn has_receipt_to_record(&self) -> bool {
+        let recorded = self.own_record().map(|record| record.delivered.last);
+        self.durable && self.needs_checks() && recorded != Some(self.outgoing.receipt.last)
+    }
+
+    /// The last message whose acknowledgement need not wait for the record to have its receipt.
+    pub(super) fn recorded_receipt(&self) -> u64 {
+        if !self.has_receipt_to_record() || self.cannot_record() {
+            return u64::MAX;
+        }
+        self.own_record().map_or(0, |record| self.own_seq(record.delivered))
+    }
+
     fn own_goodbye(&self, stream: u64) -> Option<Goodbye> {
         let after = stream + self.outgoing.written.number - u64::from(self.outgoing.written.closed);
         self.goodbye.map(|refusal| Goodbye { after, refusal })
@@ -349,7 +373,11 @@ impl Control {
         let stored = self.collecting.highest.max(self.may_be_stored());
         let took_stored = record.received.cursor.last != self.incoming.saved.cursor.last
             && (goodbye.is_some() || record.received.cursor.slot < stored);
-        record.goodbye != goodbye || passes_stored || passes_end || took_stored
+        record.goodbye != goodbye
+            || passes_stored
+            || passes_end
+            || took_stored
+            || self.has_receipt_to_record()
     }
 
     fn keep_record(&mut self, now: Instant, post: &mut Post) -> Instant {
@@ -403,8 +431,10 @@ impl Control {
             // What may be stored waits for the receiver's record, so a store that does not answer is not tried in haste.
             let Outgoing { checked, acked, written, .. } = self.outgoing;
             let is_answering = checked > acked.seq || checked >= written.seq || !self.needs_checks();
-            if self.mailbox == Mailbox::Always || !present || self.direct.is_stalled() && is_answering {
-                deadline = storing::put(now, &mut self.outgoing, post);
+            let is_only_way = self.mailbox == Mailbox::Always || !present;
+            if is_only_way || self.direct.is_stalled() && is_answering {
+                let only_retries = !is_only_way && self.direct.is_receiver_recording(now);
+                deadline = storing::put(now, &mut self.outgoing, only_retries, post);
             }
             if self.safe() > self.outgoing.acked.number {
                 deadline = deadline.min(self.fence.send(now, stream, self.safe(), post));

@@ -102,10 +102,11 @@ impl Fence {
     }
 }
 
-/// Puts the fragments that are due, and returns when more will be.
-pub fn put(now: Instant, outgoing: &mut Outgoing, post: &mut Post) -> Instant {
+/// Puts the fragments that are due, or `only_retries` of those, and returns when more will be.
+pub fn put(now: Instant, outgoing: &mut Outgoing, only_retries: bool, post: &mut Post) -> Instant {
     let Some(stream) = outgoing.stream else { return Instant::NEVER };
     let (claim, last, mut next, mut highest) = (outgoing.claim(), outgoing.released(), Instant::NEVER, 0);
+    let last = if only_retries { last.min(outgoing.put_through.saturating_sub(stream)) } else { last };
     let ready = outgoing.unacked_mut().take_while(|pending| pending.fragment.number <= last);
     for pending in ready.filter(|pending| !pending.stored).take(PUTS_IN_FLIGHT) {
         if pending.put.is_due(now) {

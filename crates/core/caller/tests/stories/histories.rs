@@ -389,12 +389,23 @@ impl History {
                     of(party).filter(|it| it.got().contains(&(first_at, id))).filter_map(Life::settled_at);
                 let is_recorded = was_stored && ends.any(|end| end < life.born) && !self.has_lost_disks();
                 assert!(!is_recorded, "message {id} came again after its receiver had ended settled");
-                // Its sender has had the receipt, and the mailbox knows. Only if both forget can it come again.
+                // Its sender has had the receipt, and the mailbox knows.
                 let was_known = self.calms.iter().any(|&(from, to)| first_at < from && to < life.born);
-                let has_forgotten =
-                    of(1 - party).any(|it| it.state == State::Old) || self.paused[1 - party].is_some();
-                let is_safe = self.stores == Stores::Replicated && !has_forgotten;
+                let is_safe = self.stores == Stores::Replicated;
                 assert!(!(was_known && is_safe), "message {id} came again long after its receipt");
+            }
+        }
+        for life in of(party).filter(|_| self.stores == Stores::Replicated) {
+            let is_repeat = |&(at, id): &(Instant, Id)| {
+                // A receipt is lost if its sender goes back to old state before the mailbox has it.
+                let unrecorded = got[&id].1..acked.get(&id).map_or(at, |&acked_at| acked_at.min(at));
+                let is_lost = of(1 - party).any(|it| it.state == State::Old && unrecorded.contains(&it.born));
+                got[&id].1 < at && !is_lost
+            };
+            let mut again = BTreeMap::new();
+            for (_, id) in life.got().into_iter().filter(is_repeat) {
+                let before = again.insert(std::ptr::from_ref(all[got[&id].0].1), id);
+                assert_eq!(before, None, "message {id} is the second of one incarnation's to come again");
             }
         }
 

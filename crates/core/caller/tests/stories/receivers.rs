@@ -84,3 +84,23 @@ fn a_receiver_stays_for_a_backlog_that_takes_longer_than_it_lingers() {
     world.run(ms(120_000));
     assert_eq!(world.apps[B].messages().len(), 1_000);
 }
+
+/// Each stored message takes a write, and those are slower than the sender.
+#[test]
+fn a_receiver_catches_up_with_a_sender_that_talks_on_though_the_store_is_slow() {
+    for durable in [false, true] {
+        let mut world = World::new(2, true, 1);
+        world.apps.iter_mut().for_each(|app| (app.pace, app.durable) = (Some(ms(1)), durable));
+        (world.weather.delay, world.store_queue) = (ms(60), ms(900));
+        let mut world = world.joined();
+        for number in 0..250_u8 {
+            world.apps[B].offline = (10..20).contains(&number);
+            [A, B].into_iter().for_each(|party| world.send(party, &[number]));
+            world.run(ms(500));
+        }
+        for app in &world.apps {
+            let (received, acked) = (app.messages().len(), app.acked());
+            assert!(received >= 249 && acked >= 245, "{received} received and {acked} acknowledged");
+        }
+    }
+}

@@ -51,6 +51,8 @@ pub struct World {
     /// What is added to the delay from party A to its relays, but not to the way back.
     pub uplink_queue: Span,
     pub store: Store,
+    /// How long a put waits before the store takes it.
+    pub store_queue: Span,
     pub options: Options,
     /// The sessions that party A has tried to open.
     pub hellos: BTreeSet<u32>,
@@ -113,6 +115,7 @@ impl World {
             weather: Weather { delay: ms(30), jitter: Span::ZERO, loss: 0.0, duplication: 0.0 },
             uplink_queue: Span::ZERO,
             store: Store::default(),
+            store_queue: Span::ZERO,
             options: Options::default(),
             hellos: BTreeSet::new(),
             datagrams: 0,
@@ -251,7 +254,9 @@ impl World {
         for chance in [1.0 - loss, duplication] {
             if self.random.random_bool(chance) {
                 let delay = delay + jitter.scaled(self.random.random());
-                self.launch(delay, item());
+                let item = item();
+                let is_put = matches!(item, InFlight::Request(_, Request::Put(..)));
+                self.launch(if is_put { delay + self.store_queue } else { delay }, item);
             }
         }
     }
