@@ -13,9 +13,11 @@ reads the last one before anything else. It then goes on with the call. A direct
 A page that lost its state just after it was handed several messages was still handed them all again. Now it takes the next only when the sender has echoed the last receipt, or its own log has it.
 If the sender may have stored the message, only the log will do.
 
+A second tab also took a message before it had taken over, while the first went on through the mailbox. It then got another again when it did. Now it is handed none until it has stored a record.
+
 What is left is one message. For that no fix is possible, since a crash just before the hand-over and one just after leave the same traces. Each message has an `id`, by which an app can tell.
 
-**Cost.** One more request to the mailbox, for a page whose log is not empty. One message for each round trip, and one write for each that it collects from the mailbox.
+**Cost.** One more request to the mailbox, for a page whose log is not empty, and a write before its first message. One message for each round trip, and one write for each that it collects from the mailbox.
 
-**Test.** In `clients/js/test/control.test.mjs`, "a receiver with no state…", "what a page stored before losing its state…", "a page that loses its state is handed at most one…", and
+**Test.** In `clients/js/test/control.test.mjs`, "a receiver with no state…", "what a page stored before losing its state…", "a page that loses its state is handed at most one…", "a second tab is handed at most one…", and
 `known_issue_a_page_that_loses_its_state_is_handed_one_message_again`. In `clients/js/test/promise.test.mjs`, "a new tab gets…".

@@ -16,10 +16,14 @@ const fresh = () => ({
   cursors: [],
   /** Every message in the other party's log, up to this record, has been handled here. */
   collected: 0,
+  /** @type {import("./control/inbox.js").Progress} How far the other party has said it has come in this one's log. */
+  echo: [0, false],
   /** Counts of the app's own messages. Those that are `safe` and not yet `acked` wait for a read of the mailbox. */
   sent: 0,
   safe: 0,
   acked: 0,
+  /** @type {import("./control/format.js").Cursor | null} The last of those that are `safe`. */
+  lastSafe: null,
   received: 0,
   wasAdmitted: false,
   hasHungUp: false,

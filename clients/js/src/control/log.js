@@ -18,8 +18,14 @@ const POLL_MS = 1000;
 /** Copies of a record that fail authentication before the app is told. */
 const MOST_DAMAGED = 3;
 
+/** Answers that the next record has expired before the app is told. The other page may yet say that it was collected. */
+const MOST_EXPIRIES = 4;
+
 /** A record names the last message handled of this many of the other party's incarnations. */
 const CURSORS = 3;
+
+/** No record is written for a receipt alone beyond this number. The rest of a mailbox's usual quota is for messages. */
+const MOST_FOR_RECEIPTS = 2048;
 
 /** A party that is denied may store one more record, with this added to its number. The store takes none after it. */
 const FINAL = 2 ** 40;
@@ -32,6 +38,7 @@ const CHECK = 2 ** 48;
  * @property {(message: object) => void} send
  * @property {(message: string) => void} trouble
  * @property {(last: Message) => void} acknowledge
+ * @property {(last: Cursor) => void} wereSafe An earlier incarnation knew that of its messages up to this one.
  * @property {(message: Message) => void} arrived A message of the other party has been read.
  * @property {() => void} denied The log of one of the parties has ended with a denial.
  * @property {() => void} acknowledgesNothing The mailbox is a single copy, so it is not worth using.
@@ -41,6 +48,9 @@ const CHECK = 2 ** 48;
 export class Log {
   /** This party's last record. */
   highest = 0;
+  /** The last that may hold a message, and the same of the other party. */
+  logged = 0;
+  peerLogged = 0;
   /** Its log up to here may hold acknowledged messages, which later ones must not overtake. */
   follows = 0;
   /** The other party's last record, as far as is known. */
@@ -69,6 +79,8 @@ export class Log {
   #isFull = false;
   /** @type {Cursor[]} What the last record that was stored says of the other party's messages. */
   #recorded = [];
+  /** The log has the app's messages up to this one, or their receipts. */
+  #kept = 0;
   /** @type {{from: number, sent: number, dueAt: number, attempt: number} | undefined} The check that is unanswered. */
   #check;
   /** The store has taken a record without vouching for it, so only receipts acknowledge. */
@@ -79,7 +91,7 @@ export class Log {
   /** @type {ReturnType<typeof cut> & {isClosing: boolean} | undefined} The batch that is being stored. */
   #batch;
   // The record that is being stored.
-  /** @type {{number: number, isFinal: boolean, cursors: Cursor[], hasNews: boolean, body: Promise<string>} | undefined} */
+  /** @type {{number: number, isFinal: boolean, cursors: Cursor[], hasNews: boolean, safe: number, body: Promise<string>} | undefined} */
   #record;
   /** @type {{number: number, last?: Message, isClosing: boolean, fence?: number}[]} Batches that await their fence. */
   #stored = [];
@@ -92,6 +104,7 @@ export class Log {
   #put = { dueAt: 0, attempt: 0 };
   #fetch = { at: -Infinity, attempt: 0, copy: 0, from: 0 };
   #damaged = 0;
+  #expiries = 0;
 
   /**
    * @param {import("../state.js").State} state
@@ -116,6 +129,21 @@ export class Log {
     return !this.isInDoubt && (this.#hasTakenOver || this.isLossy || this.#isFinal);
   }
 
+  /** Whether an earlier incarnation can record no more of the other party's messages, and so takes at most one. */
+  get mayHand() {
+    return this.#hasTakenOver || this.isLossy || this.#isFinal || this.#isFull;
+  }
+
+  /** The last of the app's messages that it may be told is safe. */
+  get mayAck() {
+    return Math.min(this.checked, this.#owesReceipt && !this.#isFull ? this.#kept : Infinity);
+  }
+
+  /** Whether the other party's next message has to wait for a record of the last. */
+  get isRecording() {
+    return this.#hasNews || (this.#record?.hasNews ?? false);
+  }
+
   /** Whether messages may be in the mailbox beyond `highest`. */
   get isStoring() {
     return this.#batch?.last !== undefined && !this.isLossy && !this.#isFull;
@@ -129,6 +157,14 @@ export class Log {
   /** Whether this party's hang-up is stored, and the app has all that the other had stored by then. */
   get isSettled() {
     return this.#hasCollected && this.#inbox.logged.length === 0 && !this.#hasNews && !this.#batch;
+  }
+
+  /**
+   * The app's messages up to `seq` are stored. The store takes a record only from an incarnation that has read the last.
+   * @param {number} seq
+   */
+  noteStored(seq) {
+    [this.checked, this.#kept] = [Math.max(this.checked, seq), Math.max(this.#kept, seq)];
   }
 
   /** @param {Message} message */
@@ -146,7 +182,7 @@ export class Log {
     const says = (cursors) => cursors.some((it) => covers(it, last));
     if (says(this.#recorded)) return true;
     if (this.isLossy || this.#isFinal || this.#isFull) return isEchoed ?? true;
-    const mayBeLogged = this.peerHighest > this.#state.saved.collected || this.#inbox.hasNews;
+    const mayBeLogged = this.peerLogged > this.#state.saved.collected || this.#inbox.hasNews;
     if (isEchoed !== undefined && !mayBeLogged && !this.#record?.hasNews) return isEchoed;
     this.#inbox.hasNews ||= !says(this.#record?.cursors ?? []);
     return false;
@@ -201,6 +237,12 @@ export class Log {
     return Math.max(this.#read, this.#state.saved.collected) + 1;
   }
 
+  /** Both pages may lose their storage. Only the log then keeps a message that had a receipt from being sent again. */
+  get #owesReceipt() {
+    const { safe, acked } = this.#state.saved;
+    return safe > Math.max(this.#kept, acked) && !this.#isFinal && this.highest < MOST_FOR_RECEIPTS;
+  }
+
   get #hasNews() {
     return this.#inbox.hasNews && !this.#isFinal;
   }
@@ -222,10 +264,10 @@ export class Log {
 
   /** @param {number} now @param {boolean} isOverdue */
   #append(now, isOverdue) {
-    const { pending, hasHungUp, cursors } = this.#state.saved;
+    const { pending, hasHungUp, cursors, echo, safe, lastSafe } = this.#state.saved;
     if (this.isDenied && !this.#record?.isFinal) [this.#batch, this.#record] = [{ ...cut([]), isClosing: true }, undefined];
     const mustClose = hasHungUp && !this.#hasClosed;
-    if (!this.#batch && (isOverdue || mustClose || !this.#hasTakenOver || this.#inbox.hasNews)) {
+    if (!this.#batch && (isOverdue || mustClose || !this.#hasTakenOver || this.#inbox.hasNews || this.#owesReceipt)) {
       const rest = isOverdue || hasHungUp ? pending.filter((message) => !this.has(message)) : [];
       const batch = cut(rest);
       rest.slice(0, rest.findIndex((it) => it === batch.last) + 1).forEach((message) => this.#appended.add(message));
@@ -237,9 +279,9 @@ export class Log {
       const isClosed = this.#wasClosed || (isLast && this.#batch.isClosing);
       const { progress } = this.#inbox;
       const [by, isFinal] = [this.#state.id, this.isDenied];
-      const header = { by, isFinal, isFirst, isLast, isClosed, progress, cursors: cursors.slice(-CURSORS) };
+      const header = { by, isFinal, isFirst, isLast, isClosed, progress, echo, lastSafe, cursors: cursors.slice(-CURSORS) };
       const body = this.#seal.close(number, encode(header, bytes));
-      this.#record = { number, isFinal, cursors: header.cursors, hasNews: this.#inbox.hasNews, body };
+      this.#record = { number, isFinal, cursors: header.cursors, hasNews: this.#inbox.hasNews, safe, body };
       this.#inbox.hasNews = false;
       if (this.#state.saved.writer !== by) this.#state.update({ writer: by });
       this.#put = { dueAt: now, attempt: 0 };
@@ -257,6 +299,8 @@ export class Log {
     if (!batch) return;
     this.#isFinal ||= this.#record?.isFinal ?? false;
     [this.#hasTakenOver, this.#isFull, this.#recorded] = [true, false, this.#record?.cursors ?? []];
+    this.#kept = Math.max(this.#kept, this.#record?.safe ?? 0);
+    if (batch.last) this.logged = number;
     [this.highest, this.#record, this.#put.attempt] = [number, undefined, 0];
     if (!batch.pieces.shift()?.isLast) return;
     this.#batch = undefined;
@@ -269,6 +313,7 @@ export class Log {
   #onReadBack(number) {
     const batch = this.#batch;
     if (batch?.last && batch.pieces.length === 1) {
+      this.logged = number;
       if (!this.#hasCarried && !this.hasPeerClosed) this.#appended.delete(batch.last);
       batch.last = undefined;
     }
@@ -282,17 +327,20 @@ export class Log {
     // Whether this incarnation's last put was stored is not known, so its messages are appended again.
     this.#inbox.hasNews ||= this.#record !== undefined;
     [this.#batch, this.#record, this.#appended] = [undefined, undefined, new WeakSet()];
-    this.highest = this.follows = number;
+    this.highest = this.follows = this.logged = number;
     this.#isFinal ||= header?.isFinal === true;
     if (this.#isFinal) this.#stored.push({ number, isClosing: true });
     if (!header) return;
     this.#wasClosed ||= header.isClosed;
     this.#inbox.merge(header.progress, header.cursors);
     this.#hooks.found(header.by, header.isClosed);
+    if (header.lastSafe) this.#hooks.wereSafe(header.lastSafe);
   }
 
   /** @param {number} number @param {import("../seal.js").Bytes} [plain] */
   #onRecord(number, plain) {
+    // Records that an earlier incarnation had collected may have expired, and so may its word of that.
+    if (plain) this.#inbox.merge(decode(plain)[0].echo ?? [0, false]);
     if (plain && number >= this.#next) this.#early.set(number, plain);
     while ((plain = this.#early.get(this.#next))) {
       this.#early.delete((this.#read = this.#next));
@@ -330,7 +378,8 @@ export class Log {
       if (own_highest <= this.highest) this.checked = Math.max(this.checked, this.#check.sent);
       this.#check = undefined;
     }
-    if (expired && from === this.#next) this.#hooks.trouble("a message waited in the mailbox for too long, and is gone");
+    if (from === this.#next) this.#expiries = expired ? this.#expiries + 1 : 0;
+    if (this.#expiries >= MOST_EXPIRIES) this.#hooks.trouble("a message waited in the mailbox for too long, and is gone");
     [this.#inbox.checked, this.isInDoubt] = [this.#read, false];
     if (this.isLossy) this.#stored = [];
     for (const batch of this.#stored) if (batch.number <= own_highest) batch.fence ??= highest;
