@@ -221,17 +221,38 @@ fn mail_is_only_carried_for_a_token_that_does_not_say_when_its_call_began() {
 
 #[test]
 fn a_restore_that_no_witness_and_no_proxy_outlives_is_noticed_by_its_age() {
-    let mut rig = Rig::serving(|config| Config { longest_outage_s: 2, ..quick(config) });
+    let mut rig = Rig::serving(|config| Config { longest_outage_s: 10, ..quick(config) });
     let (_, kept) = back_up_and_ring(&rig);
-    (1..3).for_each(|place| rig.crash(place, Disk::Kept));
+    rig.crash(2, Disk::Kept);
     let began = token().since;
-    wait_until("the outage to be long", || token().since > began + 2);
+    wait_until("the outage to be long", || token().since > began + 10);
+    rig.crash(1, Disk::Kept);
     (1..3).for_each(|place| rig.start(place));
     rig.settle();
     let told = collect(&rig.proxy(0, 3), 1, kept);
-    assert_eq!(told, (true, Assurance::Replicated), "one store ran throughout, so it was no restore");
+    assert_eq!(told, (true, Assurance::Replicated), "only one disk may be a backup, so nothing is lost");
     rig.restart_all([Disk::Old; 3]);
     assert_loss_is_told(&rig.proxy(0, 3), kept);
+}
+
+/// The third disk is fresh, but has missed what the other two acknowledged.
+#[test]
+fn a_restore_of_two_disks_that_no_witness_and_no_proxy_outlives_is_noticed_by_its_age() {
+    for second in [Disk::Old, Disk::Empty] {
+        let mut rig = Rig::serving(|config| Config { longest_outage_s: 5, ..quick(config) });
+        ring(&rig.proxy(2, 3), 0);
+        (0..2).for_each(|place| rig.back_up(place));
+        let backed_up = token().since;
+        wait_until("the backups to be old", || token().since > backed_up + 5);
+        rig.settle();
+        rig.crash(2, Disk::Kept);
+        let lost = ring(&rig.proxy(0, 3), 1);
+        rig.crash(0, Disk::Old);
+        rig.crash(1, second);
+        (0..3).for_each(|place| rig.start(place));
+        rig.settle();
+        assert_loss_is_told(&rig.proxy(0, 3), lost);
+    }
 }
 
 /// Every trace of the later state is gone, and the backup is young. So this looks just like a short power cut.

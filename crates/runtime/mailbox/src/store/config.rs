@@ -31,7 +31,7 @@ pub struct Config {
     /// the three has one, three empty disks are treated as data loss and not as a new cell.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub witness: Option<PathBuf>,
-    /// If all three stores were off for this long, their disks may have been restored meanwhile. Calls from before are
+    /// If two stores were off for this long, their disks may have been restored meanwhile. Calls from before are
     /// then told that mail may be lost.
     #[serde(default = "default_longest_outage_s", skip_serializing_if = "is_default_outage")]
     pub longest_outage_s: u64,
