@@ -387,10 +387,12 @@ impl Control {
         if self.recorder.is_idle() && self.is_record_behind() {
             let stream = self.outgoing.stream.filter(|_| self.is_live());
             let stream = stream.unwrap_or_else(|| self.succession.bid(self.recorder.stored.is_some()));
+            let origin = self.succession.lineage[0];
             self.recorder.write(Record {
                 stream,
                 mark: self.outgoing.mark,
-                origin: self.succession.lineage[0],
+                origin,
+                replaced: self.recorder.stored.as_ref().map_or(Vec::new(), |it| it.replaced_by(origin)),
                 is_stale: self.outgoing.stale,
                 goodbye: self.own_goodbye(stream),
                 delivered: self.outgoing.receipt,

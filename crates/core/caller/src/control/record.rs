@@ -9,7 +9,7 @@ use wire::access::{Reason, Refusal};
 use wire::mail::{Claim, Request};
 
 use super::fragment::Cursor;
-use super::incoming::Progress;
+use super::incoming::{MARKS_KEPT, Progress};
 use super::storing::AFTER_REJECTION;
 use super::{MAIL_RETRY, Post, slot};
 use crate::backoff::Backoff;
@@ -31,6 +31,9 @@ pub struct Record {
     /// Its state was old. So is any earlier copy of that.
     #[serde(default)]
     pub is_stale: bool,
+    /// The origins of the last lineages before it, the latest last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +44,13 @@ pub struct Goodbye {
 }
 
 impl Record {
+    /// What the next version has as `replaced`, if it is of the lineage `origin`.
+    pub fn replaced_by(&self, origin: u32) -> Vec<u32> {
+        let all: Vec<_> =
+            self.replaced.iter().copied().chain([self.origin]).filter(|&it| it != origin).collect();
+        all[all.len().saturating_sub(MARKS_KEPT)..].into()
+    }
+
     /// Whether an honest party could have written it.
     pub fn is_sane(&self) -> bool {
         self.stream < slot::LAST && self.delivered.is_sane() && self.received.cursor.is_sane()

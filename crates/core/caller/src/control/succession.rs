@@ -74,9 +74,11 @@ impl Succession {
         self.inherited == 0 || self.lineage.iter().any(|&mark| slot::is_by(self.rival, mark))
     }
 
-    /// Whether `record` was written from a later version of the same state, or from one that was found to be old.
+    /// Whether `record` was written from a later version of the same state, or from one that was found to be old, or
+    /// from another that has replaced it.
     pub fn is_outdated_by(&self, record: &Record) -> bool {
         record.origin == self.lineage[0] && (record.is_stale || !self.lineage.contains(&record.mark))
+            || record.replaced.contains(&self.lineage[0])
     }
 
     /// Whether a fragment in the slot `at` shows that the state is old. None leaves before it is saved.

@@ -14,6 +14,9 @@ pub struct App {
     pub address: SocketAddr,
     pub caller: Option<Caller>,
     pub offline: bool,
+    /// What it sends does not reach the store, or the other party.
+    pub lacks_store: bool,
+    pub lacks_peer: bool,
     pub talks: bool,
     pub durable: bool,
     /// If present, events queue for the app, which takes this long over each message.
@@ -37,6 +40,8 @@ impl App {
             address,
             caller: None,
             offline: false,
+            lacks_store: false,
+            lacks_peer: false,
             talks: true,
             durable: false,
             pace: None,

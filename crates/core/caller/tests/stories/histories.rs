@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::Instant;
 use wire::access::Reason;
-use wire::mail::Assurance;
+use wire::mail::{Assurance, Rejection};
 
 use crate::app::App;
 use crate::edge::{Mood, Store};
@@ -96,12 +96,15 @@ struct History {
     is_forgetful: [bool; 2],
     /// When all began to be well for a while, and when that ended.
     calms: Vec<(Instant, Instant)>,
+    /// An incarnation that is replaced runs on, each may reach only the store or only the other party, and the store may fill.
+    is_split: bool,
+    was_full: bool,
     is_denied: bool,
     is_loud: bool,
 }
 
 impl History {
-    fn new(seed: u64, is_loud: bool) -> Self {
+    fn new(seed: u64, is_split: bool, is_loud: bool) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let stores = match random.random_range(0..10) {
             0 => Stores::Absent,
@@ -132,6 +135,8 @@ impl History {
             sent,
             is_forgetful,
             calms,
+            is_split,
+            was_full: false,
             is_denied: false,
             is_loud,
         };
@@ -167,6 +172,8 @@ impl History {
         (app.talks, app.durable) = (false, disk.is_some() || self.random.random_bool(0.7));
         (app.pace, app.disk) =
             (Some(ms([0, 0, 5, 300][self.random.random_range(0..4)])), disk.map(|it| it.1));
+        // A receiver whose store is full takes all at once, and the world takes many turns in no time for a loop.
+        app.pace = app.pace.max(self.is_split.then_some(ms(1)));
         app.address.set_port(5_000 + self.lives.len() as u16);
         let durable = app.durable;
         self.world.join(party);
@@ -180,14 +187,21 @@ impl History {
     }
 
     fn run(&mut self, millis: u64) {
+        let others = self.paused.iter_mut().filter_map(|it| it.take_if(|_| self.is_split));
+        let lives: Vec<_>;
+        (lives, self.world.replaced) = others.unzip();
         self.world.run(ms(millis));
-        for party in [A, B] {
-            let (life, app) = (self.running[party], &mut self.world.apps[party]);
+        let World { apps, replaced, .. } = &mut self.world;
+        for (&life, app) in self.running.iter().chain(&lives).zip(apps.iter_mut().chain(&mut *replaced)) {
+            let party = self.lives[life].party;
             self.backups[party].extend(app.disk.clone().map(|disk| (life, disk)));
             for (at, event) in app.events.iter().filter(|_| self.is_loud) {
                 println!("{:>8}     life {life}: {:.90}", at.0 / 1_000, format!("{event:?}"));
             }
             self.lives[life].events.append(&mut app.events);
+        }
+        for (life, app) in lives.into_iter().zip(replaced.drain(..)) {
+            self.paused[self.lives[life].party] = Some((life, app));
         }
     }
 
@@ -212,8 +226,11 @@ impl History {
     }
 
     fn heal(&mut self) {
-        self.world.store.down = false;
-        self.world.apps.iter_mut().for_each(|app| app.offline = false);
+        (self.world.store.down, self.world.store.rejects) = (false, None);
+        let others = self.paused.iter_mut().flatten().map(|(_, app)| app).filter(|_| self.is_split);
+        for app in self.world.apps.iter_mut().chain(others) {
+            (app.offline, app.lacks_store, app.lacks_peer) = (false, false, false);
+        }
         self.world.edges.values_mut().for_each(|edge| edge.mood = Mood::Willing);
         self.world.weather.loss = 0.0;
     }
@@ -221,7 +238,7 @@ impl History {
     fn step(&mut self) {
         let (party, kind, is_on) = (
             self.random.random_range(A..=B),
-            self.random.random_range(0..200),
+            self.random.random_range(0..if self.is_split { 260 } else { 200 }),
             self.random.random_bool(0.45),
         );
         match kind {
@@ -266,6 +283,18 @@ impl History {
                     if is_one_copy { Assurance::OneCopy } else { Assurance::Unknown };
             }
             195..200 => self.calm(),
+            200..230 => self.pause_or_wake(party),
+            230..257 => {
+                let app = &mut self.world.apps[party];
+                (app.lacks_store, app.lacks_peer) = (is_on, !is_on && kind % 2 == 0);
+                let lacks = (app.lacks_store, app.lacks_peer);
+                self.say(format_args!("{party} lacks the store and the other party: {lacks:?}"));
+            }
+            257.. => {
+                self.say(format_args!("the store is full: {is_on}"));
+                self.world.store.rejects = is_on.then_some(Rejection::DiskFull);
+                self.was_full |= is_on;
+            }
             _ => {}
         }
         let longest = [50, 50, 400, 400, 1_500, 4_000][self.random.random_range(0..6)];
@@ -300,6 +329,8 @@ impl History {
     fn finish(&mut self) {
         self.say(format_args!("the end"));
         self.heal();
+        // Whatever still runs is stopped for good.
+        self.is_split = false;
         self.world.options.linger = ms(60_000);
         if self.random.random_bool(0.5) {
             self.check_that_messages_flow();
@@ -391,14 +422,15 @@ impl History {
                 assert!(!is_recorded, "message {id} came again after its receiver had ended settled");
                 // Its sender has had the receipt, and the mailbox knows.
                 let was_known = self.calms.iter().any(|&(from, to)| first_at < from && to < life.born);
-                let is_safe = self.stores == Stores::Replicated;
+                let is_safe = self.stores == Stores::Replicated && !self.was_full;
                 assert!(!(was_known && is_safe), "message {id} came again long after its receipt");
             }
         }
-        for life in of(party).filter(|_| self.stores == Stores::Replicated) {
+        for life in of(party).filter(|_| self.stores == Stores::Replicated && !self.was_full) {
             let is_repeat = |&(at, id): &(Instant, Id)| {
                 // A receipt is lost if its sender goes back to old state before the mailbox has it.
-                let unrecorded = got[&id].1..acked.get(&id).map_or(at, |&acked_at| acked_at.min(at));
+                let unrecorded =
+                    self.sent[id as usize].1..acked.get(&id).map_or(at, |&acked_at| acked_at.min(at));
                 let is_lost = of(1 - party).any(|it| it.state == State::Old && unrecorded.contains(&it.born));
                 got[&id].1 < at && !is_lost
             };
@@ -429,7 +461,8 @@ impl History {
             assert!(acked.keys().all(|id| got.contains_key(id)), "an acknowledged message was lost");
             self.judge_order(&acked, &got);
         }
-        if self.stores == Stores::Replicated {
+        // While the store is full, a later incarnation collects mail though it can't take over.
+        if self.stores == Stores::Replicated && !self.was_full {
             self.judge_succession(1 - party, &acked);
         }
         acked.len()
@@ -472,8 +505,8 @@ impl History {
 }
 
 /// Returns how many messages were acknowledged, and the ways in which incarnations ended.
-fn play(seed: u64, is_loud: bool) -> (usize, Vec<EndReason>) {
-    let mut history = History::new(seed, is_loud);
+fn play(seed: u64, is_split: bool, is_loud: bool) -> (usize, Vec<EndReason>) {
+    let mut history = History::new(seed, is_split, is_loud);
     for _ in 0..history.random.random_range(5..60) {
         history.step();
     }
@@ -485,13 +518,29 @@ fn play(seed: u64, is_loud: bool) -> (usize, Vec<EndReason>) {
 
 #[test]
 fn nothing_that_was_acknowledged_is_lost_repeated_or_reordered() {
+    play_all(false);
+}
+
+#[test]
+fn nor_is_it_while_replaced_incarnations_run_on_in_a_split_network() {
+    play_all(true);
+}
+
+#[test]
+fn histories_that_once_broke_it_hold() {
+    for seed in [4_008, 12_931, 18_095, 36_950] {
+        play(seed, true, false);
+    }
+}
+
+fn play_all(is_split: bool) {
     let chosen = std::env::var("MESHLINE_HISTORIES").unwrap_or("0..1500".into());
     let (first, end) = chosen.split_once("..").expect("the seeds are given as FIRST..END");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let count = seeds.clone().count();
     let (mut acked, mut endings, mut broken) = (0, BTreeSet::new(), Vec::new());
     for seed in seeds {
-        match std::panic::catch_unwind(|| play(seed, count == 1)) {
+        match std::panic::catch_unwind(|| play(seed, is_split, count == 1)) {
             Ok((more, ways)) => {
                 acked += more;
                 endings.extend(ways.into_iter().map(|way| way as u8));
@@ -505,7 +554,7 @@ fn nothing_that_was_acknowledged_is_lost_repeated_or_reordered() {
     println!("{count} histories, with {acked} messages acknowledged");
     assert!(broken.is_empty(), "the promise broke with {} seeds: {broken:?}", broken.len());
     assert!(
-        count < 1_000 || acked > 10 * count && endings.len() == 5,
+        count < 1_000 || acked > if is_split { 8 } else { 10 } * count && endings.len() == 5,
         "{acked} acknowledged; endings {endings:?}"
     );
 }

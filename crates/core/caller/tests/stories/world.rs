@@ -297,7 +297,12 @@ impl World {
 
     fn arrive(&mut self, from: SocketAddr, to: SocketAddr, bytes: &mut [u8]) {
         if let Some(edge) = self.edges.values_mut().find(|edge| address(edge.id) == to) {
+            let (requests, packets) = (self.fleet.requests.len(), self.fleet.packets.len());
             edge.handle_datagram(self.now, from, bytes, &mut self.fleet);
+            for app in self.apps.iter().chain(&self.replaced).filter(|app| app.address == from) {
+                self.fleet.requests.truncate(if app.lacks_store { requests } else { usize::MAX });
+                self.fleet.packets.truncate(if app.lacks_peer { packets } else { usize::MAX });
+            }
         } else if let Some(App { caller: Some(caller), .. }) =
             self.apps.iter_mut().chain(&mut self.replaced).find(|app| app.address == to)
         {
