@@ -104,3 +104,16 @@ fn a_receiver_catches_up_with_a_sender_that_talks_on_though_the_store_is_slow() 
         }
     }
 }
+
+/// The tests on real time wait for as long as messages keep coming, so this one holds the pace.
+#[test]
+fn a_message_takes_no_more_than_a_round_trip_and_a_sync_at_each_end() {
+    for durable in [false, true] {
+        let mut world = World::new(2, true, 1);
+        world.apps.iter_mut().for_each(|app| (app.pace, app.durable) = (Some(ms(0)), durable));
+        let mut world = world.joined();
+        (0..200).for_each(|number| world.send(A, &[number]));
+        world.run(ms(202 * if durable { 145 } else { 100 }));
+        assert_eq!((world.apps[B].messages().len(), world.apps[A].acked()), (200, 200));
+    }
+}
