@@ -239,7 +239,7 @@ impl Control {
         }
         self.incoming.adopt(&record.received, events);
         self.outgoing.receipt = self.outgoing.receipt.max(record.delivered);
-        if own.is_none() && self.outgoing.ack_carried(self.own_seq(record.delivered)) {
+        if own.is_none() && self.outgoing.ack_carried(record.delivered.last, &self.succession.lineage) {
             // The checkpoint is from before their receipts. A receiver without state would take them again.
             self.restart_outgoing(now, |_| true, events);
         }
