@@ -426,19 +426,8 @@ impl History {
                 assert!(!(was_known && is_safe), "message {id} came again long after its receipt");
             }
         }
-        for life in of(party).filter(|_| self.stores == Stores::Replicated && !self.was_full) {
-            let is_repeat = |&(at, id): &(Instant, Id)| {
-                // A receipt is lost if its sender goes back to old state before the mailbox has it.
-                let unrecorded =
-                    self.sent[id as usize].1..acked.get(&id).map_or(at, |&acked_at| acked_at.min(at));
-                let is_lost = of(1 - party).any(|it| it.state == State::Old && unrecorded.contains(&it.born));
-                got[&id].1 < at && !is_lost
-            };
-            let mut again = BTreeMap::new();
-            for (_, id) in life.got().into_iter().filter(is_repeat) {
-                let before = again.insert(std::ptr::from_ref(all[got[&id].0].1), id);
-                assert_eq!(before, None, "message {id} is the second of one incarnation's to come again");
-            }
+        if self.stores == Stores::Replicated && !self.was_full {
+            self.judge_repeats(party, &acked, &got, |place| all[place].1);
         }
 
         let has_by = |id: &Id, time: Instant| got.get(id).is_some_and(|&(_, at)| at <= time);
@@ -466,6 +455,31 @@ impl History {
             self.judge_succession(1 - party, &acked);
         }
         acked.len()
+    }
+
+    /// Of the messages that one incarnation was the first to get, another gets at most one again.
+    fn judge_repeats<'a>(
+        &self,
+        party: usize,
+        acked: &BTreeMap<Id, Instant>,
+        got: &BTreeMap<Id, (usize, Instant)>,
+        receiver_at: impl Fn(usize) -> &'a Life,
+    ) {
+        let of = |party| self.lives.iter().filter(move |life| life.party == party);
+        let is_repeat = |&(at, id): &(Instant, Id)| {
+            // A receipt is lost if its sender goes back to old state before the mailbox has it.
+            let unrecorded =
+                self.sent[id as usize].1..acked.get(&id).map_or(at, |&acked_at| acked_at.min(at));
+            let is_lost = of(1 - party).any(|it| it.state == State::Old && unrecorded.contains(&it.born));
+            got[&id].1 < at && !is_lost
+        };
+        for life in of(party) {
+            let mut again = BTreeMap::new();
+            for (_, id) in life.got().into_iter().filter(is_repeat) {
+                let before = again.insert(std::ptr::from_ref(receiver_at(got[&id].0)), id);
+                assert_eq!(before, None, "message {id} is the second of one incarnation's to come again");
+            }
+        }
     }
 
     /// A party that has left can be started again, and give a receipt for a message that nothing had acknowledged.
