@@ -1,17 +1,33 @@
-# One recorded check took a WebRTC party's media away
+# One recorded check took a WebRTC party's media away, and let junk into its call
 
-Status: partly mended
+Status: mended while the party is at its edge. An observer with the party's own IP address can still hold up a failover.
 
 **How it showed.** An observer replayed one check from its own address, echoed the challenges, and sent junk. The party heard 1 of 500 packets, or half if this was done at another of its candidates.
+The junk was also carried to the other party, whose SRTP rejected it.
 
-**Cause.** The edge sent to whichever validated address had last sent anything.
+**Cause.** The edge sent to whichever validated address had last sent anything, and took media from any.
 
-**Fix.** The observer can add a path, but can't make the party fall silent. So the oldest path on which the party still sends is kept, and never evicted. A replayed check also names the socket that sent it, so while a newer path of one socket is preferred, the older is challenged every 40 ms, and kept while it answers. That covers a muted party. A newer path that the party prefers is tried once in 8 s, for 600 ms at most.
+**Fix.** The observer can add a path, but can't make the party fall silent. So the oldest path on which the party still sends is kept, and never evicted. A newer path that the party prefers is tried once in 8 s, for 600 ms at most.
+A replayed check also names the socket that sent it. While a newer path of one socket is in use, the older is challenged every 40 ms. Until two challenges go unanswered, media goes to the older, and none is taken from the newer.
+Some agents other than libwebrtc give all their sockets one priority, so for those the older path must also have carried media in the last 500 ms.
 
-**Still open:** a relay at which the observer's path is the oldest, or the only one. That is one which the party does not check, or had not checked yet. It takes the observer for a party that has moved, and it and the real edge take the call from each other every 300 ms. A relay where the party has never stayed for a second now does that only once in 8 s, after three times. The party then hears 436 of its first 500 packets, and not 241. But the observer can use many relays, and keeps a party that sends nothing. Such a relay also offers itself as a successor, and when the edge dies it takes over on the observer's echo.
+At a relay that the party does not check, or had not checked yet, the observer's path is the oldest, and only the edge knows better (`ice/src/election/whereabouts.rs`):
 
-**Tried and undone.** Only the real edge knows better. So a relay asked the edge before it took over unbidden, and the edge kept a party that still answered there. In the stories the party then heard at least 490 of 500 packets, muted or not. But real browsers that had reloaded failed to connect again: in 2 of 2 runs, and in 1 of 4 once the relay no longer waited for a further packet. That last failure was not traced, and under load the same test also failed without the change. One pinned world, `webrtc-shaper-on-a-long-path`, failed with it. What the party sends while the relay asks is lost, so the next thing to try is to hold it. Counting distinct checks would not do, since an observer can record many.
+- A candidate takes over unbidden only when the edge says that it has lost the party, or fails to answer for 300 ms. It does not ask about a party that nominates for itself and has restarted ICE, which is how Firefox moves.
+- Each offer names the IP address at which its author hears the party. If the edge does not know that one, the author is no successor while a sure one can stand in.
 
-**Cost.** When a party moves by itself, the edge follows up to 100 ms later. One that moves by itself to the same candidate a fourth time in 8 s, never having stayed there, has to wait.
+**What went wrong on the way.** The edge at first claimed any party that answered its challenges. A page that had reloaded answered there and shook hands through another relay, and so never connected.
+And a muted Firefox, whose next packet is seconds away, took up to 20 s to move. Both showed only behind a NAT that shows each relay another IP address, as the lab's does.
 
-**Test.** `an_observer_that_replays_a_check_does_not_take_the_media_away`, `an_observer_at_a_relay_that_the_party_does_not_check_is_soon_ignored`, `known_issue_an_observer_answers_for_a_party_whose_edge_dies`, and `known_issue_an_observer_draws_media_to_a_relay_that_the_party_does_not_check`, in `crates/core/relay/tests/stories/abuse.rs`. Real browsers change their address in `clients/js/test` and `tests/outside/networks`.
+**What is left.** No relay knows a party's ICE password or its SRTP key, so none can tell the party from an observer by what they send. Only the party's presence elsewhere gives the observer away.
+
+- When the edge dies, a successor that hears only an observer with the party's IP address takes over on its echo. A NAT may give each relay another port, so there is nothing more to compare.
+- While the party is silent, an observer passes for it at a new address. So it does with a check from a socket that the edge has not heard, or from before Firefox last restarted ICE, until the party's next packet.
+- Whoever can forge the party's source address can send junk in its name. The other party's SRTP rejects all such packets.
+
+**Cost.** When a NAT gives a party a new port, about 80 ms more of what it sends is lost. A party that moves to another candidate by itself waits for the edge's answer, for up to 0.4 s, and what it sends meanwhile is lost.
+One that does so a fourth time in 8 s, never having stayed there, has to wait. Offers and leads are up to 20 bytes longer for each address.
+
+**Tests,** in `crates/core/relay/tests/stories/abuse.rs`: `an_observer_that_replays_a_check_does_not_take_the_media_away`, `an_observer_that_replays_a_check_gets_nothing_sent_to_the_other_party`,
+`an_observer_draws_no_media_to_a_relay_that_the_party_does_not_check`, `an_observer_behind_the_partys_own_nat_draws_no_media`, `an_observer_does_not_answer_for_a_party_whose_edge_dies`, `a_page_that_has_reloaded_is_not_taken_for_an_observer`,
+and `known_issue_an_observer_behind_the_partys_own_nat_answers_for_it_when_its_edge_dies`. Real browsers move, reload and change their address in `clients/js/test`.

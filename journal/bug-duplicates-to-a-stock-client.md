@@ -14,7 +14,7 @@ in `webrtc-failures`, only 61% and 47% of the calls that a crash and a pause hit
 
 - The edge holds a lease of 52 ms from its standby or from a third sibling, the witness. The standby takes packets only just after neither has heard the edge for that long.
 - The edge has told the standby the least age at which it passes packets on. The standby takes only those that were younger when the lease ended.
-- An edge without a lease, or just after a lapse, sends each packet through the standby's filter first.
+- An edge without a lease, or just after a lapse, sends each packet through the standby's filter first. A copy of it that still waits in the edge's own queue is dropped.
 
 **What it cost.** When its edge fails, a party loses about four packets of audio that were sent to it, and used to lose none. At a site of one or two relays it loses the call's round trip as well: a gap of about 360 ms from Sydney to London.
 Two relays can't do better, since neither can tell the other's death from a cut between them. An edge probes two siblings every 20 ms, and sends one signal for each party every 8 s.
@@ -22,5 +22,6 @@ If an edge loses its standby and its witness together, its parties lose a round 
 
 **What it rests on.** The edge and the standby must name the same witness, so a directory that changes at the very moment of a cut between them could still let a copy through. So could a cut of single lanes between relays with different numbers of lanes.
 
-**Tests** (relay stories). `a_new_edge_does_not_repeat_what_the_old_one_had_just_sent`, `no_fault_of_an_edge_or_a_standby_gets_a_packet_sent_twice`; and `no_packet_is_forgotten_within_its_lifetime_however_many_follow_it`.
+**Tests** (relay stories). `a_new_edge_does_not_repeat_what_the_old_one_had_just_sent`, `no_fault_of_an_edge_or_a_standby_gets_a_packet_sent_twice`, `an_edge_does_not_send_what_it_has_lent_while_that_waited_in_its_queue`,
+`no_mix_of_faults_gets_a_packet_sent_twice`, which found no copy in 2,000 seeds of 30 faults each; and `no_packet_is_forgotten_within_its_lifetime_however_many_follow_it`.
 The simulator's `an_edge_that_is_killed_paused_or_cut_off_is_not_missed_for_200_ms` shows that the standby does take packets.

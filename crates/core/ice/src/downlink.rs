@@ -7,7 +7,7 @@ use crate::resequencer::{LONGEST_HOLD, Resequencer};
 
 #[derive(Default)]
 pub struct Downlink {
-    /// Those that were sent or handed on, and those that were lent to the standby.
+    /// Those that were sent or handed on, and those that were lent to the standby and have not come back.
     pub recent: RecentPackets,
     pub lent: RecentPackets,
     pub resequencer: Resequencer,
@@ -30,7 +30,8 @@ impl Downlink {
         expires: Instant,
         mut send: impl FnMut(&[u8], Instant),
     ) {
-        if !self.recent.insert(now, packet) {
+        // Another copy may have been lent while this one waited for its turn.
+        if self.lent.contains(packet) || !self.recent.insert(now, packet) {
             return;
         }
         // Audio packets are too far apart to be reordered, so a gap in audio is a loss.

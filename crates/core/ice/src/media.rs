@@ -104,6 +104,10 @@ impl RecentPackets {
         self.digests.iter().any(|digests| digests.contains(&digest))
     }
 
+    pub fn remove(&mut self, packet: &[u8]) {
+        self.digests.iter_mut().for_each(|digests| _ = digests.remove(&digest(packet)));
+    }
+
     pub fn is_idle(&self, now: Instant) -> bool {
         now >= self.turned + LIFETIME * 2
     }

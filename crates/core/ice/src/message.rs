@@ -1,5 +1,7 @@
 //! The messages between a party's candidates. Any may be lost, duplicated or reordered.
 
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
 use wire::access::{Epoch, Refusal, Ticket};
 use wire::{Instant, Leg, RelayId, Span, VideoRate};
@@ -15,6 +17,9 @@ pub enum Message {
         leg: Leg,
         /// The author could take it over.
         is_able: bool,
+        /// Where the author hears it: at an address for which the edge vouches, if there is one.
+        #[serde(default)]
+        heard_at: Option<IpAddr>,
     },
     /// Who the party's edge is.
     Lead {
@@ -24,6 +29,9 @@ pub enum Message {
         lead: Lead,
         /// The edge asks the reader to take over now.
         hands_over: bool,
+        /// From the edge: where it knows the party, unless that has fallen silent there.
+        #[serde(default)]
+        party: Option<Sighting>,
     },
     /// "Are you there?"
     Ping(Watched),
@@ -75,6 +83,15 @@ pub enum Message {
         /// How long ago it was last heard.
         silence: Span,
     },
+}
+
+/// What an edge knows of where its party is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// Its IP addresses. A NAT may give each relay another port.
+    pub addresses: Vec<IpAddr>,
+    /// A digest of its own ufrag.
+    pub generation: u64,
 }
 
 /// An edge's announcement that it carries a party, with all that a successor needs.

@@ -21,6 +21,12 @@ const RATES_KHZ: [u64; 5] = [8, 16, 32, OPUS_KHZ, VIDEO_KHZ];
 /// A longer silence, or step of the timestamps, says nothing of the rate.
 const PAUSE: Span = Span::from_millis(150);
 
+/// A packet may have been overtaken by so many others.
+const MOST_OVERTAKING: i16 = 4_096;
+
+/// A stream that has had only such packets for this long has begun again.
+const RESTART: Span = Span::from_secs(1);
+
 /// The most SSRCs followed: audio, three video layers and their retransmissions, and one more.
 const MOST_STREAMS: usize = 8;
 
@@ -41,9 +47,29 @@ struct Stream {
     khz: Option<u64>,
     measured: (u64, Span),
     wait: Span,
+    /// Since when only packets have come that its newest has overtaken.
+    behind_since: Option<Instant>,
 }
 
 impl Uplink {
+    /// How much longer a `packet` has waited than the newest of its stream, if that has overtaken it, or is the same.
+    /// It must be asked before [`Self::wait`].
+    pub fn lag(&mut self, arrived: Instant, packet: &[u8]) -> Span {
+        let Some((ssrc, sequence, timestamp)) = header(packet) else { return Span::ZERO };
+        let Some(stream) = self.streams.iter_mut().find(|it| it.ssrc == ssrc) else { return Span::ZERO };
+        let is_behind = (0..MOST_OVERTAKING).contains(&stream.sequence.wrapping_sub(sequence).cast_signed());
+        let ticks = u64::try_from(stream.timestamp.wrapping_sub(timestamp).cast_signed()).ok();
+        let Some((ticks, khz)) = ticks.zip(stream.rate()).filter(|_| is_behind) else {
+            stream.behind_since = None;
+            return Span::ZERO;
+        };
+        let lag = arrived - stream.arrived + Span(ticks * 1_000 / khz);
+        if arrived > *stream.behind_since.get_or_insert(arrived) + RESTART {
+            self.streams.retain(|it| it.ssrc != ssrc);
+        }
+        lag
+    }
+
     /// How long a `packet` that `arrived` then has waited. It has been in the same queue as the audio before it.
     pub fn wait(&mut self, arrived: Instant, packet: &[u8], is_video: bool) -> Span {
         let own = self.follow(arrived, packet, is_video);
@@ -60,11 +86,7 @@ impl Uplink {
     }
 
     fn follow(&mut self, arrived: Instant, packet: &[u8], is_video: bool) -> Span {
-        let &[128..=191, 0..192 | 224.., s0, s1, t0, t1, t2, t3, a, b, c, d, ..] = packet else {
-            return Span::ZERO;
-        };
-        let [ssrc, timestamp] = [[a, b, c, d], [t0, t1, t2, t3]].map(u32::from_be_bytes);
-        let sequence = u16::from_be_bytes([s0, s1]);
+        let Some((ssrc, sequence, timestamp)) = header(packet) else { return Span::ZERO };
         if let Some(stream) = self.streams.iter_mut().find(|it| it.ssrc == ssrc) {
             stream.step(arrived, sequence, timestamp, is_video);
             return stream.wait;
@@ -74,6 +96,16 @@ impl Uplink {
         self.streams.push(Stream { ssrc, sequence, timestamp, arrived, ..Stream::default() });
         Span::ZERO
     }
+}
+
+/// The SSRC, the sequence number and the timestamp of an RTP packet.
+fn header(packet: &[u8]) -> Option<(u32, u16, u32)> {
+    let &[128..=191, 0..192 | 224.., s0, s1, t0, t1, t2, t3, a, b, c, d, ..] = packet else { return None };
+    Some((
+        u32::from_be_bytes([a, b, c, d]),
+        u16::from_be_bytes([s0, s1]),
+        u32::from_be_bytes([t0, t1, t2, t3]),
+    ))
 }
 
 impl Stream {
@@ -131,6 +163,20 @@ mod tests {
         for ticks in [160, 320, 640, 960, 1_800] {
             assert_eq!([20, 30, 5].map(|interval| after_ten(ticks, interval)), [0, 100, 0], "{ticks}");
         }
+    }
+
+    #[test]
+    fn a_stream_that_begins_again_is_taken_for_overtaken_for_a_second() {
+        let mut uplink = Uplink::default();
+        let lags: Vec<_> = (0..200_u16)
+            .map(|n| {
+                let (arrived, sequence) = (Instant(u64::from(n) * 20_000), n % 100);
+                let timestamp = (u32::from(sequence) * 960).to_be_bytes();
+                let packet = [&[0x80, 96][..], &sequence.to_be_bytes(), &timestamp, &[0; 4]].concat();
+                (uplink.lag(arrived, &packet).0 / 1_000, uplink.wait(arrived, &packet, false)).0
+            })
+            .collect();
+        assert_eq!([lags[99], lags[100], lags[150], lags[152], lags[199]], [0, 2_000, 2_000, 0, 0]);
     }
 
     #[test]

@@ -54,7 +54,10 @@ impl Session {
             Some(likeliest) if !addressees.contains(&likeliest) => addressees.push(likeliest),
             _ => {}
         }
-        let (me, offer) = (shared.me, Message::Offer { leg: self.leg(), is_able: self.is_able(now) });
+        let (me, offer) = (
+            shared.me,
+            Message::Offer { leg: self.leg(), is_able: self.is_able(now), heard_at: self.name_address(now) },
+        );
         addressees.into_iter().filter(|&to| to != me).for_each(|to| shared.tell(to, offer.clone()));
         self.election.unanswered_offers = tries.saturating_add(1);
         self.election.set(Timer::Offer, Some(now + TURN));

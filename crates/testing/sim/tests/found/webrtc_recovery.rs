@@ -100,9 +100,10 @@ fn known_issue_video_outlives_an_uplink_that_its_own_sender_overfills() {
 /// The sibling that their edge preferred had not heard them yet, so they stayed, and overfilled it.
 #[test]
 fn new_calls_move_to_the_sibling_that_has_capacity_for_them() {
-    let report = run(include_str!("webrtc-fills-a-small-relay.toml"));
-    assert_eq!(figure(&report, "calls.admitted"), 39.0, "{report}");
-    assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
+    for (place, report) in on_more_seeds(include_str!("webrtc-fills-a-small-relay.toml"), 20).enumerate() {
+        assert!(place > 0 || figure(&report, "calls.admitted") == 39.0, "{report}");
+        assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
+    }
 }
 
 #[test]

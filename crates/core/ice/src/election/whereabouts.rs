@@ -1,0 +1,128 @@
+//! Telling the party from an observer that replays its checks at another candidate, and answers the challenges there.
+//!
+//! A check does not say which candidate it was for, so only the edge knows better. It vouches for the IP addresses at which
+//! it knows the party. A candidate that hears it only elsewhere is no successor while one that is sure can stand in.
+//! Some NATs show each relay another IP address. Then no candidate is sure, and all stay successors.
+//!
+//! An observer may share the party's IP address, so a candidate takes over unbidden only once the edge has lost the party.
+
+use std::net::{IpAddr, SocketAddr};
+
+use wire::{Instant, RelayId, Span};
+
+use super::{Offer, TURN, Timer, may_repeat};
+use crate::message::Sighting;
+use crate::session::{Session, Shared};
+
+/// An edge that has not heard its party for this long, beyond a round trip, no longer claims it.
+const PRESENT: Span = Span::from_millis(250);
+
+/// How long an edge has to claim its party, and for how long it is believed if it does not.
+const PATIENCE: Span = Span(TURN.0 * 2);
+
+#[derive(Default)]
+pub(super) struct Whereabouts {
+    /// What an edge last vouched for.
+    vouched: Sighting,
+    /// As the edge: whether the party is there now.
+    is_present: bool,
+    /// The party has shown this relay an address for which another edge has vouched.
+    is_confirmed: bool,
+    /// As a candidate: the address that its last offer named.
+    offered: Option<IpAddr>,
+    /// Since when it has asked the edge about media that came here, and when it may next.
+    asking: Option<Instant>,
+    next_question: Instant,
+    /// The edge has lately said that the party is silent.
+    absent_until: Instant,
+}
+
+impl Session {
+    /// As the edge, looks where the party is.
+    pub(super) fn locate_party(&mut self, now: Instant) {
+        let heard = self.paths.best(now).filter(|path| path.silence(now) < PRESENT).map(|path| path.origin);
+        let whereabouts = &mut self.election.whereabouts;
+        whereabouts.is_present = heard.is_some() && self.paths.is_kept_to(now, self.follows_media);
+        if let Some(origin) = heard {
+            let addresses = self.paths.own_addresses(now);
+            whereabouts.vouched = Sighting { addresses, generation: origin.generation };
+        }
+    }
+
+    /// What its leads say of that.
+    pub(super) fn claim(&self) -> Option<Sighting> {
+        let Whereabouts { vouched, is_present, .. } = &self.election.whereabouts;
+        (self.election.is_edge && *is_present).then(|| vouched.clone())
+    }
+
+    /// Whether an `offer` may be for an observer, while another that `could_stand_in` is for the party.
+    pub(super) fn doubts(&self, offer: &Offer, could_stand_in: impl Fn(&Offer) -> bool) -> bool {
+        let vouched = &self.election.whereabouts.vouched.addresses;
+        let is_sure = |it: &Offer| it.heard_at.map(|address| vouched.contains(&address));
+        is_sure(offer) == Some(false)
+            && self.election.offers.iter().any(|it| is_sure(it) == Some(true) && could_stand_in(it))
+    }
+
+    /// Whether it may be for an observer, while this edge is known to have the party.
+    pub(super) fn would_keep_from(&self, offer: &Offer) -> bool {
+        let Whereabouts { vouched, is_confirmed, .. } = &self.election.whereabouts;
+        let is_elsewhere = offer.heard_at.is_some_and(|it| !vouched.addresses.contains(&it));
+        (*is_confirmed && is_elsewhere) || self.doubts(offer, |_| true)
+    }
+
+    pub fn on_whereabouts(&mut self, now: Instant, from: RelayId, party: Option<Sighting>) {
+        if self.election.is_edge || self.election.lead.as_ref().is_none_or(|lead| lead.edge != from) {
+            return;
+        }
+        let whereabouts = &mut self.election.whereabouts;
+        whereabouts.asking = None;
+        let Some(party) = party else { return whereabouts.absent_until = now + PATIENCE };
+        (whereabouts.vouched, whereabouts.absent_until) = (party, now);
+        self.review_doubt(now);
+        let heard_at = self.heard_at(now);
+        let Whereabouts { vouched, is_confirmed, .. } = &mut self.election.whereabouts;
+        *is_confirmed = heard_at.is_some_and(|it| vouched.addresses.contains(&it));
+    }
+
+    /// Prefers the addresses that are vouched for, and offers itself again if that changes what it would say.
+    pub(super) fn review_doubt(&mut self, now: Instant) {
+        let Whereabouts { vouched, offered, .. } = &self.election.whereabouts;
+        self.paths.put_first(&vouched.addresses);
+        let is_candidate = !self.election.is_edge && !self.election.is_refused();
+        if is_candidate && offered.is_some() && self.heard_at(now).is_some_and(|it| Some(it) != *offered) {
+            self.election.set(Timer::Offer, Some(now));
+        }
+    }
+
+    /// The address that an offer must name.
+    pub(super) fn name_address(&mut self, now: Instant) -> Option<IpAddr> {
+        self.election.whereabouts.offered = self.heard_at(now);
+        self.election.whereabouts.offered
+    }
+
+    /// A party that does not follow media chooses its next edge itself, so the order of succession does not matter.
+    fn heard_at(&self, now: Instant) -> Option<IpAddr> {
+        let vouched = &self.election.whereabouts.vouched.addresses;
+        self.paths.usable_addresses(now).min_by_key(|it| !vouched.contains(it)).filter(|_| self.follows_media)
+    }
+
+    /// Whether media from `source` shows that the party has moved here. If the edge must say, it is asked.
+    pub(super) fn believes(&mut self, now: Instant, shared: &mut Shared, source: SocketAddr) -> bool {
+        let Whereabouts { vouched, asking, next_question, absent_until, .. } = &mut self.election.whereabouts;
+        // Such a party moves by restarting ICE, and if it is muted its next packet is seconds away.
+        let has_restarted = !self.follows_media
+            && self.paths.source(source).is_some_and(|path| path.origin.generation != vouched.generation);
+        if vouched.addresses.is_empty()
+            || has_restarted
+            || now < *absent_until
+            || asking.take_if(|since| now >= *since + PATIENCE).is_some()
+        {
+            return true;
+        }
+        if may_repeat(now, next_question) {
+            asking.get_or_insert(now);
+            self.offer(now, shared);
+        }
+        false
+    }
+}

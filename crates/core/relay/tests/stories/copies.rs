@@ -1,0 +1,140 @@
+//! A stock WebRTC party drops no copies and no late packets, so none may be sent to it.
+
+use std::collections::BTreeSet;
+
+use attack::{FLEET_SECRET, Handle, UNIX_START, World, address, directory, relay};
+use emulation::{Dice, Signer, Use};
+use ice::{Agent, Delivery, Title};
+use wire::{Lane, LaneId, RelayId, Secret, Span, VideoRate, WallClock};
+
+use crate::webrtc::call;
+use crate::{ms, three_sites};
+
+fn is_rtp(datagram: &[u8]) -> bool {
+    datagram[0] >> 6 == 2
+}
+
+/// How many packets the `parties` were sent since the tap was opened, and how many of them were copies.
+fn sent_to(world: &mut World, parties: &[Handle]) -> (usize, usize) {
+    let tap = world.tap.take().unwrap();
+    let sent: Vec<_> =
+        tap.iter().filter(|it| parties.contains(&it.1) && is_rtp(&it.2)).map(|it| &it.2).collect();
+    (sent.len(), sent.len() - sent.iter().collect::<BTreeSet<_>>().len())
+}
+
+/// Holds up all that goes on these `paths` for so long, and then lets it go on.
+fn hold(world: &mut World, paths: &[[Handle; 2]], span: Span) {
+    world.broken_paths.extend(paths);
+    let before = world.tap.as_ref().unwrap().len();
+    world.run(span);
+    world.broken_paths.retain(|it| !paths.contains(it));
+    let tap = world.tap.take().unwrap();
+    tap[before..]
+        .iter()
+        .filter(|it| paths.contains(&[it.0, it.1]))
+        .for_each(|it| world.inject(it.0, it.1, &it.2));
+    world.tap = Some(tap);
+}
+
+/// Faults overlap, and follow each other within a failover's time. Gives the packets sent, and the copies.
+fn under_random_faults(seed: u64) -> (usize, usize) {
+    let mut dice = Dice::new(seed, Use::Sweep, 0);
+    let relays = 2 + dice.below(3) as u8;
+    let mut world = World::new(directory(&[relays; 3], dice.pick(&[3.0, 5.0, 100.0]).unwrap()));
+    let credentials = [[1, 0], [1, 2], [1, 1]].map(|homes| world.mint_ice(VideoRate::USUAL, homes));
+    let parties: Vec<_> = credentials.as_flattened().iter().map(|it| world.browse(it)).collect();
+    for &party in &parties {
+        (world.browser(party).video_packets, world.browser(party).is_judged) = (dice.below(3), false);
+    }
+    world.run(ms(500) + dice.within(ms(3_000)));
+    world.tap = Some(Vec::new());
+    let all: Vec<_> = world.directory.relays().collect();
+    let (home, mut dead): (Vec<_>, BTreeSet<RelayId>) =
+        (all.iter().copied().filter(|it| it.site.0 == 1).collect(), BTreeSet::new());
+    for _ in 0..30 {
+        let victims = if dice.chance(0.8) { &home } else { &all };
+        let victim = dice.pick(victims).unwrap();
+        let (share, direction) = (dice.pick(&[0.4, 0.7, 1.0]).unwrap(), dice.below(3));
+        let mut paths: Vec<[Handle; 2]> = Vec::new();
+        for &other in [&home, &all][dice.below(2)].iter().filter(|_| dice.chance(share)) {
+            let (out, back) = ([victim, other].map(address), [other, victim].map(address));
+            paths.extend([&[out][..], &[back], &[out, back]][direction]);
+        }
+        match dice.below(11) {
+            0..=2 => world.broken_paths.extend(paths),
+            3..=4 => hold(&mut world, &paths, dice.within(ms(200))),
+            8 => world.broken_paths.extend(parties.iter().map(|&party| [party, address(victim)])),
+            5 if dead.insert(victim) => world.kill(address(victim)),
+            6 if !dead.contains(&victim) => {
+                let now = world.now;
+                world.relay(victim).drain(now);
+            }
+            7 => {
+                dead.remove(&victim);
+                world.start(victim);
+            }
+            _ => world.broken_paths.clear(),
+        }
+        world.run(dice.within(ms(300)));
+    }
+    sent_to(&mut world, &parties)
+}
+
+#[test]
+fn no_mix_of_faults_gets_a_packet_sent_twice() {
+    let outcomes: Vec<_> = (0..12).map(under_random_faults).collect();
+    assert!(outcomes.iter().all(|&(sent, copies)| sent > 100 && copies == 0), "{outcomes:?}");
+}
+
+/// A last mile holds up one packet, or a copy of it, while the later ones go ahead.
+#[test]
+fn a_packet_that_was_overtaken_on_the_senders_last_mile_is_dated_by_those_that_overtook_it() {
+    let times_sent = [(100, false), (600, false), (100, true), (1_500, true)].map(|(wait, is_copy)| {
+        let mut world = three_sites(100.0);
+        let (_, [a, b]) = call(&mut world, VideoRate::NONE);
+        let edge = world.browser(a).client.edge().unwrap();
+        (world.tap, world.browser(b).is_judged) = (Some(Vec::new()), false);
+        world.broken_paths.extend((!is_copy).then_some([a, edge]));
+        world.run(ms(20));
+        world.broken_paths.clear();
+        let packet = world.tap.iter().flatten().find(|it| it.0 == a && is_rtp(&it.2)).unwrap().2.clone();
+        world.run(ms(wait));
+        world.inject(a, edge, &packet);
+        world.run(ms(500));
+        assert!(world.browser(b).longest_gap < ms(2_100));
+        world.tap.take().unwrap().iter().filter(|it| it.1 == b && it.2 == packet).count()
+    });
+    assert_eq!(times_sent, [1, 0, 1, 1]);
+}
+
+/// One copy of a packet waits for the edge's own link. Then its lease lapses, and the standby is lent another copy.
+#[test]
+fn an_edge_does_not_send_what_it_has_lent_while_that_waited_in_its_queue() {
+    let mut world = World::new(directory(&[3, 3], 100.0));
+    let [credential, _] = world.mint_ice(VideoRate::NONE, [0, 1]);
+    let ([me, standby], mut now) = ([0, 1].map(|rank| credential.edges[rank].id), world.now);
+    let (id, clock) = (LaneId { relay: me, lane: Lane::of(0, 1) }, WallClock::read(now, UNIX_START));
+    let mut agent = Agent::new(now, id, world.directory.clone(), &[FLEET_SECRET], clock, Secret([1; 32]));
+    let party = address(relay(0, 200));
+    agent.handle_datagram(now, now, party, &Signer::new(credential.ice.as_ref().unwrap(), 1).check(1, false));
+    let echo = [&[1, 0x11, 0, 0], &agent.outbox().iter().next().unwrap().1[4..20]].concat();
+    [&echo[..], &[22; 40]].into_iter().for_each(|it| _ = agent.handle_datagram(now, now, party, it));
+    let (leg, named) = (agent.leg_at(party).unwrap(), Title::Named(Some(standby)));
+    let packet = |n: u8| [0x80, 111, 0, n, 0, 0, 0, 0, 0, 0, 0, 0];
+    for n in 0..10 {
+        now += ms(20);
+        agent.route(now, leg, named, now.into(), &packet(n));
+        agent.handle_trunk(now, standby, now, now);
+    }
+    let (sent, later) = (now, now + ms(60));
+    let times_sent = [(10, false), (11, true)].map(|(n, is_handed_back)| {
+        assert!(matches!(agent.route(sent, leg, named, sent.into(), &packet(n)), Delivery::Here { .. }));
+        assert_eq!(agent.route(later, leg, named, sent.into(), &packet(n)), Delivery::Through(standby));
+        if is_handed_back {
+            agent.route(later, leg, Title::Handed, sent.into(), &packet(n));
+        }
+        agent.send(later, leg, sent, &packet(n));
+        agent.outbox().iter().filter(|it| it.1 == packet(n)).count()
+    });
+    assert_eq!(times_sent, [0, 1]);
+}
