@@ -40,6 +40,9 @@ pub struct Allocation {
     incarnation: u64,
     /// The RTT to its client. All of it counts in a packet's age, since one direction may be much the slower.
     pub last_mile: Span,
+    /// The same as its nonce has shown it, however long, and whether it has been given a second nonce for that.
+    pub by_nonce: Span,
+    pub is_timed_again: bool,
     pub expires: Instant,
     /// When it was made.
     made_at: Instant,
@@ -85,6 +88,8 @@ impl Allocation {
             made_by,
             incarnation,
             last_mile: Span::ZERO,
+            by_nonce: Span::ZERO,
+            is_timed_again: false,
             expires: now,
             made_at: now,
             user,
@@ -104,7 +109,12 @@ impl Allocation {
 
     /// Its identity in the overlay.
     pub fn near(&self) -> Near {
-        Near { port: self.grant.port, incarnation: self.incarnation, last_mile: self.last_mile }
+        Near {
+            port: self.grant.port,
+            incarnation: self.incarnation,
+            last_mile: self.last_mile,
+            by_nonce: self.by_nonce,
+        }
     }
 
     pub fn permits(&self, now: Instant, peer: SocketAddr) -> bool {

@@ -22,9 +22,6 @@ const NONCE_PERIOD: Span = Span::from_secs(1_800);
 /// its own last mile.
 const ISSUED_DIGITS: usize = 8;
 
-/// The longest RTT that is believed of a last mile. It is measured only once, and may include a retransmission.
-const LONGEST_LAST_MILE: Span = Span::from_millis(100);
-
 /// The limit on replies to one unverified IP address: 100 a second, enough for a large company behind one NAT. Each
 /// reply is charged as one byte.
 const RATE_LIMIT: Rate = Rate(100 * 8);
@@ -158,12 +155,12 @@ fn split(nonce: &str) -> (&[u8], Option<u32>) {
     (proof, str::from_utf8(issued).ok().and_then(|digits| u32::from_str_radix(digits, 16).ok()))
 }
 
-/// The RTT of a client's last mile, from a `request` that answers a challenge. TURN has no other exchange that the
+/// The most that the RTT of a client's last mile can be, from a `request` that answers a challenge. TURN has no other exchange that the
 /// server begins.
 pub fn last_mile(now: Instant, request: &Message) -> Span {
     let issued = required::<Nonce>(request).ok().and_then(|nonce| split(nonce.nonce()).1);
     let millis = issued.map_or(u32::MAX, |issued| ((now.0 / 1_000) as u32).wrapping_sub(issued));
-    Span::from_millis(millis.into()).min(LONGEST_LAST_MILE)
+    Span::from_millis(millis.into())
 }
 
 /// Limits the replies to addresses that may be the victims of a reflection attack.

@@ -22,6 +22,8 @@ const MOST_UNANSWERED: u8 = 12;
 pub struct LastMile {
     /// The RTT that is counted in every age anyway.
     counted: Span,
+    /// The RTT that its nonce has shown, for a client that answers no challenge.
+    pub by_nonce: Span,
     /// How each challenge's identifier begins. It ends in when it was sent, in ms.
     prefix: [u8; 8],
     is_ice: bool,
@@ -37,7 +39,17 @@ pub struct LastMile {
 impl LastMile {
     pub fn new(counted: Span, prefix: [u8; 8]) -> Self {
         let (is_ice, challenges, round_trips, shortest, confirmed, unconfirmed) = Default::default();
-        Self { counted, prefix, is_ice, challenges, round_trips, shortest, confirmed, unconfirmed }
+        Self {
+            counted,
+            by_nonce: counted,
+            prefix,
+            is_ice,
+            challenges,
+            round_trips,
+            shortest,
+            confirmed,
+            unconfirmed,
+        }
     }
 
     /// Says whether a `packet`, whose date counts the usual RTT, is the echo of a challenge.
@@ -66,21 +78,28 @@ impl LastMile {
         kind: Kind,
     ) -> (Span, Option<Vec<u8>>) {
         let unconfirmed = self.unconfirmed.wait(dated, packet, kind == Kind::Audio);
+        let lag = self.confirmed.lag(dated, packet);
         let wait = self.confirmed.wait(dated, packet, kind == Kind::Video);
         let is_urgent = wait >= NOTABLE || self.round_trips.contains(&None);
         let is_due = now >= self.challenges.1 + if is_urgent { INTERVALS.0 } else { INTERVALS.1 };
-        let is_willing = self.is_ice && (self.shortest.is_some() || self.challenges.0 < MOST_UNANSWERED);
-        let challenge = (is_due && is_willing && matches!(packet, [128..=191, ..])).then(|| {
+        let challenge = (is_due && self.is_willing() && matches!(packet, [128..=191, ..])).then(|| {
             self.challenges = (self.challenges.0.saturating_add(1), now);
             challenge([&self.prefix[..], &millis(now).to_be_bytes()].concat())
         });
         let measured = |shortest: Span| self.excess().max(shortest + wait - self.counted);
-        (self.shortest.map_or(unconfirmed, measured), challenge)
+        (self.shortest.map_or(unconfirmed + self.excess(), measured) + lag, challenge)
     }
 
     /// By how much the RTT is above what is counted anyway. It is the least of three, so that one stall is not taken for it.
     pub fn excess(&self) -> Span {
+        if self.shortest.is_none() && !self.is_willing() {
+            return self.by_nonce - self.counted;
+        }
         self.round_trips.into_iter().min().flatten().unwrap_or_default() - self.counted
+    }
+
+    fn is_willing(&self) -> bool {
+        self.is_ice && (self.shortest.is_some() || self.challenges.0 < MOST_UNANSWERED)
     }
 }
 

@@ -48,6 +48,8 @@ pub struct Near {
     pub incarnation: u64,
     /// The RTT to its client.
     pub last_mile: Span,
+    /// What counts instead, if that client answers no challenge.
+    pub by_nonce: Span,
 }
 
 /// An allocation anywhere in the fleet.
@@ -258,6 +260,7 @@ impl Overlay {
             }
             pairs.push(Pair::new(&mut self.shared, near, far));
         }
+        pairs.iter_mut().for_each(|pair| pair.last_mile.by_nonce = near.by_nonce);
         (near.port, far.address)
     }
 }

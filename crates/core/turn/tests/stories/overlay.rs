@@ -351,6 +351,26 @@ fn both_last_miles_count_in_a_packets_age() {
     assert_eq!(heard, [1, 0]);
 }
 
+/// The client's first answer takes 500 ms. That may be its last mile, or a retransmission.
+#[test]
+fn a_long_last_mile_counts_in_full_for_a_client_without_ice() {
+    let heard = [20, 300, 500].map(|last_mile_ms| {
+        let mut world = World::new(100.0, Rules::default());
+        let [mut a, mut b] =
+            [(LONDON, 1, 500), (NEW_YORK, 2, 0)].map(|it| far_user(&mut world, it.0, it.1, it.2));
+        let request =
+            a.write(MessageClass::Request, turn_types::message::CREATE_PERMISSION, &[], &[b.relayed]);
+        b.bind(&mut world, CHANNEL, a.relayed).unwrap();
+        _ = a.exchange(&mut world, &request);
+        world.run(Span::from_millis(last_mile_ms));
+        a.bind(&mut world, CHANNEL, b.relayed).unwrap();
+        [&a, &b].iter().for_each(|it| it.send_on_channel(&mut world, &[0x80, 0, 0, 0]));
+        world.run(Span::from_millis(100));
+        [&a, &b].map(|it| it.collect(&mut world).len())
+    });
+    assert_eq!(heard, [[1, 1], [1, 1], [0, 0]]);
+}
+
 /// How many packets are delivered of each run, which has so many packets that arrive at such an interval. Their
 /// timestamps are always so many `ticks` apart.
 fn heard_of<const N: usize>(ticks: u32, runs: [(u16, u64); N]) -> [usize; N] {
@@ -378,6 +398,22 @@ fn what_was_held_up_in_a_clients_uplink_is_not_delivered_late() {
     assert_eq!([before, first, late, timely, after], [19, 0, 0, 16, 50]);
     let [_, first, late, _, timely] = heard_of(960, [(19, 20), (1, 1_020), (63, 10), (7, 10), (30, 10)]);
     assert_eq!([first, late, timely], [0, 0, 30]);
+}
+
+#[test]
+fn a_packet_that_was_overtaken_in_a_clients_uplink_is_not_delivered_late() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    for sequence in (1..20).chain(21..50).chain(51..55).chain([20, 50]).chain(55..60_u16) {
+        world.run(Span::from_millis(20));
+        let timestamp = (u32::from(sequence) * 960).to_be_bytes();
+        a.send_on_channel(
+            &mut world,
+            &[&[0x80, 111][..], &sequence.to_be_bytes(), &timestamp, &[1; 60]].concat(),
+        );
+    }
+    world.run(Span::from_millis(100));
+    let heard: Vec<_> = b.collect(&mut world).iter().map(|it| it.payload[3]).collect();
+    assert_eq!((heard.len(), heard.contains(&20)), (58, false));
 }
 
 #[test]
