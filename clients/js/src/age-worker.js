@@ -12,7 +12,7 @@ const now = () => Math.floor(performance.timeOrigin + performance.now());
 
 /** @type {number[]} The payload types of Opus, since Firefox does not name a frame's codec. */
 let opus = [];
-onmessage = ({ data }) => (opus = data);
+onmessage = ({ data }) => (opus = [...new Set([...opus, ...data])]);
 
 /** @param {Frame} frame @param {"stamp" | "accept"} step */
 function audio(frame, step) {

@@ -125,6 +125,17 @@ export class Failover {
     return true;
   }
 
+  /**
+   * Another than its own says that it is the party's `edge`, as it may after the connection before this one has moved.
+   * The other party's handshake goes there, and a party that waits for it sends nothing that would change its edge.
+   * @param {Edge} edge
+   */
+  rejoin(edge) {
+    const { connectionState, iceConnectionState } = this.#peer;
+    const isWaiting = connectionState === "connecting" && iceConnectionState === "connected";
+    if (IS_FIREFOX && isWaiting && !this.#isRestarting && !this.#negotiation.isOffering) this.restart([edge]);
+  }
+
   /** @param {Edge[]} edges */
   restart(edges = this.#credential.edges) {
     this.#restartedAt = performance.now();

@@ -1,5 +1,17 @@
 // Puts the worker that drops late media between a connection and its codecs.
 
+/**
+ * Gives a filter for `failOverTurn`, once its worker runs. `join` has one of its own.
+ * @param {AbortSignal} [signal] Ends the worker, and with it the media of the connections that it filters.
+ */
+export async function lateFilter(signal = new AbortController().signal) {
+  const filter = new LateFilter(signal, () => {
+    throw new Error("age-worker.js does not run, so this page can't drop late packets");
+  });
+  await filter.loaded;
+  return filter;
+}
+
 export class LateFilter {
   /** How many packets of audio and frames of video have been dropped. */
   count = 0;

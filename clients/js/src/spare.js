@@ -18,6 +18,7 @@ const fingerprint = (/** @type {RTCSessionDescription | null} */ it) => it?.sdp.
 export class Spare {
   #peer;
   #play;
+  #late;
   #channel;
   /** @type {RTCPeerConnection | undefined} */
   #spare;
@@ -33,8 +34,13 @@ export class Spare {
   #isSending = false;
   #work = Promise.resolve();
 
-  /** @param {RTCPeerConnection} peer @param {(tracks: MediaStreamTrack[]) => void} play */
-  constructor(peer, play) {
+  /**
+   * @param {RTCPeerConnection} peer
+   * @param {(tracks: MediaStreamTrack[]) => void} play
+   * @param {import("./late.js").LateFilter} [late]
+   */
+  constructor(peer, play, late) {
+    this.#late = late;
     this.#peer = peer;
     this.#play = play;
     this.#channel = peer.createDataChannel("meshline", CHANNEL);
@@ -102,6 +108,7 @@ export class Spare {
     const spare = new RTCPeerConnection({ ...this.#peer.getConfiguration(), iceServers: this.#servers });
     [this.#spare, this.#madeFor, this.#madeAt] = [spare, JSON.stringify(this.#servers), performance.now()];
     this.#isHeard = false;
+    this.#late?.watch(spare);
     watchArrivals(
       () => spare,
       undefined,

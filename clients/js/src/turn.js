@@ -13,13 +13,17 @@ const RETRY_MS = 3000;
  * This restarts ICE, so the app must answer `negotiationneeded` with an offer over its own signalling.
  *
  * @param {RTCPeerConnection} peer Its `iceServers` must have an entry for each of at least two relays.
- * @param {{signal?: AbortSignal, play?: (tracks: MediaStreamTrack[]) => void}} [options] The signal stops the
- *   watching, as does closing the connection. If both parties give `play`, they keep a spare connection through
+ * @param {object} [options]
+ * @param {AbortSignal} [options.signal] Stops the watching, as does closing the connection.
+ * @param {(tracks: MediaStreamTrack[]) => void} [options.play] If both parties give it, they keep a spare connection through
  *   their other servers, and it is called with the tracks to play from now on. Only that is sure to take under a second.
+ * @param {import("./late.js").LateFilter} [options.late] If both parties give it, media that comes after 400 ms is
+ *   dropped. This must then be called before any track is added, or in the same task.
  */
-export function failOverTurn(peer, { signal, play } = {}) {
+export function failOverTurn(peer, { signal, play, late } = {}) {
   let [movedAt, hasTried] = [-Infinity, false];
-  const spare = play && new Spare(peer, play);
+  late?.watch(peer);
+  const spare = play && new Spare(peer, play, late);
   watchArrivals(
     () => peer,
     signal,

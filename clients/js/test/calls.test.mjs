@@ -8,6 +8,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Browser } from "./browser.mjs";
 import { Lab, until } from "./lab.mjs";
+import { Nat } from "./nat.mjs";
 
 const LONGEST_GAP_MS = 2000;
 
@@ -190,6 +191,26 @@ test("pages", { concurrency: 2 }, async (suite) => {
     assert.deepEqual([...(await a.events("error")), ...(await b.events("error"))], []);
   });
 
+  it("Firefox finds its edge again if it moves just as the other page comes back from a reload", async (t) => {
+    const chromium = await Browser.start(t);
+    const lab = await Lab.start(t);
+    const [a, b] = await firefox.connect(await lab.call(), chromium);
+    await until("a standby", () => a.standby());
+    // The silence makes A move, and this connection is replaced before a reading shows where to.
+    await a.page.evaluate(() => {
+      const [old, set] = [peer, peer.setRemoteDescription];
+      old.setRemoteDescription = (description) => {
+        [window.hasMoved, old.getStats] = [true, () => new Promise(() => {})];
+        return set.call(old, description);
+      };
+    });
+    await b.page.reload();
+    await until("a move", () => a.page.evaluate(() => window.hasMoved));
+    await sleep(1000);
+    await b.join();
+    await Promise.all([a.hears(), b.hears()]);
+  });
+
   it("Firefox goes on watching when its connection is replaced during a reading", async () => {
     const page = await firefox.open();
     await page.evaluate(async () => {
@@ -269,6 +290,21 @@ test("pages", { concurrency: 2 }, async (suite) => {
     await until("another server", async () => ![first, undefined].includes(await server()));
     const gapMs = await until("audio", () => page.evaluate(() => longestGap > 250 && longestGap));
     assert.ok(gapMs < LONGEST_GAP_MS, `${gapMs} ms`);
+  });
+
+  it("a TURN call drops and counts the media that is held up after its server", async (t) => {
+    const chromium = await Browser.start(t);
+    const lab = await Lab.start(t);
+    const [page, nat] = [await chromium.open(), new Nat()];
+    const servers = await Promise.all(lab.turnServers("london").map((server) => nat.frontTurn(server)));
+    await page.evaluate((...lists) => callByTurn(lists), servers, lab.turnServers("new-york"));
+    const [played, late] = [() => page.evaluate(() => played("audio")), () => page.evaluate(() => filters[0].count)];
+    await until("a second of audio", async () => (await played()) > 48_000);
+    const before = await late();
+    await nat.holdMedia(550);
+    await until("a late packet to be dropped", async () => (await late()) > before);
+    const then = await played();
+    await until("more audio", async () => (await played()) > then + 48_000);
   });
 
   it("a TURN call goes on by its spare connection while no signalling gets through", async (t) => {

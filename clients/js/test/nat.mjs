@@ -12,6 +12,9 @@ export const OWN_IP = Object.values(networkInterfaces())
 /** The payload types that Firefox and libwebrtc offer for Opus. */
 const OPUS = [109, 111];
 
+/** The first two bits of each. */
+const [CHANNEL_DATA, RTP] = [1, 2];
+
 const DTLS_HANDSHAKE = 22;
 const FATAL_ALERT = Buffer.from([21, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 9, 0, 2, 2, 40]);
 
@@ -34,6 +37,11 @@ export class Nat {
       return place < 0 ? [] : [line.replace(/\S+ \d+ typ/, `${OWN_IP} ${ports[place]} typ`)];
     });
     return { ...credential, edges, ice: { ...credential.ice, candidates } };
+  }
+
+  /** The same for one of a connection's `iceServers`. */
+  async frontTurn(server) {
+    return { ...server, urls: `turn:${OWN_IP}:${await this.#open(...server.urls.split(":").slice(1))}` };
   }
 
   /** Nothing more passes for the sockets that the party has now, as if it had left their network. */
@@ -65,7 +73,7 @@ export class Nat {
     inner.on("message", (packet, party) => {
       const source = `${party.address}:${party.port}`;
       const answer = (packet) => {
-        if (packet[0] >> 6 === 2 && this.#held) this.#held.push(() => pass(packet));
+        if ([CHANNEL_DATA, RTP].includes(packet[0] >> 6) && this.#held) this.#held.push(() => pass(packet));
         else pass(packet);
       };
       const pass = (packet) => {
