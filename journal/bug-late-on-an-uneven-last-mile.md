@@ -1,6 +1,6 @@
-# Packets were delivered late over a last mile that is slower one way
+# Packets were delivered late over a last mile or a link that is slower one way
 
-Status: mended for last miles. For links it is open: the only sound bound costs more than we chose to pay.
+Status: mended for last miles, and for links between hosts whose wall clocks are right. For other links no fix is possible that keeps the first promise.
 
 **How it showed.** With 40 ms more on the sender's uplink and on the receiver's downlink, and a slow link between, library parties got packets of 433 ms.
 WebRTC parties had the same flaw, and for TURN clients no last mile was counted at all.
@@ -13,18 +13,25 @@ whose server now times the client's answer to its nonce (`turn/src/authenticator
 **What it cost.** Every age is too high by the one-way delay of both last miles: 20 ms in most of our worlds. So [a path that is in time by less than that carries nothing](bug-silent-on-a-path-just-in-time.md).
 A TURN nonce is eight characters longer.
 
+**A link** that had *always* been slower one way still made ages too low by half the difference. No exchange over it can show that, but wall clocks can. A relay's timestamps now begin as its wall clock's (`daemon/src/clock.rs`).
+If the bounds on a link allow that the two clocks agree, a packet is at least as old as those say. Link state counts that, and so does the edge of a caller that is away from home.
+It never makes an age lower. A clock that is wrong by less than the link's delay makes ages too high by as much in one direction, and one that is further out is ignored. So is a step after the relay's start.
+
+**TURN without ICE** believed at most 100 ms of the nonce's round trip, since that may include a retransmission. It now believes all of it. If it is over 200 ms, the client's first request for a permission or a channel
+gets error 438, and the new nonce gives a second sample. If that fails too, and the two are over 400 ms, the allocation carries no call: it is admitted, since nobody yet knows that the client does no ICE, and is silent.
+
 **What is left.**
 
-- A link's steady round trip is still halved. A link that has *always* been slower one way makes ages too low by half the difference, and so does a queue that stood perfectly still whenever the link was measured.
+- A link that has always been slower one way, between hosts whose wall clocks are wrong. The same holds for a queue that stood perfectly still whenever such a link was measured.
 
-  No measurement can mend that. Set one site's clocks back by 50 ms, make every way into it 50 ms slower, and every way out 50 ms quicker. Every relay and caller then reads the same clocks at the same events,
-  and must act alike, but each packet into that site is 50 ms older. Only light limits the shift. So the tightest sound bound for a link is its round trip less light's time for the way back.
+  Set one site's clocks back by 50 ms, make every way into it 50 ms slower, and every way out 50 ms quicker. Every relay and caller then reads the same clocks at the same events,
+  and must act alike, but each packet into that site is 50 ms older. So where packets take 360 ms in one of these worlds, either they are dropped in both, though that path works, or they are late in the other.
+  Only light limits the shift, so a sound bound for a link is its round trip less light's time for the way back. London to Sydney would count 192 ms, and not 125.
 
-  We computed that bound over the measured round trips of 140 sites, with calls by the sites' weights. London to Sydney would count 192 ms, and not 125. The best path would count over 200 ms for 18% of calls, and over 276 ms for 1.6%; today none does.
-  276 ms is all that last miles with round trips of 40 ms leave a WebRTC call. So those calls would be refused, and more would have no backup and no time for a repair, which breaks the first promise for them. With the whole round trip the shares are 38% and 11%.
-  It has not been built. Clocks that are set by satellite at each site would settle it at no such cost.
-- For a client without ICE, TURN measures a last mile only once, and believes at most 100 ms. Others are [challenged](bug-late-from-a-queued-uplink.md).
+  We built that bound. In 9 of 110 pinned worlds it broke the first promise, though their links are alike both ways, and in 5 the fourth. `webrtc-failures` missed two of its expectations.
+  That would befall every fleet, while the late packets need a wrong clock, an uneven link and a path near the limit together. So it was taken out again.
+- For a client without ICE, TURN measures a last mile only as the call begins. Others are [challenged](bug-late-from-a-queued-uplink.md).
 - Clocks must still run within 100 ppm of each other.
 
-**Tests.** `a_last_mile_that_is_slower_one_way_flatters_nothing` and `known_issue_a_link_that_has_always_been_slower_one_way_flatters_ages` (trunk stories);
-`both_last_miles_count_in_a_packets_age` (TURN stories); `a_last_mile_counts_with_its_whole_round_trip` (`ice/src/path.rs`).
+**Tests.** `a_last_mile_that_is_slower_one_way_flatters_nothing`, `wall_clocks_that_agree_show_which_way_a_link_has_always_been_slower` and `known_issue_a_link_that_has_always_been_slower_one_way_flatters_ages` (trunk stories);
+`both_last_miles_count_in_a_packets_age` and `a_long_last_mile_counts_in_full_for_a_client_without_ice` (TURN stories); `a_last_mile_counts_with_its_whole_round_trip` (`ice/src/path.rs`).

@@ -5,32 +5,38 @@ use std::time::{Duration, SystemTime};
 use nix::time::ClockId;
 use wire::{Instant, Span};
 
-/// The clock's first reading. It is not zero, so that subtracting a span just after the start does not saturate.
-const FIRST_READING: Instant = Instant(Span::from_secs(3_600).0);
+/// A trunk's timestamps wrap after so many µs.
+const WRAP: u64 = 1 << 32;
 
-/// A monotonic clock, and the wall clock.
+/// A monotonic clock, and the wall clock. The first begins with the second's timestamp, so that trunks can see which
+/// way a link is slower.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
     started: Duration,
+    /// It is not near zero, so that subtracting a span just after the start does not saturate.
+    first_reading: Instant,
 }
 
 impl Clock {
     pub fn start() -> Self {
-        Self { started: since_boot() }
+        // A pause between two readings would set it wrong, so the quickest pair of three is taken.
+        let read = |_| (since_boot(), unix_time(), since_boot());
+        let (started, unix, _) = (0..3).map(read).min_by_key(|it| it.2 - it.0).expect("there are three");
+        Self { started, first_reading: Instant(WRAP + Span::from(unix).0 % WRAP) }
     }
 
     pub fn now(&self) -> Instant {
-        FIRST_READING + self.uptime().into()
+        self.first_reading + self.uptime().into()
     }
 
     /// Its reading at a time that is given as by [`since_boot`].
     pub fn at(&self, time: Duration) -> Instant {
-        FIRST_READING + time.saturating_sub(self.started).into()
+        self.first_reading + time.saturating_sub(self.started).into()
     }
 
     /// The inverse of [`Self::at`].
     pub fn since_boot_at(&self, reading: Instant) -> Duration {
-        self.started + Duration::from(reading - FIRST_READING)
+        self.started + Duration::from(reading - self.first_reading)
     }
 
     pub fn uptime(&self) -> Duration {
@@ -39,11 +45,28 @@ impl Clock {
 
     /// The time since 1970. It may be stepped.
     pub fn unix(&self) -> Duration {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+        unix_time()
     }
+}
+
+fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 /// Reads `CLOCK_BOOTTIME`. Unlike the standard library's clock it counts time in suspend, during which packets age too.
 pub(crate) fn since_boot() -> Duration {
     ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2011").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn its_timestamps_are_those_of_the_wall_clock() {
+        let clock = Clock::start();
+        let [before, now, after] = [Span::from(clock.unix()).0, clock.now().0, Span::from(clock.unix()).0];
+        let slack = Span::from_millis(20).0;
+        assert!(now.wrapping_sub(before - slack) % WRAP <= after - before + 2 * slack);
+    }
 }

@@ -150,7 +150,7 @@ impl ClientSession {
             let advertised = Some(cx.view.table.said(here, home).delay() * 2).filter(|&rtt| rtt > Span::ZERO);
             cx.neighbours
                 .endpoint
-                .base_rtt_to(home)
+                .even_rtt_to(cx.now, home)
                 .unwrap_or(BaseRtt::unproven(advertised.unwrap_or(LIFETIME)))
         });
         link.inspect(|link| cx.webrtc.agent.set_link(self.pass.leg, link.shortest));

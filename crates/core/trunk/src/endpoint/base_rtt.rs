@@ -28,6 +28,15 @@ impl Endpoint {
         relays.filter_map(|relay| self.base_rtt(Peer::Relay(relay))).reduce(BaseRtt::merge)
     }
 
+    /// The part of that which is alike both ways. For a caller that is away from home, the rest counts as last mile.
+    pub fn even_rtt_to(&self, now: Instant, site: SiteId) -> Option<BaseRtt> {
+        let (base, relays) = (self.base_rtt_to(site)?, self.relay.as_ref()?.directory.relays_at(site));
+        let session = |relay| self.trunks[self.trunks.find(Peer::Relay(relay))?].session.as_ref();
+        let imbalance = relays.filter_map(session).map(|it| it.clock.imbalance(now)).max();
+        let shortest = base.shortest - imbalance.unwrap_or_default();
+        Some(BaseRtt { shortest, error: base.error.min(shortest) })
+    }
+
     /// The largest rise above that which any of those trunks has seen.
     fn rise_to(&self, site: SiteId) -> Option<Rise> {
         let relays = self.relay.as_ref()?.directory.relays_at(site);

@@ -4,6 +4,9 @@
 //! acknowledged gives a lower bound, whatever queues they met. The bounds are one RTT apart. One assumption narrows
 //! them: that each direction of a link takes at least half of its proven [`BaseRtt`]. Nothing is assumed of a last
 //! mile, which may be much slower one way than the other.
+//!
+//! So may a link be, and no exchange over it can tell. But a relay's timestamps are its wall clock's. Where the bounds
+//! allow that two relays' wall clocks agree, a datagram is also taken to be as old as those say.
 
 use wire::{BaseRtt, Instant, Span, Timestamp};
 
@@ -203,7 +206,32 @@ impl Clock {
         let (likely, proven) = self.symmetric(width);
         // The estimate comes from the inbound bound, and the earliest time from the outbound one.
         let at = Instant((stamp + upper).max(0) as u64) - likely / 2;
-        Timestamp { at, error: width - likely / 2 - proven / 2 }
+        Timestamp { at, error: width - likely / 2 - proven / 2 + self.skews(now)[0] }
+    }
+
+    /// The offset if both wall clocks are right, unless the bounds show that they are not. Timestamps have 32 bits.
+    fn wall_offset(&self, now: Instant) -> Option<i64> {
+        let (lower, upper) = self.offset.lower(now).zip(self.offset.upper(now))?;
+        Some(upper >> 32 << 32).filter(|&offset| self.hop == Hop::LINK && offset >= lower)
+    }
+
+    /// How much longer the way in and the way out take by the wall clocks, than the bounds and the base RTT allow.
+    fn skews(&self, now: Instant) -> [Span; 2] {
+        let skews = || {
+            let (offset, bounds) = (self.wall_offset(now)?, self.bounds());
+            let half = self.symmetric(bounds.width(now)?).1.0 as i64 / 2;
+            Some([bounds.lower(now)? + half - offset, offset - (bounds.upper(now)? - half)])
+        };
+        skews().unwrap_or_default().map(|skew| Span(skew.max(0) as u64))
+    }
+
+    /// By how much the wall clocks say that one direction is slower than the other. A silence does not change that.
+    pub fn imbalance(&self, now: Instant) -> Span {
+        let imbalance = || {
+            let sum = self.offset.lower(now)? + self.offset.upper(now)?;
+            Some(Span(sum.abs_diff(self.wall_offset(now)? * 2)))
+        };
+        imbalance().unwrap_or_default()
     }
 
     /// How much of the `width` of the bounds is likely to be the same delay both ways, and how much is proven to be.
@@ -215,9 +243,10 @@ impl Clock {
     }
 
     /// By how much ages are overstated, as the mean of the two directions. A link that is still being proven gives zero.
+    /// To that is added what the wall clocks say of the way out.
     pub fn age_error(&self, now: Instant) -> Span {
         let is_proving = self.hop == Hop::LINK && self.windows < PROVING_WINDOWS;
         let width = self.bounds().width(now).filter(|_| !is_proving).unwrap_or_default();
-        (width - self.symmetric(width).1) / 2
+        (width - self.symmetric(width).1) / 2 + self.skews(now)[1]
     }
 }

@@ -313,7 +313,29 @@ fn a_longer_route_that_changes_again_flatters_nothing() {
     }
 }
 
-/// No measurement can tell this from a link that takes 56 ms each way.
+#[test]
+fn wall_clocks_that_agree_show_which_way_a_link_has_always_been_slower() {
+    for longer in [[40, 0], [0, 40], [200, 0], [0, 0]] {
+        let mut rig = Rig::strangers(path(72), Default::default(), 1);
+        (rig.ends[FAR].lead, rig.flattery) = (rig.ends[NEAR].lead + Span(7 << 32), ms(1));
+        lengthen(&mut rig, longer);
+        rig.link(NEAR);
+        rig.run(ms(1));
+        rig.start_calls(1, 0);
+        rig.run(Span::from_secs(5));
+        let (skew, since) = (ms(longer[0] + longer[1]) / 2, rig.now - ms(1_000));
+        assert!(worst_excess(&rig, since) < skew + ms(2), "{longer:?}");
+        for end in [NEAR, FAR] {
+            // Routing must know of it, and so must a caller that crosses the link to its edge.
+            assert!(rig.quality(end).age_error.0.abs_diff(ms(longer[end]).0 / 2) < 2_000, "{longer:?}");
+            let (endpoint, now) = rig.at(end);
+            let even = endpoint.even_rtt_to(now, relay_id(1 - end).site).unwrap();
+            assert!(even.proven().0.abs_diff(ms(72).0) < 2_000, "{longer:?}: {even:?}");
+        }
+    }
+}
+
+/// Between relays whose wall clocks are wrong, no measurement can tell this from a link that takes 56 ms each way.
 #[test]
 #[should_panic(expected = "old, but said to be")]
 fn known_issue_a_link_that_has_always_been_slower_one_way_flatters_ages() {
