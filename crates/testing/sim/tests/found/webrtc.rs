@@ -23,17 +23,9 @@ fn a_packet_that_follows_a_silence_is_taken_to_have_waited() {
 /// Parties moved to the far end of a congested link, and the replay to them all filled its queue within one RTT.
 #[test]
 fn a_party_that_is_away_gets_nothing_late_from_a_queue_that_is_growing() {
-    for seed in ["1", "2", "3"] {
+    for seed in ["9001921", "1", "2", "3"] {
         delivers_nothing_late(&include_str!("late-behind-a-replay.toml").replace("9001921", seed));
     }
-}
-
-/// The same world, on its own seed. One packet that such a party sends across that queue is 3 ms too old.
-#[test]
-#[should_panic(expected = "a packet was delivered late")]
-fn known_issue_a_party_that_is_away_sends_a_packet_late_through_a_deep_queue() {
-    let report = run(include_str!("late-behind-a-replay.toml"));
-    assert!(report.promises.at_most_once == Verdict::Held, "a packet was delivered late: {report}");
 }
 
 /// The last packets of a party that had hung up were still in its uplink's queue, and that wait was not recorded.
