@@ -2,15 +2,22 @@
 
 Status: open.
 
-Each was seen on real processes, by a story of [the check](../tests/outside/README.md#the-verdicts), which keeps its claim and fails. No fix was tried.
+Each was seen on real processes, by a story of [the check](../tests/outside/README.md#the-verdicts), which keeps its claim and fails. The whole runs were at `d2e2235` (seed 777840) and `d330fef` (seed 699849).
 The stories are not part of `scripts/test`, and **none of these has a test there that is expected to fail**.
 
 | promise | how it showed | cause | story |
 |---|---|---|---|
-| P61: a healthy call costs the store no write | Each party writes its record as it joins and as it leaves. Its messages still cost none. Every run | It is the price of [acknowledging nothing after a hang-up](bug-acknowledged-after-a-hang-up.md), which was the worse bug | `details` |
-| P47: audio goes before video | The only link of eight video calls fell to 5 Mbit/s, behind a queue of 2 s. From 3 s into the fault each call got 96% of its audio, and not 99%. One run of two at `13d065a`; it held in three runs before [the bound on what is in flight](bug-deep-queue.md) | not traced | `real_queues` |
-| P1, P103: a call is heard when nothing has failed | A video call of a second's age was cut to the minimum rate and moved, and its video did not flow for 1.5 s. Once, at `13d065a`, while 48 parties were starting on the same four cores | not traced; probably a late host was taken for a dead link | `one_at_a_time` |
-| P49: only the excess leaves a congested link | Where 32 calls of 40 fit, 27 stayed, at `9ddcb85` and at `84367a9`. The story asks for 28, and passed in three runs between | not traced | `way_round` |
-| P1, P32, P101, P103: media within 1 s | Gaps of 1.0 to 2.4 s, and small losses, with no relay at fault, at `377f02b` and `9ddcb85`. The checker itself stalled during each, and its cores were overloaded | probably the machine, but no quiet run has shown that | `one_at_a_time`, `stores`, `another_history`, `damaged_disks`, `edge_gone`, `turn_backlog` |
+| P6, P44, P104: a full fleet carries its calls through a fault | Ten video calls fill their links, and the site's leader crashes as callers surge. Over a second later, packets still took 300 ms, and some calls then lost 9% of their video or more. Two runs of two at `d330fef`; none of two at `d2e2235` | not traced. Between those commits lie only changes to [how a narrow link is braked](bug-deep-queue.md) and when a queue is blamed | `full_links` |
+| P5, P25, P55: messages are delivered, and a call ends | Parties with state files say 15 messages a second, and 5 to 9 are delivered. 75 s after the hang-up the call had not ended, and up to 37 acknowledged messages still waited. 2,000 small messages took two minutes from London to Paris. None was repeated or out of order | It is the price of [one message for each round trip](bug-two-receivers-were-handed-the-same-messages.md). A wider window would let more messages come again | `stores`, `parties`, `mayhem`, `slow_readers` |
+| P5, P25: the same, at two messages a second | With a cell on three continents, stored messages came at 0.7 a second, and the backlog grew until the hang-up. Both runs | [A backlog fed itself](bug-a-backlog-fed-itself.md). @LATE@ | `late_or_twice` |
+| P60: control goes on while the store is down | Messages are delivered, but not acknowledged until it returns. Every run | It is the price of [the check](bug-two-replaced-incarnations-talk-on.md), without which messages came out of order | `stores_out_of_reach` |
+| P61: a healthy call costs the store no write | Each party writes its record as it joins and as it leaves. Every run | It is the price of [acknowledging nothing after a hang-up](bug-acknowledged-after-a-hang-up.md), which was the worse bug | `details` |
+| P56: a damaged state file does no harm | A file that is cut to half its length is accepted. Its party is then told that its state is out of date, and can't send until it joins without it. Nothing is lost or repeated. Both runs | What is left is a sound, older log | `state_files` |
+| P49: only the excess leaves a congested link | Where 32 calls of 40 fit, 27 stayed, at `84367a9`, `9ddcb85` and `d2e2235`. The story asks for 28, and passed at `d330fef` and in three earlier runs | not traced | `way_round` |
+| P1, P6, P103: media within 1 s | Gaps of 1 to 5 s, in both runs of the first story and one of the second | Overload: the checker's six cores were about 95% busy, and it stalled for 0.3 to 1.5 s in each gap. Each story held when run alone on the same seed, the first at `d2e2235` | `one_at_a_time`, `full_relays` |
+| P11, P94: a fleet starts all at once | It had not in 30 s, at `d330fef` | Its cores were full, since `endure.py` shared them. See [a relay that falls behind](a-relay-that-falls-behind.md) | `link_state_storm` |
+| P32: a restarted party is heard within 1 s | 1.1 s, once in 2,073 restarts and pauses at `d2e2235` | not traced. The checker stalled for 260 ms of it | `slow_readers` |
 
-At `99de439`, `address_reused` also broke P103: the newcomer at a reused address lost 10 packets of 281, in its first 0.4 s. That is [mended](bug-reused-address.md).
+The 4% of audio that `real_queues` lost at `13d065a` did not show in either run. Nor did the gaps in `stores`, `another_history`, `damaged_disks`, `edge_gone` and `turn_backlog`, or the loss at a [reused address](bug-reused-address.md).
+
+Two runs in part, at `9b6ce62` (seed 356314) and `0b31c7a` (seed 279858), lost their logs.

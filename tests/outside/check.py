@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks Meshline's promises from outside, in about a quarter of an hour on six cores. Exits with 1 if any was broken, or a story was skipped."""
+"""Checks Meshline's promises from outside, in up to half an hour on six cores. Exits with 1 if any was broken, or a story was skipped."""
 
 import argparse
 import asyncio
