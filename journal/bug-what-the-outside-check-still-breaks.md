@@ -7,9 +7,9 @@ The stories are not part of `scripts/test`, and **none of these has a test there
 
 | promise | how it showed | cause | story |
 |---|---|---|---|
-| P6, P44, P104: a full fleet carries its calls through a fault | Ten video calls fill their links, and the site's leader crashes as callers surge. Over a second later, packets still took 300 ms, and some calls then lost 9% of their video or more. Two runs of two at `d330fef`; none of two at `d2e2235` | not traced. Between those commits lie only changes to [how a narrow link is braked](bug-deep-queue.md) and when a queue is blamed | `full_links` |
+| P6, P44, P104: a full fleet carries its calls through a fault | Ten video calls fill their links, and the site's leader crashes as callers surge. Over a second later, packets still took 300 ms, and some calls then lost 9% of their video or more. Two runs of two at `d330fef`; none of two at `d2e2235`, and not in one at `f16f47d`, after changes to admission | not traced. Between those commits lie only changes to [how a narrow link is braked](bug-deep-queue.md) and when a queue is blamed | `full_links` |
 | P5, P25, P55: messages are delivered, and a call ends | Parties with state files say 15 messages a second, and 5 to 9 are delivered. 75 s after the hang-up the call had not ended, and up to 37 acknowledged messages still waited. 2,000 small messages took two minutes from London to Paris. None was repeated or out of order | It is the price of [one message for each round trip](bug-two-receivers-were-handed-the-same-messages.md). A wider window would let more messages come again | `stores`, `parties`, `mayhem`, `slow_readers` |
-| P5, P25: the same, at two messages a second | With a cell on three continents, stored messages came at 0.7 a second, and the backlog grew until the hang-up. Both runs | [A backlog fed itself](bug-a-backlog-fed-itself.md). @LATE@ | `late_or_twice` |
+| P5, P25: the same, at two messages a second | With a cell on three continents, stored messages came at 0.7 a second, and the backlog grew until the hang-up. Both runs | [A backlog fed itself](bug-a-backlog-fed-itself.md). That is mended, and the story held in one run at `f16f47d` | `late_or_twice` |
 | P60: control goes on while the store is down | Messages are delivered, but not acknowledged until it returns. Every run | It is the price of [the check](bug-two-replaced-incarnations-talk-on.md), without which messages came out of order | `stores_out_of_reach` |
 | P61: a healthy call costs the store no write | Each party writes its record as it joins and as it leaves. Every run | It is the price of [acknowledging nothing after a hang-up](bug-acknowledged-after-a-hang-up.md), which was the worse bug | `details` |
 | P56: a damaged state file does no harm | A file that is cut to half its length is accepted. Its party is then told that its state is out of date, and can't send until it joins without it. Nothing is lost or repeated. Both runs | What is left is a sound, older log | `state_files` |
@@ -21,3 +21,17 @@ The stories are not part of `scripts/test`, and **none of these has a test there
 The 4% of audio that `real_queues` lost at `13d065a` did not show in either run. Nor did the gaps in `stores`, `another_history`, `damaged_disks`, `edge_gone` and `turn_backlog`, or the loss at a [reused address](bug-reused-address.md).
 
 Two runs in part, at `9b6ce62` (seed 356314) and `0b31c7a` (seed 279858), lost their logs.
+
+## Scenarios in the lab
+
+These ran on six cores of the same busy machine. The runs at `d2e2235` shared them with `endure.py`, at a lower priority. Promises 2 and 3 held in every run.
+
+| scenario | commit | promises 1 and 4 | bounds that it missed |
+|---|---|---|---|
+| `thin-fallback`, `narrow-uplink`, `shared-cable` | `d2e2235` | held, where exercised | none |
+| `lossy-long-haul` | `d2e2235`; `feccb86` | held, where exercised | 603 refusals, and 3% of calls usable; then 178 refusals, and all usable |
+| `changing-rates` | `d2e2235`; `d330fef`; `feccb86` | **the fourth broke** in the first two, and held in the last | 97%, 37% and 72% of calls were usable, and not 99% |
+| `lossy-links` | `d2e2235`; `feccb86` | **the first broke** in both, with gaps of 1.1 s, and **the fourth** in the last | no call was usable; 6% and 10% were lost |
+| `last-mile`, `steady` | `d2e2235` | invalid: the load generator fell behind | |
+
+The relays logged hundreds of stalls in the failed runs that were examined, and `lossy-links` was no better at `84367a9`, in a run that was invalid. So the machine is the likely cause, but **no quiet run has shown that**. The larger scenarios were not run.
