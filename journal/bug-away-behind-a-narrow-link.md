@@ -10,7 +10,7 @@ With a queue of 70 ms instead of 100, or last miles of 12 ms instead of 25, that
 
 A trace of the link shows that repair makes it worse. Within a second the callers' retransmissions and parity double their load, to three times what the link carries, and its queue is full in both directions.
 
-**Tried.** Nothing; [the brake](bug-deep-queue.md) acts only at gateways. An away trunk that sees a standing queue and loss could stop its repair and put three packets of audio in a datagram, which would save about a third.
-That is only just enough for this world, so it would also have to drop audio until the queue has drained.
+**Tried.** [The brake](bug-deep-queue.md) acts only at gateways. So a caller's trunk that saw loss and a standing queue, of 40 or of 100 ms, was made to stop its repair, and then also to send audio only every 40 or 60 ms, in bundles.
+All six variants left gaps of 1.7 to 2.5 s on six seeds of six, and were taken out. Each trunk would have to drop audio until the queue has drained, without knowing how many others share the link. That was not tried.
 
 **Test.** `known_issue_callers_away_from_home_keep_a_narrow_link_full` in `crates/testing/sim/tests/found`.

@@ -20,4 +20,6 @@ The first four LSAs after a calm go as promptly as before.
 The simulator does not charge for signatures, so the collapse itself shows only on real processes. There 114 relays in 38 sites, on a loaded machine whose cores they kept over 80% busy,
 had half of their sites stopped for 3 s. In 2 runs of 2 the loss ended, after 8 and 11 s, and link state fell to 1.4 times its earlier rate.
 
+Other messages [kept the same loop going](bug-late-hosts-kept-each-other-late.md), and were found later.
+
 A collapse of a thousand relays ([a-thousand-relays](a-thousand-relays.md)) had the same signs. That run has not been repeated.

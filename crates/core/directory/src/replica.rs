@@ -31,6 +31,11 @@ const STATUS_COST: usize = 16 * MAX_PIECE;
 /// and is not fetched by a whole site from one relay at once.
 const SPREAD_RATE: Rate = Rate::from_kbps(100_000);
 
+/// After a burst, announcements are this far apart. Every relay has news for every neighbour after a start, a pause or a
+/// new directory, and hosts that are late with their answers would otherwise be asked again and again.
+const ANNOUNCEMENT_SPACING: Span = Span::from_millis(40);
+const ANNOUNCEMENTS_IN_A_BURST: u64 = 24;
+
 /// How many serving neighbours must have nothing newer. One might be stolen.
 const WITNESSES: usize = 2;
 
@@ -104,6 +109,8 @@ pub struct Replica {
     /// The bytes in which the directory differs from the one before, which is what a neighbour is likely to fetch.
     change: usize,
     announcement_pace: Bucket,
+    /// When a whole burst of announcements may next be sent.
+    burst_at: Instant,
     events: VecDeque<Event>,
     counters: Counters,
 }
@@ -134,6 +141,7 @@ impl Replica {
             fetch_pace,
             change,
             announcement_pace,
+            burst_at: now,
             events,
             counters,
         }
@@ -499,11 +507,13 @@ impl Replica {
                 return Instant::NEVER;
             };
             let due = peer.next_announcement.max(now + self.announcement_pace.debt(now));
+            let due = due.max(self.burst_at - ANNOUNCEMENT_SPACING * (ANNOUNCEMENTS_IN_A_BURST - 1));
             if due > now {
                 return due;
             }
             let cost = if stage == Stage::Behind || peer.serves(head.version) { 0 } else { self.change };
             peer.note_announcement(now);
+            self.burst_at = self.burst_at.max(now) + ANNOUNCEMENT_SPACING;
             self.announcement_pace.charge(now, cost, SPREAD_RATE, Span(u64::MAX));
             self.send(id, &Message::Announce(self.told_status()));
         }

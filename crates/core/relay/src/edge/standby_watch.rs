@@ -5,11 +5,11 @@
 
 use std::cmp::Reverse;
 
-use trunk::Peer;
+use trunk::{Health, Peer};
 use wire::access::{Down, FAILING_FOR, Isolation};
 use wire::{Instant, RelayId, Span};
 
-use super::{ClientSession, Context, Edge};
+use super::{CallLeg, ClientSession, Context, Edge};
 use crate::parts::Parts;
 
 /// How long a report is delayed, less the caller's RTT, in case the edge's machine has only stalled.
@@ -30,7 +30,7 @@ impl Edge {
 
     /// Tells this relay's own callers if it is losing packets, since they would otherwise blame their last miles.
     pub fn review_own_loss(&mut self, now: Instant, parts: &mut Parts) {
-        if now < self.reported + REPEAT || !parts.neighbours.is_lossy() {
+        if now < self.reported + REPEAT || !parts.neighbours.is_lossy(|| self.are_most_callers_lossy(parts)) {
             return;
         }
         self.reported = now;
@@ -39,6 +39,16 @@ impl Edge {
             (client.alarm, client.owes_report) = (now, true);
             self.alarms.push(Reverse((now, client.id)));
         }
+    }
+
+    /// Whether packets are being lost to most of its callers at home, whose last miles share nothing but this relay.
+    fn are_most_callers_lossy(&self, parts: &Parts) -> bool {
+        let is_home = |leg: &CallLeg| leg.pass.homes[0] == parts.view.me.site;
+        let own =
+            self.clients.iter().flatten().filter(|client| client.call_leg.as_deref().is_some_and(is_home));
+        let trunks = own.filter_map(|client| parts.neighbours.endpoint.quality(Peer::Access(client.id)));
+        let lossy = trunks.clone().filter(|trunk| trunk.health == Health::Lossy).count();
+        lossy > 1 && lossy * 2 > trunks.count()
     }
 
     /// Tells every caller, standbys' too, how far this relay is cut off from the others.

@@ -16,7 +16,7 @@ pub(crate) use self::cpu_overload::CpuOverload;
 pub(crate) use self::lane_shares::LaneShares;
 pub(crate) use self::report::{LoadReport, REPEAT};
 use crate::Notice;
-use crate::links::Links;
+use crate::links::{Link, Links};
 use crate::neighbours::{Neighbours, Tier};
 use crate::outputs::Outputs;
 use crate::signal::Signal;
@@ -33,6 +33,10 @@ const DECAY: f64 = 0.25;
 
 /// The least difference in load that matters. A smaller change is not reported early, and moves no caller.
 pub(crate) const LOAD_STEP: f64 = 0.025;
+
+/// With more far gateways than this, only those of links that are in use get reports. A small site has hundreds, and
+/// the reports of a fleet that is short of time would keep it so.
+const MOST_IDLE_CHOOSERS: usize = 24;
 
 /// How often the shell reports CPU use. The least of a second's readings counts, since a replay, or the arrival of a
 /// dead sibling's callers, is over sooner.
@@ -137,8 +141,13 @@ impl Load {
             return;
         }
         self.reported = (report, now);
-        let choosers =
-            links.iter().filter(|(_, link)| link.near.whole_site).flat_map(|(_, link)| &link.far.ranked);
+        let chosen = || links.iter().filter(|(_, link)| link.near.whole_site);
+        let tells_all = chosen().map(|(_, link)| link.far.ranked.len()).sum::<usize>() <= MOST_IDLE_CHOOSERS;
+        let is_used =
+            |far, link: &Link| link.bandwidth.is_some() || view.table.said(far, view.me.site).load() > 0.0;
+        let choosers = chosen()
+            .filter(|&(far, link)| tells_all || is_used(far, link))
+            .flat_map(|(_, link)| &link.far.ranked);
         for &neighbour in choosers.chain(&neighbours.siblings) {
             out.tell_neighbour(neighbour, Signal::Load(report));
         }

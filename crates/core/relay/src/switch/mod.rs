@@ -15,7 +15,6 @@ mod forward;
 mod packet;
 mod webrtc;
 
-use routing::LinkStatus;
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Payload, Peer};
 use wire::access::{Down, State};
@@ -151,7 +150,7 @@ impl Switch<'_> {
         };
         let is_sound = |site: SiteId| {
             let link = self.view.table.link(here, site);
-            link.link_status == LinkStatus::Up && link.shed == 0 && link.penalty() == link.delay()
+            link.works() && link.shed == 0 && link.penalty() == link.delay()
         };
         match to {
             To::Neighbour(relay) => (Address::Relay(relay.index), direct(relay.site)),

@@ -69,3 +69,23 @@ fn a_flood_of_hellos_makes_no_relay_refuse_a_call() {
     (0..4).for_each(|_| flood(&mut world));
     assert_eq!([first, second].map(|call| world.lost(call)), [0, 0]);
 }
+
+/// Each relay of the first site has a trunk to all 28 at the others.
+#[test]
+fn a_busy_relay_reports_its_load_across_the_links_that_are_in_use_and_not_to_the_whole_fleet() {
+    let mut world = World::new(attack::directory(&[2, 7, 7, 7, 7], 20_000.0));
+    let call = world.call(VideoRate::NONE, [0, 1]);
+    let mut handled = |busy| {
+        let handled = |world: &mut World| [1, 3].map(|site| world.relay(relay(site, 0)).signals_handled());
+        let before = handled(&mut world);
+        for _ in 0..16 {
+            (0..2).for_each(|index| world.relay(relay(0, index)).note_busy(busy));
+            world.run(BUSY_EVERY);
+        }
+        let after = handled(&mut world);
+        [0, 1].map(|at| after[at] - before[at])
+    };
+    let [_, calm, _, busy] = [0.1, 0.1, 0.5, 0.5].map(&mut handled);
+    assert!(busy[0] >= calm[0] + 3 && busy[1] < calm[1] + 3, "{calm:?} {busy:?}");
+    assert_eq!(world.lost(call), 0);
+}

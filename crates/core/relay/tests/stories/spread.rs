@@ -365,3 +365,22 @@ fn relays_of_a_large_fleet_notice_a_cut_within_the_time_that_a_publisher_allows(
         assert!(most.iter().all(|&id| has_half(&mut world, id)));
     }
 }
+
+/// Its neighbours are too busy to answer. A hundred relays that each asked them all again and again kept them so.
+#[test]
+fn a_relay_with_a_hundred_neighbours_announces_to_each_in_turn() {
+    let (mut now, mut asked) = (wire::Instant(1_000_000), Vec::new());
+    let mut replica = Replica::new(now, FAR, version(1), Vec::new());
+    replica.set_neighbours((0..100).map(|index| relay(0, index)));
+    for _ in 0..400 {
+        replica.advance(now);
+        while let Some(event) = replica.poll_event() {
+            if let directory::Event::Send(to, _) = event {
+                asked.push(to);
+            }
+        }
+        now += ms(10);
+    }
+    assert!(asked.len() < 130, "{} announcements in 4 s", asked.len());
+    assert_eq!(std::collections::BTreeSet::from_iter(asked).len(), 100);
+}

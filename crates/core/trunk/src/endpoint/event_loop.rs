@@ -41,6 +41,11 @@ impl Endpoint {
         self.responder.accept_queue.defer(until);
     }
 
+    /// How long work that feeds on lateness should wait, because this host has lately been very late itself.
+    pub fn overload(&self, now: Instant) -> Span {
+        self.shared.stall.overload(now)
+    }
+
     pub(super) fn tick(&mut self, now: Instant) {
         self.now = now;
         self.shared.counters.stalls += u64::from(self.shared.stall.note(now, self.timers.deadline()));

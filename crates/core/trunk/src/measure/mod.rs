@@ -56,7 +56,7 @@ impl<const MILLIS: u64> Meter<MILLIS> {
 }
 
 /// A recent maximum. It holds for `SECONDS`, and then decays to zero over 1.5 times as long.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Peak<const SECONDS: u64> {
     height: Span,
     at: Instant,

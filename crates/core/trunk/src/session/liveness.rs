@@ -50,16 +50,32 @@ pub struct Stall {
     pub excuses_until: Instant,
     /// The end of the last stall that was long enough for our socket to drop acknowledgements.
     pub woke: Instant,
+    lateness: Peak<2>,
 }
 
 impl Stall {
     /// More than a timer's usual lateness on a busy machine.
     const SHORT: Span = Span::from_millis(8);
     const LONG: Span = Span::from_millis(100);
+    /// A round trip may wait for both machines. No stall counts for more than `LONGEST`.
+    const PATIENCE: u64 = 3;
+    const LONGEST: Span = Span::from_millis(150);
+    const HEALTHY: Span = Span::from_millis(50);
 
     /// Whether the machine may still be working off what a stall left waiting.
     pub fn is_recent(self, now: Instant) -> bool {
         now < self.excuses_until
+    }
+
+    /// How much longer than usual work that no call needs may wait: a multiple of the worst recent stall. Hosts that are
+    /// short of time would otherwise probe each other for being late, which makes them later still.
+    pub fn patience(self, now: Instant) -> Span {
+        self.lateness.get(now) * Self::PATIENCE
+    }
+
+    /// The same for work that a call may need. It is zero unless a stall was longer than those of a healthy host.
+    pub fn overload(self, now: Instant) -> Span {
+        self.patience(now) - Self::HEALTHY * Self::PATIENCE
     }
 
     /// Notes that input was left waiting, although no deadline may have been missed.
@@ -73,6 +89,7 @@ impl Stall {
         if late < Self::SHORT {
             return false;
         }
+        self.lateness.note(now, late.min(Self::LONGEST));
         let is_new = now >= self.excuses_until;
         self.excuses_until = now + late.min(Self::LONG / 2);
         if late >= Self::LONG {
@@ -122,6 +139,8 @@ pub struct Liveness {
     pub false_alarm: Peak<2>,
     least_margin: Span,
     margin: Span,
+    /// What is added to the margin while no call needs the trunk. See [`Stall::patience`].
+    pub patience: Span,
     /// The margin learned from recent lateness. It is held long enough to cover about thirty bursts of loss.
     for_bursts: Peak<4>,
     /// Since when, and for how many consecutive acknowledgements, the backlog has been deep.
@@ -148,6 +167,7 @@ impl Liveness {
             false_alarm: Peak::default(),
             least_margin: margin,
             margin,
+            patience: Span::ZERO,
             for_bursts: Peak::default(),
             backlog: None,
             for_backlog: Peak::default(),
@@ -168,9 +188,14 @@ impl Liveness {
 
     pub fn start_run(&mut self, now: Instant, observed: &Observed) {
         // A caller's own queue may be what holds up its earlier probes, and a whole run would lengthen it.
-        let is_repeat = self.silent_since.is_some() || self.run.0 > observed.flight.confirmed;
+        let is_repeat = self.silent_since.is_some() || self.is_being_checked(observed.flight);
         let is_one_enough = observed.side == Side::Caller && is_repeat;
         self.run = (now, if is_one_enough { self.run.1.max(1) } else { observed.detect_mult() as u8 });
+    }
+
+    /// Whether the owner has requested a check that is yet to be answered.
+    pub fn is_being_checked(&self, flight: &Flight) -> bool {
+        self.run.0 > flight.confirmed
     }
 
     /// Whether a probe that the owner requested has yet to be sent.
@@ -266,7 +291,8 @@ impl Liveness {
         }
         let detect_time = observed.detect_time(stall.woke);
         let overdue_since = observed.expected(&awaited).max(self.answered_at).max(stall.woke + observed.rtt);
-        let verdict = (overdue_since + self.margin).max(detect_time + self.grace(observed.side));
+        let verdict =
+            (overdue_since + self.patience + self.margin).max(detect_time + self.grace(observed.side));
         // Our own stall postpones the verdict, but only so far: an always-late machine must still reach one.
         let verdict = verdict.max(
             stall
@@ -319,7 +345,7 @@ impl Liveness {
 
     /// When the acknowledgement of `awaited` becomes overdue.
     fn overdue(&self, awaited: &Sent, observed: &Observed) -> Instant {
-        observed.expected(awaited).max(self.answered_at) + self.grace(observed.side)
+        observed.expected(awaited).max(self.answered_at) + self.patience + self.grace(observed.side)
     }
 
     /// The lateness tolerated in each acknowledgement. A caller's is short, because its acknowledgement delay is

@@ -27,7 +27,7 @@ use loss_detection::{AckRequest, Flight};
 pub use receive::Rejected;
 pub use store::{Bundle, Store};
 use wire::prefetch::Pass;
-use wire::{Instant, MAX_DATAGRAM, Purpose, Span};
+use wire::{Instant, MAX_DATAGRAM, Purpose, Span, TrafficClass};
 
 use crate::cipher::Cipher;
 use crate::estimator::Sampler;
@@ -93,6 +93,7 @@ pub struct Shared {
     pub stall: Stall,
     pub scheduler: Scheduler,
     probe_budget: probe_budget::ProbeBudget,
+    sample_budget: probe_budget::SampleBudget,
     ack: Vec<u8>,
     scratch: Vec<u8>,
     halves: Vec<u8>,
@@ -150,6 +151,12 @@ pub struct Session {
     probe_spacing: Span,
     /// When the relay can afford its next probe, if it is idle.
     probe_turn: Instant,
+    /// The same for a probe that only measures.
+    sample_turn: Instant,
+    /// The least time between its probes that the host can afford, if it is idle. See [`Stall::overload`].
+    overload: Span,
+    /// When it was last given a payload that is worth a quick replay: not link state, best effort or a mere notice.
+    needed: Instant,
     side: Side,
     sealer: Cipher,
     opener: Cipher,
@@ -212,6 +219,9 @@ impl Session {
             link: LinkId::LOCAL,
             probe_spacing: Span::ZERO,
             probe_turn: Instant(0),
+            sample_turn: Instant(0),
+            overload: Span::ZERO,
+            needed: Instant(0),
             side,
             sealer: Cipher::new(keys.sending),
             opener: Cipher::new(keys.receiving),
@@ -244,7 +254,10 @@ impl Session {
     /// Accepts a payload. Returns whether the session's deadline may now be earlier.
     pub fn send(&mut self, now: Instant, to: Peer, payload: &Payload) -> bool {
         if payload.class.is_admitted() {
-            (self.spoke, self.probe_turn) = (now, Instant(0));
+            (self.spoke, self.probe_turn, self.sample_turn) = (now, Instant(0), Instant(0));
+        }
+        if !payload.link_state && payload.class != TrafficClass::BestEffort && payload.deadline > now {
+            (self.needed, self.liveness.patience, self.overload) = (now, Span::ZERO, Span::ZERO);
         }
         !self.submit(now, to, payload) || self.store_payload(now, payload)
     }
@@ -310,6 +323,7 @@ impl Session {
     pub fn probe(&mut self, now: Instant) {
         let observed = observed(self.side, &self.flight, &self.rtt, &self.loss);
         self.liveness.start_run(now, &observed);
+        self.liveness.patience = self.overload;
     }
 
     /// The loss rate to send parity against. An access trunk sends none until it has seen loss: a failed site's callers

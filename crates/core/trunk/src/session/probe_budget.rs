@@ -25,6 +25,25 @@ impl ProbeBudget {
     }
 }
 
+/// A second limit, on the probes that only measure a path. A host that is late measures its own lateness, so it spaces
+/// them by its [patience](super::Stall::patience), after a burst that is enough for a few trunks.
+#[derive(Default)]
+pub struct SampleBudget {
+    owed: f64,
+    at: Instant,
+}
+
+impl SampleBudget {
+    const BURST: f64 = 100.0;
+
+    /// Pays for a probe, and returns when its trunk may send the next.
+    pub fn spend(&mut self, now: Instant, spacing: Span) -> Instant {
+        let repaid = (now - self.at).0 as f64 / spacing.0.max(1) as f64;
+        (self.owed, self.at) = ((self.owed - repaid).max(0.0) + 1.0, now);
+        now + spacing.scaled((self.owed - Self::BURST).max(0.0))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -257,8 +257,9 @@ impl Session {
         self.liveness.note_backlog(now, if is_machines { rtt - self.rtt.path } else { Span::ZERO });
         // An acknowledgement that was held throughout an outage does not show that the outgoing path works again.
         let kept = sent.at < self.silent_since() && ack.ack_delay > self.flight.ack_delay * 2;
-        let timely = self.rtt.sample(now, sent.at, rtt, is_machines)
-            && !(kept && self.liveness.silent_since.is_some());
+        let is_queued = is_machines || rtt < self.rtt.path + self.liveness.patience;
+        let timely =
+            self.rtt.sample(now, sent.at, rtt, is_queued) && !(kept && self.liveness.silent_since.is_some());
         let was_silent = self.liveness.silent_since.is_some();
         let is_own_doing = self.mtu.explains_loss(unanswered.start..newest + 1)
             || self.ports.explains_loss(unanswered.start);

@@ -15,6 +15,7 @@ impl Session {
         // The greater of smoothed and latest RTT, as in RFC 9002, or a deep queue would all be retransmitted.
         self.rtt.usual.max(self.rtt.latest)
             + self.flight.ack_delay
+            + self.liveness.patience
             + (self.rtt.spread * 4).max(Span::from_millis(4))
     }
 

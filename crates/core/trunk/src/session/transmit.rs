@@ -51,6 +51,13 @@ impl Session {
     /// Runs the session's timers and sends what is ready. When `closing`, the open bundle is sent at once.
     pub fn advance(&mut self, now: Instant, closing: bool, out: &mut Outbox, shared: &mut Shared) {
         self.probe_spacing = shared.scheduler.probe_spacing(self.link);
+        (self.liveness.patience, self.overload) = Default::default();
+        if self.is_idle_link(now) && now >= self.needed + DOWN_AFTER {
+            let (patience, overload) = (shared.stall.patience(now), shared.stall.overload(now));
+            self.liveness.patience =
+                if self.liveness.is_being_checked(&self.flight) { overload } else { patience };
+            self.overload = overload;
+        }
         self.review(now, shared);
         self.find_losses(now, shared.settings.repair, &mut shared.counters);
         // Long acknowledgements mean heavy loss. They go first then, since a full queue drops the tail of a batch.
@@ -110,17 +117,30 @@ impl Session {
         if self.is_new() && self.flight.awaited.is_none() && self.side != Side::Edge {
             return self.heard;
         }
-        // On a last mile a longer RTT is most likely a queue, which probes would lengthen.
-        let needs_samples = self.loss.needs_samples() || (self.side.is_relay() && self.rtt.needs_samples());
-        let mut wanted = self.liveness.probe_at(self.side, needs_samples || self.overflow(now).is_some());
-        // A link may be idle until a failover needs it. An access trunk measures with its call's packets.
-        if self.side.is_relay() && self.flight.next_number() < PROVING_DATAGRAMS && !self.clock.is_proven() {
-            wanted = wanted.min(self.liveness.probed_at + PROVING_SPACING);
-        }
+        let mut wanted =
+            self.liveness.probe_at(self.side, false).min(self.sample_at(now).max(self.sample_turn));
         if now >= self.spoke + DOWN_AFTER && self.overflow(now).is_some() {
             wanted = wanted.max(self.liveness.probed_at + IDLE_SPACING_IN_OVERFLOW);
         }
-        wanted.max(self.liveness.probed_at + self.probe_spacing).max(self.probe_turn)
+        wanted.max(self.liveness.probed_at + self.probe_spacing.max(self.overload)).max(self.probe_turn)
+    }
+
+    /// When a measurement of the path wants a probe, if the routine ones are too few for it.
+    fn sample_at(&self, now: Instant) -> Instant {
+        // On a last mile a longer RTT is most likely a queue, which probes would lengthen.
+        let needs_samples = self.loss.needs_samples() || (self.side.is_relay() && self.rtt.needs_samples());
+        let needs_samples = needs_samples || self.overflow(now).is_some();
+        let wanted = if needs_samples { self.liveness.probe_at(self.side, true) } else { Instant::NEVER };
+        // A link may be idle until a failover needs it. An access trunk measures with its call's packets.
+        if self.side.is_relay() && self.flight.next_number() < PROVING_DATAGRAMS && !self.clock.is_proven() {
+            return wanted.min(self.liveness.probed_at + PROVING_SPACING);
+        }
+        wanted
+    }
+
+    /// Whether it crosses a link between relays, and has lately sent no media.
+    fn is_idle_link(&self, now: Instant) -> bool {
+        self.side.is_relay() && self.link != LinkId::LOCAL && now >= self.spoke + DOWN_AFTER
     }
 
     /// The one-way delay to the peer, assuming that any queue is in the outgoing direction.
@@ -253,8 +273,11 @@ impl Session {
             );
         }
         let ack_now = may_piggyback && (now >= self.probe_at(now) || self.is_blocked(now));
-        if ack_now && self.side.is_relay() && self.link != LinkId::LOCAL && now >= self.spoke + DOWN_AFTER {
+        if ack_now && self.is_idle_link(now) {
             self.probe_turn = shared.probe_budget.spend(now);
+            if now < self.liveness.probe_at(self.side, false) {
+                self.sample_turn = shared.sample_budget.spend(now, shared.stall.patience(now));
+            }
         }
         if let Some(Challenge { credit, .. }) = self.challenge {
             if CHALLENGE + shared.ack.len() > credit {

@@ -93,7 +93,7 @@ fn known_issue_callers_away_from_home_keep_a_narrow_link_full() {
     );
 }
 
-/// Seed 31000092 of the sweep. It fails on about half of all seeds.
+/// Seed 31000092 of the sweep. It fails on about a quarter of all seeds.
 const LOSSY_LONE_RELAY: &str = "
 seed = 31000092
 duration_s = 11
@@ -103,6 +103,14 @@ calls = [
   { name = 'crossing', count = 4, from = 'frankfurt', to = 'manila', video_share = 0.3, start_s = 1.48, ramp_s = 0 },
 ]
 fault = [{ at_s = 4.14, kind = 'lossy', target = 'busiest-edge', for_s = 1.67, loss_percent = 54.13 }]";
+
+/// The relay's loss was taken for narrow last miles, and senders were told to send no video for over 3 s.
+#[test]
+fn a_relay_whose_trunks_all_lead_one_way_owns_up_to_its_loss() {
+    for report in on_more_seeds(LOSSY_LONE_RELAY, 8) {
+        assert!(report.get("gap_ms.max").unwrap().as_f64().unwrap() < 2_000.0, "{report}");
+    }
+}
 
 #[test]
 #[should_panic(expected = "media did not flow again within a second")]

@@ -10,11 +10,13 @@ fn figure(report: &Report, key: &str) -> f64 {
     report.get(key).unwrap().as_f64().unwrap()
 }
 
-/// With a throttle that did not back off there were 24,000 datagrams of link state a second.
+/// With a throttle that did not back off there were 24,000 datagrams of link state a second. While hosts took no note
+/// of their own lateness there were 3,600, and 1,300 probes.
 #[test]
 fn link_state_backs_off_while_late_hosts_make_news_without_end() {
     let report = pinned::run(&pinned::parse("recovery", include_str!("late-hosts.toml")));
-    assert!(figure(&report, "overhead.link_state_pps") < 7_000.0, "{report}");
+    assert!(figure(&report, "overhead.link_state_pps") < 3_100.0, "{report}");
+    assert!(figure(&report, "overhead.probe_pps") < 900.0, "{report}");
     assert_eq!(["admitted", "dropped"].map(|it| figure(&report, &format!("calls.{it}"))), [10.0, 0.0]);
 }
 
@@ -104,4 +106,25 @@ fn known_issue_the_trunks_of_large_sites_fill_a_trickle_by_themselves() {
 #[should_panic(expected = "media stopped for a second")]
 fn known_issue_a_buffer_of_one_packet_starves_some_streams() {
     assert_media_flows_again(include_str!("buffer-of-one-packet.toml"));
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_link_that_is_slow_and_lossy_is_taken_for_a_narrow_one() {
+    let text = include_str!("slow-and-lossy.toml");
+    (1..=30).for_each(|seed| assert_media_flows_again(&text.replace("41000089", &seed.to_string())));
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_video_stops_when_its_last_mile_narrows_behind_a_deep_queue() {
+    let text = include_str!("last-mile-narrows.toml");
+    (1..=8).for_each(|seed| assert_media_flows_again(&text.replace("73002535", &seed.to_string())));
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_media_stops_while_a_fleets_last_relay_loses_half() {
+    let text = include_str!("last-relay-is-lossy.toml");
+    (1..=20).for_each(|seed| assert_media_flows_again(&text.replace("73001826", &seed.to_string())));
 }
