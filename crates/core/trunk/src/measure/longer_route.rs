@@ -37,7 +37,8 @@ impl Rise {
 pub struct LongerRoute {
     pub rise: Rise,
     pub offset: ClockFilter,
-    base: Span,
+    /// How far apart those were at first, and at least the base RTT.
+    width: Span,
 }
 
 impl LongerRoute {
@@ -47,7 +48,7 @@ impl LongerRoute {
             outward: span(known.lower(now)? - window.lower(now)?),
             inward: span(window.upper(now)? - known.upper(now)?),
         };
-        Some(Self { rise, offset: *known, base })
+        Some(Self { rise, offset: *known, width: known.width(now)?.max(base) })
     }
 
     /// Applies another session's `rise` to a steady `window`. Any fall since then may have been in either direction,
@@ -58,15 +59,15 @@ impl LongerRoute {
         let mut offset = ClockFilter::default();
         offset.at_least(now, window.lower(now)?.saturating_add_unsigned(rise.outward.0));
         offset.at_most(now, window.upper(now)?.saturating_sub_unsigned(rise.inward.0));
-        offset.width(now).map(|_| Self { rise, offset, base })
+        Some(Self { rise, offset, width: offset.width(now)?.max(base) })
     }
 
     /// Takes a lower bound from a datagram that was `sent` then. Returns whether any rise is left.
     ///
-    /// Corrected bounds are never closer than the base RTT. If this one would be, the way out has grown shorter again.
+    /// Corrected bounds are never closer than at first. If this one would be, the way out may have grown shorter again.
     pub fn at_least(&mut self, now: Instant, sent: Instant, bound: i64) -> bool {
         let Some(upper) = self.offset.upper(now) else { return false };
-        self.rise.outward = self.rise.outward.min(span(upper - bound) - self.base);
+        self.rise.outward = self.rise.outward.min(span(upper - bound) - self.width);
         self.offset.at_least(sent, bound + self.rise.outward.0 as i64);
         self.rise.is_well_above(Rise::default())
     }
@@ -74,7 +75,7 @@ impl LongerRoute {
     /// The same for an upper bound, and the way in.
     pub fn at_most(&mut self, now: Instant, bound: i64) -> bool {
         let Some(lower) = self.offset.lower(now) else { return false };
-        self.rise.inward = self.rise.inward.min(span(bound - lower) - self.base);
+        self.rise.inward = self.rise.inward.min(span(bound - lower) - self.width);
         self.offset.at_most(now, bound - self.rise.inward.0 as i64);
         self.rise.is_well_above(Rise::default())
     }

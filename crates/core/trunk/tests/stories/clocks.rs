@@ -313,6 +313,24 @@ fn a_longer_route_that_changes_again_flatters_nothing() {
     }
 }
 
+/// A session that begins on the longer route has loose bounds, which no later fall contradicts.
+#[test]
+fn a_route_that_was_long_at_first_then_longer_and_then_short_flatters_nothing() {
+    for (longest, half_back) in [([140, 100], [0, 100]), ([100, 140], [100, 0])] {
+        let mut rig = Rig::relays(path(72), 1);
+        rig.flattery = ms(2);
+        murmur(&mut rig, 50, ms(100));
+        lengthen(&mut rig, [100, 100]);
+        rig.restart(FAR);
+        rig.link(FAR);
+        for longer in [[100, 100], longest, half_back, [0, 0]] {
+            lengthen(&mut rig, longer);
+            murmur(&mut rig, 500, ms(20));
+        }
+        assert!(worst_excess(&rig, rig.now - ms(1_000)) < ms(2));
+    }
+}
+
 #[test]
 fn wall_clocks_that_agree_show_which_way_a_link_has_always_been_slower() {
     for longer in [[40, 0], [0, 40], [200, 0], [0, 0]] {

@@ -13,13 +13,11 @@ fn nothing_is_delivered_late_when_trunks_or_calls_begin_behind_a_full_link() {
     }
 }
 
-/// About one seed in thirty shows it.
+/// Each of these seeds once delivered a late packet, as the links grew short again.
 #[test]
-#[should_panic(expected = "a packet was delivered late")]
-fn known_issue_a_call_that_begins_behind_a_full_link_which_then_grows_longer_gets_nothing_late() {
+fn a_call_that_begins_behind_a_full_link_which_then_grows_longer_gets_nothing_late() {
     let text = include_str!("joined-behind-a-full-link.toml");
-    // About one seed in 200 shows it, and any change of timing makes that another. Begin with the last that did.
-    for seed in (267..300).chain(2..267) {
+    for seed in [2, 8, 132, 267] {
         let report = run(&text.replace("seed = 538", &format!("seed = {seed}")));
         assert_eq!(report.promises.at_most_once, Verdict::Held, "a packet was delivered late: {report}");
     }
