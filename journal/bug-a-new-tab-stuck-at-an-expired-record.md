@@ -1,6 +1,6 @@
 # A new tab stuck at a record that had expired
 
-Status: mended
+Status: partly mended
 
 **How it showed.** A call had outlasted the retention. A page joined without its storage, while the other was away or had been loaded again. It reported a lost message, though none was, and never got those that were acknowledged afterwards.
 
@@ -10,4 +10,7 @@ Status: mended
 
 **Cost.** A field in each record. A real expiry is reported 1.2 s later, since that word may be on its way.
 
-**Tests.** "a new tab gets its messages in a call whose first records have expired…" and "a page is told of a message that expired…" in `clients/js/test/control.test.mjs`.
+**What is left.** If that page goes back to old storage too, nobody knows that the expired records were read. The new tab reports a lost message, ends unsettled, and gets none of those that are acknowledged later.
+[A replaceable record](bug-receipts-that-can-not-be-recorded.md) would outlast the log, and has not been tried.
+
+**Tests.** "a new tab gets its messages in a call whose first records have expired…" and "a page is told of a message that expired…" in `clients/js/test/control.test.mjs`, and `known_issue_a_new_tab_sticks_…` there.

@@ -14,7 +14,7 @@ It echoes a receipt only once that is saved, or recorded if it is for an earlier
 **Cost.** With a state file, and in a page: a write for each message or burst, and its round trip before the acknowledgement. In the library the next message also waits for the sender's sync. A party without a state file pays nothing.
 
 **What is left.** Messages that were delivered, and not yet acknowledged, come again if the sender goes back to an older state *and* the receiver loses its latest. That is one write's time, or as long as the store is down. No disk that is left knows of them.
-The same holds where there is no record to write: with one file or no mailbox, while the cell is full, and once a page's log has 2,048 records, since those count against its quota.
+The same holds where there is no record to write: with one file or no mailbox, while the cell is full, and once a page's log has 2,048 records, since those count against its quota. [Those have an entry of their own](bug-receipts-that-can-not-be-recorded.md).
 
 **What was tried.** Echoing only recorded receipts closes the first case. But then a sender with a state file, and every page, delivers one message and no more while the store is down. With writes that took 1 s, 73 of 250 messages came in two minutes.
 That breaks every such call in every outage, to prevent a repeat that takes an outage and two lost disks, so it was taken out. The only other way is to drop what was carried over whenever both parties have restarted, since neither can prove that its state is the latest. That loses messages after a mere kill.

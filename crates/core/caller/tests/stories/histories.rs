@@ -547,6 +547,12 @@ fn histories_that_once_broke_it_hold() {
     }
 }
 
+/// Few histories need the check, since the write of a receipt does its work for a sender that keeps state.
+#[test]
+fn a_history_that_breaks_without_the_check_holds() {
+    play(10_911, true, false);
+}
+
 fn play_all(is_split: bool) {
     let chosen = std::env::var("MESHLINE_HISTORIES").unwrap_or("0..1500".into());
     let (first, end) = chosen.split_once("..").expect("the seeds are given as FIRST..END");
