@@ -14,3 +14,6 @@ A trace of the link shows that repair makes it worse. Within a second the caller
 All six variants left gaps of 1.7 to 2.5 s on six seeds of six, and were taken out. Each trunk would have to drop audio until the queue has drained, without knowing how many others share the link. That was not tried.
 
 **Test.** `known_issue_callers_away_from_home_keep_a_narrow_link_full` in `crates/testing/sim/tests/found`.
+
+**Behind a policer.** In seed 73003375 of the second sweep, a site's only relay is paused, and the link to the other site has 4 Mbit/s and a policer. Audio is a trickle for 1.0 to 1.5 s, on most seeds; at `84367a9` media stopped for 1.2 to 1.9 s.
+It was not traced, and is probably the same overload. `known_issue_callers_that_are_away_get_a_trickle_through_a_policer`, in `sim/tests/recovery`, shows it.

@@ -12,6 +12,7 @@ The first packet was expected by the best path of a world without faults.
 usual 1%. The first packet is expected by the best path at that moment.
 
 Nor is one blamed for a call's only slow packet, on a path of 150 ms or more whose link loses packets at random. In a call of a second that is over 1%, and any retransmission there is slow. `levelled-onto-a-lossy-relay` showed it.
+`a_full_queue_is_not_blamed_for_one_packet_that_may_have_been_resent`, among the judge's tests, holds that excuse to those limits.
 
 **Cost.** A queue that adds a little loss to such a call, within that share, is no longer seen.
 

@@ -15,6 +15,7 @@ If less is kept than the ticket says, the leg gives way as if its ticket had lap
 
 **What is left.** An edge that has died or restarted knows nothing, and its tickets are believed. An edge could tell its siblings of each hang-up; that was not built.
 A party that lies also gets by with the ticket of an edge that it left under 3 s ago, or on a link that is reserved but not yet seen to be loaded.
+Neither signal is repeated, so the ticket is also believed if a full link drops one.
 
 **Tests.** `the_tickets_of_a_call_that_has_hung_up_take_nothing_from_its_successor` and the three after it, in `relay/tests/stories/overbooking.rs`.
-`known_issue_nor_do_they_if_the_edges_that_wrote_them_have_restarted` is expected to fail.
+`known_issue_nor_do_they_if_the_edges_that_wrote_them_have_restarted` and `known_issue_nor_does_that_of_a_liar_that_comes_just_after_its_successor` are expected to fail.

@@ -17,3 +17,5 @@ These are the other causes that are known. Each has a test in `crates/testing/si
 | `moved-twice` | A site's ledger is over by one stream at one reading, with no fault. No call suffers | Probably a caller that is moved twice within 100 ms, and is counted at two edges until the first has said so | |
 
 WebRTC calls fail more often: on 16 of 200 seeds from 7,300,000. Those have not been traced, apart from [small relays](bug-webrtc-fills-a-small-relay.md).
+With the later fixes, 11 of the first 100 break this promise, and 16 break promise 1. Several of those 16 have a last mile that is made worse.
+`webrtc-on-mobile-networks`, in the same folder, is one of the 11: audio has gaps before any fault, while sites' networks stall for up to 44 ms. The eight untraced seeds of library callers have no test.

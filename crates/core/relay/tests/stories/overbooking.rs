@@ -395,3 +395,23 @@ fn known_issue_nor_do_they_if_the_edges_that_wrote_them_have_restarted() {
         world.run(Span::from_secs(5));
     });
 }
+
+/// It says that it is only changing edge, and comes while its successor's load is yet to show, so nobody is asked.
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_nor_does_that_of_a_liar_that_comes_just_after_its_successor() {
+    let mut world = World::new(directory(&[2, 2], 3.0));
+    let plot = Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
+    plot.parties.into_iter().for_each(|party| world.rogue(party).stand_by());
+    world.run(Span::from_secs(5));
+    let new = world.mint(VideoRate::USUAL, [0, 1]).map(|it| world.join(&it, VideoRate::USUAL));
+    while world.phone(new[0]).placement.is_none() {
+        assert!(!world.phone(new[0]).is_refused);
+        world.run(ms(10));
+    }
+    let back = world.intrude(plot.edge(1), &plot.credentials[0].token);
+    (0..2).for_each(|_| world.rogue(back).stand_by());
+    world.rogue(back).attach(Some(plot.tickets[0].clone()), None);
+    world.run(Span::from_secs(4));
+    assert_eq!(are_whole(&mut world, &[new]), [true], "an admitted call was degraded");
+}

@@ -1,6 +1,6 @@
 //! Reserved bandwidth is released when its holder has gone, and is never granted twice.
 
-use attack::{World, address, directory, relay};
+use attack::{Handle, World, address, directory, relay};
 use wire::{RelayId, SiteId, Span, VideoRate};
 
 use crate::{ms, streams_held, three_sites};
@@ -185,5 +185,28 @@ fn a_leader_that_dies_as_a_link_fills_leaves_no_bandwidth_to_be_given_out_twice(
         world.run(Span::from_secs(5));
         let admitted = parties.iter().filter(|&&party| world.phone(party).placement.is_some()).count();
         assert!((2..=2 * 10).contains(&admitted), "{admitted} parties, with {early} calls {wait} ms before");
+    }
+}
+
+/// Party A is at home in Paris and attached in London, as is its peer, so no route of theirs passes Paris.
+#[test]
+fn a_place_at_home_is_given_up_however_its_holder_leaves() {
+    let ways: [fn(&mut World, Handle); 3] = [
+        |world, party| world.rogue(party).stand_by(),
+        |world, party| world.kill(party),
+        |world, _| world.start(relay(0, 0)),
+    ];
+    for leave in ways {
+        let mut world = World::new(directory(&[1, 1], 100.0));
+        let credentials = world.mint(VideoRate::USUAL, [1, 0]);
+        let parties = credentials.map(|it| crate::attach(&mut world, relay(0, 0), &it.token, None));
+        let kept = |world: &mut World| -> f64 {
+            world.status(relay(1, 0)).ledgers.iter().map(|ledger| ledger.peak_mbps).sum()
+        };
+        world.run(Span::from_secs(3));
+        assert!(kept(&mut world) > VideoRate::USUAL.wire_rate().as_mbps());
+        leave(&mut world, parties[0]);
+        world.run(Span::from_secs(36));
+        assert_eq!(kept(&mut world), 0.0);
     }
 }

@@ -1,6 +1,6 @@
 //! Queues, overhead, and the promise that admitted calls are left alone.
 
-use meshline_check::{Meter, Report, Verdict};
+use meshline_check::{Meter, Report, Stream, Verdict};
 use wire::{Purpose, RelayId, Span};
 
 use crate::play::*;
@@ -34,6 +34,25 @@ fn a_call_spoiled_by_an_overfilled_link_or_relay_breaks_the_promise() {
     let relay = RelayId { site: LONDON, index: 0 };
     let report = spoiled(|play| drop(play.run.network.relays.insert(relay, overflowing_at(5_100))));
     assert_eq!((report.promises.admission, report.relays.queue_drops), (Verdict::Broken, 7));
+}
+
+/// In a call of a second, one packet is over 1%. Only a long way with random loss explains it, and explains no second.
+#[test]
+fn a_full_queue_is_not_blamed_for_one_packet_that_may_have_been_resent() {
+    let is_blamed = |(access_ms, loss_percent, slow): (u64, u8, u64)| {
+        let mut play = Play::with_world(&format!("access_ms = {access_ms}\nloss_percent = {loss_percent}"));
+        let [a, b] = play.admit();
+        a.measured(at(0), 1.0);
+        b.measured(at(0), 1.0);
+        for sent in (START..1_100).step_by(20) {
+            let delay = if (1_100 - 20 * slow..).contains(&sent) { 310 } else { 35 + 2 * access_ms };
+            let payload = packet(a, sent, Stream::Audio);
+            b.receive(at(sent + delay), Stream::Audio, &payload);
+        }
+        overfill_link(&mut play, 1_100);
+        play.report().broken.iter().any(|it| it.contains("overfilled"))
+    };
+    assert_eq!([(60, 1, 1), (60, 1, 2), (60, 0, 1), (50, 1, 1)].map(is_blamed), [false, true, true, true]);
 }
 
 #[test]

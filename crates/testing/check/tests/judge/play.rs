@@ -72,7 +72,16 @@ impl Play {
 
     /// With more tables in the scenario.
     pub fn with(more: &str) -> Self {
-        let scenario = Scenario::parse(&format!("{WORLD}{more}"), Path::new("play.toml"), Atlas::built_in());
+        Self::of(&format!("{WORLD}{more}"))
+    }
+
+    /// With more keys in `[world]`.
+    pub fn with_world(keys: &str) -> Self {
+        Self::of(&WORLD.replace("[world]", &format!("[world]\n{keys}")))
+    }
+
+    fn of(text: &str) -> Self {
+        let scenario = Scenario::parse(text, Path::new("play.toml"), Atlas::built_in());
         Self { run: Run::new(scenario.unwrap(), Mode::Lab, at(0)), calls: Vec::new() }
     }
 

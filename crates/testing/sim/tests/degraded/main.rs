@@ -42,3 +42,9 @@ fn known_issue_video_stutters_between_two_distant_mobile_networks() {
 fn known_issue_a_ledger_is_over_for_a_moment_while_callers_are_moved() {
     holds("ledgers", include_str!("moved-twice.toml"), 200);
 }
+
+#[test]
+#[should_panic(expected = "admission did not hold")]
+fn known_issue_webrtc_calls_on_mobile_networks_stutter_with_no_fault() {
+    holds("admission", include_str!("webrtc-on-mobile-networks.toml"), 20);
+}

@@ -232,3 +232,17 @@ fn a_short_stall_of_a_sites_only_relay_costs_no_call_its_video() {
     let report = run(include_str!("lone-relay-stalls.toml"));
     assert_eq!(report.promises.admission, Verdict::Held, "{report}");
 }
+
+/// Home is dark for so long that bare browsers forget it, and never go there. Two more calls fit there long afterwards.
+#[test]
+#[should_panic(expected = "calls that fit were refused")]
+fn known_issue_a_browser_that_has_forgotten_its_home_keeps_no_place_there() {
+    let report = run(&include_str!("place-taken-while-away.toml")
+        .replace("video_share = 1.0", "video_share = 1.0\nclient = 'webrtc'")
+        .replace("\"pause\"", "\"crash\"")
+        .replace("for_s = 2", "for_s = 20")
+        .replace("start_s = 9", "start_s = 60")
+        .replace("duration_s = 18", "duration_s = 66"));
+    assert!(report.all.calls.admitted >= 2 && report.promises.admission != Verdict::Broken, "{report}");
+    assert_eq!(report.all.calls.admitted, 4, "calls that fit were refused: {report}");
+}

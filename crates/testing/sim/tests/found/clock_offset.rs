@@ -74,15 +74,26 @@ fn a_caller_away_from_home_does_not_take_its_last_mile_for_a_queue() {
 fn a_packet_that_is_only_just_in_time_waits_for_no_others() {
     let report = run_with_half_the_last_miles(include_str!("late-for-waiting-in-a-bundle.toml"));
     assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
-    // Only audio is bundled. Its video is left to the next test.
+    // Only audio is bundled. On this seed, its video is left to the next test.
     assert!(report.get("audio_gap_ms.max").unwrap().as_f64().unwrap() < 1_000.0, "{report}");
+    let text = include_str!("late-for-waiting-in-a-bundle.toml").replace("259839", "2");
+    let report = run_with_half_the_last_miles(&text);
+    assert_eq!([report.promises.at_most_once, report.promises.recovery], [Verdict::Held; 2], "{report}");
 }
 
-/// The same world, on its own seed and others.
+/// It stands alone, so that no other seed can hide it once it passes.
+#[test]
+#[should_panic(expected = "media flows again within a second")]
+fn known_issue_video_flows_in_that_world_on_its_own_seed() {
+    let report = run_with_half_the_last_miles(include_str!("late-for-waiting-in-a-bundle.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second: {report}");
+}
+
+/// The same world, on other seeds.
 #[test]
 #[should_panic(expected = "media flows again within a second")]
 fn known_issue_media_flows_on_a_path_that_is_only_just_in_time() {
-    for seed in [259_839].into_iter().chain(1..=12) {
+    for seed in 1..=12 {
         let text = include_str!("late-for-waiting-in-a-bundle.toml").replace("259839", &seed.to_string());
         let report = run_with_half_the_last_miles(&text);
         assert_ne!(report.promises.recovery, Verdict::Broken, "media flows again within a second: {report}");

@@ -128,3 +128,11 @@ fn known_issue_media_stops_while_a_fleets_last_relay_loses_half() {
     let text = include_str!("last-relay-is-lossy.toml");
     (1..=20).for_each(|seed| assert_media_flows_again(&text.replace("73001826", &seed.to_string())));
 }
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_callers_that_are_away_get_a_trickle_through_a_policer() {
+    let text = include_str!("away-behind-a-policer.toml");
+    assert_media_flows_again(text);
+    (1..=12).for_each(|seed| assert_media_flows_again(&text.replace("73003375", &seed.to_string())));
+}
