@@ -21,6 +21,7 @@ Callers that have seen a stall have their edge watched, calls stay on their back
 
 **What it cost.** For 2 to 5 s after a stall, a host finds an idle link dead later, by three times that stall and 450 ms at most. A link that is being checked for calls waits 300 ms more at most, and not at all after a stall of under 50 ms.
 After a longer stall, news waits for up to 25 ms for each site since the leader's last LSA. A relay takes 3 s to announce to a hundred neighbours.
+So a new directory reached 144 simulated relays in 1.9 s instead of 1.4. In 140 sites, ten of them with only one link, it took 4.9 s instead of 1.6; a publisher waits about 12 s in such a fleet.
 In a large fleet, the first calls over an idle link can choose a busy gateway for a second.
 
 **Tests.** `link_state_backs_off_while_late_hosts_make_news_without_end` in `sim/tests/recovery`: 1,318 probes and 3,605 datagrams of link state a second before, and 630 and 2,494 after.
