@@ -3,11 +3,11 @@
 Status: open.
 
 Each was seen on real processes, by a story of [the check](../tests/outside/README.md#the-verdicts), which keeps its claim and fails. The whole runs were at `d2e2235` (seed 777840) and `d330fef` (seed 699849).
-The stories are not part of `scripts/test`, and **none of these has a test there that is expected to fail**.
+The stories are not part of `scripts/test`, and **none of these has a test there that is expected to fail**, but for [a likeness of `full_links`](bug-full-links-on-late-hosts.md).
 
 | promise | how it showed | cause | story |
 |---|---|---|---|
-| P6, P44, P104: a full fleet carries its calls through a fault | Ten video calls fill their links, and the site's leader crashes as callers surge. Over a second later, packets still took 300 ms, and some calls then lost 9% of their video or more. Two runs of two at `d330fef`; none of two at `d2e2235`, and not in one at `f16f47d`, after changes to admission | not traced. Between those commits lie only changes to [how a narrow link is braked](bug-deep-queue.md) and when a queue is blamed | `full_links` |
+| P6, P44, P104: a full fleet carries its calls through a fault | Ten video calls fill their links, and the site's leader crashes as callers surge. Over a second later, packets still took 300 ms, and some calls then lost 9% of their video or more. Two runs of two at `d330fef`; none of two at `d2e2235`, and not in one at `f16f47d`, after changes to admission | not traced. Between those commits lie only changes to [how a narrow link is braked](bug-deep-queue.md) and when a queue is blamed. But [in the simulator](bug-full-links-on-late-hosts.md) it is older than those | `full_links` |
 | P5, P25, P55: messages are delivered, and a call ends | Parties with state files say 15 messages a second, and 5 to 9 are delivered. 75 s after the hang-up the call had not ended, and up to 37 acknowledged messages still waited. 2,000 small messages took two minutes from London to Paris. None was repeated or out of order | It is the price of [one message for each round trip](bug-two-receivers-were-handed-the-same-messages.md). A wider window would let more messages come again | `stores`, `parties`, `mayhem`, `slow_readers` |
 | P5, P25: the same, at two messages a second | With a cell on three continents, stored messages came at 0.7 a second, and the backlog grew until the hang-up. Both runs | [A backlog fed itself](bug-a-backlog-fed-itself.md). That is mended, and the story held in one run at `f16f47d` | `late_or_twice` |
 | P60: control goes on while the store is down | Messages are delivered, but not acknowledged until it returns. Every run | It is the price of [the check](bug-two-replaced-incarnations-talk-on.md), without which messages came out of order | `stores_out_of_reach` |

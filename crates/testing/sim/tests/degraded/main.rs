@@ -48,3 +48,9 @@ fn known_issue_a_ledger_is_over_for_a_moment_while_callers_are_moved() {
 fn known_issue_webrtc_calls_on_mobile_networks_stutter_with_no_fault() {
     holds("admission", include_str!("webrtc-on-mobile-networks.toml"), 20);
 }
+
+#[test]
+#[should_panic(expected = "admission did not hold")]
+fn known_issue_a_crash_overfills_full_links_whose_hosts_stall() {
+    holds("admission", include_str!("full-links-on-late-hosts.toml"), 20);
+}
