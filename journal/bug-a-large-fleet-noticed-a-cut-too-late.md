@@ -9,6 +9,6 @@ With no calls across the cut, 30 sites of 80 took 3 s to notice it, and 20 relay
 
 **Fix.** The publisher works its wait out from the directory, by the same constants.
 
-**What it cost.** In a large fleet, `deny` and `publish` return later whenever some relay is not reached: after 19 s with 140 sites of 60 relays. The change is in force no later. A fleet of a few small sites still waits 4 s.
+**What it cost.** In a large fleet, `deny` and `publish` return later whenever some relay is not reached: after 19 s with 140 sites of 60 relays, to which [its announcements](bug-paced-announcements-outlasted-deny.md) add 3 s. The change is in force no later. A fleet of a few small sites still waits 4 s.
 
 **Test.** `relays_of_a_large_fleet_notice_a_cut_within_the_time_that_a_publisher_allows`, in `crates/core/relay/tests/stories/spread.rs`.

@@ -24,7 +24,7 @@ mod voters;
 pub use head::{Head, Refusal, Version};
 pub use message::{Message, Stage, Status};
 pub use pieces::Hash;
-pub use replica::{Counters, Event, Replica};
+pub use replica::{Counters, Event, PAUSE, Replica, time_to_announce};
 pub use signed::Signed;
 pub use vote::{Ballot, Vote};
 pub use voters::{Missing, Voters};

@@ -36,6 +36,14 @@ const SPREAD_RATE: Rate = Rate::from_kbps(100_000);
 const ANNOUNCEMENT_SPACING: Span = Span::from_millis(40);
 const ANNOUNCEMENTS_IN_A_BURST: u64 = 24;
 
+/// How long that makes the last of so many `neighbours` wait for news.
+pub fn time_to_announce(neighbours: usize) -> Span {
+    ANNOUNCEMENT_SPACING * (neighbours as u64).saturating_sub(ANNOUNCEMENTS_IN_A_BURST)
+}
+
+/// A gap this long between two calls of [`Replica::set_reach`] was a pause.
+pub const PAUSE: Span = Span::from_millis(1_250);
+
 /// How many serving neighbours must have nothing newer. One might be stolen.
 const WITNESSES: usize = 2;
 
@@ -97,6 +105,8 @@ pub struct Replica {
     missing: Missing,
     /// When it began to doubt that its directory is current, if a quorum has yet to answer.
     doubted: Option<Instant>,
+    /// When it last took note of its reach.
+    looked: Option<Instant>,
     is_cut_off: bool,
     is_behind: bool,
     /// The directory that named the voters and the neighbours.
@@ -131,6 +141,7 @@ impl Replica {
             voters: None,
             missing: Missing::default(),
             doubted: None,
+            looked: None,
             is_cut_off: false,
             is_behind: false,
             in_force: Version::default(),
@@ -178,6 +189,7 @@ impl Replica {
 
     /// Takes note of which relays are within reach. Once a cut has healed, it doubts what it had heard.
     pub fn set_reach(&mut self, now: Instant, is_reached: impl Fn(RelayId) -> bool) {
+        self.looked = Some(now);
         let held = self.held.version();
         let is_ahead = |id: RelayId| {
             is_reached(id)
@@ -200,14 +212,17 @@ impl Replica {
         self.status.stage == Stage::Serving && !self.is_cut_off && !self.is_behind && !self.is_in_doubt()
     }
 
-    fn told_status(&self) -> Status {
+    fn told_status(&self, now: Instant) -> Status {
         let Status { head, stage, .. } = self.status.clone();
+        // A relay that wakes may be asked before it has noticed its pause.
+        let has_slept = self.looked.is_some_and(|looked| now >= looked + PAUSE);
+        let is_current = self.is_current() && !has_slept;
         Status {
             head,
-            stage: if stage == Stage::Serving && !self.is_current() { Stage::Doubting } else { stage },
+            stage: if stage == Stage::Serving && !is_current { Stage::Doubting } else { stage },
             promised: Some(self.promised.clone()).filter(|it| it.version > self.held.version()),
             // What it heard before a cut, or of an older directory, may be out of date.
-            missing: if self.is_cut_off || self.in_force != self.held.version() {
+            missing: if self.is_cut_off || has_slept || self.in_force != self.held.version() {
                 Missing::default()
             } else {
                 self.missing.clone()
@@ -304,7 +319,7 @@ impl Replica {
             Message::Announce(status) => {
                 let asked = status.asked;
                 self.handle_status(from, status, asked.is_none());
-                self.send(from, &Message::Reply(Status { asked, ..self.told_status() }));
+                self.send(from, &Message::Reply(Status { asked, ..self.told_status(now) }));
             }
             Message::Reply(status) => {
                 let is_fresh = status.asked.is_none() || status.asked == self.doubted;
@@ -515,7 +530,7 @@ impl Replica {
             peer.note_announcement(now);
             self.burst_at = self.burst_at.max(now) + ANNOUNCEMENT_SPACING;
             self.announcement_pace.charge(now, cost, SPREAD_RATE, Span(u64::MAX));
-            self.send(id, &Message::Announce(self.told_status()));
+            self.send(id, &Message::Announce(self.told_status(now)));
         }
     }
 

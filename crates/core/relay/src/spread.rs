@@ -22,6 +22,15 @@ pub fn time_to_notice_a_cut(directory: &Directory) -> Span {
     Span::from_secs(2).max(Span::from_millis(1_500) + idle)
 }
 
+/// About the most neighbours that a relay of this fleet has. A link usually has four gateways at each end, and a site's
+/// relays share its links between them.
+pub fn most_neighbours(directory: &Directory) -> usize {
+    const GATEWAYS: usize = 4;
+    let sizes = directory.sites.values().map(|site| site.relays.len());
+    let trunks = sizes.clone().map(|size| size.min(GATEWAYS)).sum::<usize>() * GATEWAYS;
+    sizes.map(|size| size + trunks / size.max(GATEWAYS)).max().unwrap_or(0)
+}
+
 impl Relay {
     /// The relays to which this one keeps trunks.
     pub fn neighbours(&self) -> Vec<RelayId> {

@@ -20,6 +20,10 @@ const PRESENT: Span = Span::from_millis(250);
 /// How long an edge has to claim its party, and for how long it is believed if it does not.
 const PATIENCE: Span = Span(TURN.0 * 2);
 
+/// An answer that it has lost the party stands for this long, unless it claims the party again. A handshake, or a muted
+/// party, may send its next packet only seconds after the one that raised the question.
+const NEXT_PACKET: Span = Span::from_secs(10);
+
 #[derive(Default)]
 pub(super) struct Whereabouts {
     /// What an edge last vouched for.
@@ -75,8 +79,10 @@ impl Session {
             return;
         }
         let whereabouts = &mut self.election.whereabouts;
-        whereabouts.asking = None;
-        let Some(party) = party else { return whereabouts.absent_until = now + PATIENCE };
+        let believed = if whereabouts.asking.take().is_some() { NEXT_PACKET } else { PATIENCE };
+        let Some(party) = party else {
+            return whereabouts.absent_until = whereabouts.absent_until.max(now + believed);
+        };
         (whereabouts.vouched, whereabouts.absent_until) = (party, now);
         self.review_doubt(now);
         let heard_at = self.heard_at(now);

@@ -317,6 +317,35 @@ fn a_relay_that_wakes_takes_nothing_that_waited_through_its_pause_for_an_answer(
     assert!(fleet.all_hold(&version(3)) && fleet.honest[&me].is_current());
 }
 
+/// A site of a large fleet is paused and cut off. One relay asks the rest before they have noticed their own pause.
+#[test]
+fn relays_that_wake_together_are_no_witnesses_for_each_other() {
+    let (mut fleet, me) = (voting_fleet(&[7, 7, 7]), relay(0, 0));
+    run_voting(&mut fleet, 1);
+    let now = fleet.world.now;
+    fleet.honest.values_mut().for_each(|it| it.set_reach(now, |_| true));
+    let mut others = fleet.honest.split_off(&relay(1, 0));
+    others.values_mut().for_each(|it| it.hold(version(3)));
+    fleet.world.run(Span::from_secs(5));
+
+    let now = fleet.world.now;
+    let woken = fleet.honest.get_mut(&me).unwrap();
+    woken.set_reach(now, |_| true);
+    woken.doubt(now);
+    fleet.run(ms(20));
+    assert!(!fleet.honest[&me].is_current(), "it starts calls without a confirmed directory");
+
+    fleet.honest.extend(others);
+    let voters = Voters { present: fleet.world.directory.relays().collect(), ..Voters::default() };
+    fleet.run_with(Span::from_secs(2), |fleet| {
+        for it in fleet.honest.values_mut() {
+            it.set_in_force(it.held().version(), voters.clone());
+            it.set_reach(fleet.world.now, |_| true);
+        }
+    });
+    assert!(fleet.all_hold(&version(3)) && fleet.honest.values().all(Replica::is_current));
+}
+
 #[test]
 fn a_relay_in_doubt_that_hears_of_a_newer_directory_stays_in_doubt_until_it_has_it() {
     let mut fleet = Replicas::new(World::new(directory(&[2, 1], 20.0)), &version(1), THIEF);
@@ -383,4 +412,62 @@ fn a_relay_with_a_hundred_neighbours_announces_to_each_in_turn() {
     }
     assert!(asked.len() < 130, "{} announcements in 4 s", asked.len());
     assert_eq!(std::collections::BTreeSet::from_iter(asked).len(), 100);
+}
+
+/// Its last neighbour may hear no other relay, and keeps its lease meanwhile. So a publisher waits this long too.
+#[test]
+fn a_relay_tells_all_its_neighbours_within_the_time_that_a_publisher_allows() {
+    for sites in [&[3; 5][..], &[3; 38], &[4; 140], &[60; 140]] {
+        let (mut world, me) = (World::empty(directory(sites, 100.0)), relay(0, 0));
+        world.start(me);
+        let mut untold = std::collections::BTreeSet::from_iter(world.relay(me).neighbours());
+        let mut replica = Replica::new(world.now, me, version(2), vec![publisher().signing_key()]);
+        replica.set_neighbours(untold.iter().copied());
+        let (mut now, mut next) = (world.now, world.now);
+        while !untold.is_empty() {
+            (now, next) = (next, replica.advance(next));
+            while let Some(directory::Event::Send(to, _)) = replica.poll_event() {
+                untold.remove(&to);
+            }
+        }
+        let allowed = directory::time_to_announce(meshline_relay::most_neighbours(&world.directory));
+        let took = now - world.now;
+        assert!(took <= allowed, "{took:?} of {allowed:?}");
+    }
+}
+
+/// Whether London lacks a change and has its lease, once a publisher has waited. Its last link is full, and has narrowed.
+fn is_left_behind(link_mbps: f64) -> bool {
+    let (mut fleet, [me, near]) = (voting_fleet(&[1, 1, 1]), [0, 1].map(|site| relay(site, 0)));
+    let (voters, lease, mut until) =
+        (fleet.world.directory.relays().collect(), Span::from_secs(2), fleet.world.now);
+    fleet.world.sever(address(me), address(FAR), true);
+    run_voting(&mut fleet, 3);
+    crate::abuse::fill(&mut fleet.world);
+    (0..20).for_each(|_| _ = fleet.world.call(VideoRate::NONE, [0, 1]));
+    fleet.world.directory = directory(&[1, 1, 1], link_mbps).into();
+    let mut run = |fleet: &mut Replicas, span: Span| {
+        for _ in 0..span.0.div_ceil(ms(250).0) {
+            let (now, lost) = (fleet.world.now, fleet.world.relay(me).voters_out_of_reach(&voters));
+            let replica = fleet.honest.get_mut(&me).unwrap();
+            replica.set_reach(now, |id| !lost.contains(&id));
+            until = if replica.is_current() { now + lease } else { until };
+            fleet.run(ms(250));
+        }
+    };
+    run(&mut fleet, Span::from_secs(10));
+    fleet.publish(near, &signed(3, 3, 1, &publisher()));
+    let wait = meshline_relay::time_to_notice_a_cut(&fleet.world.directory) + lease;
+    run(&mut fleet, wait);
+    fleet.honest[&me].held().version().serial < 3 && until > fleet.world.now
+}
+
+#[test]
+#[should_panic(expected = "it starts calls without a confirmed directory")]
+fn known_issue_a_relay_behind_a_starved_link_keeps_its_lease_without_a_change() {
+    assert!(!is_left_behind(5.0));
+    assert!(
+        ![0.7, 0.6, 0.8, 0.5].into_iter().any(is_left_behind),
+        "it starts calls without a confirmed directory"
+    );
 }

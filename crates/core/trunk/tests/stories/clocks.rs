@@ -353,6 +353,23 @@ fn wall_clocks_that_agree_show_which_way_a_link_has_always_been_slower() {
     }
 }
 
+/// The link takes 250 ms each way. No measurement can tell this from right clocks, and a link that takes 450 ms one way.
+#[test]
+#[should_panic(expected = "a path that is in time carries media")]
+fn known_issue_a_wall_clock_that_is_a_little_wrong_silences_a_long_link() {
+    let oldest = |wrong_ms| {
+        let mut rig = Rig::strangers(path(500), Default::default(), 1);
+        rig.ends[FAR].lead = rig.ends[NEAR].lead + ms(wrong_ms);
+        rig.link(NEAR);
+        rig.run(Span::from_secs(10));
+        let since = rig.now;
+        murmur(&mut rig, 100, ms(20));
+        ms(250) + worst_excess(&rig, since)
+    };
+    assert!([0, 1, 300, 5_000].into_iter().all(|wrong_ms| oldest(wrong_ms) < ms(255)));
+    assert!(oldest(200) < wire::LIFETIME, "a path that is in time carries media");
+}
+
 /// Between relays whose wall clocks are wrong, no measurement can tell this from a link that takes 56 ms each way.
 #[test]
 #[should_panic(expected = "old, but said to be")]

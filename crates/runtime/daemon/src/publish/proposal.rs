@@ -202,7 +202,10 @@ impl<'a> Proposal<'a> {
         if self.confirmed.is_none() && !(self.change.is_enrolment && only_adds(newest, next)) {
             let running =
                 newest.listing.directory.relays().chain(voters.former.iter().flatten().copied()).collect();
-            let [old, new] = [newest, next].map(|it| relay::time_to_notice_a_cut(&it.listing.directory));
+            // A relay that is within reach keeps its lease while it waits to be told, and may be cut off just before that.
+            let [old, new] = [newest, next].map(|it| &it.listing.directory).map(|it| {
+                directory::time_to_announce(relay::most_neighbours(it)) + relay::time_to_notice_a_cut(it)
+            });
             match self.outwait_leases(signed, &running, &answered, voters, (old.max(new) + LEASE).into()) {
                 Ok(unreached) => confirmed.unreached = unreached,
                 Err(problem) => return Ok(Attempt::Failed(problem)),

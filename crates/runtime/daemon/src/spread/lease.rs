@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use directory::PAUSE;
 use tokio::time::sleep;
 use wire::{Instant, Span};
 
@@ -12,9 +13,6 @@ use crate::node::Node;
 
 /// It is longer than a failover or a stall, neither of which should refuse a call.
 pub(crate) const LEASE: Span = Span::from_secs(2);
-
-/// A gap this long between renewals was a pause.
-const PAUSE: Span = Span::from_millis(1_250);
 
 const RENEW_EVERY: Duration = Duration::from_millis(250);
 
