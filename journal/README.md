@@ -151,93 +151,101 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 **Open**
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
-- [A full cell may never expire its mail](bug-a-full-cell-may-not-expire-mail.md)
-- [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
-- [A web page opens no socket once its issuer is removed](bug-a-page-loses-its-sockets-with-its-issuer.md)
+- [A browser keeps a place at home that it never takes](bug-a-browser-keeps-a-place-it-never-takes.md)
+- [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
+- [Without a mailbox, a party that wakes after three replacements is not heard](bug-a-party-that-wakes-is-not-heard.md)
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
-- [A stolen relay denies service for as long as it is listed](bug-a-stolen-relay-denies-service.md)
-- [A token that is extended by over a day finds no trace of earlier mail](bug-a-token-that-outlasts-its-mail.md)
-- [A WebRTC user can't be denied](bug-a-webrtc-user-can-not-be-denied.md)
+- [A relay behind a starved link keeps its lease without a denial](bug-a-starved-link-hides-a-denial.md)
+- [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
+- [A wall clock that is a little wrong can silence a long link](bug-a-wrong-clock-silences-a-long-link.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
-- [Calls that return to a small relay after a fault can overfill it](bug-calls-return-to-a-full-relay.md)
-- [The library is acknowledged for messages that a page can't read](bug-library-calls-a-page.md)
-- [Most relays can start together without a confirmed change](bug-most-relays-start-without-a-change.md)
+- [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)
 - [Video waits over a second for the news of a slower link](bug-news-too-slow-for-video.md)
-- [A site's last small relay degrades its own calls](bug-the-last-small-relay.md)
-- [The simulator's short tokens hide a world that degrades an admitted call](bug-the-simulators-tokens-are-short.md)
-- [The tickets of a call that has hung up take its bandwidth back](bug-tickets-outlive-a-hang-up.md)
-- [A TURN call dies with its own server](bug-turn-call-dies-with-its-server.md)
-- [Two publishers can still lose a change, in two rare ways](bug-two-publishers-can-still-lose-a-change.md)
+- [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
+- [A link that is slow and lossy is taken for a narrow one](bug-slow-and-lossy-taken-for-narrow.md)
 - [Two pinned worlds broke when parties began to write to the mailbox](bug-two-worlds-that-a-change-of-timing-broke.md)
-- [WebRTC video overfills a small relay](bug-webrtc-fills-a-small-relay.md)
-- [A WebRTC call whose only edge dies as it is admitted waits 2 s](bug-webrtc-young-call.md)
+- [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 - [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
 
 **Partly mended**
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
-- [A forged check sent a WebRTC party's packets into another call](bug-a-forged-check-takes-an-address.md)
-- [A receiver without its latest state stuck, or started again](bug-a-receiver-without-state-stuck-or-started-again.md)
-- [One recorded check took a WebRTC party's media away](bug-a-replayed-check-takes-the-media.md)
-- [Running relays that are paused or cut off miss denials](bug-a-site-that-is-cut-off-misses-denials.md)
-- [A store that had lost mail said that there was none](bug-a-store-that-lost-mail-said-nothing.md)
-- [A stuck lane or TURN worker left its relay half alive](bug-a-stuck-thread-goes-unnoticed.md)
-- [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
+- [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
+- [A new tab stuck at a record that had expired](bug-a-new-tab-stuck-at-an-expired-record.md)
+- [Acknowledged messages came again when both parties lost their state](bug-both-parties-lose-their-receipts.md)
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
-- [A relay that had lost the other relays took WebRTC parties from edges that worked](bug-cut-off-relay-takes-webrtc-parties.md)
+- [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
 - [Behind a deep queue, audio stopped for as long as the link was narrow](bug-deep-queue.md)
-- [A WebRTC party was sent some packets twice](bug-duplicates-to-a-stock-client.md)
-- [Calls were granted a link that was known to be too narrow](bug-granted-a-link-known-to-be-narrow.md)
-- [The simulator's judge excuses more than the promises allow](bug-judge-excuses-too-much.md)
-- [A paused or starved relay sent stock clients late packets](bug-late-after-a-relays-pause.md)
-- [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
-- [Packets were delivered late over a last mile that is slower one way](bug-late-on-an-uneven-last-mile.md)
+- [Late hosts still kept each other late](bug-late-hosts-kept-each-other-late.md)
 - [Relays had no processor time for a dead sibling's calls](bug-no-time-for-a-dead-siblings-calls.md)
-- [An app that resumed from old state sent its messages twice](bug-old-state-understates-what-was-sent.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
-- [A page without state never got what was acknowledged for it](bug-page-without-state.md)
 - [Pinned worlds broke promises while their tests passed](bug-pinned-worlds-break-promises.md)
 - [Refused calls made admitted calls unusable](bug-refused-calls-spoil-admitted-ones.md)
 - [A reused address got another call's packets](bug-reused-address.md)
-- [Two replaced incarnations went on talking to each other](bug-two-replaced-incarnations-talk-on.md)
-- [Nobody moved a WebRTC party whose own path to a live edge failed](bug-webrtc-own-path-fails.md)
+- [The tickets of a call that had hung up took its bandwidth back](bug-tickets-outlive-a-hang-up.md)
+- [A WebRTC party whose only relay failed went slowly to a distant site, or to the wrong one](bug-webrtc-distant-fallback-site.md)
+- [WebRTC video overfills a small relay](bug-webrtc-fills-a-small-relay.md)
 - [The edge's own shaping spoiled WebRTC video](bug-webrtc-shaper-spoils-video.md)
 
 **No fix is possible**
 - [A cell that has had two nodes down waits for all three](bug-a-cell-waits-for-all-three.md)
 - [A WebRTC credential that is yet to be used dies with its fleet secret](bug-a-credential-dies-with-its-secret.md)
 - [A stranger's flood degrades admitted calls](bug-a-flood-fills-a-link.md)
+- [A stolen relay denies service for as long as it is listed](bug-a-stolen-relay-denies-service.md)
 - [A call that is admitted as a fault begins is degraded by it](bug-admitted-as-a-fault-begins.md)
 - [A packet that is held up after the last edge reaches a stock client late](bug-held-up-after-the-last-edge.md)
 - [Mail for a party that never returns is not delivered](bug-mail-for-a-party-that-never-returns.md)
 - [Mail that was only on disks that are gone](bug-mail-on-disks-that-are-gone.md)
 - [A receiver without state can get one message again](bug-one-message-comes-again.md)
 - [A path that is only just in time carries nothing](bug-silent-on-a-path-just-in-time.md)
+- [A WebRTC sender that overfills its own uplink loses its video](bug-webrtc-overfills-its-own-uplink.md)
 - [A bare browser runs out of candidates](bug-webrtc-runs-out-of-candidates.md)
 
 **Mended**
+- [A receiver with a backlog never caught up](bug-a-backlog-fed-itself.md)
+- [A caller went back and forth between a lossy edge and one that was too far](bug-a-caller-flapped-between-two-edges.md)
 - [A call whose name had been used before was blocked, and still acknowledged](bug-a-calls-name-used-again.md)
 - [A clock that was put right was not believed](bug-a-clock-that-was-put-right-was-not-believed.md)
 - [A confirmed denial was lost, or undone by another operator](bug-a-confirmed-denial-was-lost.md)
 - [A damaged lease on the leader expired mail on all three nodes](bug-a-damaged-lease.md)
 - [A denied party attached again and again](bug-a-denied-party-attached-for-ever.md)
 - [A `--serial` that failed overruled later changes](bug-a-failed-serial-overruled-later-changes.md)
+- [A forged check sent a WebRTC party's packets into another call](bug-a-forged-check-takes-an-address.md)
+- [A full cell might never expire its mail](bug-a-full-cell-may-not-expire-mail.md)
 - [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
 - [A join token that leaked later opened the fleet's secrets](bug-a-join-token-opens-recordings.md)
 - [A kept ticket could be renewed, and then used on a full link](bug-a-kept-ticket-is-renewed.md)
 - [A lease that ran out for a moment stranded WebRTC parties](bug-a-lapsed-lease-stranded-webrtc-parties.md)
+- [A large fleet noticed a cut later than `deny` allowed for](bug-a-large-fleet-noticed-a-cut-too-late.md)
 - [A restarted sender's messages overtook its earlier ones](bug-a-later-stream-overtook.md)
+- [A short stall of a site's only relay cost a call its video](bug-a-lone-relays-stall-cost-video.md)
+- [Two who recorded a loss at once could leave the earlier time](bug-a-loss-could-be-backdated.md)
+- [A web page opened no socket once its issuer was removed](bug-a-page-loses-its-sockets-with-its-issuer.md)
+- [A page repeated messages that a reload had carried over](bug-a-page-repeated-what-a-reload-carried-over.md)
 - [A receipt was given before the app had the message](bug-a-receipt-before-the-app-had-the-message.md)
+- [A receiver that found no record took itself for the first](bug-a-receiver-that-found-no-record-took-itself-for-the-first.md)
+- [A receiver without its latest state stuck, or started again](bug-a-receiver-without-state-stuck-or-started-again.md)
 - [A recorded join could be replayed without the token](bug-a-recorded-join-is-replayed.md)
+- [A relay that woke believed what had waited through its pause](bug-a-relay-that-woke-believed-old-answers.md)
+- [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
 - [An edge that returned made sound calls give way](bug-a-returning-edge-revoked-sound-calls.md)
 - [A relay that returned with an old directory served denied users](bug-a-returning-relay-served-denied-users.md)
+- [More than one message came again when the sender was replaced too](bug-a-second-repeat-when-both-restart.md)
 - [A sender that was there could not make up for what had expired](bug-a-sender-discarded-what-was-stored.md)
 - [A setting that did not fit, or a hung disk, stopped denials](bug-a-setting-or-a-disk-stopped-denials.md)
+- [Running relays that are paused or cut off miss denials](bug-a-site-that-is-cut-off-misses-denials.md)
 - [The id of a removed site was used again at once](bug-a-sites-id-was-used-again.md)
+- [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
 - [One flipped bit rolled a state file back, and two processes could share one](bug-a-state-file-rolled-back-or-had-two-users.md)
 - [A stolen relay froze a site's link state, beyond its own removal](bug-a-stolen-relay-freezes-link-state.md)
+- [What a stolen relay told its siblings outlived its removal](bug-a-stolen-relays-lies-outlive-it.md)
+- [A store that had lost mail said that there was none](bug-a-store-that-lost-mail-said-nothing.md)
+- [A stuck lane or TURN worker left its relay half alive](bug-a-stuck-thread-goes-unnoticed.md)
 - [A successor sent a departed party's media to the address's next owner](bug-a-successor-took-an-echo-for-the-party.md)
+- [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
+- [A token that was extended by over a day found no trace of earlier mail](bug-a-token-that-outlasts-its-mail.md)
 - [A queue on the way in made a trunk spin, and send a probe at every turn](bug-a-trunk-spins-behind-a-queue.md)
+- [A WebRTC user could not be denied](bug-a-webrtc-user-can-not-be-denied.md)
 - [After one party was denied, the other's messages were acknowledged for nobody](bug-acknowledged-after-a-denial.md)
 - [Messages were acknowledged after the receiver had left](bug-acknowledged-after-a-hang-up.md)
 - [A stranger at the admin port made a relay allocate gigabytes](bug-admin-port-takes-gigabytes.md)
@@ -245,35 +253,59 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Calls were admitted, and then every packet was dropped as late](bug-admitted-into-silence.md)
 - [`connect` printed a message twice into a file that was opened for appending](bug-an-appended-message-was-printed-twice.md)
 - [One empty packet from a caller crashed a relay](bug-an-empty-packet-crashes-a-relay.md)
+- [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
 - [One caller turned its attaches into top-priority traffic on a link](bug-attaches-draw-a-flood-of-signals.md)
 - [The bandwidth of a backup in use was lent again](bug-backups-lent-twice.md)
 - [Changing the keys of a fleet of two stopped new calls](bug-changing-relay-keys-left-no-voter.md)
 - [Adding or removing a site, a cell or a proxy stranded mail](bug-changing-the-fleet-stranded-mail.md)
 - [A WebRTC party turned its checks into top-priority traffic on a link](bug-checks-draw-a-flood-of-signals.md)
 - [`meshline connect` hung when its errors went to a closed pipe](bug-connect-hangs-on-a-closed-pipe.md)
+- [Offers that crossed left two pages without their new tracks](bug-crossed-offers-lose-a-track.md)
 - [A leader that had been cut off spread false link state](bug-cut-off-leader-spreads-false-link-state.md)
+- [A relay that had lost the other relays took WebRTC parties from edges that worked](bug-cut-off-relay-takes-webrtc-parties.md)
+- [A WebRTC party was sent some packets twice](bug-duplicates-to-a-stock-client.md)
 - [One gateway's loss collapsed the estimate of a whole link](bug-estimate-collapses.md)
+- [Firefox could stop watching its call for good](bug-firefox-stops-watching.md)
+- [Firefox never connected again after the other page's reload](bug-firefox-waits-at-the-wrong-edge.md)
 - [Firefox stayed with a dead edge while the other party sent no audio](bug-firefox-without-audio.md)
+- [Four procedures did not work as they were written](bug-four-procedures-did-not-work.md)
+- [A cell on full file systems gave no error, and no mail](bug-full-file-systems-gave-no-error.md)
 - [Publishing relays before they were started could cut a link](bug-gateways-listed-before-they-run.md)
 - [A call that had given way got its rank back at its next edge](bug-giving-way-was-forgotten.md)
 - [A call lost its video when it went home](bug-going-home-without-a-reservation.md)
+- [Calls were granted a link that was known to be too narrow](bug-granted-a-link-known-to-be-narrow.md)
 - [A long link with jitter counted twice, and its packets were dropped as late](bug-jittery-link-counted-twice.md)
+- [The simulator's judge excuses more than the promises allow](bug-judge-excuses-too-much.md)
 - [The judge blamed relays for a last mile's loss, and for a long first path](bug-judge-false-verdicts.md)
+- [A paused or starved relay sent stock clients late packets](bug-late-after-a-relays-pause.md)
+- [Packets were delivered late behind two full links that grew longer](bug-late-behind-two-full-links.md)
+- [A packet from a WebRTC party that is away was delivered late](bug-late-from-a-party-that-is-away.md)
+- [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
+- [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
+- [The library was acknowledged for messages that a page can't read](bug-library-calls-a-page.md)
 - [Link state fed on itself, and a short pause left a half-idle fleet collapsed](bug-link-state-storm.md)
 - [Acknowledged mail expired while its token was good](bug-mail-expired-before-its-token.md)
+- [Most relays could start together without a confirmed change](bug-most-relays-start-without-a-change.md)
+- [A new call had no messages while the one-file mailbox was down](bug-new-calls-waited-for-one-file.md)
+- [One call's notes could get a link's new calls refused](bug-notes-filled-a-link.md)
+- [An app that resumed from old state sent its messages twice](bug-old-state-understates-what-was-sent.md)
 - [A sender with old state used its numbers again](bug-old-state-used-numbers-again.md)
 - [One credential disturbed others' calls over TCP](bug-one-credential-evicts-tcp-calls.md)
 - [One damaged database lost a later write, or kept the cell down](bug-one-damaged-database.md)
+- [One token could hold up other calls' mail](bug-one-token-held-up-the-mailbox.md)
 - [One token stopped a mailbox for everybody](bug-one-token-stops-a-mailbox.md)
+- [Paced announcements outlasted the wait of `deny`](bug-paced-announcements-outlasted-deny.md)
 - [A page was acknowledged after the other had left or was denied](bug-page-acknowledged-after-the-end.md)
 - [A replaced tab was handed a message that its copy had had](bug-page-replaced-tab-handed-a-message.md)
 - [A page could not hang up with a full storage, and never ended without its peer](bug-page-that-can-not-end.md)
 - [A page waited for a mailbox that could tell it nothing](bug-page-waited-for-a-mailbox-in-vain.md)
 - [A page with an old state was acknowledged for messages that were dropped](bug-page-with-an-old-state.md)
 - [A page acknowledged a message that no listener had](bug-page-without-a-listener.md)
+- [A page without state never got what was acknowledged for it](bug-page-without-state.md)
 - [When a site's private network failed, its calls went silent and its mail was cut off](bug-private-network-fails.md)
 - [`quality` reported no loss for an outage](bug-quality-hid-an-outage.md)
 - [A relay that had lost the other relays kept its callers, in silence](bug-relay-cut-off-from-relays.md)
+- [Relays that woke together vouched for each other's old directory](bug-relays-that-woke-vouched-for-each-other.md)
 - [One call's tokens piled up WebSockets](bug-replaced-sockets-pile-up.md)
 - [Requests that came together were all refused](bug-requests-together-all-refused.md)
 - [Rotating keys, and then restarting relays, ended calls](bug-rotating-keys-and-restarting-ended-calls.md)
@@ -281,15 +313,27 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Callers with slow last miles turned to a site from which they were not heard](bug-silent-at-a-fallback-site.md)
 - [The test rigs did not notice a machine that spins](bug-spins-went-unnoticed.md)
 - [A starved relay took its own lateness for congestion](bug-starvation-taken-for-congestion.md)
+- [A call without a reservation stayed on a path that was too slow](bug-stranded-on-a-slow-path.md)
 - [The `ice` fuzz target stopped on a false alarm](bug-the-ice-fuzzer-raises-a-false-alarm.md)
+- [A site's last small relay degraded its own calls](bug-the-last-small-relay.md)
 - [The default mailbox acknowledged from one disk](bug-the-one-file-mailbox-acknowledged.md)
 - [The check from outside said "all held" while all four promises broke](bug-the-outside-check-excused-too-much.md)
+- [The simulator's short tokens hid worlds that degrade an admitted call](bug-the-simulators-tokens-are-short.md)
 - [Up to twice as many calls were admitted as fit](bug-too-many-admitted.md)
 - [A burst cost a TURN call 15 s of audio](bug-turn-audio-taken-for-video.md)
+- [A TURN call dies with its own server](bug-turn-call-dies-with-its-server.md)
 - [One TURN user took a link from admitted calls, or stalled the relay](bug-turn-calls-opened-without-limit.md)
 - [Honest TURN traffic crashed a relay of several lanes](bug-turn-divides-by-zero.md)
 - [One TURN user locked all new clients out of a server](bug-turn-ports-used-up.md)
 - [One TURN user could put a worker into an endless loop](bug-turn-worker-loops-for-ever.md)
 - [Two incarnations of a party both lived on](bug-two-live-incarnations.md)
+- [Two publishers could still lose a change](bug-two-publishers-can-still-lose-a-change.md)
+- [Two processes of one party were handed the same messages](bug-two-receivers-were-handed-the-same-messages.md)
+- [Two replaced incarnations went on talking to each other](bug-two-replaced-incarnations-talk-on.md)
+- [A call that had been denied its bandwidth sent full video again](bug-video-resumed-without-a-grant.md)
+- [A WebRTC call was admitted onto a path on which all its packets were dropped](bug-webrtc-admitted-into-silence.md)
+- [Relays took a WebRTC party from each other when it came back online, or its home did](bug-webrtc-bidders-fight.md)
+- [Nobody moved a WebRTC party whose own path to a live edge failed](bug-webrtc-own-path-fails.md)
 - [A quick restart of an edge silenced WebRTC calls](bug-webrtc-quick-restart.md)
 - [A standby that had been paused held up a WebRTC party's failover](bug-webrtc-stale-standby.md)
+- [A WebRTC call whose only edge died as it was admitted waited 2 s](bug-webrtc-young-call.md)
