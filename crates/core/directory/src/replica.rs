@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wire::{Bucket, Instant, PublicKey, Rate, RelayId, Span};
+use wire::{Bucket, Instant, PublicKey, Rate, RelayId, ShortVersion, SiteId, Span};
 
 use crate::fetch::Fetch;
 use crate::peer::Peer;
@@ -107,6 +107,8 @@ pub struct Replica {
     doubted: Option<Instant>,
     /// When it last took note of its reach.
     looked: Option<Instant>,
+    /// The newest directory at each site, as link state shows it.
+    advertised: BTreeMap<SiteId, ShortVersion>,
     is_cut_off: bool,
     is_behind: bool,
     /// The directory that named the voters and the neighbours.
@@ -142,6 +144,7 @@ impl Replica {
             missing: Missing::default(),
             doubted: None,
             looked: None,
+            advertised: BTreeMap::new(),
             is_cut_off: false,
             is_behind: false,
             in_force: Version::default(),
@@ -187,6 +190,11 @@ impl Replica {
         self.doubted.is_some() && self.voters.as_ref().is_none_or(|it| !it.half(|id| id == self.me))
     }
 
+    /// Notes the newest directory that each site advertises in link state. [`Self::set_reach`] must follow.
+    pub fn set_advertised(&mut self, advertised: BTreeMap<SiteId, ShortVersion>) {
+        self.advertised = advertised;
+    }
+
     /// Takes note of which relays are within reach. Once a cut has healed, it doubts what it had heard.
     pub fn set_reach(&mut self, now: Instant, is_reached: impl Fn(RelayId) -> bool) {
         self.looked = Some(now);
@@ -198,9 +206,12 @@ impl Replica {
         let has_half = |counts: &dyn Fn(RelayId) -> bool| {
             self.voters.as_ref().is_none_or(|voters| voters.half(|id| id == self.me || counts(id)))
         };
+        // Announcements yield to media, so a voter may be within reach and unheard. Link state proves no directory, so
+        // a site's word costs only its own votes.
+        let may_be_ahead = |id: RelayId| self.advertised.get(&id.site).is_some_and(|&it| it > held.short());
         let is_cut_off = !has_half(&is_reached);
         self.is_behind = self.peers.keys().filter(|&&id| is_ahead(id)).count() >= WITNESSES
-            || !has_half(&|id| is_reached(id) && !is_ahead(id));
+            || !has_half(&|id| is_reached(id) && !is_ahead(id) && !may_be_ahead(id));
         if std::mem::replace(&mut self.is_cut_off, is_cut_off) && !is_cut_off {
             self.doubt(now);
         }

@@ -11,7 +11,7 @@ use routing::{
     Delta, Holdings, Lsa, Overbooking, Reading, Refresh, Requester, ReservationRequest, Resource, Shortage,
 };
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Lane, LaneId, Leg, Rate, RelayId, SiteId, TrafficClass, VideoRate, mail};
+use wire::{CellId, Lane, LaneId, Leg, Rate, RelayId, ShortVersion, SiteId, TrafficClass, VideoRate, mail};
 
 use crate::LegReport;
 use crate::edge::{LegState, TokenDigest};
@@ -145,6 +145,8 @@ pub(crate) enum Local {
     Warm,
     /// Gateway to a site leader that is none: "the link to this site is known to carry only so much", or no longer is.
     Limit(SiteId, Option<Rate>),
+    /// To the site leader: "I hold this directory."
+    Holds(ShortVersion),
 }
 
 /// The start of an encoded [`Envelope`].
@@ -279,7 +281,8 @@ mod tests {
     fn link_state_for_the_most_sites_fits_in_one_packet() {
         let (from, seq, link_metrics) =
             (RelayId { site: SiteId(255), index: 255 }, 1 << 48, LinkMetrics::DOWN);
-        let lsa = wire::encode(&Lsa { site: from.site, seq, links: vec![link_metrics; 256] });
+        let directory = ShortVersion(u64::MAX, u32::MAX);
+        let lsa = wire::encode(&Lsa { site: from.site, seq, links: vec![link_metrics; 256], directory });
         let signal = Signal::SignedLsa { lsa, signature: vec![0; 64] };
         assert!(
             wire::encode(&Envelope { from, signal, lane: Lane::of(u16::MAX, u8::MAX) }).len()

@@ -2,16 +2,41 @@
 //!
 //! The shell runs the protocol (`meshline-directory`), so that no signature, hash or parse holds up a lane.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use routing::LinkStatus;
 use trunk::Health;
-use wire::{Directory, Instant, RelayId, SiteId, Span};
+use wire::{Directory, Instant, RelayId, ShortVersion, SiteId, Span};
 
 use crate::Relay;
 use crate::leader::QUIET_GAP_PER_SITE;
 use crate::neighbours::PROBES_INSIDE_SITE;
-use crate::signal::Signal;
+use crate::signal::{Local, Signal};
+
+/// How often a relay tells its site leader which directory it holds, and for how long that is believed.
+const TELL_EVERY: Span = Span::from_secs(1);
+const BELIEVED_FOR: Span = Span::from_secs(3);
+
+/// Which directories the relays of this site hold.
+#[derive(Default)]
+pub(crate) struct Versions {
+    own: ShortVersion,
+    next_told: Instant,
+    /// The newest of which a sibling has told this relay, and until when that is believed.
+    sibling: (ShortVersion, Instant),
+}
+
+impl Versions {
+    pub fn on_sibling(&mut self, now: Instant, version: ShortVersion) {
+        if version >= self.sibling.0 || now >= self.sibling.1 {
+            self.sibling = (version, now + BELIEVED_FOR);
+        }
+    }
+
+    pub fn newest(&self, now: Instant) -> ShortVersion {
+        if now < self.sibling.1 { self.own.max(self.sibling.0) } else { self.own }
+    }
+}
 
 /// How long a relay of this fleet may take to notice that it is cut off. Idle trunks are probed less often in a large site,
 /// and with many sites an idle link is tried only by each LSA. The news may then wait as long again for its own LSA.
@@ -76,6 +101,21 @@ impl Relay {
             lost.extend(known.into_iter().chain(unknown.into_iter().take(more)));
         }
         lost
+    }
+
+    /// Has its site advertise the directory that it has `held`, and returns the newest that each site advertises. The shell
+    /// calls this several times a second. Link state goes ahead of media, so it shows a change that a full link keeps out.
+    pub fn exchange_versions(&mut self, now: Instant, held: ShortVersion) -> BTreeMap<SiteId, ShortVersion> {
+        let (leader, view) = (self.parts.neighbours.leader(now), &mut self.parts.view);
+        let advertised: BTreeMap<_, _> = view.table.lsas().iter().map(|it| (it.site, it.directory)).collect();
+        let is_news = advertised.get(&view.me.site).is_some_and(|&it| held > it);
+        view.versions.own = held;
+        if leader != view.me && (is_news || now >= view.versions.next_told) {
+            view.versions.next_told = now + TELL_EVERY;
+            self.parts.out.tell(leader, Signal::Local(Local::Holds(held)));
+            self.parts.send_messages(now);
+        }
+        advertised
     }
 
     /// Its own site, and those to which link state shows a way. If it hears no relay at all, its link state shows nothing.

@@ -6,6 +6,7 @@ use routing::{Planner, SiteBandwidthModel, Table, Topology, Tree};
 use wire::{CallId, CellId, Directory, Instant, Lane, LaneId, Path, Rate, RelayId, SiteId, Span, VideoRate};
 
 use crate::Policy;
+use crate::spread::Versions;
 
 pub(crate) struct View {
     pub me: RelayId,
@@ -17,6 +18,7 @@ pub(crate) struct View {
     pub current_until: Instant,
     /// How many of the directory's voters at this site it does not hear.
     pub missing_voters: u8,
+    pub versions: Versions,
     pub policy: Policy,
     pub table: Table,
     /// What this lane may send in all: its share of the relay's rate.
@@ -53,6 +55,7 @@ impl View {
             is_catching_up: false,
             current_until: Instant::NEVER,
             missing_voters: 0,
+            versions: Versions::default(),
             policy,
             table,
             rate,

@@ -34,6 +34,8 @@ pub struct Replicas {
     pub accusations: Vec<(RelayId, RelayId)>,
     /// What has come for the stolen relay, and from whom.
     pub overheard: Vec<(RelayId, Message)>,
+    /// A relay that gets none of these messages, as if media left no room for them.
+    pub starved: Option<RelayId>,
 }
 
 impl Replicas {
@@ -41,7 +43,7 @@ impl Replicas {
     pub fn new(world: World, first: &Arc<Signed>, stolen: RelayId) -> Self {
         let (directory, (honest, caught_up, accusations, overheard)) =
             (world.directory.clone(), Default::default());
-        let mut this = Self { world, honest, caught_up, accusations, overheard };
+        let mut this = Self { world, honest, caught_up, accusations, overheard, starved: None };
         directory.relays().for_each(|id| this.restart(id, first));
         this.run(Span::from_millis(2_500));
         this.honest.remove(&stolen);
@@ -91,6 +93,7 @@ impl Replicas {
         let now = self.world.now;
         for (at, from, bytes) in std::mem::take(&mut self.world.directory_messages) {
             match self.honest.iter_mut().find(|(id, _)| address(**id) == at) {
+                Some((&id, _)) if self.starved == Some(id) => {}
                 Some((_, replica)) => replica.handle_message(now, from, &bytes),
                 None => self.overheard.push((from, wire::decode(&bytes).expect("replicas make sense"))),
             }

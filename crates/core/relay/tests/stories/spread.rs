@@ -1,10 +1,11 @@
 //! A stolen relay attacks the spread of the signed directory, while a call goes on beside it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use attack::{Handle, Replicas, World, address, directory, identity, publisher, relay, signed};
 use directory::{Ballot, Head, Message, Replica, Signed, Stage, Status, Voters};
-use wire::{RelayId, Span, VideoRate};
+use wire::{Instant, RelayId, ShortVersion, Span, VideoRate};
 
 use crate::ms;
 
@@ -398,7 +399,7 @@ fn relays_of_a_large_fleet_notice_a_cut_within_the_time_that_a_publisher_allows(
 /// Its neighbours are too busy to answer. A hundred relays that each asked them all again and again kept them so.
 #[test]
 fn a_relay_with_a_hundred_neighbours_announces_to_each_in_turn() {
-    let (mut now, mut asked) = (wire::Instant(1_000_000), Vec::new());
+    let (mut now, mut asked) = (Instant(1_000_000), Vec::new());
     let mut replica = Replica::new(now, FAR, version(1), Vec::new());
     replica.set_neighbours((0..100).map(|index| relay(0, index)));
     for _ in 0..400 {
@@ -436,38 +437,96 @@ fn a_relay_tells_all_its_neighbours_within_the_time_that_a_publisher_allows() {
     }
 }
 
-/// Whether London lacks a change and has its lease, once a publisher has waited. Its last link is full, and has narrowed.
-fn is_left_behind(link_mbps: f64) -> bool {
+const LEASE: Span = Span::from_secs(2);
+
+/// Lets time pass, while each relay keeps its lease as its daemon does. Notes when each lease ends.
+fn run_leases(fleet: &mut Replicas, span: Span, leases: &mut BTreeMap<RelayId, Instant>) {
+    let voters = Voters { present: fleet.world.directory.relays().collect(), ..Voters::default() };
+    for _ in 0..span.0.div_ceil(ms(250).0) {
+        let now = fleet.world.now;
+        for (&id, replica) in &mut fleet.honest {
+            let (relay, held) = (fleet.world.relay(id), replica.held().version());
+            let lost = relay.voters_out_of_reach(&voters.present);
+            replica.set_in_force(held, voters.clone());
+            replica.set_advertised(relay.exchange_versions(now, held.short()));
+            replica.set_reach(now, |id| !lost.contains(&id));
+            leases.extend(replica.is_current().then_some((id, now + LEASE)));
+        }
+        fleet.run(ms(250));
+    }
+}
+
+/// Whether London lacks a change, and whether it has its lease, once a publisher has waited. Its last link is full, and
+/// has narrowed.
+fn behind_a_link_of(link_mbps: f64) -> (bool, bool) {
     let (mut fleet, [me, near]) = (voting_fleet(&[1, 1, 1]), [0, 1].map(|site| relay(site, 0)));
-    let (voters, lease, mut until) =
-        (fleet.world.directory.relays().collect(), Span::from_secs(2), fleet.world.now);
+    let mut leases = BTreeMap::new();
     fleet.world.sever(address(me), address(FAR), true);
     run_voting(&mut fleet, 3);
     crate::abuse::fill(&mut fleet.world);
     (0..20).for_each(|_| _ = fleet.world.call(VideoRate::NONE, [0, 1]));
     fleet.world.directory = directory(&[1, 1, 1], link_mbps).into();
-    let mut run = |fleet: &mut Replicas, span: Span| {
-        for _ in 0..span.0.div_ceil(ms(250).0) {
-            let (now, lost) = (fleet.world.now, fleet.world.relay(me).voters_out_of_reach(&voters));
-            let replica = fleet.honest.get_mut(&me).unwrap();
-            replica.set_reach(now, |id| !lost.contains(&id));
-            until = if replica.is_current() { now + lease } else { until };
-            fleet.run(ms(250));
-        }
-    };
-    run(&mut fleet, Span::from_secs(10));
+    run_leases(&mut fleet, Span::from_secs(10), &mut leases);
     fleet.publish(near, &signed(3, 3, 1, &publisher()));
-    let wait = meshline_relay::time_to_notice_a_cut(&fleet.world.directory) + lease;
-    run(&mut fleet, wait);
-    fleet.honest[&me].held().version().serial < 3 && until > fleet.world.now
+    let wait = meshline_relay::time_to_notice_a_cut(&fleet.world.directory) + LEASE;
+    run_leases(&mut fleet, wait, &mut leases);
+    (fleet.honest[&me].held().version().serial < 3, leases.get(&me) > Some(&fleet.world.now))
 }
 
 #[test]
-#[should_panic(expected = "it starts calls without a confirmed directory")]
-fn known_issue_a_relay_behind_a_starved_link_keeps_its_lease_without_a_change() {
-    assert!(!is_left_behind(5.0));
-    assert!(
-        ![0.7, 0.6, 0.8, 0.5].into_iter().any(is_left_behind),
-        "it starts calls without a confirmed directory"
-    );
+fn a_relay_behind_a_starved_link_keeps_no_lease_without_a_change() {
+    assert_eq!(behind_a_link_of(5.0), (false, true));
+    let outcomes = [0.7, 0.6, 0.8, 0.5].map(behind_a_link_of);
+    assert!(!outcomes.contains(&(true, true)), "it starts calls without a confirmed directory: {outcomes:?}");
+}
+
+/// No announcement reaches it, whether it leads its site or not. The change may even have the serial that it holds.
+#[test]
+fn a_relay_that_is_told_nothing_loses_its_lease_until_it_has_the_change() {
+    let [old, rival] = {
+        let mut rivals = [20, 21].map(|salt| signed(2, salt, 10, &publisher()));
+        rivals.sort_by_key(|it| it.version());
+        rivals
+    };
+    for (sites, next) in [(&[3][..], version(3)), (&[2, 2, 2], version(3)), (&[2, 1], rival)] {
+        for me in (0..sites[0]).map(|index| relay(0, index)) {
+            let mut fleet = Replicas::new(World::new(directory(sites, 20.0)), &old, relay(9, 9));
+            let mut leases = BTreeMap::new();
+            run_leases(&mut fleet, Span::from_secs(2), &mut leases);
+            fleet.starved = Some(me);
+            fleet.honest.iter_mut().filter(|it| *it.0 != me).for_each(|it| it.1.hold(next.clone()));
+            let wait = meshline_relay::time_to_notice_a_cut(&fleet.world.directory) + LEASE;
+            for span in [wait, Span::from_secs(5)] {
+                run_leases(&mut fleet, span, &mut leases);
+                let lapsed: Vec<_> =
+                    leases.iter().filter(|it| *it.1 <= fleet.world.now).map(|it| *it.0).collect();
+                assert_eq!(lapsed, [me], "{sites:?}");
+            }
+            fleet.starved = None;
+            run_leases(&mut fleet, Span::from_secs(4), &mut leases);
+            assert!(fleet.all_hold(&next) && leases[&me] > fleet.world.now);
+        }
+    }
+}
+
+/// It leads its site or it does not. If that site has most voters, the lie stops new calls, but only while it is repeated.
+#[test]
+fn a_false_version_costs_only_the_votes_of_the_thiefs_site() {
+    for (sites, index) in [&[2, 2, 2][..], &[3, 1]].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let (thief, mut leases) = (relay(0, index), BTreeMap::new());
+        let mut fleet = Replicas::new(World::new(directory(sites, 20.0)), &version(2), thief);
+        let call = fleet.world.call(VideoRate::NONE, [0, 1]);
+        let mut tell = |fleet: &mut Replicas, version| {
+            for _ in 0..20 {
+                let now = fleet.world.now;
+                fleet.world.relay(thief).exchange_versions(now, version);
+                run_leases(fleet, ms(250), &mut leases);
+            }
+            leases.values().all(|&until| until > fleet.world.now)
+        };
+        assert!(tell(&mut fleet, version(2).version().short()));
+        assert_eq!(tell(&mut fleet, ShortVersion(u64::MAX, u32::MAX)), sites.len() == 3);
+        assert!(tell(&mut fleet, ShortVersion::default()));
+        assert_eq!(fleet.world.lost(call), 0);
+    }
 }

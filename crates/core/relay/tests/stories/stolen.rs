@@ -78,7 +78,12 @@ fn a_false_count_of_missing_voters_is_put_right() {
     fleet.links.insert((SiteId(0), SiteId(2)), Rate::ZERO);
     let (mut world, mut own) = (World::new(fleet), LinkMetrics::of_own_site(3));
     own.link_status = LinkStatus::Down;
-    let lsa = Lsa { site: THIEF.site, seq: 1 << 30, links: vec![own, LinkMetrics::up(ms(10), 0.0, 0.0)] };
+    let lsa = Lsa {
+        site: THIEF.site,
+        seq: 1 << 30,
+        links: vec![own, LinkMetrics::up(ms(10), 0.0, 0.0)],
+        ..Lsa::default()
+    };
     tell(&mut world, &SIBLINGS, &[(LSA, lsa)]);
     let leader = SIBLINGS.into_iter().find(|&it| world.status(it).leader).unwrap();
     world.kill(address(leader));

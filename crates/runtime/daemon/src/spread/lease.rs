@@ -28,9 +28,14 @@ pub(crate) async fn keep(node: Arc<Node>) {
     let spread = &node.spread;
     loop {
         let voters = spread.state().replica.voters().all();
-        let lost = node.lanes.first().ask(move |lane, _| lane.relay.voters_out_of_reach(&voters)).await;
+        let held = spread.held().version().short();
+        let look = node.lanes.first().ask(move |lane, now| {
+            (lane.relay.voters_out_of_reach(&voters), lane.relay.exchange_versions(now, held))
+        });
+        let (lost, advertised) = look.await.unzip();
         {
             let (now, mut state) = (node.services.clock.now(), spread.state());
+            state.replica.set_advertised(advertised.unwrap_or_default());
             state.replica.set_reach(now, |relay| lost.as_ref().is_some_and(|it| !it.contains(&relay)));
             if state.lease.looked != Instant::default() && now >= state.lease.looked + PAUSE {
                 state.replica.doubt(now);
