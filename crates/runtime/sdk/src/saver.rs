@@ -1,13 +1,12 @@
 //! Saving checkpoints, on a thread of their own so that media never waits for a disk.
 
-use std::fs::File;
 use std::io;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use crate::shared::Shared;
-use crate::state_file::StateFile;
+use crate::state_file::{Appended, StateFile};
 use crate::{Checkpoint, Credential, Error, Event};
 
 /// The pause before a disk that failed is tried again.
@@ -79,7 +78,10 @@ impl Saver {
     fn write_and_sync(&self, shared: &Shared) -> io::Result<Checkpoint> {
         // The system reports a failed write to only one of two syncs that overlap.
         let _turn = self.syncing.lock().expect("no thread panics while saving");
-        let synced = self.write(shared).and_then(|(checkpoint, file)| file.sync_data().map(|()| checkpoint));
+        let synced = self.write(shared).and_then(|(checkpoint, appended)| {
+            appended.file.sync_data()?;
+            self.file().synced(&appended).map(|()| checkpoint)
+        });
         if synced.is_err() {
             self.file().distrust();
             shared.lock().cannot_save = true;
@@ -87,7 +89,7 @@ impl Saver {
         synced
     }
 
-    fn write(&self, shared: &Shared) -> io::Result<(Checkpoint, Arc<File>)> {
+    fn write(&self, shared: &Shared) -> io::Result<(Checkpoint, Appended)> {
         // The file is locked first, so that checkpoints enter it in the order in which they were made.
         let mut file = self.file();
         let checkpoint = shared.lock().caller.checkpoint();
@@ -95,7 +97,7 @@ impl Saver {
         if std::mem::replace(&mut shared.lock().cannot_save, appended.is_err()) {
             shared.news_came.notify_all();
         }
-        appended.map(|file| (checkpoint, file))
+        appended.map(|appended| (checkpoint, appended))
     }
 
     fn file(&self) -> MutexGuard<'_, StateFile> {

@@ -131,3 +131,22 @@ fn without_a_state_file_no_message_is_receipted_before_the_app_has_dealt_with_it
     let b = join(&for_b);
     assert_eq!([(); 4].map(|()| next_message(&b).0), [2, 3, 4, 5]);
 }
+
+#[test]
+fn a_state_file_that_was_cut_short_is_refused() {
+    let (fleet, folder) = (Fleet::start(), tempfile::tempdir().unwrap());
+    let ([for_a, for_b], path) = (fleet.call("call"), folder.path().join("b"));
+    let config = Config { state_file: Some(path.clone()), ..Config::default() };
+    let (a, b) =
+        (Call::join(&for_a, Config::default()).unwrap(), Call::join(&for_b, config.clone()).unwrap());
+    (1..=20).for_each(|seq| assert_eq!(a.send_message(b"hello"), Ok(seq)));
+    (1..=20).for_each(|seq| assert_eq!(next_message(&b).0, seq));
+    drop(b);
+
+    let sound = std::fs::read(&path).unwrap();
+    std::fs::write(&path, &sound[..sound.len() / 2]).unwrap();
+    let error = Call::join(&for_b, config.clone()).err().unwrap();
+    assert!(error.to_string().contains("cut short"), "{error}");
+    std::fs::write(&path, sound).unwrap();
+    assert_eq!(next_message(&Call::join(&for_b, config).unwrap()).0, 20);
+}
