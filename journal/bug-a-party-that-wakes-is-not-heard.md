@@ -1,12 +1,14 @@
-# Without a mailbox, a party that wakes after three replacements is not heard
+# Without a mailbox, a party that woke after three replacements was not heard
 
-Status: open
+Status: mended
 
-**How it shows.** In history 202525, a process is paused. Three others of its party each greet the other party, and are killed before they have a message stream. The first wakes.
-The other party takes nothing more from it, and it is not told that it was replaced. No message is acknowledged, so none is lost. History 229562 ends in the same way.
+**How it showed.** In history 202525, a process was paused. Three others of its party each greeted the other party, and were killed before they had a message stream. The first woke.
+The other party took nothing more from it, and it was not told that it was replaced. No message was acknowledged, so none was lost. History 229562 ended in the same way.
 
-**Cause.** A party keeps the replay windows of three of the other's incarnations, and refuses the packets of any earlier one (`INCARNATIONS_KEPT` in `seal.rs`). An incarnation learns that it was replaced only from a later stream or from its record, and there is neither.
+**Cause.** A party kept the replay windows of three of the other's incarnations, and refused the packets of any earlier one. An incarnation learns that it was replaced only from a later stream or from its record, and there was neither.
 
-**What is left to try.** Keep the windows of the incarnation that has the latest stream. Until then, start the process again.
+**Fix.** Every incarnation's windows are kept (`seal.rs`), since any may only be paused. A packet without a salt is still tried with the last three keys only, and notes always have a salt.
 
-**Test.** `known_issue_without_a_mailbox_a_party_that_wakes_after_three_…` in `crates/core/caller/tests/stories/promise.rs`. The story with two replacements passes.
+**Cost.** About 1 kB for each restart of the other party, of which a call allows 1,024.
+
+**Tests.** `so_is_one_that_wakes_after_three_or_more` in `crates/core/caller/tests/stories/promise.rs`, and those histories.

@@ -13,11 +13,21 @@ It echoes a receipt only once that is saved, or recorded if it is for an earlier
 
 **Cost.** With a state file, and in a page: a write for each message or burst, and its round trip before the acknowledgement. In the library the next message also waits for the sender's sync. A party without a state file pays nothing.
 
-**What is left.** Messages that were delivered, and not yet acknowledged, come again if the sender goes back to an older state *and* the receiver loses its latest. That is one write's time, or as long as the store is down. No disk that is left knows of them.
-The same holds where there is no record to write: with one file or no mailbox, while the cell is full, and once a page's log has 2,048 records, since those count against its quota. [Those have an entry of their own](bug-receipts-that-can-not-be-recorded.md).
+**A second fix.** Messages that were delivered, and not yet acknowledged, still came again: those of one write's time, or of a whole outage. No disk that is left has their receipts, but the sender can learn that the receiver has lost its state.
+Its checkpoint names the other party's first incarnation. When it resumes, what it carried over waits until the other party has answered. If that is of another lineage, the sender [gets `StaleState`](../docs/control.md#restarts), and sends nothing.
+Nothing waits for the store that did not before. The history test excuses fewer repeats, and allows that error only if either party has lost state.
 
-**What was tried.** Echoing only recorded receipts closes the first case. But then a sender with a state file, and every page, delivers one message and no more while the store is down. With writes that took 1 s, 73 of 250 messages came in two minutes.
-That breaks every such call in every outage, to prevent a repeat that takes an outage and two lost disks, so it was taken out. The only other way is to drop what was carried over whenever both parties have restarted, since neither can prove that its state is the latest. That loses messages after a mere kill.
+**Its cost.** A sender that was only killed gets the same error, if the other party lost its state meanwhile and more than one message was unacknowledged. Without a cell it gets it however few there were, since its app may send again what was acknowledged.
+It must then join without its state. What was carried over takes one more round trip, and is not stored while the other party is away. Notes of a party that has resumed have 6 more bytes.
 
-**Tests.** In `crates/core/caller/tests/stories/promise.rs`: `acknowledged_messages_do_not_come_again_…`, `what_is_sent_again_…_that_has_lost_its_own`, `a_sender_that_is_killed_as_it_saves_a_receipt_…` and `known_issue_messages_that_were_delivered_while_the_store_was_down_…`.
+**What is left.** They still come again if both parties go back to old copies. Take two histories in an outage. In one, twenty messages are saved, and both parties are killed before any leaves. In the other, all are delivered, and both disks go back to that moment.
+Both disks and the store are then the same, bit for bit. To send repeats them in the second, and not to send loses them in the first, where a party with its latest state is promised that a kill skips nothing. So no fix keeps both promises, unless messages stop in every outage.
+For the same reason a sender that hangs up while the other party is away stores what it carried over: it can't know that the other will return without state. What an app itself sends again is a new message, and only acknowledged ones are guarded against that.
+[With one file or no mailbox](bug-receipts-that-can-not-be-recorded.md), this holds for acknowledged messages too.
+
+**What was tried.** Echoing only recorded receipts closes that case. But then a sender with a state file, and every page, delivers one message and no more while the store is down. With writes that took 1 s, 73 of 250 messages came in two minutes.
+That breaks every such call in every outage, to prevent a repeat that takes an outage and two lost disks, so it was taken out.
+
+**Tests.** In `crates/core/caller/tests/stories/promise.rs`: `acknowledged_messages_do_not_come_again_…`, `what_is_sent_again_…_that_has_lost_its_own`, `a_sender_that_is_killed_as_it_saves_a_receipt_…`, `…_do_not_come_again_to_a_party_without_state` and `messages_go_on_after_both_parties_were_killed_…`.
+Expected to fail: `known_issue_messages_that_were_delivered_while_the_store_was_down_…` and `known_issue_they_come_again_…`.
 In `clients/js/test/control.test.mjs`: "acknowledged messages do not come again…", "a long call leaves half…" and a known issue of the same name.

@@ -1,24 +1,38 @@
 # Messages come again where their receipts can't be recorded
 
-Status: open
+Status: partly mended
 
-**How it shows.** More than [one message](bug-one-message-comes-again.md) comes again, each with the identifier that it had before.
+**How it showed.** More than [one message](bug-one-message-comes-again.md) came again, each with the identifier that it had before.
 
-| the mailbox | who loses state | what comes again |
+| the mailbox | who lost state | what came again |
 |---|---|---|
-| a full cell, or one file | the receiver | those that it has had, of the messages that wait there |
-| a full cell, one file, or none | both; the sender goes back to an old copy | all that the copy holds as unacknowledged |
-| a page's log with 2,048 records | the same | the same |
+| a full cell, or one file | the receiver | those that it had had, of the messages that waited there |
+| a full cell, one file, or none | both; the sender went back to an old copy | all that the copy held as unacknowledged |
 
-**Cause.** Only [a record](../docs/control.md#receipts-are-recorded) outlasts both parties' disks. Where none can be written, the parties go on without it. A page stops at 2,048, so that half of its quota is left for messages.
+**Cause.** Only [a record](../docs/control.md#receipts-are-recorded) outlasts both parties' disks. Where none could be written, the parties went on without it.
 
-**What is left to try.** None of these has been tried.
+**What was tried.** Waiting for the record in one file, as in a cell. While the file's relay was down, 1 message of 20 was delivered. So the crash of one relay would stop a call's messages, for good if it never returned. The file's disk can go back in any case. That was taken out.
 
-- **A replaceable record for pages,** as the library has. It would end the limit of 2,048 at no cost. But a party's record changes who may put, so the store needs a second kind, and the page's socket a new message.
-- **Wait for a full cell,** as for one that is down. That leaves [the case of an outage](bug-both-parties-lose-their-receipts.md). A receiver that waits may see its mail expire, which is worse than a repeat.
-- **Wait for the record in one file.** Delivery would stop while its one relay is down, and its disk can still go back.
+**Fix.** [A full cell now takes records](bug-a-full-cell-took-no-record.md). With one file or none, a party is given an error in place of the repeats:
 
-Without a mailbox, no disk is left that knows of the receipts. The sender could only drop what it carried over whenever both parties have restarted, which loses unacknowledged messages after a mere kill.
+- A sender that resumes gets `StaleState` if [the other party has lost its state meanwhile](bug-both-parties-lose-their-receipts.md).
+- A receiver whose record shows that it has lost its state gets `MayBeRepeat` for what it finds in one file, unless the sender answers or has recorded its goodbye. A file acknowledges nothing, so no acknowledged message is lost by that.
 
-**Tests.** All are expected to fail. In `crates/core/caller/tests/stories/promise.rs`: three named `known_issue_…acknowledged…_come_again_if_both_parties_forget`, and two named `known_issue_a_receiver_without_state_is_given_again_…`.
-In `clients/js/test/control.test.mjs`: three named `known_issue_…acknowledged…_come_again_if_both_pages_forget`, and `known_issue_a_page_without_state_is_handed_again_…`.
+**Cost.** What a sender left in one file before it crashed does not reach a receiver that has restarted, if that has ever lost its state.
+
+**What is left.** In each case, every disk is just as it would be after a harmless history, in which the messages must be delivered. No party can act on a difference that nothing shows.
+
+| messages come again if | the harmless history |
+|---|---|
+| both parties go back to old copies, with one file or none | both were killed, with their latest state, before the messages left |
+| there is no mailbox, the receiver loses its state, and the sender goes back to before it had heard of it | the sender was killed before the other party first joined |
+| they wait in one file that has no record of their delivery, the sender is gone, and the receiver goes back to an old copy | the receiver was killed before it had them |
+| the same, and the receiver loses its state, but had never written its record; or the file lost that | this is the receiver's first join |
+| the same, and the receiver loses its state, but the sender had recorded its goodbye before the file went down | the sender left them, and the receiver was killed before it had them |
+
+A cell prevents all of these for acknowledged messages.
+
+**Tests.** In `crates/core/caller/tests/stories/promise.rs`: two named `with_one_file_or_no_mailbox_…`, and two named `a_receiver_without_state_…_one_file…`.
+Expected to fail, for the first four rows: two named `known_issue_…_acknowledged_messages_come_again_if_both_states_go_back`, `…_had_not_heard_of_the_other_party`, `known_issue_a_receiver_with_old_state_…` and `…_that_never_reached_it`.
+
+**Pages** stop at 2,048 records, and go on without them in a full cell. Their tests, in `clients/js/test/control.test.mjs`, are expected to fail.

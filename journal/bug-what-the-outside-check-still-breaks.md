@@ -3,16 +3,15 @@
 Status: open.
 
 Each was seen on real processes, by a story of [the check](../tests/outside/README.md#the-verdicts), which keeps its claim and fails. The whole runs were at `d2e2235` (seed 777840) and `d330fef` (seed 699849).
-The stories are not part of `scripts/test`, and **none of these has a test there that is expected to fail**, but for [a likeness of `full_links`](bug-full-links-on-late-hosts.md).
+The stories are not part of `scripts/test`, and **only those that name one have a test there that is expected to fail**, besides [a likeness of `full_links`](bug-full-links-on-late-hosts.md).
 
 | promise | how it showed | cause | story |
 |---|---|---|---|
 | P6, P44, P104: a full fleet carries its calls through a fault | Ten video calls fill their links, and the site's leader crashes as callers surge. Over a second later, packets still took 300 ms, and some calls then lost 9% of their video or more. Two runs of two at `d330fef`; none of two at `d2e2235`, and not in one at `f16f47d`, after changes to admission | not traced. Between those commits lie only changes to [how a narrow link is braked](bug-deep-queue.md) and when a queue is blamed. But [in the simulator](bug-full-links-on-late-hosts.md) it is older than those | `full_links` |
-| P5, P25, P55: messages are delivered, and a call ends | Parties with state files say 15 messages a second, and 5 to 9 are delivered. 75 s after the hang-up the call had not ended, and up to 37 acknowledged messages still waited. 2,000 small messages took two minutes from London to Paris. None was repeated or out of order | It is the price of [one message for each round trip](bug-two-receivers-were-handed-the-same-messages.md). A wider window would let more messages come again | `stores`, `parties`, `mayhem`, `slow_readers` |
+| P5, P25, P55: messages are delivered, and a call ends | Parties with state files say 15 messages a second, and 5 to 9 are delivered. 75 s after the hang-up the call had not ended, and up to 37 acknowledged messages still waited. 2,000 small messages took two minutes from London to Paris. None was repeated or out of order | It is the price of [one message for each round trip](bug-two-receivers-were-handed-the-same-messages.md). A window of *n* lets *n* come again, since a crash leaves no trace of which were handed over. Test: `known_issue_a_receiver_falls_behind_…` in the caller's stories | `stores`, `parties`, `mayhem`, `slow_readers` |
 | P5, P25: the same, at two messages a second | With a cell on three continents, stored messages came at 0.7 a second, and the backlog grew until the hang-up. Both runs | [A backlog fed itself](bug-a-backlog-fed-itself.md). That is mended, and the story held in one run at `f16f47d` | `late_or_twice` |
-| P60: control goes on while the store is down | Messages are delivered, but not acknowledged until it returns. Every run | It is the price of [the check](bug-two-replaced-incarnations-talk-on.md), without which messages came out of order | `stores_out_of_reach` |
-| P61: a healthy call costs the store no write | Each party writes its record as it joins and as it leaves. Every run | It is the price of [acknowledging nothing after a hang-up](bug-acknowledged-after-a-hang-up.md), which was the worse bug | `details` |
-| P56: a damaged state file does no harm | A file that is cut to half its length is accepted. Its party is then told that its state is out of date, and can't send until it joins without it. Nothing is lost or repeated. Both runs | What is left is a sound, older log | `state_files` |
+| P60: control goes on while the store is down | Messages are delivered, but not acknowledged until it returns. Every run | It is the price of [the check](bug-two-replaced-incarnations-talk-on.md), without which messages came out of order. The parties can't tell an outage from a partition with a replacement beyond it. Test: `known_issue_a_message_that_is_delivered_while_…` in the caller's stories | `stores_out_of_reach` |
+| P61: a healthy call costs the store no write | Each party writes its record as it joins and as it leaves. Every run | It is the price of [acknowledging nothing after a hang-up](bug-acknowledged-after-a-hang-up.md), which was the worse bug. Only the mailbox can tell a later incarnation of a takeover or a goodbye. Test: `known_issue_a_healthy_call_writes_…` in the caller's stories | `details` |
 | P49: only the excess leaves a congested link | Where 32 calls of 40 fit, 27 stayed, at `84367a9`, `9ddcb85` and `d2e2235`. The story asks for 28, and passed at `d330fef` and in three earlier runs | not traced | `way_round` |
 | P1, P6, P103: media within 1 s | Gaps of 1 to 5 s, in both runs of the first story and one of the second | Overload: the checker's six cores were about 95% busy, and it stalled for 0.3 to 1.5 s in each gap. Each story held when run alone on the same seed, the first at `d2e2235` | `one_at_a_time`, `full_relays` |
 | P11, P94: a fleet starts all at once | It had not in 30 s, at `d330fef` | Its cores were full, since `endure.py` shared them. See [a relay that falls behind](a-relay-that-falls-behind.md) | `link_state_storm` |

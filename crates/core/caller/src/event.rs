@@ -158,7 +158,7 @@ pub enum SendError {
     #[error("too many control messages are waiting to be acknowledged")]
     Full,
     /// See [`ControlError::StaleState`].
-    #[error("control messages can't be sent, because the saved state was out of date")]
+    #[error("control messages can't be sent, because the saved state may be out of date")]
     StaleState,
     /// One of the parties has hung up.
     #[error("the call is over")]
@@ -179,6 +179,15 @@ pub enum ControlError {
     /// This party came too late for a message. None after it is delivered, unless its sender returns with it.
     #[error("the other party's message {seq} was stored, and expired before it was collected")]
     Expired {
+        /// Its number.
+        seq: u64,
+    },
+    /// This party restarted without its state, and a mailbox of one file can't tell whether it has had this message. It
+    /// is left there, with those after it, unless its sender returns. The mailbox has not acknowledged any of them.
+    #[error(
+        "the other party's message {seq} may have been delivered before this party restarted, so it waits for its sender"
+    )]
+    MayBeRepeat {
         /// Its number.
         seq: u64,
     },
@@ -205,7 +214,11 @@ pub enum ControlError {
     NameInUse,
     /// This party resumed from old state, so the messages after [`crate::Checkpoint::sent`] may have left after all. It
     /// sends no more, since they may be repeats, and none is acknowledged. It still receives.
-    #[error("the saved state is out of date, so this party's messages can't be sent; join without it")]
+    ///
+    /// The same holds if the other party has lost its state, and with it the only proof that this one's is the latest.
+    #[error(
+        "the saved state is out of date, or the other party has lost its own, so this party's messages can't be sent; join without it"
+    )]
     StaleState,
 }
 

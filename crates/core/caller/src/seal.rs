@@ -41,8 +41,9 @@ pub enum Form {
 /// The most plaintext in one sealed packet that includes the salt.
 pub const MAX_PLAIN: usize = MAX_SEALED - 4 - 8 - TAG;
 
-/// Packets of two incarnations can be in flight together. The third allows for a crash loop.
-const INCARNATIONS_KEPT: usize = 3;
+/// How many incarnations' keys are tried on a packet without a salt. Packets of two can be in flight together, and the
+/// third allows for a crash loop.
+const INCARNATIONS_TRIED: usize = 3;
 
 /// A hostile party could start a new incarnation with each packet. No honest one restarts this often in one call.
 const MOST_INCARNATIONS: usize = 1_024;
@@ -74,10 +75,8 @@ pub struct Seal {
     salt: u64,
     key: LessSafeKey,
     next: [u32; 3],
-    /// The other party's incarnations, the most recently heard first.
+    /// The other party's incarnations, the most recently heard first. Any of them may only be paused, so none is forgotten.
     incarnations: Vec<PeerIncarnation>,
-    /// Salts of incarnations whose replay windows were discarded. Their packets are never accepted again.
-    forgotten: Vec<u64>,
 }
 
 impl Seal {
@@ -88,7 +87,7 @@ impl Seal {
 
     pub fn new(root: Secret, party: Party, salt: u64) -> Self {
         let key = key_of(&root, party, salt);
-        Self { root, party, salt, key, next: [0; 3], incarnations: Vec::new(), forgotten: Vec::new() }
+        Self { root, party, salt, key, next: [0; 3], incarnations: Vec::new() }
     }
 
     pub fn prefetch(&self, pass: Pass) {
@@ -193,9 +192,8 @@ impl Seal {
         };
 
         let (index, (sequence, plain)) = match salt {
-            Some(salt) if self.forgotten.contains(&salt) => return None,
             Some(salt) if self.incarnations.iter().all(|incarnation| incarnation.salt != salt) => {
-                if self.forgotten.len() + self.incarnations.len() >= MOST_INCARNATIONS {
+                if self.incarnations.len() >= MOST_INCARNATIONS {
                     return None;
                 }
                 let key = key_of(&self.root, self.party.other(), salt);
@@ -206,6 +204,7 @@ impl Seal {
                 .incarnations
                 .iter()
                 .enumerate()
+                .filter(|(at, it)| salt.map_or(*at < INCARNATIONS_TRIED, |salt| salt == it.salt))
                 .find_map(|(at, it)| Some((at, open_with(&it.key, &it.windows[kind as usize])?)))?,
         };
         let incarnation = self.incarnations[index].salt;
@@ -218,9 +217,6 @@ impl Seal {
     }
 
     fn meet(&mut self, salt: u64, key: LessSafeKey) -> usize {
-        if self.incarnations.len() == INCARNATIONS_KEPT {
-            self.forgotten.extend(self.incarnations.pop().map(|incarnation| incarnation.salt));
-        }
         self.incarnations.reserve_exact(1);
         self.incarnations.push(PeerIncarnation {
             salt,

@@ -5,6 +5,7 @@
 //! m <call> <party> <number>   a fragment
 //! g <group>                   in etcd, the countdown of a group of keys that expire together
 //! x <group> <key>             in etcd, empty: the mark that a key was written in that group
+//! f <reason>                  in etcd, empty: the cell is full
 //! h                           in etcd, the time since which the cell has lost nothing
 //! q                           empty; in etcd, written with every batch
 //! ```
@@ -18,6 +19,10 @@ const MAIL: u8 = b'm';
 
 /// The key whose put makes etcd check its quota.
 pub const QUOTA_CHECK: &[u8] = b"q";
+
+/// While either of these keys is there, the cell takes no more mail.
+pub const FULL_QUOTA: &[u8] = b"f quota";
+pub const FULL_FILE_SYSTEMS: &[u8] = b"f file systems";
 
 /// The key of the cell's [history](crate::etcd::history).
 pub const HISTORY: &[u8] = b"h";

@@ -450,3 +450,34 @@ async fn a_file_that_cannot_be_opened_is_tried_again_and_knows_nothing_of_earlie
         );
     }
 }
+
+#[tokio::test]
+async fn a_full_cell_takes_the_records_of_the_calls_that_it_holds_and_nothing_else() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_cell, config) =
+        start(&store::Config::local(dir.path()).map(|store| store::Config { quota_mib: 2, ..store }));
+    let proxy = Mailbox::open(&Config { limits: AMPLE, ..config }).unwrap();
+    let (mail, began) = (fragment(1, "safe"), Instant::now());
+    assert_eq!(insist(&proxy, sender(0), Request::put(mail.clone())).await, [mail.stored()]);
+    let full = |number| [Reply::Rejected(number, Rejection::DiskFull)];
+    // A cell reopens if a quarter of its file is free, so it is filled until it has been full for three rounds.
+    let mut rounds = 0;
+    for after in 0.. {
+        let wave = (1..400).map(|n| (sender(400 * after + n), Request::put(largest(1))));
+        let record = fragment(0, &format!("version {after}"));
+        let put = |after| Request::Put(record.clone(), Some(Claim { stream: 7, after }));
+        let puts = [
+            (sender(0).other(), put(after)),
+            (sender(400 * after + 400), put(0)),
+            (sender(0), Request::put(mail.clone())),
+        ];
+        let answers = insist_on_all(wave.chain(puts).map(|(leg, put)| (proxy.clone(), leg, put))).await;
+        let [.., of_receiver, of_new_call, more_mail] = &answers[..] else { unreachable!() };
+        assert_eq!(*of_receiver, [record.stored()]);
+        rounds += u32::from(*of_new_call == full(0) && *more_mail == full(1));
+        if rounds == 3 {
+            break;
+        }
+        assert!(began.elapsed() < AGES, "the cell never filled");
+    }
+}

@@ -21,6 +21,9 @@ pub struct Checkpoint {
     pub(crate) lineage: Vec<MessageStreamId>,
     /// The last slot that was written in the last stream that one of them had, or 0.
     pub(crate) slot: u64,
+    /// The tag of the first mark in the lineage of the other party, if that had been heard of.
+    #[serde(default)]
+    pub(crate) peer_origin: Option<u16>,
 }
 
 /// A checkpoint of another format does not decode.
@@ -53,8 +56,8 @@ pub struct Sent {
 impl Checkpoint {
     /// The checkpoint of a party that has done nothing yet.
     pub(crate) fn blank(leg: Leg) -> Self {
-        let (ticket, sent, received, refusal, lineage, slot) = Default::default();
-        Self { format: Format::Lineage, leg, ticket, sent, received, refusal, lineage, slot }
+        let (ticket, sent, received, refusal, lineage, slot, peer_origin) = Default::default();
+        Self { format: Format::Lineage, leg, ticket, sent, received, refusal, lineage, slot, peer_origin }
     }
 
     /// Whether it was made by the party that `credential` is for. No other can resume from it.

@@ -33,6 +33,12 @@ pub struct Findings {
     is_theirs_closed: bool,
     /// After our goodbye was recorded, it held nothing more for us.
     is_drained: bool,
+    /// This party's record was once written from another state, which this incarnation does not have.
+    has_lost_state: bool,
+    /// A mailbox of one copy was filled up to this slot when that was found.
+    inherited: u64,
+    /// The other party's stream, if its record has a goodbye.
+    closed_stream: u64,
 }
 
 impl Findings {
@@ -159,6 +165,9 @@ impl Control {
         let Some(fragment) = envelopes.open(envelope) else {
             return self.collecting.handle_damage(at, &self.incoming, events);
         };
+        if self.may_be_repeat(at) {
+            return;
+        }
         if at >= self.incoming.wanted() {
             self.collecting.handle_fragment(now);
         }
@@ -166,6 +175,13 @@ impl Control {
             self.collecting.handle_news(now);
             (self.owes_note, self.patient_until) = (true, now + WAIT_FOR_MAILBOX);
         }
+    }
+
+    /// Whether an earlier incarnation may have had the stored fragment `at`, unknown to this one. No message waits for the
+    /// record in a mailbox of one copy, so only its sender can tell: in a note, or in its record as it leaves.
+    pub(super) fn may_be_repeat(&self, at: u64) -> bool {
+        let stream = slot::stream_of(at);
+        at <= self.findings.inherited && stream != self.accepted_in && stream != self.findings.closed_stream
     }
 
     /// Opens both records, and takes in our own.
@@ -188,6 +204,18 @@ impl Control {
             events.push_back(Event::ControlFailed(ControlError::NameInUse));
         }
         findings.is_read = true;
+        let is_another_state = ours
+            .as_ref()
+            .is_some_and(|it| it.origin != self.succession.lineage[0] || !it.replaced.is_empty());
+        let is_news = is_another_state && !std::mem::replace(&mut findings.has_lost_state, true);
+        if let Some(theirs) = theirs.as_ref().filter(|it| it.goodbye.is_some()) {
+            findings.closed_stream = findings.closed_stream.max(theirs.stream);
+        }
+        if is_news && findings.assurance == Assurance::OneCopy {
+            findings.inherited = highest;
+            // The answer's fragments have come before it.
+            self.incoming.drop_unread();
+        }
         findings.is_ours_foreign |= is_ours_foreign;
         findings.is_theirs_foreign |= is_theirs_foreign;
         if !is_ours_foreign
@@ -259,7 +287,13 @@ impl Control {
             self.incoming.adopt(&Progress { cursor: theirs.delivered, earlier: Vec::new() }, events);
             self.handle_receipt(now, theirs.received.cursor, &theirs.received.earlier, events);
             self.findings.is_theirs_closed |= theirs.goodbye.is_some();
+            if self.is_peer_unproven {
+                self.peer_origin.get_or_insert(slot::tag(*theirs.replaced.first().unwrap_or(&theirs.origin)));
+            }
+            let has_answered = self.outgoing.number_of(theirs.received.cursor.slot).is_some();
+            self.meet_origin(now, theirs.stream, slot::tag(theirs.origin), has_answered, events);
         }
+        self.is_peer_unproven &= !snapshot.is_peer_vacant || self.peer_origin.is_some();
         if snapshot.is_peer_vacant && !self.findings.acknowledges_nothing() {
             // Nothing can have gone directly, and the answer has shown what was stored.
             self.release(now, events);
@@ -294,9 +328,13 @@ impl Control {
         let recorded = snapshot.theirs.as_ref().map_or(0, |theirs| theirs.stream);
         let is_exhausted = snapshot.highest < wanted;
         let is_about_wanted = !is_exhausted && snapshot.from == wanted;
-        if is_about_wanted && snapshot.expired {
+        let may_be_repeat = snapshot.next == wanted && self.may_be_repeat(wanted);
+        if is_about_wanted && (snapshot.expired || may_be_repeat) {
             let will_resend = now < self.present_until && reading == self.incoming.latest;
-            self.collecting.handle_expiry(will_resend, &self.incoming, events);
+            let seq = self.incoming.next_seq();
+            let error =
+                if may_be_repeat { ControlError::MayBeRepeat { seq } } else { ControlError::Expired { seq } };
+            self.collecting.handle_expiry(will_resend, error, &self.incoming, events);
         }
         let mut is_dry = is_exhausted || is_about_wanted && snapshot.next != wanted;
         if is_dry && reading < recorded {
@@ -325,15 +363,22 @@ impl Control {
         self.recorder.stored.as_ref().filter(is_ours).filter(|_| self.is_live())
     }
 
-    /// Whether the record has been read, but can't be written. What was acknowledged is collected all the same.
+    /// Whether the record has been read, but can't be written. A full cell is waited for: it takes the records of every
+    /// call that has mail there.
     pub(super) fn cannot_record(&self) -> bool {
-        self.findings.is_ours_foreign || self.findings.is_full && self.findings.is_read
+        let Findings { is_ours_foreign, is_full, is_read, .. } = self.findings;
+        is_ours_foreign || is_full && is_read && self.findings.acknowledges_nothing()
     }
 
     /// The slot up to which the next message need not wait for the record.
     pub(super) fn recorded_slot(&self) -> u64 {
         let recorded = self.own_record().map_or(0, |record| record.received.cursor.slot);
-        if self.cannot_record() { self.incoming.saved.cursor.slot } else { recorded }
+        // An echo will do for a message that came directly.
+        if self.cannot_record() {
+            self.incoming.saved.cursor.slot.min(self.collecting.highest)
+        } else {
+            recorded
+        }
     }
 
     /// The number of the last message before `cursor`, if this state's lineage wrote it, and otherwise 0.
@@ -350,7 +395,7 @@ impl Control {
 
     /// The last message whose acknowledgement need not wait for the record to have its receipt.
     pub(super) fn recorded_receipt(&self) -> u64 {
-        if !self.has_receipt_to_record() || self.cannot_record() {
+        if !self.has_receipt_to_record() {
             return u64::MAX;
         }
         self.own_record().map_or(0, |record| self.own_seq(record.delivered))

@@ -38,3 +38,13 @@ pub fn turn(slot: u64) -> u64 {
 pub fn is_by(slot: u64, mark: u32) -> bool {
     stream_of(slot) == stream(turn(slot), mark)
 }
+
+/// The part of a `mark` that its streams show.
+pub fn tag(mark: u32) -> u16 {
+    mark as u16
+}
+
+/// The tag of the incarnation that writes `slot`.
+pub fn writer(slot: u64) -> u16 {
+    (slot / STREAM_SLOTS % TAGS) as u16
+}

@@ -59,8 +59,11 @@ impl Store {
     }
 
     fn put(&mut self, party: Party, fragment: &MessageFragment, claim: Claim) -> Result<(), Rejection> {
+        // A cell that is full takes the records of the calls that it holds.
+        let is_cell = self.assurance != Assurance::OneCopy;
+        let is_exempt = is_cell && fragment.number == RECORD && self.records.iter().any(Option::is_some);
         let (fragments, record) = (&mut self.fragments[party as usize], &mut self.records[party as usize]);
-        if let Some(why) = self.rejects {
+        if let Some(why) = self.rejects.filter(|&why| why != Rejection::DiskFull || !is_exempt) {
             return Err(why);
         } else if fragment.number == RECORD {
             let next = Some((Record { version: claim.after + 1, body: fragment.body.clone() }, claim.stream));

@@ -98,8 +98,8 @@ struct History {
     calms: Vec<(Instant, Instant)>,
     /// An incarnation that is replaced runs on, each may reach only the store or only the other party, and the store may fill.
     is_split: bool,
-    was_full: bool,
     is_denied: bool,
+    has_hung_up: [bool; 2],
     is_loud: bool,
 }
 
@@ -136,8 +136,8 @@ impl History {
             is_forgetful,
             calms,
             is_split,
-            was_full: false,
             is_denied: false,
+            has_hung_up: [false; 2],
             is_loud,
         };
         history
@@ -225,6 +225,13 @@ impl History {
         }
     }
 
+    fn hang_up(&mut self, party: usize) {
+        self.say(format_args!("{party} hangs up"));
+        self.has_hung_up[party] |=
+            !self.is_up(1 - party) || self.world.apps.iter().any(|it| it.offline || it.lacks_peer);
+        self.world.hang_up(party);
+    }
+
     fn heal(&mut self) {
         (self.world.store.down, self.world.store.rejects) = (false, None);
         let others = self.paused.iter_mut().flatten().map(|(_, app)| app).filter(|_| self.is_split);
@@ -260,8 +267,7 @@ impl History {
                 self.world.store.down = is_on;
             }
             174..179 if self.world.apps[party].caller.is_some() => {
-                self.say(format_args!("{party} hangs up"));
-                self.world.hang_up(party);
+                self.hang_up(party);
             }
             179 => {
                 self.say(format_args!("{party} is denied"));
@@ -293,7 +299,6 @@ impl History {
             257.. => {
                 self.say(format_args!("the store is full: {is_on}"));
                 self.world.store.rejects = is_on.then_some(Rejection::DiskFull);
-                self.was_full |= is_on;
             }
             _ => {}
         }
@@ -346,8 +351,7 @@ impl History {
                 } else if !self.is_up(party) {
                     self.start(party, State::Kept);
                 }
-                self.say(format_args!("{party} hangs up"));
-                self.world.hang_up(party);
+                self.hang_up(party);
                 for _ in 0..100 {
                     if !self.has_ended(party) {
                         self.run(1_000);
@@ -394,8 +398,10 @@ impl History {
         let is_told_old = of(party)
             .flat_map(|life| &life.events)
             .any(|(_, event)| matches!(event, Event::ControlFailed(ControlError::StaleState)));
+        // Only the other party's state can show that one which was resumed is the latest.
+        let is_unproven = of(party).count() > 1 && self.is_forgetful[1 - party];
         assert!(
-            self.is_forgetful[party] || !is_told_old,
+            self.is_forgetful[party] || is_unproven || !is_told_old,
             "party {party} kept its state, and was told otherwise"
         );
         let mut acked = BTreeMap::new();
@@ -422,11 +428,11 @@ impl History {
                 assert!(!is_recorded, "message {id} came again after its receiver had ended settled");
                 // Its sender has had the receipt, and the mailbox knows.
                 let was_known = self.calms.iter().any(|&(from, to)| first_at < from && to < life.born);
-                let is_safe = self.stores == Stores::Replicated && !self.was_full;
+                let is_safe = self.stores == Stores::Replicated;
                 assert!(!(was_known && is_safe), "message {id} came again long after its receipt");
             }
         }
-        if self.stores == Stores::Replicated && !self.was_full {
+        if self.stores == Stores::Replicated {
             self.judge_repeats(party, &acked, &got, |place| all[place].1);
         }
 
@@ -450,8 +456,7 @@ impl History {
             assert!(acked.keys().all(|id| got.contains_key(id)), "an acknowledged message was lost");
             self.judge_order(&acked, &got);
         }
-        // While the store is full, a later incarnation collects mail though it can't take over.
-        if self.stores == Stores::Replicated && !self.was_full {
+        if self.stores == Stores::Replicated {
             self.judge_succession(1 - party, &acked);
         }
         acked.len()
@@ -471,7 +476,9 @@ impl History {
             let unrecorded =
                 self.sent[id as usize].1..acked.get(&id).map_or(at, |&acked_at| acked_at.min(at));
             let is_lost = of(1 - party).any(|it| it.state == State::Old && unrecorded.contains(&it.born));
-            got[&id].1 < at && !is_lost
+            // That sender is stopped, unless the receiver only went back to old state too, or it hung up unanswered.
+            let is_unseen = of(party).any(|it| it.state == State::Old) || self.has_hung_up[1 - party];
+            got[&id].1 < at && !(is_lost && is_unseen)
         };
         for life in of(party) {
             let mut again = BTreeMap::new();
@@ -542,7 +549,7 @@ fn nor_is_it_while_replaced_incarnations_run_on_in_a_split_network() {
 
 #[test]
 fn histories_that_once_broke_it_hold() {
-    for seed in [4_008, 12_931, 18_095, 36_950, 88_291, 228_324] {
+    for seed in [4_008, 12_931, 18_095, 36_950, 88_291, 202_525, 228_324, 229_562] {
         play(seed, true, false);
     }
 }

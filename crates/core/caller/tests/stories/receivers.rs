@@ -117,3 +117,18 @@ fn a_message_takes_no_more_than_a_round_trip_and_a_sync_at_each_end() {
         assert_eq!((world.apps[B].messages().len(), world.apps[A].acked()), (200, 200));
     }
 }
+
+/// The price of handing over one message at a time. The round trip here is 100 ms.
+#[test]
+#[should_panic(expected = "messages are delivered as fast as they are sent")]
+fn known_issue_a_receiver_falls_behind_a_sender_of_more_than_one_message_a_round_trip() {
+    let mut world = World::new(2, true, 1);
+    world.apps.iter_mut().for_each(|app| (app.pace, app.durable) = (Some(ms(0)), true));
+    let mut world = world.joined();
+    for number in 0..150 {
+        world.send(A, &[number]);
+        world.run(ms(1_000 / 15));
+    }
+    world.run(ms(2_000));
+    assert_eq!(world.apps[B].messages().len(), 150, "messages are delivered as fast as they are sent");
+}

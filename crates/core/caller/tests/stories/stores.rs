@@ -80,3 +80,27 @@ fn a_store_that_may_have_lost_mail_is_reported_and_neither_acknowledges_nor_sett
 fn known_issue_mail_that_was_only_on_lost_disks_is_not_delivered() {
     assert_eq!(lost_with_every_disk().apps[B].messages(), [b"ring"], "an acknowledged message is delivered");
 }
+
+/// The price of the check, without which acknowledged messages can come out of order.
+#[test]
+#[should_panic(expected = "messages are acknowledged while the store is down")]
+fn known_issue_a_message_that_is_delivered_while_the_store_is_down_is_not_acknowledged() {
+    let mut world = World::talking(2);
+    world.store.down = true;
+    world.send(A, b"hold");
+    world.run(ms(10_000));
+    assert_eq!(world.apps[B].messages(), [b"hold"]);
+    assert_eq!(world.apps[A].acked(), 1, "messages are acknowledged while the store is down");
+}
+
+/// The price of the records, without which a message can be acknowledged after a hang-up.
+#[test]
+#[should_panic(expected = "a healthy call costs the store no write")]
+fn known_issue_a_healthy_call_writes_to_the_store() {
+    let mut world = World::talking(2);
+    world.send(A, b"hello");
+    world.hang_up(A);
+    world.run(ms(3_000));
+    assert!(world.apps.iter().all(|app| app.ended().is_some_and(|summary| summary.settled)));
+    assert_eq!(world.store.puts, 0, "a healthy call costs the store no write");
+}

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 
-use wire::mail::Rejection;
+use wire::mail::{Claim, Rejection};
 
 use super::*;
 
@@ -29,6 +29,10 @@ fn a_cell_on_full_file_systems_says_so_hands_out_its_mail_and_recovers() {
     let put = || ask_all(&proxy, [(sender(0), Request::put(fragment(0, 1)))]).remove(0);
     wait_until("a put to be refused", || put() == [Reply::Rejected(1, Rejection::DiskFull)]);
     assert_eq!(count_lost(&proxy, &fragments), 0);
+    let record = MessageFragment { number: 0, body: b"a record".into() };
+    let write = Request::Put(record.clone(), Some(Claim { stream: 7, after: 0 }));
+    let is_taken = || ask_all(&proxy, [(sender(1).other(), write.clone())]) == [[record.stored()]];
+    wait_until("the record of a call that has mail to be taken", is_taken);
 
     (0..3).for_each(|place| fs::remove_file(inside(place, "filler")).unwrap());
     wait_until("a put to be taken", || put() == [fragment(0, 1).stored()]);

@@ -30,7 +30,7 @@ use tonic::transport::Endpoint;
 use tonic::{Code, Status};
 use tracing::{debug, warn};
 use wire::Leg;
-use wire::mail::{Assurance, FETCH_LIMIT, MessageFragment, Rejection, Reply, Request};
+use wire::mail::{Assurance, FETCH_LIMIT, MessageFragment, RECORD, Rejection, Reply, Request};
 
 use crate::job::{Job, REQUEST_TIMEOUT};
 use crate::rules::{Account, Ledger, receipt};
@@ -90,6 +90,14 @@ struct Draft {
     token_s: u64,
     /// The jobs that wait for this write, by their index in the batch.
     jobs: Vec<usize>,
+}
+
+/// Which space a write may use.
+#[derive(Clone, Copy, PartialEq)]
+enum Space {
+    Ordinary,
+    /// Also what a full cell keeps for records.
+    Reserved,
 }
 
 /// A put that one node's database would refuse, and the keys and values on which that rests.
@@ -189,9 +197,22 @@ impl Proxy {
 
     /// Stores a batch of puts. If another proxy has meanwhile written a sender's ledger, that sender's jobs stay open.
     async fn store(&self, nodes: &Nodes, jobs: &mut [Job]) -> Result<(), Status> {
+        let mut outcome = self.try_to_store(nodes, jobs, Space::Ordinary).await;
+        if outcome.as_ref().is_err_and(is_full) {
+            refuse_all_but_records(&nodes.chosen, jobs).await?;
+            outcome = self.try_to_store(nodes, jobs, Space::Reserved).await;
+        }
+        if outcome.as_ref().is_err_and(is_full) {
+            jobs.iter_mut().for_each(refuse_for_space);
+            return Ok(());
+        }
+        outcome
+    }
+
+    async fn try_to_store(&self, nodes: &Nodes, jobs: &mut [Job], space: Space) -> Result<(), Status> {
         let (drafts, refusals) = self.draft(&nodes.chosen, jobs).await?;
         let refused = refuse(nodes, jobs, refusals).await;
-        self.commit(nodes, jobs, drafts).await.and(refused)
+        self.commit(nodes, jobs, drafts, space).await.and(refused)
     }
 
     /// Writes the drafts, and answers the jobs of those that another node has too.
@@ -200,22 +221,13 @@ impl Proxy {
         nodes: &Nodes,
         jobs: &mut [Job],
         mut drafts: BTreeMap<Leg, Draft>,
+        space: Space,
     ) -> Result<(), Status> {
         if drafts.is_empty() {
             return Ok(());
         }
         let before = self.watermark.get();
-        let first = match self.write(&nodes.chosen, &mut drafts).await {
-            // Even for a repeat, since its retention could not be renewed.
-            Err(status) if is_full(&status) => {
-                for &job in drafts.values().flat_map(|draft| &draft.jobs) {
-                    let replies = jobs[job].put().map(|put| receipt(put.1, Err(Rejection::DiskFull)));
-                    jobs[job].finish(replies.unwrap_or_default());
-                }
-                return Ok(());
-            }
-            written => written?,
-        };
+        let first = self.write(&nodes.chosen, &mut drafts, space).await?;
         let ledgers = drafts.keys().map(|&sender| [Range::of(keys::ledger(sender))]);
         let mut others = Opinions::ask(&nodes.others, ledgers.collect());
         let mut left: Vec<_> = drafts.values().map(Some).collect();
@@ -258,7 +270,7 @@ impl Proxy {
         let found = read(client.clone(), ranges.collect()).await?.items;
         let (mut drafts, mut refusals) = (BTreeMap::new(), Vec::new());
         for (place, (job, [account, stored])) in jobs.iter_mut().zip(found).enumerate() {
-            let Some((sender, fragment, claim)) = job.put() else { continue };
+            let Some((sender, fragment, claim)) = job.put().filter(|_| job.then.is_some()) else { continue };
             let draft = drafts.entry(sender).or_insert(Draft::new(sender, &account)?);
             let stored = stored.found.first().map(|entry| &entry.value);
             let present = stored.or(draft.fragments.get(&fragment.number)).map(Vec::as_slice);
@@ -277,7 +289,12 @@ impl Proxy {
     }
 
     /// Writes the drafts, and keeps those that this node says are now on a quorum of disks.
-    async fn write(&self, client: &Client, drafts: &mut BTreeMap<Leg, Draft>) -> Result<Reading<1>, Status> {
+    async fn write(
+        &self,
+        client: &Client,
+        drafts: &mut BTreeMap<Leg, Draft>,
+        space: Space,
+    ) -> Result<Reading<1>, Status> {
         let groups: Vec<_> =
             drafts.values().map(|draft| self.groups.take(draft.token_s, draft.fragments.len())).collect();
         let steps = drafts.iter().zip(&groups).map(|((&sender, draft), &groups)| draft.txn(sender, groups));
@@ -285,7 +302,13 @@ impl Proxy {
         // etcd checks its quota only for a transaction with a put at its top level, and ours are all nested.
         let quota_check = Operation::Put(Put { key: keys::QUOTA_CHECK.into(), ..Put::default() });
         let rest = countdowns.into_iter().chain([quota_check, read_history(false)]);
-        let answer = client.transact(Txn::new(None, steps.map(Operation::Txn).chain(rest))).await?;
+        let flags =
+            [keys::FULL_QUOTA, keys::FULL_FILE_SYSTEMS].into_iter().filter(|_| space == Space::Ordinary);
+        let has_space = flags.map(|flag| Compare::unchanged(flag.into(), 0));
+        let answer = client.transact(Txn::new(has_space, steps.map(Operation::Txn).chain(rest))).await?;
+        if !answer.succeeded {
+            return Err(Status::resource_exhausted(NO_SPACE));
+        }
         let mut written =
             answer.outcomes.iter().map(|step| step.txn.as_ref().is_some_and(|txn| txn.succeeded));
         drafts.retain(|_, _| written.next() == Some(true));
@@ -333,6 +356,28 @@ impl Proxy {
     }
 }
 
+/// Refuses the puts for which a full cell has no space: even a repeat, since its retention can't be renewed.
+///
+/// It leaves the records of calls that have a ledger. Mail can't be collected safely without them, and each replaces the
+/// last, so they add at most one ledger to such a call.
+async fn refuse_all_but_records(client: &Client, jobs: &mut [Job]) -> Result<(), Status> {
+    let ledger = |leg| Range { count_only: true, ..Range::of(keys::ledger(leg)) };
+    let ranges = jobs.iter().map(|job| [ledger(job.asker), ledger(job.asker.other())]).collect();
+    let found = read(client.clone(), ranges).await?.items;
+    for (job, ledgers) in jobs.iter_mut().zip(found) {
+        let Some((_, fragment, claim)) = job.put() else { continue };
+        if fragment.number != RECORD || claim.is_none() || ledgers.iter().all(|it| it.count == 0) {
+            refuse_for_space(job);
+        }
+    }
+    Ok(())
+}
+
+fn refuse_for_space(job: &mut Job) {
+    let replies = job.put().map(|put| receipt(put.1, Err(Rejection::DiskFull)));
+    job.finish(replies.unwrap_or_default());
+}
+
 /// Answers the `refusals` for which another node has the same grounds. A damaged or lagging one may have false ones.
 async fn refuse(nodes: &Nodes, jobs: &mut [Job], refusals: Vec<Refusal>) -> Result<(), Status> {
     if refusals.is_empty() {
@@ -361,8 +406,11 @@ fn steady_time() -> u64 {
     unix_time().max(STARTED.0 + STARTED.1.elapsed().as_secs())
 }
 
+/// How etcd says that it is at its own quota.
+const NO_SPACE: &str = "database space exceeded";
+
 fn is_full(status: &Status) -> bool {
-    status.message().contains("database space exceeded")
+    status.message().contains(NO_SPACE)
 }
 
 fn value_at(key: &[u8], range: &Ranged) -> Option<Vec<u8>> {

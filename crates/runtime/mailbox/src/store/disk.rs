@@ -18,14 +18,11 @@ use tonic::Status;
 use tracing::warn;
 
 use super::report::Report;
-use super::{Config, port};
+use super::{Config, janitor, port};
 use crate::etcd::Client;
-use crate::etcd::proto::{Alarm, AlarmRequest};
+use crate::keys::FULL_FILE_SYSTEMS;
 
-/// The member in whose name the alarm is raised. etcd takes any number, and no real member has this one.
-pub const FILE_SYSTEMS: u64 = 1;
-
-/// Space for what is written until the alarm is up, if something else has filled the file system at once.
+/// Space for records, and for what is written until the cell says that it is full, if something else has filled the file system at once.
 const RESERVE: u64 = 16 << 20;
 /// Less free space than this, or than a sixteenth of the file system, is too little: etcd's log grows 64 MB at a time.
 const LEAST_FREE: u64 = 256 << 20;
@@ -67,7 +64,7 @@ fn is_short_of_space(data_dir: &Path) -> io::Result<bool> {
     Ok(false)
 }
 
-/// Keeps the cell's no-space alarm up while the cell needs a node that is short of space, for ever.
+/// Has the cell refuse mail while it needs a node that is short of space, for ever.
 pub async fn stop_writes(
     own: Client,
     gates: [String; 2],
@@ -78,19 +75,18 @@ pub async fn stop_writes(
         sleep(LOOK).await;
         let report = report.borrow().clone();
         if report.store_status.serving && (report.is_short_of_space || report.store_status.leader) {
-            _ = timeout(LONGEST_ROUND, set_alarm(&own, &gates, tls.as_ref(), report)).await;
+            _ = timeout(LONGEST_ROUND, keep_flag(&own, &gates, tls.as_ref(), report)).await;
         }
     }
 }
 
-async fn set_alarm(
+async fn keep_flag(
     own: &Client,
     gates: &[String; 2],
     tls: Option<&TlsConnector>,
     report: Report,
 ) -> Result<(), Status> {
-    let name = format!("memberID:{FILE_SYSTEMS} ");
-    let is_up = own.status().await?.complaints.iter().any(|it| it.starts_with(&name));
+    let is_up = janitor::is_flagged(own, FULL_FILE_SYSTEMS).await?;
     if !is_up && !report.is_short_of_space {
         return Ok(());
     }
@@ -100,8 +96,7 @@ async fn set_alarm(
     let fit = answered().filter(|it| it.store_status.serving && !it.is_short_of_space).count();
     let is_due = fit < 2 && answered().any(|it| it.is_short_of_space);
     if is_due != is_up {
-        let action = if is_due { AlarmRequest::RAISE } else { AlarmRequest::DISARM };
-        own.alarm(AlarmRequest { action, member: FILE_SYSTEMS, kind: Alarm::NO_SPACE }).await?;
+        janitor::set_flag(own, FULL_FILE_SYSTEMS, is_due).await?;
     }
     Ok(())
 }

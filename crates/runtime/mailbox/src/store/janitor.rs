@@ -1,4 +1,4 @@
-//! Maintenance of a cell: deletes what has expired, compacts its history, and clears the no-space alarm once there is space.
+//! Maintenance of a cell: deletes what has expired, compacts its history, and says when it is full.
 
 use std::time::Duration;
 
@@ -6,8 +6,9 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tracing::info;
 
-use crate::etcd::proto::{Alarm, AlarmRequest};
+use crate::etcd::proto::{Alarm, AlarmRequest, Delete, Operation, Put, Range, Txn};
 use crate::etcd::{Client, expiry};
+use crate::keys;
 
 /// The least time between two runs of either task.
 const REST: Duration = Duration::from_secs(2);
@@ -15,16 +16,56 @@ const REST: Duration = Duration::from_secs(2);
 const LONGEST_CHORE: Duration = Duration::from_secs(600);
 /// A compaction is followed by a rest this many times as long, so followers keep up even if slower.
 const REST_PER_COMPACTION: u32 = 3;
+/// How often the cell's size is compared with its quota.
+const LOOK: Duration = Duration::from_millis(100);
+/// The least space beyond the quota: for records, and for what arrives before the cell says that it is full.
+const LEAST_RESERVED: u64 = 16 << 20;
+
+/// The size at which etcd itself refuses every write, in a cell that refuses mail at `quota`.
+pub fn hard_quota(quota: u64) -> u64 {
+    quota + LEAST_RESERVED.max(quota / 2)
+}
 
 /// Maintains the node that `own` connects to, for ever.
 pub async fn tend(own: Client, quota: u64) {
     let reopening = async {
         loop {
             sleep(REST).await;
-            _ = timeout(LONGEST_CHORE, reopen(&own, quota)).await;
+            _ = timeout(LONGEST_CHORE, reopen(&own, hard_quota(quota))).await;
         }
     };
-    tokio::join!(expiry::count_down(&own), compact(&own), reopening);
+    let limiting = async {
+        loop {
+            sleep(LOOK).await;
+            _ = timeout(REST, enforce(&own, quota)).await;
+        }
+    };
+    tokio::join!(expiry::count_down(&own), compact(&own), reopening, limiting);
+}
+
+/// While this node leads, has the cell refuse mail from when it reaches its `quota` until a quarter of that is free.
+async fn enforce(own: &Client, quota: u64) -> Result<(), Status> {
+    let status = own.status().await?;
+    if status.is_leader() {
+        let is_up = is_flagged(own, keys::FULL_QUOTA).await?;
+        if is_up != (status.used_bytes >= if is_up { quota / 4 * 3 } else { quota }) {
+            set_flag(own, keys::FULL_QUOTA, !is_up).await?;
+        }
+    }
+    Ok(())
+}
+
+pub async fn is_flagged(own: &Client, flag: &[u8]) -> Result<bool, Status> {
+    Ok(own.range(Range { serializable: true, ..Range::of(flag) }).await?.count > 0)
+}
+
+/// Raises or lowers one of the flags that say that the cell is full.
+pub async fn set_flag(own: &Client, flag: &[u8], is_up: bool) -> Result<(), Status> {
+    let change = match is_up {
+        true => Operation::Put(Put { key: flag.into(), ..Put::default() }),
+        false => Operation::Delete(Delete { key: flag.into() }),
+    };
+    own.transact(Txn::new(None, [change])).await.map(drop)
 }
 
 /// Drops old revisions, which nobody reads, while this node leads. etcd's automatic compaction is not used: each
@@ -46,6 +87,7 @@ async fn compact(own: &Client) {
     }
 }
 
+/// Clears etcd's own no-space alarm, once there is space below its `quota`.
 async fn reopen(own: &Client, quota: u64) -> Result<(), Status> {
     // With less than a quarter free, the cell would be full again before the defragmentation had paid off.
     let comfortable = quota / 4 * 3;
@@ -59,7 +101,7 @@ async fn reopen(own: &Client, quota: u64) -> Result<(), Status> {
     }
     // Also disarm the alarms of other members, which may be gone. One that is still full raises its alarm again.
     for Alarm { member, kind } in own.alarm(AlarmRequest::default()).await? {
-        if kind == Alarm::NO_SPACE && member != super::disk::FILE_SYSTEMS {
+        if kind == Alarm::NO_SPACE {
             own.alarm(AlarmRequest { action: AlarmRequest::DISARM, member, kind }).await?;
             info!("the cell has space again");
         }

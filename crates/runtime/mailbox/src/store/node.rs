@@ -149,7 +149,7 @@ fn flags(config: &Config, place: usize, start: Start) -> Vec<String> {
     set("pre-vote", &true);
     // This check holds up every rejoin for 5 s or more. The gate makes a stricter one: a committed write.
     set("strict-reconfig-check", &false);
-    set("quota-backend-bytes", &config.quota_bytes());
+    set("quota-backend-bytes", &super::janitor::hard_quota(config.quota_bytes()));
     if config.loss_mark().exists() {
         // Every request of a proxy for a caller has more operations than this.
         set("max-txn-ops", &1);
