@@ -10,6 +10,6 @@ Status: mended.
 A sample that would bring the bounds closer than the base RTT shows that its direction has shrunk again, and is taken off the correction at once.
 A new trunk gets the rise in its handshake, and uses it once it has measured a steady round trip itself. A longer route that is never steady is [advertised with its error](bug-admitted-into-silence.md).
 
-**What it cost.** The handshake between relays has one more field. A new trunk can't see that, while no trunk watched, one direction shrank by just what the other grew.
+**What it cost.** The handshake between relays has one more field. A new trunk [can't see](bug-a-new-trunk-took-over-an-old-route.md) that, while no trunk watched, one direction shrank by just what the other grew.
 
 **Tests** (trunk stories). `ages_stay_true_on_a_route_that_has_grown_longer_in_new_sessions_too`; `a_longer_route_that_changes_again_flatters_nothing`.

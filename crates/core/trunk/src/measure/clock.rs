@@ -114,11 +114,12 @@ impl Clock {
     fn follow_route(&mut self, now: Instant, seen: &Outcome) {
         let (base, inherited) = (self.base_rtt().unwrap_or_default().shortest, self.inherited.take());
         let measured = LongerRoute::measure(now, base, self.bounds(), &seen.offset);
-        let inherited = inherited.and_then(|rise| LongerRoute::inherit(now, base, rise, &seen.offset));
+        let inherited = inherited.and_then(|rise| LongerRoute::inherit(now, base, rise, &self.offset));
         let best = [measured, inherited].into_iter().flatten().max_by_key(|it| it.rise.total());
         if let Some(best) = best.filter(|best| best.rise.is_well_above(self.rise())) {
             self.longer = Some(Box::new(best));
         }
+        self.longer.iter_mut().for_each(|longer| longer.rise.rtt = seen.shortest);
     }
 
     fn bounds(&self) -> &ClockFilter {
@@ -210,9 +211,14 @@ impl Clock {
     }
 
     /// The offset if both wall clocks are right, unless the bounds show that they are not. Timestamps have 32 bits.
+    ///
+    /// Clocks by which a datagram would be quicker than light in a vacuum are believed only up to that limit.
     fn wall_offset(&self, now: Instant) -> Option<i64> {
         let (lower, upper) = self.offset.lower(now).zip(self.offset.upper(now))?;
-        Some(upper >> 32 << 32).filter(|&offset| self.hop == Hop::LINK && offset >= lower)
+        let offset = Some(upper >> 32 << 32).filter(|&offset| self.hop == Hop::LINK && offset >= lower)?;
+        // Light in fibre has two thirds of that speed.
+        let least = Some(self.light.0 as i64).filter(|&light| light <= upper - lower).unwrap_or(0) / 3;
+        Some(offset.clamp(lower + least, upper - least))
     }
 
     /// How much longer the way in and the way out take by the wall clocks, than the bounds and the base RTT allow.

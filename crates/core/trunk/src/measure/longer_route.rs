@@ -16,6 +16,9 @@ const NOTABLE: Span = Span::from_millis(5);
 pub struct Rise {
     outward: Span,
     inward: Span,
+    /// The route's last steady RTT, by which another session knows that it is still that route.
+    #[serde(default)]
+    pub rtt: Span,
 }
 
 impl Rise {
@@ -29,7 +32,7 @@ impl Rise {
 
     /// As the peer sees it.
     pub fn reversed(self) -> Self {
-        Self { outward: self.inward, inward: self.outward }
+        Self { outward: self.inward, inward: self.outward, ..self }
     }
 }
 
@@ -47,18 +50,20 @@ impl LongerRoute {
         let rise = Rise {
             outward: span(known.lower(now)? - window.lower(now)?),
             inward: span(window.upper(now)? - known.upper(now)?),
+            rtt: window.width(now)?,
         };
         Some(Self { rise, offset: *known, width: known.width(now)?.max(base) })
     }
 
-    /// Applies another session's `rise` to a steady `window`. Any fall since then may have been in either direction,
-    /// so it is taken off both.
-    pub fn inherit(now: Instant, base: Span, rise: Rise, window: &ClockFilter) -> Option<Self> {
-        let fall = rise.total() - (window.width(now)? - base);
-        let rise = Rise { outward: rise.outward - fall, inward: rise.inward - fall };
+    /// Applies another session's `rise` to this one's `own` bounds, unless they show another route, which may be longer
+    /// in the other direction. A small fall may have been in either direction, so it is taken off both.
+    pub fn inherit(now: Instant, base: Span, rise: Rise, own: &ClockFilter) -> Option<Self> {
+        let rtt = own.width(now).filter(|rtt| rtt.0.abs_diff(rise.rtt.0) <= NOTABLE.0)?;
+        let fall = rise.total() - (rtt - base);
+        let rise = Rise { outward: rise.outward - fall, inward: rise.inward - fall, rtt };
         let mut offset = ClockFilter::default();
-        offset.at_least(now, window.lower(now)?.saturating_add_unsigned(rise.outward.0));
-        offset.at_most(now, window.upper(now)?.saturating_sub_unsigned(rise.inward.0));
+        offset.at_least(now, own.lower(now)?.saturating_add_unsigned(rise.outward.0));
+        offset.at_most(now, own.upper(now)?.saturating_sub_unsigned(rise.inward.0));
         Some(Self { rise, offset, width: offset.width(now)?.max(base) })
     }
 

@@ -313,6 +313,49 @@ fn a_longer_route_that_changes_again_flatters_nothing() {
     }
 }
 
+/// Restarts a relay whose link is longer by `before`, and by `after` from so many ms later.
+fn restart_as_the_route_changes(before: [u64; 2], later_ms: u64, after: [u64; 2]) {
+    for restarted in [NEAR, FAR] {
+        let mut rig = Rig::relays(path(72), 1);
+        lengthen(&mut rig, before);
+        murmur(&mut rig, 400, ms(20));
+        rig.restart(restarted);
+        rig.link(restarted);
+        murmur(&mut rig, later_ms / 20, ms(20));
+        lengthen(&mut rig, after);
+        murmur(&mut rig, 400, ms(20));
+        assert!(rig.packets.iter().rev().take(100).filter(|packet| packet.ages.is_some()).count() > 70);
+    }
+}
+
+#[test]
+fn a_new_session_takes_over_no_rise_of_a_route_that_has_ended() {
+    for (later_ms, after) in [(0, [30, 0]), (0, [100, 30]), (0, [200, 0]), (400, [30, 0]), (400, [140, 0])] {
+        restart_as_the_route_changes([0, 140], later_ms, after);
+    }
+}
+
+/// The relays' wall clocks are wrong, so the new session sees just what it would if nothing had changed.
+#[test]
+#[should_panic(expected = "old, but said to be")]
+fn known_issue_a_route_that_changes_between_two_sessions_and_keeps_its_rtt_flatters_ages() {
+    restart_as_the_route_changes([0, 140], 0, [140, 0]);
+}
+
+/// The bounds widen by 24 ms while the link is unsteady, so the rise that is measured afterwards is that much short.
+#[test]
+fn a_new_session_takes_over_a_rise_that_was_measured_late() {
+    let mut rig = Rig::relays(path(72), 1);
+    rig.set_path(Conditions { jitter: ms(30), ..path(72 + 380) });
+    murmur(&mut rig, 1_200, ms(100));
+    rig.set_path(path(72 + 380));
+    murmur(&mut rig, 100, ms(100));
+    rig.restart(FAR);
+    rig.link(FAR);
+    murmur(&mut rig, 120, ms(100));
+    assert!(worst_excess(&rig, rig.now - ms(2_000)) < ms(20));
+}
+
 /// A session that begins on the longer route has loose bounds, which no later fall contradicts.
 #[test]
 fn a_route_that_was_long_at_first_then_longer_and_then_short_flatters_nothing() {
@@ -349,6 +392,32 @@ fn wall_clocks_that_agree_show_which_way_a_link_has_always_been_slower() {
             let (endpoint, now) = rig.at(end);
             let even = endpoint.even_rtt_to(now, relay_id(1 - end).site).unwrap();
             assert!(even.proven().0.abs_diff(ms(72).0) < 2_000, "{longer:?}: {even:?}");
+        }
+    }
+}
+
+/// The link takes 125 ms each way, and light takes 57. So neither way takes over 193, whatever the clocks say.
+#[test]
+fn a_wrong_wall_clock_makes_no_packet_older_than_light_allows() {
+    for (wrong_ms, longer_ms) in [(110, 0), (50, 40)] {
+        for end in [NEAR, FAR] {
+            let mut rig = Rig::strangers(path(250), Default::default(), 1);
+            rig.ends[end].lead = rig.ends[1 - end].lead + ms(wrong_ms);
+            rig.ends[1 - end].wire.conditions.delay += ms(longer_ms);
+            rig.ends[end].wire.conditions.delay -= ms(longer_ms);
+            let mut directory = directory();
+            for (site, position) in directory.sites.values_mut().zip([(51.5, -0.1), (-33.9, 151.2)]) {
+                site.position = position;
+            }
+            rig.set_directory(directory);
+            rig.link(NEAR);
+            rig.run(Span::from_secs(10));
+            murmur(&mut rig, 100, ms(20));
+            let on_link = |packet: &Packet| {
+                packet.ages.map(|(age, told)| told + rig.ends[packet.from].wire.conditions.delay - age)
+            };
+            let oldest = rig.packets.iter().filter_map(on_link).max();
+            assert!(oldest.unwrap() < ms(198), "{wrong_ms} ms at end {end}: {oldest:?}");
         }
     }
 }

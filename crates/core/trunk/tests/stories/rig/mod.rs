@@ -9,7 +9,7 @@ mod wire;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
-use ::wire::{Instant, Rate, Span, VideoRate, mix};
+use ::wire::{Directory, Instant, Rate, Span, VideoRate, mix};
 use meshline_trunk::{Endpoint, Health, LinkId, Peer, Quality, Settings};
 
 pub use self::calls::*;
@@ -135,6 +135,17 @@ impl Rig {
         let (endpoint, now) = self.at(end);
         *endpoint =
             Endpoint::for_relay(now, relay_id(end), &identity(end), Arc::new(directory()), settings, seed);
+    }
+
+    /// Replaces both relays, before they have linked, by ones that have this `directory`.
+    pub fn set_directory(&mut self, directory: Directory) {
+        let directory = Arc::new(directory);
+        for end in [NEAR, FAR] {
+            let (settings, seed) = (self.settings, secret_seed(self.seed + end as u64));
+            let (endpoint, now) = self.at(end);
+            *endpoint =
+                Endpoint::for_relay(now, relay_id(end), &identity(end), directory.clone(), settings, seed);
+        }
     }
 
     /// Changes both directions of the path.

@@ -1,0 +1,17 @@
+# A new trunk corrected its clock for a route that had ended
+
+Status: partly mended. If the new route has the old one's round trip, no fix is possible that keeps the first promise.
+
+**How it showed.** In random stories of a link's route changing while its relays restart, ages were too low by up to 139 ms: in 82 of 600 with wrong wall clocks, and in none of 600 with right ones.
+For example, one direction was 140 ms longer. A relay restarted, and then only the other direction was longer, by 30 ms.
+
+**Cause.** A new trunk [takes over the rise](bug-silent-after-a-longer-route.md) of each direction from an older one. If its own round trip was shorter, it took the difference off both, and if that was longer it took the rise as it was. But another route can be longer in either direction.
+
+**Fix** (`trunk/src/measure/longer_route.rs`). A rise carries the last steady round trip of its route. A new trunk takes it over only if its own bounds, from all its samples, are within 5 ms of that.
+
+**What it cost.** The relays' handshake has one more field, and a rise from a relay that does not send it is ignored. If a link goes from one long route to another while no trunk watches, all that it has above its base RTT counts in both directions, for up to a day.
+
+**What is left.** 9 of those stories still fail. In each, one direction shrank by just what the other grew, while no trunk watched. The new trunk then sees exactly what it would if nothing had changed, since it knows nothing of the other relay's clock.
+We tried taking over no rise at all. That mends them, but after any restart it made ages 190 ms too high on a route that had grown by that much, which silences it. The late packets need a wrong clock, such a change, a new trunk and a path near the limit together.
+
+**Tests** (trunk stories). `a_new_session_takes_over_no_rise_of_a_route_that_has_ended`, `a_new_session_takes_over_a_rise_that_was_measured_late`, and `known_issue_a_route_that_changes_between_two_sessions_and_keeps_its_rtt_flatters_ages`.
