@@ -10,7 +10,8 @@ That packet was not traced, but one hole fits it. The estimate is the last echo'
 So a packet between two echoes could be up to 40 ms older.
 
 **Fix** (`ice/src/path.rs`). While such a party has a queue of 40 ms or more, each of its packets is taken to have left with the last echo.
+At first that silenced a path that the party sends on and the edge does not, from one slow echo until the next challenge. Without an open challenge, at most 40 ms are now added.
 
 **Cost.** Behind such a queue, ages are up to 40 ms higher, so packets near the limit are dropped sooner.
 
-**Test.** `a_queue_that_grows_between_two_echoes_counts_for_a_party_that_is_away` in `crates/core/ice/src/path.rs`. The pinned world had stopped showing it before the fix, so it proves nothing.
+**Test.** `a_queue_that_grows_between_two_echoes_counts_for_a_party_that_is_away` and `one_slow_echo_does_not_silence_a_path_that_is_seldom_challenged` in `crates/core/ice/src/path.rs`. The pinned world had stopped showing it before the fix, so it proves nothing.

@@ -18,6 +18,14 @@ const OPUS_PACKET: Span = Span::from_millis(20);
 const MEASURING: Span = Span::from_millis(300);
 const RATES_KHZ: [u64; 5] = [8, 16, 32, OPUS_KHZ, VIDEO_KHZ];
 
+/// The rate of G.711, G.722, G.729 and their comfort noise, which have fixed payload types (RFC 3551).
+pub const TELEPHONE_KHZ: u64 = 8;
+
+/// Whether an RTP `packet` has one of those types.
+pub fn is_telephone(packet: &[u8]) -> bool {
+    packet.get(1).is_some_and(|kind| matches!(kind & 0x7f, 0 | 8 | 9 | 13 | 18))
+}
+
 /// A longer silence, or step of the timestamps, says nothing of the rate.
 const PAUSE: Span = Span::from_millis(150);
 
@@ -88,7 +96,7 @@ impl Uplink {
     fn follow(&mut self, arrived: Instant, packet: &[u8], is_video: bool) -> Span {
         let Some((ssrc, sequence, timestamp)) = header(packet) else { return Span::ZERO };
         if let Some(stream) = self.streams.iter_mut().find(|it| it.ssrc == ssrc) {
-            stream.step(arrived, sequence, timestamp, is_video);
+            stream.step(arrived, sequence, timestamp, is_video, is_telephone(packet));
             return stream.wait;
         }
         self.streams.sort_by_key(|it| std::cmp::Reverse(it.arrived));
@@ -109,7 +117,7 @@ fn header(packet: &[u8]) -> Option<(u32, u16, u32)> {
 }
 
 impl Stream {
-    fn step(&mut self, arrived: Instant, sequence: u16, timestamp: u32, is_video: bool) {
+    fn step(&mut self, arrived: Instant, sequence: u16, timestamp: u32, is_video: bool, is_telephone: bool) {
         let step = sequence.wrapping_sub(self.sequence).cast_signed();
         // A retransmission has an old timestamp under a new number.
         let Ok(ticks) = u64::try_from(timestamp.wrapping_sub(self.timestamp).cast_signed()) else { return };
@@ -124,6 +132,8 @@ impl Stream {
         self.khz = match self.khz {
             // A silence in audio of 8 or 16 kHz may happen to be as long as a packet of Opus.
             Some(OPUS_KHZ) if matches!(ticks, 160 | 240 | 320) => None,
+            Some(TELEPHONE_KHZ) if !is_telephone => None,
+            None if is_telephone && matches!(ticks, 80 | 160 | 240 | 320) => Some(TELEPHONE_KHZ),
             None if is_video => Some(VIDEO_KHZ),
             None if step == 1 && ticks > 0 && ticks % (20 * OPUS_KHZ) == 0 => Some(OPUS_KHZ),
             khz => khz,
@@ -163,6 +173,16 @@ mod tests {
         for ticks in [160, 320, 640, 960, 1_800] {
             assert_eq!([20, 30, 5].map(|interval| after_ten(ticks, interval)), [0, 100, 0], "{ticks}");
         }
+    }
+
+    #[test]
+    fn g711_is_followed_from_its_first_packet() {
+        let mut uplink = Uplink::default();
+        let waits = [(0, 0), (1, 20), (2, 540)].map(|(n, ms): (u8, u64)| {
+            let packet = [&[0x80, 0, 0, n][..], &(u32::from(n) * 160).to_be_bytes(), &[0; 4]].concat();
+            uplink.wait(Instant(ms * 1_000), &packet, false).0 / 1_000
+        });
+        assert_eq!(waits, [0, 0, 500]);
     }
 
     #[test]

@@ -5,10 +5,13 @@
 //! wait counts only while it drains, as it does when the packets that were held behind the first come in a rush. One
 //! that has grown little by little counts for as long as it stands.
 
+use wire::uplink::{TELEPHONE_KHZ, is_telephone};
 use wire::{Instant, Span};
 
-/// Only audio that counts 48 kHz is followed, as Opus does (RFC 7587). Its packets are at least 10 ms long.
-const TICKS_PER_MS: u64 = 48;
+/// Other audio than a telephone's is followed only if it counts 48 kHz, as Opus does (RFC 7587).
+const OPUS_KHZ: u64 = 48;
+
+/// Packets of audio are this long, or a multiple.
 const SHORTEST_PACKET: Span = Span::from_millis(10);
 
 /// A smaller change of the wait is jitter.
@@ -44,12 +47,13 @@ impl Uplink {
         let [ssrc, timestamp] = [[a, b, c, d], [t0, t1, t2, t3]].map(u32::from_be_bytes);
         // The end of a long rush of audio is classified as video.
         if is_audio || self.newest.is_some_and(|it| it.0 == ssrc) {
-            self.on_audio(arrived, ssrc, u16::from_be_bytes([s0, s1]), timestamp);
+            let khz = if is_telephone(packet) { TELEPHONE_KHZ } else { OPUS_KHZ };
+            self.on_audio(arrived, ssrc, u16::from_be_bytes([s0, s1]), timestamp, khz);
         }
         self.wait.max(self.standing)
     }
 
-    fn on_audio(&mut self, arrived: Instant, ssrc: u32, sequence: u16, timestamp: u32) {
+    fn on_audio(&mut self, arrived: Instant, ssrc: u32, sequence: u16, timestamp: u32, khz: u64) {
         let Some((_, last_sequence, last_timestamp, last_arrived)) = self.newest.filter(|it| it.0 == ssrc)
         else {
             // Padding and retransmissions of video are small too, and must not displace the audio.
@@ -63,13 +67,14 @@ impl Uplink {
             return;
         }
         self.newest = Some((ssrc, sequence, timestamp, arrived));
-        let sending = Span(u64::from(timestamp.wrapping_sub(last_timestamp)) * 1_000 / TICKS_PER_MS);
+        let sending = Span(u64::from(timestamp.wrapping_sub(last_timestamp)) * 1_000 / khz);
         let interval = arrived - last_arrived;
         let is_on_pace = interval.0.abs_diff(sending.0) < sending.0 / 4;
         self.is_followed = sending >= SHORTEST_PACKET && (self.is_followed || is_on_pace);
-        let is_opus = self.is_followed && sending.0.is_multiple_of(SHORTEST_PACKET.0);
+        let is_regular = self.is_followed && sending.0.is_multiple_of(SHORTEST_PACKET.0);
         let step = if interval < sending + PATIENCE { interval } else { sending };
-        self.standing = if is_opus { self.standing + step - sending - sending / DRIFT } else { Span::ZERO };
+        self.standing =
+            if is_regular { self.standing + step - sending - sending / DRIFT } else { Span::ZERO };
         let was_waiting = self.mark.0 > JITTER;
         self.wait = if self.is_followed { self.wait + interval - sending } else { Span::ZERO };
         if self.wait + JITTER <= self.mark.0 || (!was_waiting && self.wait > JITTER) {

@@ -374,6 +374,11 @@ fn a_long_last_mile_counts_in_full_for_a_client_without_ice() {
 /// How many packets are delivered of each run, which has so many packets that arrive at such an interval. Their
 /// timestamps are always so many `ticks` apart.
 fn heard_of<const N: usize>(ticks: u32, runs: [(u16, u64); N]) -> [usize; N] {
+    heard_of_type(111, ticks, runs)
+}
+
+/// The same for any payload type.
+fn heard_of_type<const N: usize>(kind: u8, ticks: u32, runs: [(u16, u64); N]) -> [usize; N] {
     let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
     let mut sequence = 0_u16;
     for (run, (packets, interval_ms)) in runs.into_iter().enumerate() {
@@ -381,7 +386,7 @@ fn heard_of<const N: usize>(ticks: u32, runs: [(u16, u64); N]) -> [usize; N] {
             world.run(Span::from_millis(interval_ms));
             sequence += 1;
             let timestamp = (u32::from(sequence) * ticks).to_be_bytes();
-            let parts = [&[0x80, 111][..], &sequence.to_be_bytes(), &timestamp, &[1; 60], &[run as u8]];
+            let parts = [&[0x80, kind][..], &sequence.to_be_bytes(), &timestamp, &[1; 60], &[run as u8]];
             a.send_on_channel(&mut world, &parts.concat());
         }
     }
@@ -398,6 +403,15 @@ fn what_was_held_up_in_a_clients_uplink_is_not_delivered_late() {
     assert_eq!([before, first, late, timely, after], [19, 0, 0, 16, 50]);
     let [_, first, late, _, timely] = heard_of(960, [(19, 20), (1, 1_020), (63, 10), (7, 10), (30, 10)]);
     assert_eq!([first, late, timely], [0, 0, 30]);
+}
+
+#[test]
+fn nor_is_it_if_the_client_sends_g711() {
+    let [before, first, late, _, timely, after] =
+        heard_of_type(0, 160, [(19, 20), (1, 1_020), (31, 0), (3, 0), (16, 0), (50, 20)]);
+    assert_eq!([before, first, late, timely, after], [19, 0, 0, 16, 50]);
+    assert_eq!(heard_of_type(8, 160, [(19, 20), (200, 22), (10, 22)])[2], 0);
+    assert_eq!(heard_of_type(0, 160, [(19, 20), (1, 1_020), (4, 20), (50, 20)])[3], 50);
 }
 
 #[test]
