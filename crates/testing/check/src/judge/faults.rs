@@ -92,6 +92,12 @@ impl Strike<'_> {
         self.is_failure() && !self.several
     }
 
+    /// Whether it makes a link to one of these `sites` deliver some datagrams twice.
+    pub fn makes_copies_at(&self, sites: [SiteId; 2]) -> bool {
+        matches!(self.struck.action, Action::Link(_, LinkHarm::Degrade(worse)) if worse.duplicate > 0.0)
+            && matches!(self.struck.target, Target::Link(ends) if ends.iter().any(|end| sites.contains(end)))
+    }
+
     /// Whether it is an `access` fault, which excuses nothing that a link or a relay does to the calls that it hits.
     pub fn changes_last_miles(&self) -> bool {
         matches!(self.struck.action, Action::Callers { harm: CallerHarm::Access(_), .. })

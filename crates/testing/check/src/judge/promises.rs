@@ -2,8 +2,9 @@
 
 use super::Setting;
 use super::census::Head;
+use super::faults::Strike;
 use super::last_miles::LastMiles;
-use super::outcome::{Counts, Culprit, Outcome};
+use super::outcome::{Culprit, Outcome};
 use super::story::Story;
 use super::time::{Time, seconds};
 use crate::{Promises, Verdict};
@@ -42,7 +43,7 @@ pub fn judge(setting: &Setting, heads: &[Head], outcomes: &[Outcome]) -> (Promis
         at_most_once: verdict(
             "at_most_once",
             outcomes.iter().any(|outcome| outcome.counts.bytes_delivered > 0),
-            breaches(&|outcome| wrong_deliveries(&outcome.counts)),
+            breaches(&|outcome| wrong_deliveries(setting, outcome)),
         ),
         control: verdict(
             "control",
@@ -93,9 +94,17 @@ fn had_no_path(setting: &Setting, head: &Head, when: Time) -> bool {
     setting.paths.none(head.call.homes, &LastMiles::of(&story, setting.scenario)).contains(when)
 }
 
-fn wrong_deliveries(counts: &Counts) -> Option<String> {
+fn wrong_deliveries(setting: &Setting, outcome: &Outcome) -> Option<String> {
+    let (counts, head) = (&outcome.counts, outcome.head);
+    // A party that is away from home gets its packets over a link, whose copies no relay can drop.
+    let may_copy = |strike: &Strike| {
+        strike.makes_copies_at(head.call.homes)
+            && head.lifetime.is_some_and(|lifetime| lifetime.overlap(strike.in_force) > 0)
+    };
+    let repeats = if setting.faults.strikes.iter().any(may_copy) { 0 } else { counts.webrtc_repeats };
     let kinds = [
         (counts.duplicates, "duplicate"),
+        (repeats, "repeated to a WebRTC party"),
         (counts.foreign, "foreign"),
         (counts.corrupt, "corrupt"),
         (counts.late, "late"),

@@ -40,6 +40,19 @@ fn a_duplicate_is_caught() {
 }
 
 #[test]
+fn a_copy_that_a_webrtc_party_drops_is_caught_unless_a_link_to_its_home_made_copies() {
+    for (link, verdict) in [
+        ("['london', 'new-york'], duplicate_percent = 5", Verdict::Held),
+        ("['london', 'new-york'], loss_percent = 5", Verdict::Broken),
+    ] {
+        let mut play = Play::new();
+        play.call(prompt)[1].webrtc_repeats(at(END), 1);
+        play.strike(5_000, &format!("kind = 'degrade', for_s = 1, target = {link}"), &[]);
+        assert_eq!(play.report().promises.at_most_once, verdict, "{link}");
+    }
+}
+
+#[test]
 fn a_packet_from_another_call_or_stream_or_from_oneself_is_caught() {
     let report = meddled(|own, b, strangers| {
         b.receive(at(END), Stream::Audio, &strangers);
