@@ -1,10 +1,19 @@
 // For apps that use Meshline as a TURN server. See docs/turn.md.
 
 import { selectedCandidate, watchArrivals } from "./arrivals.js";
+import { LateFilter, lateFilter } from "./late.js";
 import { Spare } from "./spare.js";
 
 /** While ICE stays broken, the next server is tried this often. */
 const RETRY_MS = 3000;
+
+// A connection whose worker fails to load carries nothing for good, and is not ours to replace. So a worker is tried first.
+let workerRuns = false;
+const trial = new AbortController();
+lateFilter(trial.signal)
+  .then(() => (workerRuns = true))
+  .catch(() => {})
+  .finally(() => trial.abort());
 
 /**
  * Moves a relayed call to the next of its TURN servers when its audio stops. A browser would take seconds to
@@ -17,12 +26,17 @@ const RETRY_MS = 3000;
  * @param {AbortSignal} [options.signal] Stops the watching, as does closing the connection.
  * @param {(tracks: MediaStreamTrack[]) => void} [options.play] If both parties give it, they keep a spare connection through
  *   their other servers, and it is called with the tracks to play from now on. Only that is sure to take under a second.
- * @param {import("./late.js").LateFilter} [options.late] If both parties give it, media that comes after 400 ms is
- *   dropped. This must then be called before any track is added, or in the same task.
+ * @param {LateFilter} [options.late] From `lateFilter`. Without it, one is made if its worker is known to run by now.
+ * @returns {LateFilter | undefined} It drops media that comes after 400 ms, if both parties have one, and call this before
+ *   any track is added, or in the same task.
  */
 export function failOverTurn(peer, { signal, play, late } = {}) {
   let [movedAt, hasTried] = [-Infinity, false];
-  late?.watch(peer);
+  const closed = new AbortController();
+  const warn = () => console.error("age-worker.js does not run, so this page can't drop late packets");
+  if (workerRuns) late ??= new LateFilter(closed.signal, warn);
+  if (late) late.watch(peer);
+  else warn();
   const spare = play && new Spare(peer, play, late);
   watchArrivals(
     () => peer,
@@ -42,5 +56,10 @@ export function failOverTurn(peer, { signal, play, late } = {}) {
       peer.setConfiguration({ ...configuration, iceServers: [...others, inUse] });
       peer.restartIce();
     },
-  ).then(() => spare?.close());
+  ).then(() => {
+    spare?.close();
+    // An open connection's media still passes through the worker.
+    if (peer.signalingState === "closed") closed.abort();
+  });
+  return late;
 }

@@ -307,6 +307,19 @@ test("pages", { concurrency: 2 }, async (suite) => {
     await until("more audio", async () => (await played()) > then + 48_000);
   });
 
+  it("a TURN call is heard though its worker does not load, or it is watched too late for one", async (t) => {
+    const chromium = await Browser.start(t);
+    const lab = await Lab.start(t);
+    for (const [query, isCalledLate] of [["?no-worker", false], ["", true]]) {
+      const page = await chromium.open();
+      await page.goto(page.url() + query);
+      const servers = [lab.turnServers("london"), lab.turnServers("new-york")];
+      await page.evaluate((...words) => callByTurn(...words), servers, false, isCalledLate);
+      await until(`audio: ${query}, ${isCalledLate}`, () => page.evaluate(async () => (await played("audio")) > 48_000));
+      await page.close();
+    }
+  });
+
   it("a TURN call goes on by its spare connection while no signalling gets through", async (t) => {
     const chromium = await Browser.start(t);
     const lab = await Lab.start(t);
