@@ -8,6 +8,9 @@ Status: mended
 
 **Fix.** Storage is old if it holds a message of an earlier load than the one whose message is safe. The page drops its messages and ends as `superseded`, as it does when another tab has run.
 
+**A second way.** A random history showed it. Storage from before its page's first record was judged by its *latest* message. If it came back, was given a new message and was loaded again, it looked newer than the tabs that had run meanwhile,
+and its acknowledged messages came again. It is now judged by its earliest.
+
 **Cost.** None with the latest storage. With such old storage, the app has to join again.
 
-**Test.** "nor do those that a reload carried over…" in `clients/js/test/control.test.mjs`.
+**Tests.** "nor do those that a reload carried over…" and "nor if such a storage is given a new message…" in `clients/js/test/control.test.mjs`.

@@ -30,4 +30,4 @@ That breaks every such call in every outage, to prevent a repeat that takes an o
 
 **Tests.** In `crates/core/caller/tests/stories/promise.rs`: `acknowledged_messages_do_not_come_again_…`, `what_is_sent_again_…_that_has_lost_its_own`, `a_sender_that_is_killed_as_it_saves_a_receipt_…`, `…_do_not_come_again_to_a_party_without_state` and `messages_go_on_after_both_parties_were_killed_…`.
 Expected to fail: `known_issue_messages_that_were_delivered_while_the_store_was_down_…` and `known_issue_they_come_again_…`.
-In `clients/js/test/control.test.mjs`: "acknowledged messages do not come again…", "a long call leaves half…" and a known issue of the same name.
+In `clients/js/test/control.test.mjs`: "acknowledged messages do not come again…", "a long call leaves all…" and those of [the pages' own entry](bug-a-page-resent-to-a-new-tab.md).

@@ -8,7 +8,7 @@ hang-up that went directly, and after a denial, which shut a page out of the mai
 **Cause.** A missing next fragment was taken to mean that there was no goodbye, and not every end was stored.
 
 **Fix.** Every end is stored before a page is settled, and a sender is acknowledged only once it has read the other's whole log. A denied page keeps
-its socket for reading its mail and for one last record; the relay carries nothing else for it.
+its socket for reading its mail and for its summaries; the relay carries nothing else for it.
 
 **Cost.** Each hang-up costs each page a write and a read. While the mailbox is down, a page that hangs up waits for 25 s and ends unsettled; its
 media stops at once.

@@ -8,6 +8,9 @@
 const fresh = () => ({
   /** The latest incarnation of this party that is known. */
   latest: "",
+  /** Names this storage and its copies, and the other party's as it was last heard of. */
+  origin: crypto.getRandomValues(new Uint32Array(1))[0].toString(36),
+  peerOrigin: "",
   /** The last incarnation that had this state and wrote to the mailbox. */
   writer: "",
   /** @type {(Message & {seq?: number})[]} With no receipt, and not safe in the mailbox. The app's messages have a `seq`. */
@@ -52,7 +55,9 @@ export class State {
     const time = Math.max(Date.now(), (parseInt(this.saved.latest.slice(0, 9), 36) || 0) + 1);
     const random = crypto.getRandomValues(new Uint32Array(1))[0];
     this.id = time.toString(36).padStart(9, "0") + random.toString(36);
-    this.update({ latest: this.id });
+    const writers = [...new Set(this.saved.pending.map(({ from }) => from)), this.id];
+    const pending = this.saved.pending.map((it) => ({ ...it, heirs: writers.slice(writers.indexOf(it.from) + 1) }));
+    this.update({ latest: this.id, pending });
   }
 
   /**

@@ -12,6 +12,7 @@ export const Kind = { APP: 1, SIGNAL: 2, GOODBYE: 3 };
  * @property {number} number
  * @property {number} kind
  * @property {string} text
+ * @property {string[]} [heirs] Incarnations that carried it over. All their own messages come after it.
  */
 
 /** @typedef {[from: string, number: number]} Cursor A message, and with it all earlier ones of that incarnation. */
@@ -22,7 +23,7 @@ export const covers = (cursor, [from, number]) => cursor?.[0] === from && cursor
 /** @typedef {{bytes: Bytes, isFirst: boolean, isLast: boolean}} Piece */
 
 /** With the longest header and the seal, this fits the 1,150 bytes that relays carry. */
-const PIECE_BYTES = 760;
+const PIECE_BYTES = 740;
 
 const NEWLINE = 10;
 
@@ -44,8 +45,8 @@ export function decode(plain) {
  */
 export function cut(messages) {
   let [bytes, count] = [new Uint8Array(), 0];
-  for (const { from, number, kind, text } of messages) {
-    const line = utf8(`${JSON.stringify([from, number, kind, text])}\n`);
+  for (const { from, number, kind, text, heirs = [] } of messages) {
+    const line = utf8(`${JSON.stringify([from, number, kind, text, ...heirs])}\n`);
     if (count > 0 && bytes.length + line.length > PIECE_BYTES) break;
     [bytes, count] = [concat([bytes, line]), count + 1];
   }
@@ -71,7 +72,8 @@ export class Batches {
     const text = new TextDecoder().decode(concat(this.#parts ?? []));
     this.#parts = undefined;
     const lines = text.split("\n").slice(0, -1);
-    return lines.map((line) => JSON.parse(line)).map(([from, number, kind, text]) => ({ from, number, kind, text }));
+    const fields = lines.map((line) => JSON.parse(line));
+    return fields.map(([from, number, kind, text, ...heirs]) => ({ from, number, kind, text, heirs }));
   }
 }
 

@@ -15,7 +15,7 @@ import { Kind, covers } from "./format.js";
 export class Inbox {
   /** @type {(Message & {after: number})[]} */
   direct = [];
-  /** @type {{number: number, messages: Message[], isClosed: boolean}[]} Each batch of the log, with its last record. */
+  /** @type {{number: number, logged: number, messages: Message[], isClosed: boolean}[]} Each batch of the log, with its last record. */
   logged = [];
   /** Records after this one wait for the word that closes their answer, which may show a later incarnation. */
   checked = 0;
@@ -56,7 +56,8 @@ export class Inbox {
       if (batch.number <= this.#state.saved.collected) continue;
       if (batch.number > this.checked) break;
       if (!batch.messages.every((message) => this.#hand(message, false))) return;
-      this.hasNews ||= batch.messages.length > 0;
+      // The pieces of a batch that was given up expire too, and then no later incarnation could pass them.
+      this.hasNews ||= batch.messages.length > 0 || batch.logged > this.#state.saved.collected;
       this.#state.update({ collected: batch.number, hasPeerClosed: this.#state.saved.hasPeerClosed || batch.isClosed });
     }
     for (let next; (next = this.direct[0]) && next.after <= this.#state.saved.collected && this.#hand(next, true); ) {
@@ -71,8 +72,9 @@ export class Inbox {
    * @param {boolean} isDirect
    */
   #hand(message, isDirect) {
-    const { from, number, kind } = message;
-    if (this.#isHandled([from, number])) return true;
+    const { from, number, kind, heirs = [] } = message;
+    // A record has space for only the latest cursors, so the message's own may be forgotten.
+    if (this.#isHandled([from, number]) || heirs.some((heir) => this.#isHandled([heir, 0]))) return true;
     const received = this.#state.saved.received + Number(kind === Kind.APP);
     if (kind === Kind.APP) {
       if (this.#last && !this.#isRemembered(this.#last, isDirect && covers(this.receipt, this.#last))) return false;

@@ -2,6 +2,9 @@
 //
 // A record is put only when the one before is stored, and the store takes it only if no other has its number. So a
 // log has no holes. Each record also says how far its writer has come, for an incarnation that has no state.
+//
+// A record without messages is a summary. The store keeps only the last one, outside the quota and beyond the retention.
+// So each record names the last before it that held messages, and a reader passes over those between.
 
 import { fromBase64 } from "../seal.js";
 import { Batches, covers, cut, decode, encode } from "./format.js";
@@ -24,14 +27,24 @@ const MOST_EXPIRIES = 4;
 /** A record names the last message handled of this many of the other party's incarnations. */
 const CURSORS = 3;
 
-/** No record is written for a receipt alone beyond this number. The rest of a mailbox's usual quota is for messages. */
-const MOST_FOR_RECEIPTS = 2048;
-
-/** A party that is denied may store one more record, with this added to its number. The store takes none after it. */
-const FINAL = 2 ** 40;
+/** The library's numbers are at least this. */
+const LIBRARY = 2 ** 41;
 
 /** A check is a fetch from a random number above this, which is beyond every record. Its answer names that number. */
 const CHECK = 2 ** 48;
+
+/**
+ * @typedef {object} Record One that is being stored.
+ * @property {number} number
+ * @property {number} claim The store would take a second record in its place, if that had the same claim.
+ * @property {boolean} isFinal The log has ended with a denial, and only summaries follow.
+ * @property {boolean} isSummary
+ * @property {boolean} [isRefused] The store has no space for it.
+ * @property {Cursor[]} cursors
+ * @property {boolean} hasNews
+ * @property {number} safe
+ * @property {Promise<string>} body
+ */
 
 /**
  * @typedef {object} Hooks
@@ -55,7 +68,7 @@ export class Log {
   follows = 0;
   /** The other party's last record, as far as is known. */
   peerHighest = 0;
-  /** This party is denied, so all that it may still store is its hang-up. */
+  /** This party is denied, so all that it may still store is summaries. */
   isDenied = false;
   /** This incarnation may have been replaced, so its messages wait for the next answer. */
   isInDoubt = false;
@@ -75,23 +88,21 @@ export class Log {
   #isFinal = false;
   /** This incarnation has stored a record. An earlier one must read that before it can store another, and then yields. */
   #hasTakenOver = false;
-  /** The store has no space for the last record. */
-  #isFull = false;
-  /** @type {Cursor[]} What the last record that was stored says of the other party's messages. */
+  /** @type {Cursor[]} What the last summary that was stored says of the other party's messages. */
   #recorded = [];
-  /** The log has the app's messages up to this one, or their receipts. */
+  /** A summary says that the app's messages up to this one are safe. */
   #kept = 0;
   /** @type {{from: number, sent: number, dueAt: number, attempt: number} | undefined} The check that is unanswered. */
   #check;
   /** The store has taken a record without vouching for it, so only receipts acknowledge. */
   #hasCarried = false;
-  #claim = crypto.getRandomValues(new Uint32Array(1))[0];
+  /** The last record was a summary, so it is the turn of messages. */
+  #hasSummarized = false;
   /** @type {WeakSet<Message>} */
   #appended = new WeakSet();
   /** @type {ReturnType<typeof cut> & {isClosing: boolean} | undefined} The batch that is being stored. */
   #batch;
-  // The record that is being stored.
-  /** @type {{number: number, isFinal: boolean, cursors: Cursor[], hasNews: boolean, safe: number, body: Promise<string>} | undefined} */
+  /** @type {Record | undefined} */
   #record;
   /** @type {{number: number, last?: Message, isClosing: boolean, fence?: number}[]} Batches that await their fence. */
   #stored = [];
@@ -126,27 +137,27 @@ export class Log {
 
   /** Whether no earlier incarnation can have a message acknowledged by the mailbox, which later ones would overtake. */
   get maySend() {
-    return !this.isInDoubt && (this.#hasTakenOver || this.isLossy || this.#isFinal);
+    return !this.isInDoubt && (this.#hasTakenOver || this.isLossy);
   }
 
   /** Whether an earlier incarnation can record no more of the other party's messages, and so takes at most one. */
   get mayHand() {
-    return this.#hasTakenOver || this.isLossy || this.#isFinal || this.#isFull;
+    return this.#hasTakenOver || this.isLossy;
   }
 
   /** The last of the app's messages that it may be told is safe. */
   get mayAck() {
-    return Math.min(this.checked, this.#owesReceipt && !this.#isFull ? this.#kept : Infinity);
+    return Math.min(this.checked, this.#owesReceipt ? this.#kept : Infinity);
   }
 
   /** Whether the other party's next message has to wait for a record of the last. */
   get isRecording() {
-    return this.#hasNews || (this.#record?.hasNews ?? false);
+    return this.#inbox.hasNews || (this.#record?.hasNews ?? false);
   }
 
   /** Whether messages may be in the mailbox beyond `highest`. */
   get isStoring() {
-    return this.#batch?.last !== undefined && !this.isLossy && !this.#isFull;
+    return this.#batch?.last !== undefined && !this.isLossy && !this.#record?.isRefused;
   }
 
   /** Whether the other party's log says that it has hung up. */
@@ -156,7 +167,7 @@ export class Log {
 
   /** Whether this party's hang-up is stored, and the app has all that the other had stored by then. */
   get isSettled() {
-    return this.#hasCollected && this.#inbox.logged.length === 0 && !this.#hasNews && !this.#batch;
+    return this.#hasCollected && this.#inbox.logged.length === 0 && !this.#inbox.hasNews && !this.#batch;
   }
 
   /**
@@ -164,7 +175,7 @@ export class Log {
    * @param {number} seq
    */
   noteStored(seq) {
-    [this.checked, this.#kept] = [Math.max(this.checked, seq), Math.max(this.#kept, seq)];
+    this.checked = Math.max(this.checked, seq);
   }
 
   /** @param {Message} message */
@@ -181,7 +192,7 @@ export class Log {
     /** @param {Cursor[]} cursors */
     const says = (cursors) => cursors.some((it) => covers(it, last));
     if (says(this.#recorded)) return true;
-    if (this.isLossy || this.#isFinal || this.#isFull) return isEchoed ?? true;
+    if (this.isLossy) return isEchoed ?? true;
     const mayBeLogged = this.peerLogged > this.#state.saved.collected || this.#inbox.hasNews;
     if (isEchoed !== undefined && !mayBeLogged && !this.#record?.hasNews) return isEchoed;
     this.#inbox.hasNews ||= !says(this.#record?.cursors ?? []);
@@ -191,7 +202,7 @@ export class Log {
   /** @param {number} now @param {{isOverdue: boolean, isAway: boolean}} direct How the direct way fares. */
   tick(now, { isOverdue, isAway }) {
     this.#passFences();
-    if (this.isCurrent && !this.#isFinal && !this.isLossy) this.#append(now, isOverdue);
+    if (this.isCurrent && !this.isLossy) this.#append(now, isOverdue);
     this.#sendCheck(now, isAway);
     const awaitsFence = this.#stored.some(({ fence }) => fence === undefined);
     const isUnsure = !this.isCurrent || this.isInDoubt || this.#inbox.checked < this.#read;
@@ -200,7 +211,7 @@ export class Log {
     if (now < this.#fetch.at + (isWaiting ? OVERDUE_MS : isAway ? POLL_MS : Infinity)) return;
     const [attempt, copy] = [this.#fetch.attempt++ % 256, this.#fetch.copy % 256];
     Object.assign(this.#fetch, { at: now, from: this.#next });
-    const number = (this.#reported ?? 0) + (this.#isFinal ? FINAL : 0);
+    const number = this.#reported;
     if (number && !this.isCurrent) this.#hooks.send({ type: "recall", attempt, copy, number });
     else this.#hooks.send({ type: "fetch", attempt, copy, from: this.#next });
   }
@@ -213,22 +224,27 @@ export class Log {
 
   /** @param {any} message One of the mailbox's answers. */
   async handle(message) {
-    const [{ type }, number] = [message, message.number % FINAL];
-    const record = this.#record?.number === number ? this.#record : undefined;
+    const { type, number, summary } = message;
+    const record = (this.#record?.isSummary ? 0 : this.#record?.number) === number ? this.#record : undefined;
     if (type === "letter") {
       this.#onRecord(number, await this.#open(this.#seal.open(number, message.body)));
-    } else if (type === "recalled" && number > this.highest) {
-      const plain = message.body ? await this.#open(this.#seal.openOwn(number, message.body)) : undefined;
-      if (plain || !message.body) this.#onOwnRecord(number, plain && decode(plain)[0]);
+    } else if (type === "recalled") {
+      await this.#onRecalled(number, message.body ? { number, body: message.body } : summary);
     } else if (type === "fetched") {
+      if (summary?.number >= this.#next) {
+        const plain = await this.#open(this.#seal.open(summary.number, summary.body));
+        // Even a party that is denied can store one, so no message is taken from it.
+        this.#onRecord(summary.number, plain && encode(decode(plain)[0]));
+      }
       this.#onFetched(message);
     } else if (type === "stored" && record) {
       const sealed = fromBase64(await record.body);
-      if (new DataView(sealed.buffer).getUint32(sealed.length - 4, true) === message.stamp) this.#onStored(number);
+      const isIt = new DataView(sealed.buffer).getUint32(sealed.length - 4, true) === message.stamp;
+      if (isIt && record === this.#record) this.#onStored(record.number);
     } else if (type === "carried") {
       this.#hasCarried = true;
     } else if (type === "rejected" && record && !message.is_taken) {
-      this.#isFull = true;
+      record.isRefused = true;
       this.#hooks.trouble(message.reason);
     }
   }
@@ -240,11 +256,7 @@ export class Log {
   /** Both pages may lose their storage. Only the log then keeps a message that had a receipt from being sent again. */
   get #owesReceipt() {
     const { safe, acked } = this.#state.saved;
-    return safe > Math.max(this.#kept, acked) && !this.#isFinal && this.highest < MOST_FOR_RECEIPTS;
-  }
-
-  get #hasNews() {
-    return this.#inbox.hasNews && !this.#isFinal;
+    return safe > Math.max(this.#kept, acked);
   }
 
   /**
@@ -265,41 +277,52 @@ export class Log {
   /** @param {number} now @param {boolean} isOverdue */
   #append(now, isOverdue) {
     const { pending, hasHungUp, cursors, echo, safe, lastSafe } = this.#state.saved;
-    if (this.isDenied && !this.#record?.isFinal) [this.#batch, this.#record] = [{ ...cut([]), isClosing: true }, undefined];
-    const mustClose = hasHungUp && !this.#hasClosed;
-    if (!this.#batch && (isOverdue || mustClose || !this.#hasTakenOver || this.#inbox.hasNews || this.#owesReceipt)) {
-      const rest = isOverdue || hasHungUp ? pending.filter((message) => !this.has(message)) : [];
-      const batch = cut(rest);
+    const isFinal = this.isDenied || this.#isFinal;
+    const mustStore = isFinal ? !this.#isFinal : isOverdue || (hasHungUp && !this.#hasClosed);
+    const owesSummary = !this.#hasTakenOver || this.#inbox.hasNews || this.#owesReceipt;
+    // A summary needs no quota, so it does not wait behind messages that do.
+    if (this.#batch?.last && (isFinal || (owesSummary && this.#record?.isRefused))) this.#dropBatch();
+    if (!this.#batch && (mustStore || owesSummary)) {
+      const rest = !isFinal && (isOverdue || hasHungUp) ? pending.filter((message) => !this.has(message)) : [];
+      const batch = cut(owesSummary && !this.#hasSummarized ? [] : rest);
       rest.slice(0, rest.findIndex((it) => it === batch.last) + 1).forEach((message) => this.#appended.add(message));
-      this.#batch = { ...batch, isClosing: hasHungUp && batch.last === rest.at(-1) };
+      this.#batch = { ...batch, isClosing: isFinal || (hasHungUp && batch.last === rest.at(-1)) };
     }
     if (!this.#batch) return;
     if (!this.#record) {
       const [number, { bytes, isFirst, isLast }] = [this.highest + 1, this.#batch.pieces[0]];
       const isClosed = this.#wasClosed || (isLast && this.#batch.isClosing);
       const { progress } = this.#inbox;
-      const [by, isFinal] = [this.#state.id, this.isDenied];
-      const header = { by, isFinal, isFirst, isLast, isClosed, progress, echo, lastSafe, cursors: cursors.slice(-CURSORS) };
-      const body = this.#seal.close(number, encode(header, bytes));
-      this.#record = { number, isFinal, cursors: header.cursors, hasNews: this.#inbox.hasNews, safe, body };
-      this.#inbox.hasNews = false;
+      const [by, { logged }] = [this.#state.id, this];
+      const [isSummary, claim] = [!this.#batch.last, crypto.getRandomValues(new Uint32Array(1))[0]];
+      const news = { progress, echo, lastSafe, cursors: cursors.slice(-CURSORS) };
+      const body = this.#seal.close(number, encode({ by, isFinal, isFirst, isLast, isClosed, logged, ...news }, bytes));
+      // Other records expire, so only a summary counts for that.
+      const hasNews = isSummary && this.#inbox.hasNews;
+      this.#record = { number, claim, isFinal, isSummary, cursors: isSummary ? news.cursors : [], hasNews, safe, body };
+      if (isSummary) this.#inbox.hasNews = false;
       if (this.#state.saved.writer !== by) this.#state.update({ writer: by });
       this.#put = { dueAt: now, attempt: 0 };
     }
     if (now < this.#put.dueAt) return;
-    const [{ isFinal, body }, attempt] = [this.#record, this.#put.attempt++ % 256];
-    const number = this.#record.number + (isFinal ? FINAL : 0);
+    const [{ number, isSummary, claim, body }, attempt] = [this.#record, this.#put.attempt++ % 256];
     this.#put.dueAt = now + (attempt < 2 ? OVERDUE_MS : POLL_MS);
-    body.then((body) => this.#hooks.send({ type: "put", attempt, state: this.#claim, number, body }));
+    body.then((body) => this.#hooks.send({ type: "put", attempt, state: claim, number, body, is_summary: isSummary }));
+  }
+
+  /** Whether the last put was stored is not known, so this incarnation's messages are appended again. */
+  #dropBatch() {
+    this.#inbox.hasNews ||= this.#record !== undefined;
+    [this.#batch, this.#record, this.#appended, this.#hasSummarized] = [undefined, undefined, new WeakSet(), false];
   }
 
   /** @param {number} number */
   #onStored(number) {
-    const batch = this.#batch;
-    if (!batch) return;
-    this.#isFinal ||= this.#record?.isFinal ?? false;
-    [this.#hasTakenOver, this.#isFull, this.#recorded] = [true, false, this.#record?.cursors ?? []];
-    this.#kept = Math.max(this.#kept, this.#record?.safe ?? 0);
+    const [batch, record] = [this.#batch, this.#record];
+    if (!batch || !record) return;
+    this.#isFinal ||= record.isFinal;
+    [this.#hasTakenOver, this.#hasSummarized] = [true, record.isSummary];
+    if (record.isSummary) [this.#recorded, this.#kept] = [record.cursors, Math.max(this.#kept, record.safe)];
     if (batch.last) this.logged = number;
     [this.highest, this.#record, this.#put.attempt] = [number, undefined, 0];
     if (!batch.pieces.shift()?.isLast) return;
@@ -320,17 +343,22 @@ export class Log {
     this.#onStored(number);
   }
 
-  /** @param {number} number @param {any} [header] None if the record has expired. */
-  #onOwnRecord(number, header) {
+  /** @param {number} asked @param {{number: number, body: string}} [found] That record, or else the last summary. */
+  async #onRecalled(asked, found) {
+    const [number, record] = [Math.max(asked, found?.number ?? 0), this.#record];
+    if (number <= this.highest) return;
+    const plain = found && (await this.#open(this.#seal.openOwn(found.number, found.body)));
+    if (found && !plain) return;
+    const isReadBack = record && found?.body === (await record.body) && record === this.#record;
     this.#noteAnswer(true);
-    if (header?.by === this.#state.id && header.isFinal === this.#record?.isFinal) return this.#onReadBack(number);
-    // Whether this incarnation's last put was stored is not known, so its messages are appended again.
-    this.#inbox.hasNews ||= this.#record !== undefined;
-    [this.#batch, this.#record, this.#appended] = [undefined, undefined, new WeakSet()];
-    this.highest = this.follows = this.logged = number;
-    this.#isFinal ||= header?.isFinal === true;
-    if (this.#isFinal) this.#stored.push({ number, isClosing: true });
+    if (isReadBack) return this.#onReadBack(record.number);
+    const [header, bytes] = plain ? decode(plain) : [];
+    this.#dropBatch();
+    this.highest = this.follows = number;
+    this.logged = found?.number === number && bytes?.length === 0 ? (header.logged ?? number) : number;
     if (!header) return;
+    this.#isFinal ||= header.isFinal;
+    if (header.isFinal) this.#hooks.denied();
     this.#wasClosed ||= header.isClosed;
     this.#inbox.merge(header.progress, header.cursors);
     this.#hooks.found(header.by, header.isClosed);
@@ -342,12 +370,15 @@ export class Log {
     // Records that an earlier incarnation had collected may have expired, and so may its word of that.
     if (plain) this.#inbox.merge(decode(plain)[0].echo ?? [0, false]);
     if (plain && number >= this.#next) this.#early.set(number, plain);
-    while ((plain = this.#early.get(this.#next))) {
-      this.#early.delete((this.#read = this.#next));
-      const [{ isFirst, isLast, isClosed, isFinal }, bytes] = decode(plain);
+    for (const [number, plain] of [...this.#early].sort(([a], [b]) => a - b)) {
+      const [{ isFirst, isLast, isClosed, isFinal, logged = number - 1 }, bytes] = decode(plain);
+      if (logged >= this.#next) break;
+      this.#early.delete(number);
+      if (number < this.#next) continue;
+      this.#read = number;
       if (isFinal) this.#hooks.denied();
       const messages = this.#batches.take({ bytes, isFirst, isLast });
-      if (isLast) this.#inbox.logged.push({ number: this.#read, messages, isClosed });
+      if (isLast) this.#inbox.logged.push({ number, logged, messages, isClosed });
       messages.forEach(this.#hooks.arrived);
       this.#damaged = 0;
     }
@@ -367,10 +398,7 @@ export class Log {
     if (assurance === "one_copy") return this.#hooks.acknowledgesNothing();
     this.owesFetch = false;
     if (assurance !== "replicated") this.noteLoss();
-    if (highest >= 2 * FINAL) return this.#hooks.trouble("the other party uses the library, which a page can't call");
-    if (Math.max(highest, own_highest) > FINAL) this.#hooks.denied();
-    this.#isFinal ||= own_highest > FINAL;
-    [highest, own_highest] = [highest % FINAL, own_highest % FINAL];
+    if (highest >= LIBRARY) return this.#hooks.trouble("the other party uses the library, which a page can't call");
     const wasCurrent = this.isCurrent;
     this.#reported = Math.max(this.#reported ?? 0, own_highest);
     this.peerHighest = Math.max(this.peerHighest, highest);

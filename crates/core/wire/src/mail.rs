@@ -18,6 +18,9 @@ pub const MAX_RECORD: usize = 448;
 pub const OPEN: u8 = 0;
 /// The first byte of a record: its party has said goodbye.
 pub const CLOSING: u8 = 1;
+/// The first byte of a record: it is a web page's *summary*, an entry of its log that holds no message. Its version is
+/// its number in that log, so it is accepted just when a fragment with that number would be.
+pub const SUMMARY: u8 = 2;
 
 /// A party's request to its call's mailbox. The token, and not the request, identifies the party.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,8 +74,15 @@ pub struct Claim {
 pub struct Record {
     /// How many times it has been written.
     pub version: u64,
-    /// [`OPEN`] or [`CLOSING`], and then sealed bytes.
+    /// [`OPEN`], [`CLOSING`] or [`SUMMARY`], and then sealed bytes.
     pub body: Vec<u8>,
+}
+
+impl Record {
+    /// Whether it is a [`SUMMARY`].
+    pub fn is_summary(&self) -> bool {
+        self.body.first() == Some(&SUMMARY)
+    }
 }
 
 /// Both parties' records, as they were when a fetch's fragments were read.

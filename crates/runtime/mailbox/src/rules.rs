@@ -51,7 +51,11 @@ impl Ledger {
     }
 
     fn highest(&self) -> u64 {
-        self.runs.last().map_or(0, |&(_, last)| last)
+        self.runs.last().map_or(0, |&(_, last)| last).max(self.summary().map_or(0, |it| it.version))
+    }
+
+    fn summary(&self) -> Option<&Record> {
+        self.record.as_ref().filter(|it| it.is_summary())
     }
 
     fn record(&mut self, number: u64) {
@@ -81,11 +85,16 @@ impl Ledger {
     /// Compare-and-swap. A repeat of the last write is accepted too.
     fn replace_record(&mut self, body: &[u8], claim: Claim) -> Result<(), Rejection> {
         let record = Record { version: claim.after.wrapping_add(1), body: body.to_vec() };
+        let version = self.record.as_ref().map_or(0, |it| it.version);
+        let is_repeat = self.record.as_ref() == Some(&record);
+        let is_next = if record.is_summary() {
+            self.highest() == if is_repeat { record.version } else { claim.after }
+        } else {
+            is_repeat || version == claim.after
+        };
         if body.len() > MAX_RECORD {
             return Err(Rejection::TooLarge);
-        } else if self.record.as_ref().map_or(0, |it| it.version) != claim.after
-            && self.record.as_ref() != Some(&record)
-        {
+        } else if !is_next {
             return Err(Rejection::Overtaken(claim));
         }
         self.record(RECORD);
@@ -94,7 +103,9 @@ impl Ledger {
     }
 
     /// Whether the fragment `from` was stored, and yet is not among the first `fragments` at or after it.
+    /// In a page's log, the numbers that summaries have had are passed over.
     fn misses(&self, from: u64, fragments: &[MessageFragment]) -> bool {
+        let from = self.summary().and(self.next(from)).unwrap_or(from);
         self.contains(from) && !begins_at(fragments, from)
     }
 
@@ -153,7 +164,7 @@ impl Account {
             self.waiting += u64::from(present.is_none());
             return Ok(());
         }
-        let has_record = self.ledger.record.is_some();
+        let has_record = self.ledger.record.is_some() && self.ledger.summary().is_none();
         match (claim, self.ledger.writer) {
             (None, _) if has_record => return Err(Rejection::Conflict),
             (Some(claim), Some(writer)) if has_record && claim.stream != writer.stream => {
@@ -167,7 +178,7 @@ impl Account {
             _ => {}
         }
         // Backends keep a copy of the record among the fragments.
-        let quota = quota.saturating_add(has_record.into());
+        let quota = quota.saturating_add(self.ledger.record.is_some().into());
         match present {
             Some(body) if body != fragment.body => return Err(Rejection::Conflict),
             Some(_) => {}
@@ -229,6 +240,27 @@ mod tests {
         let theirs = Some(Record { version: 2, body: "second".into() });
         let expected = Records { own: None, theirs, next: 20 };
         assert!(matches!(&answer[..], [Reply::Fetched { records, .. }] if *records == expected));
+    }
+
+    #[test]
+    fn a_summary_takes_its_turn_in_a_log_and_none_of_the_quota() {
+        let mut account = Account::default();
+        let mut put = |is_summary: bool, place: u64, stream: u32| {
+            let body = vec![wire::mail::SUMMARY, stream as u8];
+            let present = (is_summary && account.ledger.record.is_some()).then_some(&[][..]);
+            let fragment = MessageFragment { number: if is_summary { RECORD } else { place }, body };
+            account.admit(&fragment, Some(Claim { stream, after: place - 1 }), present, 2).is_ok()
+        };
+        assert!((1..=5_000).all(|place| put(true, place, 1) && put(true, place, 1)));
+        assert!(!put(true, 4_999, 1) && !put(true, 5_000, 2) && !put(false, 5_000, 2));
+        assert!(put(false, 5_001, 2) && !put(true, 5_001, 1) && !put(true, 5_000, 1));
+        assert!(put(false, 5_002, 2) && !put(false, 5_003, 2) && put(true, 5_003, 3));
+
+        let expired = |from| match account.ledger.answer(from, Vec::new(), &Ledger::default()).pop() {
+            Some(Reply::Fetched { highest: 5_003, expired, .. }) => expired,
+            other => panic!("{other:?}"),
+        };
+        assert_eq!([1, 5_002, 5_003].map(expired), [true, true, false]);
     }
 
     #[test]

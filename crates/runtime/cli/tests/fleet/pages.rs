@@ -103,6 +103,27 @@ fn a_token_opens_only_its_own_call_and_a_forged_one_nothing() {
 }
 
 #[test]
+fn a_summary_replaces_the_last_unless_it_is_late_and_both_pages_can_read_it() {
+    let (fleet, certificate) = start();
+    let [a, b] = fleet.mint("london", "london");
+    let [mut writer, mut reader] = [&a, &b].map(|credential| Page::open(credential, &certificate).unwrap());
+    for (number, body, is_taken) in
+        [(1, "MQ==", false), (2, "Mg==", false), (1, "MQ==", true), (2, "Mw==", true)]
+    {
+        let put = json!({ "type": "put", "attempt": 0, "state": 1, "number": number, "body": body, "is_summary": true });
+        writer.send(put);
+        let answer = writer.read();
+        assert_eq!((&answer["number"], answer["is_taken"] == true), (&json!(0), is_taken));
+    }
+    writer.send(json!({ "type": "recall", "attempt": 0, "copy": 0, "number": 1 }));
+    reader.send(json!({ "type": "fetch", "attempt": 0, "copy": 0, "from": 1 }));
+    let [recalled, fetched] = [writer.read(), reader.read()];
+    assert_eq!(recalled["summary"], json!({ "number": 2, "body": "Mg==" }));
+    assert_eq!(fetched["summary"], recalled["summary"]);
+    assert!(fetched["highest"] == 2 && fetched["expired"] == false);
+}
+
+#[test]
 fn a_socket_that_is_not_read_is_closed_when_another_replaces_it() {
     let (fleet, certificate) = start();
     let [a, b] = fleet.mint("london", "london");

@@ -5,7 +5,7 @@ use relay::{ForPage, PageRoute, PageStatus};
 use serde::{Deserialize, Serialize};
 use wire::RelayId;
 use wire::access::Reason;
-use wire::mail::{Assurance, MAX_FRAGMENT, MessageFragment, Rejection, Reply};
+use wire::mail::{Assurance, MAX_FRAGMENT, MessageFragment, Record, Rejection, Reply};
 
 /// A message from a page. Any may be lost in the overlay, so a page retransmits until it is answered.
 #[derive(Deserialize)]
@@ -16,7 +16,15 @@ pub(super) enum Up {
     /// A note for the other party's page, which is believed to be at the relay `to`.
     Note { to: Option<RelayId>, body: Sealed },
     /// Stores a fragment in the call's mailbox, unless this party has stored one with this or a higher number.
-    Put { attempt: u8, state: u32, number: u64, body: Sealed },
+    /// A [`Summary`] replaces the last one, and its answer has the number 0.
+    Put {
+        attempt: u8,
+        state: u32,
+        number: u64,
+        body: Sealed,
+        #[serde(default)]
+        is_summary: bool,
+    },
     /// Fetches the other party's fragments, starting at number `from`.
     Fetch { attempt: u8, from: u64, copy: u8 },
     /// Fetches one of this party's own.
@@ -52,10 +60,11 @@ pub(super) enum Down {
         /// Another incarnation of this party has stored a fragment first.
         is_taken: bool,
     },
-    /// It has no body if its retention has run out.
+    /// It has no body if its retention has run out, or it was a summary. The last summary comes instead.
     Recalled {
         number: u64,
         body: Option<Sealed>,
+        summary: Option<Summary>,
     },
     #[serde(rename = "letter")]
     MessageFragment {
@@ -69,7 +78,22 @@ pub(super) enum Down {
         found: bool,
         expired: bool,
         assurance: Assurance,
+        summary: Option<Summary>,
     },
+}
+
+/// See [`wire::mail::SUMMARY`].
+#[derive(Serialize)]
+pub(super) struct Summary {
+    number: u64,
+    body: Sealed,
+}
+
+impl Summary {
+    fn of(record: Option<Record>) -> Option<Self> {
+        let Record { version, body } = record.filter(Record::is_summary)?;
+        Some(Self { number: version, body: Sealed(body[1..].to_vec()) })
+    }
 }
 
 #[derive(Serialize)]
@@ -100,18 +124,29 @@ impl Down {
                 Self::Rejected { number, reason: why.to_string(), is_taken }
             }
             ForPage::OwnMail(Reply::MessageFragment(MessageFragment { number, body })) => {
-                Self::Recalled { number, body: Some(Sealed(body)) }
+                Self::Recalled { number, body: Some(Sealed(body)), summary: None }
             }
-            ForPage::OwnMail(Reply::Fetched { from, expired: true, .. }) => {
-                Self::Recalled { number: from, body: None }
+            ForPage::OwnMail(Reply::Fetched { from, expired, records, .. }) => {
+                let summary = Summary::of(records.theirs);
+                let is_gone = expired || summary.as_ref().is_some_and(|it| it.number >= from);
+                is_gone.then_some(Self::Recalled { number: from, body: None, summary })?
             }
             ForPage::OwnMail(_) => return None,
             ForPage::Mail(Reply::MessageFragment(MessageFragment { number, body })) => {
                 Self::MessageFragment { number, body: Sealed(body) }
             }
             ForPage::Mail(Reply::Fetched {
-                from, highest, expired, own_highest, found, assurance, ..
-            }) => Self::Fetched { from, highest, own_highest, found, expired, assurance },
+                from,
+                highest,
+                expired,
+                own_highest,
+                found,
+                assurance,
+                records,
+            }) => {
+                let summary = Summary::of(records.theirs);
+                Self::Fetched { from, highest, own_highest, found, expired, assurance, summary }
+            }
         })
     }
 }

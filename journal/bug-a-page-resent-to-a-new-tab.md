@@ -1,0 +1,20 @@
+# A page with old storage sent its messages again to a new tab
+
+Status: partly mended
+
+**How it showed.** Eight messages were delivered while no receipt could be recorded: the cell was down, or the mailbox was one file. Their sender went back to storage from before the receipts, and the other page joined from a new tab. All eight came again.
+
+**Cause.** Only the lost storage knew that they had been delivered.
+
+**Fix.** Each storage has a name, which its page's notes carry, and a page saves the other's. If it meets a page with another storage while it holds messages that a reload carried over, it drops them and ends as `superseded`.
+With a cell this is skipped for a single message, which [may come again in any case](bug-one-message-comes-again.md).
+
+**Cost.** The page ends so even if its storage is the latest, and the app must join again. Notes have one more field, and carry 20 bytes less of a message.
+
+**What is left.** They still come again if both pages go back to old copies, if the sender's copy is from before the pages first met, or if it stores them before the other page is back. With a cell, none of them had been acknowledged.
+
+**What was tried.** Taking every load for a new storage ends the first case. But then a mere reload of both pages drops their messages and ends the call, and the test "every message comes once and in order" fails.
+Storing nothing that was carried over until the other page has answered ends the last case. But then a page that is reloaded while the other is away has no message acknowledged, and "a denied page collects…" fails.
+Nothing can tell these cases apart. Both disks hold just what they would if the messages had never left, and then they must be sent.
+
+**Tests.** In `clients/js/test/control.test.mjs`: "a page sends nothing that it carried over…", "but it goes on with a page that has kept its storage…", two named `known_issue_…_if_both_pages_have_old_storage`, `known_issue_what_old_storage_stores_…` and `known_issue_…_from_before_the_pages_met`.
