@@ -78,7 +78,8 @@ impl Arrivals {
                 if self.sender.0 != packet.incarnation {
                     self.sender = (packet.incarnation, SenderClock::default());
                 }
-                let sent_at = self.sender.1.earliest(now, hops, stamp) - MARGIN;
+                let said = self.sender.1.earliest(now, hops, stamp);
+                let sent_at = self.sender.1.in_order(now, stream, packet.sequence, stamp, said) - MARGIN;
                 let payload =
                     if packet.form == Form::Piece { self.join(stream, &packet)? } else { packet.plain };
                 if now - sent_at <= LIFETIME {

@@ -7,6 +7,8 @@
 use trunk::ClockFilter;
 use wire::{Instant, LIFETIME, Span, Timestamp};
 
+use crate::Stream;
+
 /// The sender's clock, in [`TICK`]s. It wraps every 8.4 s.
 pub type Stamp = [u8; 2];
 const TICK: u64 = 128;
@@ -24,6 +26,8 @@ pub fn stamp(time: Instant) -> (Stamp, Instant) {
 #[derive(Default)]
 pub struct SenderClock {
     offset: ClockFilter,
+    /// For audio and for video: the sequence number and stamp of the newest packet that was in time, and when it was sent.
+    newest: [Option<(u32, Stamp, Instant)>; 2],
 }
 
 impl SenderClock {
@@ -40,6 +44,31 @@ impl SenderClock {
         self.offset.at_most(now, (hops.at + hops.error).0 as i64 - sent);
         self.offset.at_least(now, earliest - sent);
         Instant(self.offset.lower(now).map_or(earliest, |offset| sent + offset) as u64).min(now)
+    }
+
+    /// Corrects the earliest time at which a packet is `said` to have been sent. If a later packet has
+    /// overtaken it, their stamps show how much older it is, whatever a stolen relay says. The newest packet is never
+    /// affected, so this silences no stream.
+    pub fn in_order(
+        &mut self,
+        now: Instant,
+        stream: Stream,
+        sequence: u32,
+        stamp: Stamp,
+        said: Instant,
+    ) -> Instant {
+        let newest = &mut self.newest[stream as usize];
+        if let Some((_, later, sent)) = newest.filter(|it| it.0 > sequence) {
+            // A packet may have waited at its sender, so the later one's stamp can be up to a lifetime the lower.
+            let slack = LIFETIME.0 / TICK + 1;
+            let ticks =
+                u16::from_be_bytes(later).wrapping_sub(u16::from_be_bytes(stamp)).wrapping_add(slack as u16);
+            return said.min(sent + Span(slack * TICK) - Span(u64::from(ticks) * TICK));
+        }
+        if now - said <= LIFETIME {
+            *newest = Some((sequence, stamp, said));
+        }
+        said
     }
 }
 

@@ -58,6 +58,22 @@ fn a_queue_that_never_drains_makes_no_late_packet_seem_in_time() {
 }
 
 #[test]
+fn a_stolen_relay_can_not_hide_the_age_of_a_packet_that_was_overtaken() {
+    for (held, late) in [(300, 0), (390, 50), (1_000, 50), (7_000, 50)] {
+        let mut world = World::talking(2);
+        world.theft = Some(ms(held));
+        world.run(ms(3_000));
+        world.theft = None;
+        world.run(ms(8_000));
+        assert_eq!(
+            (world.caller(B).summary().late_dropped, world.apps[B].missed()),
+            (late, late),
+            "{held} ms"
+        );
+    }
+}
+
+#[test]
 fn time_that_a_packet_waited_at_its_sender_counts() {
     let mut world = World::talking(2);
     let now = world.now;

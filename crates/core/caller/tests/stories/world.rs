@@ -50,6 +50,8 @@ pub struct World {
     pub weather: Weather,
     /// What is added to the delay from party A to its relays, but not to the way back.
     pub uplink_queue: Span,
+    /// A stolen relay keeps every third packet of audio for this long, and then says that it is new.
+    pub theft: Option<Span>,
     pub store: Store,
     /// How long a put waits before the store takes it.
     pub store_queue: Span,
@@ -114,6 +116,7 @@ impl World {
             lossy: BTreeMap::new(),
             weather: Weather { delay: ms(30), jitter: Span::ZERO, loss: 0.0, duplication: 0.0 },
             uplink_queue: Span::ZERO,
+            theft: None,
             store: Store::default(),
             store_queue: Span::ZERO,
             options: Options::default(),
@@ -237,7 +240,14 @@ impl World {
             self.transmit(address(id), &mut out);
         }
         for packet in std::mem::take(&mut self.fleet.packets) {
-            self.cross_overlay(|| InFlight::Packet(packet.clone()));
+            let is_audio = packet.payload[0] == wire::Kind::Audio as u8;
+            let is_third = self.apps[packet.to.other() as usize].spoken.is_multiple_of(3);
+            match self.theft.filter(|_| is_audio && is_third) {
+                Some(held) => {
+                    self.launch(held, InFlight::Packet(Packet { sent_at: (now + held).into(), ..packet }))
+                }
+                None => self.cross_overlay(|| InFlight::Packet(packet.clone())),
+            }
         }
         for (party, request) in std::mem::take(&mut self.fleet.requests) {
             self.cross_overlay(|| InFlight::Request(party, request.clone()));
