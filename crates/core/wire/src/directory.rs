@@ -13,6 +13,9 @@ const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
 /// How many relays of its home site a credential names: the first by rendezvous hashing of the call.
 pub const EDGES_AT_HOME: usize = 4;
 
+/// How many removed issuers are remembered: far more than are removed in the life of one token.
+const FORMER_ISSUERS: usize = 16;
+
 /// The sites, relays and capacities that all relays agree on.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Directory {
@@ -28,6 +31,8 @@ pub struct Directory {
     pub risks: BTreeMap<String, BTreeSet<(SiteId, SiteId)>>,
     /// The keys whose tokens are honoured. There are two while one replaces the other.
     pub issuers: Vec<PublicKey>,
+    /// The last few that were removed. Their tokens start no call, but those of admitted calls can be vouched for.
+    pub former_issuers: Vec<PublicKey>,
     /// The name that tokens must bear, so that those for another fleet with the same issuer are not honoured.
     pub audience: Option<String>,
     /// The calls and users that are shut out.
@@ -128,6 +133,7 @@ impl Directory {
             prices: BTreeMap::new(),
             risks: BTreeMap::new(),
             issuers: Vec::new(),
+            former_issuers: Vec::new(),
             audience: None,
             denied: Denied::default(),
             cells: BTreeMap::new(),
@@ -139,6 +145,19 @@ impl Directory {
     /// The claims of a token that one of its issuers signed for this fleet.
     pub fn verify(&self, token: &[u8]) -> Result<Claims, TokenError> {
         Claims::verify(token, &self.issuers, self.audience.as_deref())
+    }
+
+    /// Whether a present or former issuer signed `token`, for any audience. No relay can make such a token.
+    pub fn is_genuine(&self, token: &[u8]) -> bool {
+        let claims = str::from_utf8(token).ok().and_then(|token| Claims::peek(token).ok());
+        let issuers = [&self.former_issuers[..], &self.issuers].concat();
+        claims.is_some_and(|claims| Claims::verify(token, &issuers, claims.aud.as_deref()).is_ok())
+    }
+
+    /// The former issuers of a directory that replaces this one, and has these `issuers`. The latest comes first.
+    pub fn former_issuers_beside(&self, issuers: &[PublicKey]) -> Vec<PublicKey> {
+        let known = self.issuers.iter().chain(&self.former_issuers);
+        known.filter(|key| !issuers.contains(key)).take(FORMER_ISSUERS).copied().collect()
     }
 
     /// The entry for `relay`.

@@ -57,7 +57,7 @@ impl Settings {
         let config = Config::parse(&document)?.anchored(path);
         let is_from_disk = fetched.is_none();
         let signed = fetched.map_or_else(|| disk::read(&document, &config), Ok)?;
-        let listing = Listing::parse(&config.directory, signed.file())?;
+        let listing = Listing::published(&config.directory, signed.file())?;
         Ok(Self { is_from_disk, ..Self::assemble(document, config, Arc::new(signed), Arc::new(listing))? })
     }
 
@@ -95,9 +95,9 @@ impl Settings {
             let site = directory.sites.get_mut(&self.id.site).expect("the relay was found by name");
             site.relays.insert(self.id.index, self.member().clone());
         } else {
-            let Directory { denied, issuers, audience, .. } = next.directory;
+            let Directory { denied, issuers, former_issuers, audience, .. } = next.directory;
             next = Listing::clone(&self.listing);
-            next.directory = Directory { denied, issuers, audience, ..next.directory };
+            next.directory = Directory { denied, issuers, former_issuers, audience, ..next.directory };
         }
         Self { listing: Arc::new(next), ..self.clone() }
     }

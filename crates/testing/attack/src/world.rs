@@ -137,8 +137,10 @@ impl World {
         }
     }
 
-    /// Gives a new directory to those that it lists, one by one, and starts those that are new.
-    pub fn reload(&mut self, directory: Directory) {
+    /// Gives a new directory to those that it lists, one by one, and starts those that are new. It notes any issuer that
+    /// this removes, as a publisher does.
+    pub fn reload(&mut self, mut directory: Directory) {
+        directory.former_issuers = self.directory.former_issuers_beside(&directory.issuers);
         self.directory = directory.into();
         for id in self.directory.clone().relays() {
             match self.hosts.get_mut(&address(id)) {

@@ -3,6 +3,8 @@
 //! A caller shows its token to each new edge. One that can't verify it asks the caller's other edges. If the very same
 //! token is in an admitted call there, it is honoured here too, at the caller's next try. A web page shows its
 //! token on each new socket, and is treated alike. It may have only one socket, so its edge also tells its other candidates.
+//!
+//! A stolen relay can vouch for anything, so the token must also bear the signature of a former issuer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,10 +58,11 @@ impl Vouched {
         token: &[u8],
         measured: Option<SiteId>,
     ) -> Option<Claims> {
-        let (claims, token) = (Claims::peek(str::from_utf8(token).ok()?).ok()?, TokenDigest::of(token));
-        if self.good.contains_key(&token) {
-            return Some(claims);
+        let claims = Claims::peek(str::from_utf8(token).ok()?).ok()?;
+        if self.good.contains_key(&TokenDigest::of(token)) {
+            return parts.view.directory.is_genuine(token).then_some(claims);
         }
+        let token = TokenDigest::of(token);
         let (leg, directory) = (claims.leg(), &parts.view.directory);
         if self.asked.len() < MOST_ASKED && !self.asked.contains_key(&token) {
             self.asked.insert(token, now + ASKED_FOR);
@@ -111,7 +114,7 @@ impl Edge {
 
     /// Whether this edge or another has vouched for a page's `token`. If none has, it asks.
     pub fn is_vouched_for(&mut self, now: Instant, parts: &mut Parts, leg: Leg, token: &[u8]) -> bool {
-        self.vouches_for(now, parts, leg, TokenDigest::of(token))
+        self.vouches_for(now, parts, leg, TokenDigest::of(token)) && parts.view.directory.is_genuine(token)
             || self.edge_state.vouched.claims(now, parts, token, None).is_some()
     }
 

@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use attack::{World, address, directory, identity, relay};
 use routing::{LinkMetrics, LinkStatus, Lsa};
 use serde::Serialize;
-use wire::{Address, Directory, Header, Kind, Path, Rate, RelayId, SiteId, Span, TrafficClass, VideoRate};
+use wire::{
+    Address, Credential, Directory, Header, Invitation, Issuer, Kind, Path, Rate, RelayId, Secret, SiteId,
+    Span, TrafficClass, VideoRate,
+};
 
 use crate::abuse::pair;
 use crate::ms;
@@ -137,4 +140,76 @@ fn a_link_that_a_sibling_said_was_narrow_is_used_again() {
             assert_eq!(world.lost(call), 0, "version {version}");
         }
     }
+}
+
+/// The first call between two Londoners that `mint` gives, of those whose edge is the thief.
+fn at_the_thief(mint: impl FnMut() -> [Credential; 2]) -> [Credential; 2] {
+    std::iter::repeat_with(mint).find(|it| it[0].edges[0].id == THIEF).unwrap()
+}
+
+/// The thief admits a call whose tokens it has signed itself, and vouches for those to its siblings.
+#[test]
+fn a_call_whose_tokens_a_thief_forged_ends_with_its_removal() {
+    let (mut world, forger) = (World::new(directory(&[3, 2, 2], 100.0)), Issuer::new(&Secret([66; 32])));
+    let (mut own, now, mut count) = (Directory::clone(&world.directory), world.now, 0);
+    own.issuers.push(forger.public_key());
+    world.relay(THIEF).set_directory(now, own.into());
+    let forged = at_the_thief(|| {
+        count += 1;
+        let (call, secret) = (format!("forged-{count}"), Secret([count; 32]));
+        let (video, homes) = ([VideoRate::NONE; 2], [THIEF.site; 2]);
+        forger.mint(&world.directory, &Invitation { call, video, homes, since: 0, expires: 1 << 40, secret })
+    });
+    let honest = at_the_thief(|| world.mint(VideoRate::NONE, [0, 0]));
+    let [forged, honest] = [forged, honest].map(|call| call.map(|it| world.join(&it, VideoRate::NONE)));
+    world.run(Span::from_secs(10));
+    assert!(world.phone(forged[0]).has_heard());
+
+    remove_the_thief(&mut world);
+    world.kill(address(THIEF));
+    world.run(Span::from_secs(5));
+    let before = [forged, honest].map(|call| world.phone(call[0]).heard.len());
+    world.run(Span::from_secs(2));
+    let after = [forged, honest].map(|call| world.phone(call[0]).heard.len());
+    assert_eq!([after[0] - before[0], after[1] - before[1]], [0, 100]);
+}
+
+/// A page's edge tells its candidates of its token unasked.
+#[test]
+fn a_thief_can_not_vouch_for_the_forged_token_of_a_page() {
+    let mut world = World::new(directory(&[3, 2, 2], 100.0));
+    let call = at_the_thief(|| world.mint_ice(VideoRate::NONE, [0, 0]));
+    let _ = call.each_ref().map(|it| world.browse(it));
+    world.run(Span::from_secs(4));
+    let (genuine, leg) = (&call[0].token, wire::Claims::peek(&call[0].token).unwrap().leg());
+    let forged = format!("{}.{}", genuine.rsplit_once('.').unwrap().0, "A".repeat(86));
+    let is_believed = [genuine, &forged].map(|token| {
+        let now = world.now;
+        world.relay(THIEF).note_page_token(now, leg, token.as_bytes());
+        let mut ask = || {
+            world.run(ms(200));
+            let now = world.now;
+            world.relay(call[0].edges[1].id).is_page_vouched_for(now, leg, token.as_bytes())
+        };
+        (0..50).any(|_| ask())
+    });
+    assert_eq!(is_believed, [true, false]);
+}
+
+/// It has the ICE key, so its credentials are like the backend's. The operator removes it, and changes the fleet secret.
+#[test]
+#[should_panic(expected = "a thief's call outlived its removal")]
+fn known_issue_a_webrtc_call_that_a_thief_minted_outlives_its_removal() {
+    let mut world = World::new(directory(&[3, 2, 2], 100.0));
+    let [party, _] = world.mint_ice(VideoRate::NONE, [1, 2]).map(|it| world.browse(&it));
+    world.run(Span::from_secs(4));
+    remove_the_thief(&mut world);
+    for relay in world.directory.clone().relays() {
+        world.relay(relay).set_fleet_secrets(vec![Secret([77; 32])]);
+    }
+    world.run(Span::from_secs(30));
+    let before = world.browser(party).heard[0];
+    world.run(Span::from_secs(2));
+    assert!(before > 0);
+    assert_eq!(world.browser(party).heard[0], before, "a thief's call outlived its removal");
 }

@@ -120,6 +120,29 @@ fn one_issuer_replaces_another() {
     assert_eq!(new_call.finish().lost, 0);
 }
 
+/// The operator's file is written afresh each time, so the publisher must carry the former issuer over.
+#[test]
+fn a_call_whose_issuer_was_removed_moves_to_relays_that_have_restarted() {
+    let mut fleet = Deployment::plan(&SITES, ipv4, "");
+    fleet.start();
+    let call = Conversation::start(fleet.mint("london", "paris"));
+    let mut listing = fleet.listing();
+    for _ in 0..2 {
+        listing.directory.issuers = vec![Issuer::new(&secrets::random()).public_key()];
+        fleet.publish(&listing);
+    }
+    let edge = call.edge();
+    for name in fleet.names().into_iter().filter(|it| it.starts_with("london") && *it != edge) {
+        assert!(fleet.stop(&name, SIGTERM));
+        fleet.start();
+    }
+    assert!(fleet.stop(&edge, SIGTERM));
+    eventually("the call is at another relay of its site", || {
+        call.edge() != edge && call.edge().starts_with("london")
+    });
+    call.finish();
+}
+
 #[test]
 fn an_edge_changes_its_key_without_loss_and_then_takes_calls_again() {
     let mut fleet = Deployment::plan(&SITES, ipv4, "--lanes 2");

@@ -35,6 +35,13 @@ impl Listing {
         check::listing(&Document { path: name.into(), text: file })
     }
 
+    /// The same for a signed file that a relay will use, with what its publisher has noted in it.
+    pub(crate) fn published(name: impl Into<PathBuf>, file: String) -> Result<Self, Problem> {
+        let former_issuers = crate::publish::preamble::former_issuers(&file);
+        let Self { directory, admin } = Self::parse(name, file)?;
+        Ok(Self { directory: Directory { former_issuers, ..directory }, admin })
+    }
+
     /// Writes a directory file, which is yet to be [signed](crate::publish::sign). It keeps any old head, whose serial
     /// the next one follows.
     pub fn write(&self, path: &Path) -> Result<(), Problem> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use directory::{Head, Version, Voters};
-use wire::{Directory, RelayId, SiteId};
+use wire::{Directory, PublicKey, RelayId, SiteId};
 
 const REPLACES: &str = "# replaces ";
 const NON_VOTERS: &str = "# non-voters ";
@@ -12,11 +12,14 @@ const NON_VOTERS: &str = "# non-voters ";
 /// since they may no longer be listed.
 const FORMER_VOTERS: &str = "# former-voters-differ-in ";
 
+const FORMER_ISSUERS: &str = "# former-issuers ";
+
 /// Whether `line` is one of them.
 fn is_ours(line: &str) -> bool {
     line.strip_prefix(REPLACES).is_some_and(|it| it.starts_with("serial="))
         || line.starts_with(NON_VOTERS)
         || line.starts_with(FORMER_VOTERS)
+        || line.starts_with(FORMER_ISSUERS)
 }
 
 fn fields<'a>(file: &'a str, name: &'a str) -> impl Iterator<Item = &'a str> {
@@ -30,6 +33,12 @@ fn fields<'a>(file: &'a str, name: &'a str) -> impl Iterator<Item = &'a str> {
 /// The directory that `file` was made to replace. A fleet's first has none, and nor has one that overrules.
 pub(crate) fn replaces(file: &str) -> Option<Version> {
     fields(file, REPLACES).find_map(Version::parse)
+}
+
+/// The issuers that earlier directories listed, and `file` does not.
+pub(crate) fn former_issuers(file: &str) -> Vec<PublicKey> {
+    let words = fields(file, FORMER_ISSUERS).flat_map(|it| it.split(' '));
+    words.filter_map(|word| PublicKey::try_from(word.to_owned()).ok()).collect()
 }
 
 /// The relays whose disks count: all that `file` lists, except those that no publisher has yet heard from.
@@ -52,6 +61,7 @@ pub(super) fn rewrite(
     replaces: Option<Version>,
     directory: &Directory,
     voters: &Voters,
+    former_issuers: &[PublicKey],
 ) -> String {
     let left_out = directory.relays().filter(|id| !voters.present.contains(id));
     let left_out: Vec<_> = left_out.map(|id| directory.relay_name(id)).collect();
@@ -62,6 +72,8 @@ pub(super) fn rewrite(
             (set ^ &voters.present).iter().map(|id| format!("{}/{}", id.site.0, id.index)).collect();
         format!("{FORMER_VOTERS}{}\n", relays.join(" "))
     });
+    let issuers: Vec<_> = former_issuers.iter().copied().map(String::from).collect();
+    let issuers = (!issuers.is_empty()).then(|| format!("{FORMER_ISSUERS}{}\n", issuers.join(" ")));
     let body = Head::split(file).1.split_inclusive('\n').skip_while(|line| is_ours(line)).collect();
-    replaces.into_iter().chain(non_voters).chain(former).chain([body]).collect()
+    replaces.into_iter().chain(non_voters).chain(former).chain(issuers).chain([body]).collect()
 }

@@ -8,7 +8,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use directory::{Ballot, Head, Signed, Version, Vote, Voters};
-use wire::{Identity, PublicKey, RelayId};
+use wire::{Directory, Identity, PublicKey, RelayId};
 
 use super::voting::{Urls, Votes};
 use super::{Change, Confirmed, PATIENCE, preamble, unconfirmed};
@@ -149,7 +149,7 @@ impl<'a> Proposal<'a> {
             keeps_cells(&newest.listing.directory, &next.listing.directory)?;
         }
         let voters = self.next_voters(&newest, &old_voters, &next, &votes);
-        let signed = self.sign(&next, &voters, known, rival);
+        let signed = self.sign([&newest, &next], &voters, known, rival);
         let (version, answered) = (signed.version(), self.urls.of(&votes));
         let ballot = Ballot::new(version, &self.publisher);
         if overrules {
@@ -323,16 +323,26 @@ impl<'a> Proposal<'a> {
     }
 
     /// A directory in which nothing has changed keeps its version, unless a `rival` has been promised a newer one.
-    fn sign(&self, next: &Edition, voters: &Voters, known: Version, rival: Option<Version>) -> Signed {
+    fn sign(
+        &self,
+        [newest, next]: [&Edition; 2],
+        voters: &Voters,
+        known: Version,
+        rival: Option<Version>,
+    ) -> Signed {
         let Change { serial, .. } = *self.change;
+        let former_issuers = preamble::former_issuers(&newest.file);
+        let former_issuers = Directory { former_issuers, ..newest.listing.directory.clone() }
+            .former_issuers_beside(&next.listing.directory.issuers);
         if let Ok(signed) = Signed::open(&next.file, &self.keys[..1])
             && (serial, rival) == (None, None)
             && next.voters() == *voters
+            && former_issuers.iter().all(|key| preamble::former_issuers(&next.file).contains(key))
         {
             return signed;
         }
         let replaces = Some(known).filter(|_| serial.is_none());
-        let text = preamble::rewrite(&next.file, replaces, &next.listing.directory, voters);
+        let text = preamble::rewrite(&next.file, replaces, &next.listing.directory, voters, &former_issuers);
         Signed::new(&text, serial.unwrap_or(rival.unwrap_or(known).serial.saturating_add(1)), &self.publisher)
     }
 
