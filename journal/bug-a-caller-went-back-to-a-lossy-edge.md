@@ -10,4 +10,4 @@ Status: partly mended
 
 **Cost.** After loss at one relay, its site's callers stay unevenly spread for longer.
 
-**Test.** `a_lossy_edge_is_left_for_good` in `crates/core/caller/tests/stories/failover.rs`.
+**Test.** `a_lossy_edge_is_left_for_good` in `crates/core/caller/tests/stories/failover.rs`. `known_issue_a_lossy_edge_is_left_for_good_whatever_the_seed`, beside it, is expected to fail.

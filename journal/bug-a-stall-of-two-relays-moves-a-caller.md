@@ -1,13 +1,19 @@
 # A short stall of both its relays moved a caller onto a full link
 
-Status: open
+Status: partly mended
 
-**How it showed.** A change of timing in call control made one case of `a_stall_costs_its_own_delay_and_neither_a_packet_nor_a_move` fail. A caller moved from Toronto to New York for two seconds, and 477 packets were lost. Of 12 seeds it shows in one; before the change, in none.
+**How it showed.** Relays stall for up to 100 ms, and nothing fails. A caller moved to another site for some seconds, and hundreds of its video packets were lost. With two stalls a second at each relay, 2 seeds of 24 showed it.
 
-**Cause.** Not traced to the end. Relays stall for up to 100 ms there. If the edge and its standby do so together, the caller takes its site for dead, and the link to its fallback site is full.
+**Cause.** A caller finds its edge silent, then its standby, and then hears its fallback relay. That takes about 100 ms, and the longest stall, with the pause between two packets, is a silence of 120 ms.
+So the caller took its site for dead, and the link to its fallback site was full. Only a caller [with no standby at home](bug-a-lone-relays-stall-cost-video.md) waited for its video's sake.
 
-**Tried.** Nothing. The change that exposed it mends lost messages, which is worse.
+**Fix.** A caller that sends video, and has a standby beside its edge, bears 120 ms of silence before it goes to a farther site (`caller/attachment/failure_detection.rs`). No caller leaves its site in those 24 seeds now.
 
-**Later,** a change in when a fleet is ready shifted the timing again. That seed passes, by luck, and is checked as before. Instead, with stalls of the network, one call of 30 changes its path for no reason, and loses nothing.
+**What it cost.** When a whole site fails, its video callers move about 20 ms later. With 130 ms, one such call in a test had a gap of 202 ms, which is audible. A move to a sibling is as quick as before.
 
-**Test.** `known_issue_a_stall_of_the_network_costs_neither_a_packet_nor_a_move` in `crates/testing/sim/tests/full_links/main.rs`.
+**What is left.** A longer stall still moves a caller, since it can't be told from a failure. And a stall of a site's network, or of its gateways, can be taken for a link's failure. A call then changes its path for no reason, and loses nothing.
+
+**A test that was wrong.** `a_sites_relays_change_their_lanes_in_turn_without_loss_and_then_use_them_all` failed once, when a caller left its edge after a stall of 36 ms. That is what a caller should do after 50 ms of silence, if a sibling answers, and it loses nothing.
+The test, and one beside it, asserted which edge a call had at one moment of real time. They now look at all the edges that it has had, and still allow no loss.
+
+**Tests.** `a_stall_of_an_edge_and_its_standby_together_costs_no_packet` in `crates/testing/sim/tests/full_links/main.rs`. `known_issue_a_stall_of_the_network_costs_neither_a_packet_nor_a_move`, beside it, is expected to fail.

@@ -6,14 +6,20 @@ Status: partly mended
 
 **Cause.** A caller goes home without asking, and held nothing there while it was away.
 
-**Fix.** The edge of a caller that is away keeps its share of the home site's relays, as soon as that site can be reached (`relay/edge/remote_access.rs`). It ranks as a backup: new calls can't have it, and calls that have lost their reservation can.
+**Fix.** The edge of a caller that is away keeps its share of the home site's relays, as soon as that site can be reached (`relay/edge/place_at_home.rs`). It ranks as a backup: new calls can't have it, and calls that have lost their reservation can.
 
 **What it cost.** That share is idle until the caller returns, some 5 to 8 s after its home has. In the world that first showed this, five seeds admitted 390 calls where they had admitted 399.
-A caller that [never returns](bug-a-browser-keeps-a-place-it-never-takes.md) keeps it until its call ends.
+A caller that [never returns](bug-a-browser-keeps-a-place-it-never-takes.md) gives it up after 20 s.
 
-**What is left.** A call that *begins* away from home is admitted by what the other site has. If more begin there than fit at home, they still all go home, and some lose their video.
-The home's ledger then stays over its capacity, as in seed 7100332 of the plain sweep. No link is kept for the way home either (seed 73000885 of the second sweep, and the pinned world `away-from-a-full-home`).
-The fix above was tried on the first of those, and does not help. A caller would have to ask before it leaves an edge that works, and stay if it is refused. That was not built.
+**Calls that begin away** are admitted by what the other site has. If more began there than fit at home, they all went home, some lost their video, and the home's ledger stayed over its capacity.
+Now such a call's edge asks the home's leader for a place, as for a new call, and tells the caller to stay (`StayAway`) until it has one. It takes two grants in a row, since the place of a caller that is on its way home seems free for a moment.
+So it goes home a few seconds later, or stays away for good. It goes without a place if its edge fails or its media is late, or if its video has been cut, or its access is queueing, and the leader has not yet said no.
 
-**Tests.** `a_caller_that_is_away_keeps_its_place_at_home_and_no_more` in `sim/tests/found/admission.rs`.
-`known_issue_calls_that_began_away_from_home_overfill_it_when_they_go_there`, in `sim/tests/degraded`, is expected to fail.
+**What is left.** Nothing is kept along the way home. A call that moves loses its route's reservation, and others may have taken a link or the far site's relays (seed 7100332 of the plain sweep, and 73000885 of the second).
+A place grows without a grant if its call's video does while it is away. The pinned world `away-from-a-full-home` still fails: one call now loses 30 packets where it lost 96, and that has not been traced.
+
+**A pinned world that the change of timing broke.** In `joined-behind-a-full-link`, calls are admitted while all of a site's links are narrow and very slow, and some are silent, as they were before.
+The judge now finds a link overfilled then, and so no longer excuses them. That is chance: of 100 other seeds of that world, 28 failed before and 24 do now.
+
+**Tests.** `a_caller_that_is_away_keeps_its_place_at_home_and_no_more` and `calls_that_began_away_from_home_go_there_only_if_they_fit`, in `sim/tests/found/admission.rs`.
+`known_issue_a_call_that_goes_home_finds_its_way_there_full`, in `sim/tests/degraded`, is expected to fail. So are the two pinned worlds, in `sim/tests/promises`.

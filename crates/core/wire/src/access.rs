@@ -113,6 +113,9 @@ pub enum Down {
     },
     /// "I have lost other relays, or have them back." It is valid for [`ISOLATED_FOR`].
     Isolated(Isolation),
+    /// "Your home site has no place for you, so stay here while I work", or the end of that. It is valid for
+    /// [`STAY_AWAY_FOR`].
+    StayAway(bool),
 }
 
 /// How far a relay is cut off from the others, least first.
@@ -271,3 +274,6 @@ pub struct Ticket(pub Vec<u8>);
 
 /// How long a [`Down::Isolated`] is valid. It is repeated every second while the isolation lasts.
 pub const ISOLATED_FOR: Span = Span::from_millis(2_500);
+
+/// How long a [`Down::StayAway`] is valid. It is repeated about every second, and one repeat may be lost.
+pub const STAY_AWAY_FOR: Span = Span::from_secs(3);

@@ -159,6 +159,7 @@ impl Attachment {
                 true
             }
             (Fitness::Poor, Fitness::Fit) => self.should_leave_lossy_edge(now, active, next),
+            _ if edge.distance > 0 && candidate.distance == 0 && now < self.stays_away_until => false,
             (Fitness::Fit, Fitness::Poor) => self.should_end_hold_down(now, active, next),
             (Fitness::Fit, Fitness::Fit) => {
                 self.recommended == Some(next) || self.should_revert(now, active, next)

@@ -33,6 +33,10 @@ const TOLERANT_FOR: Span = Span::from_secs(60);
 /// A caller that would lose its video at the fallback site bears a silence this long, which a busy host's stall can cause.
 const BEFORE_LOSING_VIDEO: Span = Span::from_millis(100);
 
+/// The same if its edge and that one's sibling are both silent: a stall of 100 ms, and the pause between two packets.
+/// It is not told how full the link to its fallback site is, and finding both silent takes most of this time anyway.
+const BEFORE_GIVING_UP_TWO: Span = Span::from_millis(120);
+
 /// When all relays are silent, no more are dialled for this long, which outlasts most stalls.
 const LONGEST_STALL: Span = Span::from_millis(300);
 
@@ -133,11 +137,15 @@ impl Attachment {
 
     /// Whether the edge at `index` has been silent too briefly for a move to `next` that would cut the call's video.
     pub(super) fn waits_for_videos_sake(&self, now: Instant, index: usize, next: usize) -> bool {
-        let is_brief =
-            |edge: Quality| edge.health >= Health::Silent && now < edge.heard + BEFORE_LOSING_VIDEO;
-        self.admission.is_fallback_site_narrow
-            && self.candidates[next].distance > self.candidates[index].distance
-            && self.quality(index).is_some_and(is_brief)
+        let (edge, sends_video) = (&self.candidates[index], self.admission.video.request.video.is_some());
+        let has_sibling = self.standby.is_some_and(|it| self.candidates[it].distance == edge.distance);
+        let borne = match self.admission.is_fallback_site_narrow {
+            true => BEFORE_LOSING_VIDEO,
+            false if sends_video && has_sibling => BEFORE_GIVING_UP_TWO,
+            false => return false,
+        };
+        let is_brief = |edge: Quality| edge.health >= Health::Silent && now < edge.heard + borne;
+        self.candidates[next].distance > edge.distance && self.quality(index).is_some_and(is_brief)
     }
 
     /// Notes that the relay at `index` answers again. If it was left a moment ago, then that was a false alarm.

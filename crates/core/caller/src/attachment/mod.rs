@@ -15,7 +15,7 @@ mod nearest_site;
 mod rate;
 
 use trunk::{AccessId, Endpoint, Health, Payload, Peer};
-use wire::access::{Down, Greeting, Isolation, Reason, Up};
+use wire::access::{Down, Greeting, Isolation, Reason, STAY_AWAY_FOR, Up};
 use wire::prefetch::Pass;
 use wire::reception::Meter;
 use wire::{BaseRtt, Credential, Instant, Kind, Span, TrafficClass, mail};
@@ -67,6 +67,8 @@ pub struct Attachment {
     has_stalled: bool,
     /// Until this time a silent relay is assumed to be slow, rather than dead.
     tolerant_until: Instant,
+    /// Until this time the home site is known to have no place for the call.
+    stays_away_until: Instant,
     /// The relay that the edge has asked us to move to.
     recommended: Option<usize>,
     /// This caller's random number from 0 to 1, used as timer jitter so that callers do not all act at once.
@@ -102,6 +104,7 @@ impl Attachment {
             overtaken: None,
             has_stalled: false,
             tolerant_until: Instant::default(),
+            stays_away_until: Instant::default(),
             recommended: None,
             last_mile: None,
             video_dropped: 0,
@@ -218,7 +221,14 @@ impl Attachment {
             }
             Down::Isolated(isolation) => self.handle_isolation(now, index, isolation),
             Down::Resized { relay, port } if from_edge => self.change_port(now, relay, port),
-            Down::Prefer(_) | Down::FallbackSite(_) | Down::Failing(_) | Down::Resized { .. } => {}
+            Down::StayAway(stays) if from_edge => {
+                self.stays_away_until = if stays { now + STAY_AWAY_FOR } else { now };
+            }
+            Down::Prefer(_)
+            | Down::FallbackSite(_)
+            | Down::Failing(_)
+            | Down::Resized { .. }
+            | Down::StayAway(_) => {}
         }
         self.review_at = now;
         None

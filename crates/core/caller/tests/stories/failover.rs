@@ -109,6 +109,18 @@ fn a_lossy_edge_is_left_for_good() {
     assert_eq!(world.apps[A].moves(), 1);
 }
 
+/// It can also be left for a silence, which is not remembered. A few seeds in a hundred show it.
+#[test]
+#[should_panic(expected = "it went back")]
+fn known_issue_a_lossy_edge_is_left_for_good_whatever_the_seed() {
+    for seed in 2..400 {
+        let mut world = World::new(3, true, seed).joined();
+        world.lossy.insert(world.edge(), 0.33);
+        world.run(ms(20_000));
+        assert!(world.apps[A].moves() <= 1, "it went back, on seed {seed}");
+    }
+}
+
 #[test]
 fn when_every_edge_is_lossy_the_caller_does_not_run_in_circles() {
     let mut world = World::talking(3);

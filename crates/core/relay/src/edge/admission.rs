@@ -295,6 +295,7 @@ impl CallLeg {
         is_granted: bool,
     ) {
         self.on_remote_access_answer(cx, request, is_granted);
+        self.on_place_answer(cx, request, is_granted);
         let Some(open) = self.requests.open.as_mut().filter(|open| open.request == *request) else { return };
         let is_next = open.is_in_order && open.unanswered.first() == Some(&from);
         open.unanswered.retain(|&site| site != from);

@@ -236,6 +236,7 @@ impl CallLeg {
             Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_DOUBT => self.pass_on_refusal(cx),
             Stage::Refused(_) | Stage::HungUp => {}
         }
+        self.seek_place_at_home(cx);
         self.balance(cx);
         self.review_receivable(cx);
         self.review_history(cx);

@@ -14,6 +14,7 @@
 //! - `startup_copies`: copies of a new leg's media, on its backup
 //! - `balance`: moving callers to a sibling that has less load
 //! - `remote_access`: bandwidth for a caller that is attached away from its home site
+//! - `place_at_home`: what such a caller keeps of its home site, or must ask for before it goes there
 //! - `fallback_site`: where a caller should go if its site goes dark
 //! - `webrtc`: legs of stock WebRTC clients
 //! - `embedded`: legs of the relay's own TURN server
@@ -36,6 +37,7 @@ mod fallback_site;
 mod history;
 mod leg_state;
 mod pass;
+mod place_at_home;
 mod policer;
 mod preemption;
 mod rate;

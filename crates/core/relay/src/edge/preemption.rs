@@ -12,6 +12,8 @@ use crate::switch::Port;
 
 impl Edge {
     /// Answers for the callers that are really here. One that has moved is counted by its new edge.
+    ///
+    /// One that is silent may only be muted. It counts where no more than backups are at stake, and is the first to lose its own.
     pub fn on_overbooked(
         &mut self,
         now: Instant,
@@ -23,7 +25,9 @@ impl Edge {
         let legs = self.clients.iter().flatten().filter_map(|client| {
             let call_leg = client.call_leg.as_deref()?;
             let held = call_leg.refreshed.filter(|held| held.role_on(overbooking.resource).is_some())?;
-            call_leg.is_surely_here(&cx).then(|| (call_leg.admitted_at(), call_leg.pass.leg, held))
+            let admitted = call_leg.is_surely_here(&cx).then(|| call_leg.admitted_at());
+            let admitted = admitted.or(overbooking.risk.map(|_| cx.unix_time() + 1))?;
+            Some((admitted, call_leg.pass.leg, held))
         });
         let holdings = overbooking.holdings(legs, &cx.view.directory);
         cx.out.tell(leader, Signal::Audit(Audit::Holdings(overbooking, holdings)));

@@ -4,13 +4,14 @@
 //! bandwidth on that link from this site's leader. Without it a new call is refused, and an admitted one keeps its
 //! audio but only minimum video, so that a dark site's callers don't congest the link.
 
-use routing::{Load, Requester, Reservation, ReservationRequest, Stream};
+use routing::{Requester, Reservation, ReservationRequest, Stream};
 use trunk::{AccessId, Peer};
 use wire::access::FAR_FALLBACK_SITE;
 use wire::{Instant, Path, Route, Span, VideoRate};
 
 use super::leg_state::Stage;
 use super::pass::Pass;
+use super::place_at_home::PlaceAtHome;
 use super::ticket::TicketContents;
 use super::{CallLeg, Context};
 use crate::Steering;
@@ -21,7 +22,7 @@ const REQUEST_AGAIN: Span = Span::from_secs(1);
 
 /// Video is given up for `GIVEN_UP` when the queueing delay to the caller reaches `QUEUED`. The ledger alone is not
 /// enough, since it counts neither the direction from the caller nor the extra traffic of a failure.
-const QUEUED: Span = Span::from_millis(70);
+pub(super) const QUEUED: Span = Span::from_millis(70);
 const GIVEN_UP: Span = Span::from_secs(3);
 
 /// How often the queueing delay is checked.
@@ -40,8 +41,7 @@ pub(super) struct RemoteAccess {
     request: ReservationRequest,
     tenure: Tenure,
     next_request: Instant,
-    /// What is kept of the home site's relays, for the caller's return.
-    at_home: Load,
+    pub place: PlaceAtHome,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,7 +85,8 @@ impl RemoteAccess {
         let next_request = if gives_way { cx.now + GIVING_WAY } else { cx.now };
         let request =
             ReservationRequest { leg: pass.leg, attempt: ATTEMPT, route, stream, back: None, requester };
-        Some(Box::new(Self { request, tenure: Tenure::Awaited, next_request, at_home: Load::default() }))
+        let place = PlaceAtHome::new(cx.now, home, admission);
+        Some(Box::new(Self { request, tenure: Tenure::Awaited, next_request, place }))
     }
 }
 
@@ -109,23 +110,6 @@ impl CallLeg {
         } else if remote_access.tenure != Tenure::Granted && cx.now >= remote_access.next_request {
             remote_access.next_request = cx.now + REQUEST_AGAIN;
             cx.out.tell_leader(cx.view.me.site, Signal::ReservationRequest(remote_access.request));
-        }
-    }
-
-    /// Keeps the caller's place at its home site, since it returns without asking. A route by that site has it already.
-    pub fn keep_place_at_home(&mut self, cx: &mut Context) {
-        let ([home, far_home], mut load) = (self.pass.homes, Load::default());
-        let Some(remote_access) = &mut self.remote_access else { return };
-        // A site that is dark admits nobody, and its leader would not hear.
-        let is_up = cx.view.signal_paths().cost_to(home).is_some();
-        if let Some(held) = self.refreshed.filter(|held| is_up && !held.route.primary.sites().contains(&home))
-        {
-            load = Load::of(held.video);
-            load.adjust(Load::of(self.rates.far), (far_home != home).into());
-        }
-        let old = std::mem::replace(&mut remote_access.at_home, load);
-        if old != load {
-            cx.edge_state.local_reservations.keep_at_home(home, old, load);
         }
     }
 

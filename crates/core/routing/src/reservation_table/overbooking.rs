@@ -56,13 +56,13 @@ impl Overbooking {
         let mut holdings = Holdings::default();
         for (admitted, leg, held) in legs {
             let Some(role) = held.role_on(self.resource) else { continue };
-            let is_triggered = || {
+            // As in the ledger, a backup counts for a shared risk once for each link of it that the primary crosses.
+            let triggered = || {
                 let here = Demand::of(held).filter(|(resource, ..)| *resource == self.resource);
-                let mut risks =
-                    here.flat_map(|(it, _, demand)| demand.with_shared_risks(it, directory).backups);
-                risks.any(|(risk, _)| Some(risk) == self.risk)
+                let risks = here.flat_map(|(it, _, demand)| demand.with_shared_risks(it, directory).backups);
+                risks.filter(|&(risk, _)| Some(risk) == self.risk).map(|(_, it)| it.audio + it.video).sum()
             };
-            if role == Role::Primary || is_triggered() {
+            for _ in 0..if role == Role::Primary { 1 } else { triggered() } {
                 holdings.load.adjust(Load::of(held.video), 1);
                 holdings.newest.extend((role == self.role()).then_some(Holder {
                     admitted,

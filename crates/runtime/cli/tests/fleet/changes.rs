@@ -162,7 +162,7 @@ fn an_edge_changes_its_key_without_loss_and_then_takes_calls_again() {
 
     let mut calls = std::iter::repeat_with(|| fleet.mint("london", "paris"));
     let call = Conversation::start(calls.find(|[a, _]| a.edges[0].name == edge).unwrap());
-    assert_eq!(call.edge(), edge);
+    eventually("it has carried the call", || call.edges().contains(&edge));
     assert_eq!(call.finish().lost, 0);
 }
 
@@ -195,15 +195,18 @@ fn a_sites_relays_change_their_lanes_in_turn_without_loss_and_then_use_them_all(
         let status = fleet.report(edge).status;
         status.callers + status.standbys > 0
     });
+    let present = call.edges().len() - 1;
     resize(&mut fleet, "london/1", 1);
-    assert_eq!(call.edge(), edge);
+    assert!(call.edges()[present..].contains(&edge.into()), "{:?} from {present}", call.edges());
 
     let in_lane = |lane| {
         let mut calls = std::iter::repeat_with(|| fleet.mint("london", "paris"));
         calls.find(|[a, _]| a.edges[0].name == edge && wire::CallId::named(&a.call).lane(4) == lane).unwrap()
     };
     let new_calls = [0, 1, 2, 3].map(in_lane).map(Conversation::start);
-    assert!(new_calls.iter().all(|call| call.edge() == edge));
+    eventually("every lane has carried a call", || {
+        new_calls.iter().all(|it| it.edges().contains(&edge.into()))
+    });
     assert_eq!(new_calls.map(|call| call.finish().lost), [0; 4]);
     assert_eq!(call.finish().lost, 0);
 }

@@ -21,6 +21,8 @@ pub struct Conversation {
 
 struct Shared {
     placements: Mutex<[Option<Placement>; 2]>,
+    /// Party A's edge at each of its placements.
+    edges: Mutex<Vec<String>>,
     over: AtomicBool,
     both_quiet: Barrier,
 }
@@ -50,7 +52,12 @@ impl Conversation {
 
     /// Returns once both parties are admitted.
     pub fn start_alone(credentials: [Credential; 2]) -> Self {
-        let shared = Shared { placements: Mutex::default(), over: false.into(), both_quiet: Barrier::new(2) };
+        let shared = Shared {
+            placements: Mutex::default(),
+            edges: Mutex::default(),
+            over: false.into(),
+            both_quiet: Barrier::new(2),
+        };
         let shared = Arc::new(shared);
         let parties = [0, 1].map(|party| {
             let (call, shared) =
@@ -75,6 +82,11 @@ impl Conversation {
     /// Party A's edge.
     pub fn edge(&self) -> String {
         self.shared.placements.lock().unwrap()[0].clone().unwrap().edge
+    }
+
+    /// Party A's edges so far, the present one last. A stall of a relay's host may move it at any time.
+    pub fn edges(&self) -> Vec<String> {
+        self.shared.edges.lock().unwrap().clone()
     }
 
     /// Talks for another second and hangs up. No frame may have come twice, and each message once, in order.
@@ -146,7 +158,10 @@ impl Memory {
 
     fn note(&mut self, event: Event, party: usize, shared: &Shared) {
         match event {
-            Event::Admitted(at) | Event::Route(at) => shared.placements.lock().unwrap()[party] = Some(at),
+            Event::Admitted(at) | Event::Route(at) => {
+                shared.edges.lock().unwrap().extend((party == 0).then(|| at.edge.clone()));
+                shared.placements.lock().unwrap()[party] = Some(at);
+            }
             Event::Message { body, .. } => self.messages_heard.push(number_in(&body)),
             _ => {}
         }

@@ -15,12 +15,6 @@ fn holds(check: &str, text: &str, seeds: u64) {
 
 #[test]
 #[should_panic(expected = "admission did not hold")]
-fn known_issue_calls_that_began_away_from_home_overfill_it_when_they_go_there() {
-    holds("admission", include_str!("admitted-away-from-home.toml"), 0);
-}
-
-#[test]
-#[should_panic(expected = "admission did not hold")]
 fn known_issue_a_relay_that_is_losing_packets_admits_calls() {
     holds("admission", &include_str!("admitted-at-a-lossy-relay.toml").replace("= 19.0", "= 9.0"), 120);
 }
@@ -53,4 +47,10 @@ fn known_issue_webrtc_calls_on_mobile_networks_stutter_with_no_fault() {
 #[should_panic(expected = "admission did not hold")]
 fn known_issue_a_crash_overfills_full_links_whose_hosts_stall() {
     holds("admission", include_str!("full-links-on-late-hosts.toml"), 20);
+}
+
+#[test]
+#[should_panic(expected = "admission did not hold")]
+fn known_issue_a_call_that_goes_home_finds_its_way_there_full() {
+    holds("admission", include_str!("no-way-home.toml"), 40);
 }

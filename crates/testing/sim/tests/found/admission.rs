@@ -1,5 +1,9 @@
 //! Capacity that was given out wrongly, and admitted calls that suffered for others.
 
+use meshline_sim::{Happening, Watcher};
+use relay::{Notice, Policy};
+use wire::{RelayId, SiteId, Span};
+
 use super::*;
 
 /// When a partition healed, new calls were given the capacity before those that had been cut off could ask for it.
@@ -219,6 +223,47 @@ fn a_caller_that_is_away_keeps_its_place_at_home_and_no_more() {
     }
 }
 
+/// Counts the callers that the relays of the first site take over.
+struct Homecomings(u64);
+
+impl Watcher for Homecomings {
+    fn happened(&mut self, _: Option<Span>, what: Happening<'_>) {
+        if let Happening::Notice(RelayId { site: SiteId(0), .. }, Notice::Resumed { calls }) = what {
+            self.0 += calls;
+        }
+    }
+}
+
+/// They went home without asking, and all four calls then shared a relay that has room for two.
+#[test]
+fn calls_that_began_away_from_home_go_there_only_if_they_fit() {
+    for (client, (mbps, fit)) in
+        ["", "\nclient = 'webrtc'"].into_iter().flat_map(|it| [(it, (11, 2)), (it, (20, 4))])
+    {
+        let text = include_str!("admitted-away-from-home.toml")
+            .replace("video_share = 1.0", &format!("video_share = 1.0{client}"))
+            .replace("relay_mbps = 11", &format!("relay_mbps = {mbps}"));
+        let mut home = Homecomings(0);
+        let (run, records) =
+            meshline_sim::run(&pinned::parse("found", &text), Policy::default(), 2, &mut home);
+        let report = check::judge(&run, &records);
+        assert_eq!((report.all.calls.admitted, home.0), (4, fit), "{client}: {report}");
+        assert_eq!(failures(&text), [""; 0], "{client}");
+    }
+}
+
+/// Silent WebRTC parties were in the ledger, but not in their edges' answers. So the leader found no backup to revoke.
+#[test]
+fn backups_that_do_not_fit_are_revoked_although_some_parties_are_silent() {
+    assert_eq!(failures(include_str!("silent-parties-in-a-full-ledger.toml")), [""; 0]);
+}
+
+/// The ledger counted a backup twice and its edge once, so again the leader found none to revoke.
+#[test]
+fn backups_that_do_not_fit_are_revoked_although_a_path_meets_one_risk_twice() {
+    assert_eq!(failures(include_str!("two-links-of-one-risk.toml")), [""; 0]);
+}
+
 /// It waited for a grant of the quick path, although it had none for the slow one either.
 #[test]
 fn a_call_without_a_reservation_does_not_stay_on_a_path_that_is_too_slow() {
@@ -235,8 +280,7 @@ fn a_short_stall_of_a_sites_only_relay_costs_no_call_its_video() {
 
 /// Home is dark for so long that bare browsers forget it, and never go there. Two more calls fit there long afterwards.
 #[test]
-#[should_panic(expected = "calls that fit were refused")]
-fn known_issue_a_browser_that_has_forgotten_its_home_keeps_no_place_there() {
+fn a_browser_that_has_forgotten_its_home_keeps_no_place_there() {
     let report = run(&include_str!("place-taken-while-away.toml")
         .replace("video_share = 1.0", "video_share = 1.0\nclient = 'webrtc'")
         .replace("\"pause\"", "\"crash\"")

@@ -44,7 +44,16 @@ fn a_stall_of_the_network_costs_its_own_delay_and_no_packet() {
     stall(3, "network", 90.0);
 }
 
-/// Now and then a stall is taken for a failure, and a call moves. With stalls this frequent, one seed in ten shows it.
+/// A caller took its site for dead, and went to one where there was no bandwidth for its video.
+#[test]
+fn a_stall_of_an_edge_and_its_standby_together_costs_no_packet() {
+    for seed in [4, 23] {
+        let report = run(seed, "[[stall]]\nof = 'relay'\nevery_s = 0.5\nlongest_ms = 100");
+        assert_eq!(figure(&report, "media.lost"), 0.0, "{report}");
+    }
+}
+
+/// Now and then a stall is taken for a link's failure, and a call changes its path. With stalls this frequent, one seed in ten shows it.
 #[test]
 #[should_panic(expected = "network: reroutes.total")]
 fn known_issue_a_stall_of_the_network_costs_neither_a_packet_nor_a_move() {

@@ -136,3 +136,16 @@ fn known_issue_callers_that_are_away_get_a_trickle_through_a_policer() {
     assert_media_flows_again(text);
     (1..=12).for_each(|seed| assert_media_flows_again(&text.replace("73003375", &seed.to_string())));
 }
+
+/// Eight calls must leave, and four more may. Each call that left has changed its path at least once.
+#[test]
+#[should_panic(expected = "more than the excess left")]
+fn known_issue_only_the_excess_leaves_a_congested_link() {
+    for seed in 1..=100 {
+        let text = include_str!("way-round.toml").replace("seed = 1", &format!("seed = {seed}"));
+        let report = pinned::run(&pinned::parse("recovery", &text));
+        let at_least = figure(&report, "reroutes.total") / figure(&report, "reroutes.max_per_call");
+        assert!(at_least > 0.0, "no call left: {report}");
+        assert!(at_least <= 12.0, "more than the excess left: {report}");
+    }
+}
