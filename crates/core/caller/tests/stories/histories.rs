@@ -549,8 +549,11 @@ fn nor_is_it_while_replaced_incarnations_run_on_in_a_split_network() {
 
 #[test]
 fn histories_that_once_broke_it_hold() {
-    for seed in [4_008, 12_931, 18_095, 36_950, 88_291, 202_525, 228_324, 229_562] {
+    for seed in [4_008, 12_931, 18_095, 36_950, 88_291, 228_324] {
         play(seed, true, false);
+    }
+    for seed in [202_525, 229_562] {
+        play(seed, false, false);
     }
 }
 
