@@ -1,6 +1,6 @@
 # One recorded check took a WebRTC party's media away, and let junk into its call
 
-Status: mended while the party is at its edge. An observer with the party's own IP address can still hold up a failover.
+Status: partly mended. An observer with the party's own IP address can still hold up a failover, if their NAT gives each relay another port.
 
 **How it showed.** An observer replayed one check from its own address, echoed the challenges, and sent junk. The party heard 1 of 500 packets, or half if this was done at another of its candidates.
 The junk was also carried to the other party, whose SRTP rejected it.
@@ -15,19 +15,21 @@ At a relay that the party does not check, or had not checked yet, the observer's
 
 - A candidate takes over unbidden only when the edge says that it has lost the party, or fails to answer for 300 ms. It does not ask about a party that nominates for itself and has restarted ICE, which is how Firefox moves.
 - Each offer names the IP address at which its author hears the party. If the edge does not know that one, the author is no successor while a sure one can stand in.
+- Ports are compared in the same way, since most NATs show every relay the same one. An edge at another site that heard the party at the same port as the last edge does not hand it home to a relay that hears it only at another.
 
 **What went wrong on the way.** The edge at first claimed any party that answered its challenges. A page that had reloaded answered there and shook hands through another relay, and so never connected.
 And a muted Firefox, whose next packet is seconds away, took up to 20 s to move. Both showed only behind a NAT that shows each relay another IP address, as the lab's does.
 
 **What is left.** No relay knows a party's ICE password or its SRTP key, so none can tell the party from an observer by what they send. Only the party's presence elsewhere gives the observer away.
 
-- When the edge dies, a successor that hears only an observer with the party's IP address takes over on its echo. A NAT may give each relay another port, so there is nothing more to compare.
+- When the edge dies, a successor that hears only an observer with the party's IP address takes over on its echo, if no other candidate has the edge's port for the party. A NAT that gives each relay another port leaves nothing more to compare.
+  So does a successor that has heard the observer first and the party later.
 - While the party is silent, an observer passes for it at a new address. So it does with a check from a socket that the edge has not heard, or from before Firefox last restarted ICE, until the party's next packet.
 - Whoever can forge the party's source address can send junk in its name. The other party's SRTP rejects all such packets.
 
 **Cost.** When a NAT gives a party a new port, about 80 ms more of what it sends is lost. A party that moves to another candidate by itself waits for the edge's answer, for up to 0.4 s, and what it sends meanwhile is lost.
-One that does so a fourth time in 8 s, never having stayed there, has to wait. Offers and leads are up to 20 bytes longer for each address.
+One that does so a fourth time in 8 s, never having stayed there, has to wait. Offers and leads are up to 20 bytes longer for each address, and 3 for each port. If a NAT keeps a party's port for some relays and not for others, it may fail over to another site where a sibling would have done, and stay there.
 
 **Tests,** in `crates/core/relay/tests/stories/abuse.rs`: `an_observer_that_replays_a_check_does_not_take_the_media_away`, `an_observer_that_replays_a_check_gets_nothing_sent_to_the_other_party`,
-`an_observer_draws_no_media_to_a_relay_that_the_party_does_not_check`, `an_observer_behind_the_partys_own_nat_draws_no_media`, `an_observer_does_not_answer_for_a_party_whose_edge_dies`, `a_page_that_has_reloaded_is_not_taken_for_an_observer`,
+`an_observer_draws_no_media_to_a_relay_that_the_party_does_not_check`, `an_observer_behind_the_partys_own_nat_draws_no_media`, `an_observer_does_not_answer_for_a_party_whose_edge_dies`, `an_observer_behind_a_nat_that_keeps_the_partys_port_does_not_answer_for_it`, `a_page_that_has_reloaded_is_not_taken_for_an_observer`,
 and `known_issue_an_observer_behind_the_partys_own_nat_answers_for_it_when_its_edge_dies`. Real browsers move, reload and change their address in `clients/js/test`.

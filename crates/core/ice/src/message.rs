@@ -20,6 +20,9 @@ pub enum Message {
         /// Where the author hears it: at an address for which the edge vouches, if there is one.
         #[serde(default)]
         heard_at: Option<IpAddr>,
+        /// The ports from which it hears it at that address.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        ports: Vec<u16>,
     },
     /// Who the party's edge is.
     Lead {
@@ -92,6 +95,9 @@ pub struct Sighting {
     pub addresses: Vec<IpAddr>,
     /// A digest of its own ufrag.
     pub generation: u64,
+    /// Its ports.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ports: Vec<u16>,
 }
 
 /// An edge's announcement that it carries a party, with all that a successor needs.

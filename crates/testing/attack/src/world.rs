@@ -58,6 +58,8 @@ pub struct World {
     severed: BTreeSet<[Handle; 2]>,
     /// The sites' private networks deliver nothing.
     pub is_private_network_down: bool,
+    /// A host whose NAT gives it another port for each relay.
+    pub symmetric_nat: Option<Handle>,
     network: Network,
     serial: u32,
 }
@@ -79,6 +81,7 @@ impl World {
             deaf,
             severed: BTreeSet::new(),
             is_private_network_down: false,
+            symmetric_nat: None,
             network,
             serial: 0,
         }
@@ -309,6 +312,18 @@ impl World {
                 let sender = self.directory.relays().find(|&id| address(id) == from);
                 let Some(sender) = sender.filter(|_| !self.is_private_network_down) else { continue };
                 (from, to) = (private_address(sender), address(receiver));
+            }
+            if let Some(host) = self.symmetric_nat {
+                let port_for = |relay| {
+                    host.port()
+                        + 1
+                        + self.directory.relays().take_while(|&id| address(id) != relay).count() as u16
+                };
+                if from == host {
+                    from.set_port(port_for(to));
+                } else if (to.ip(), to.port()) == (host.ip(), port_for(from)) {
+                    to = host;
+                }
             }
             if self.broken_paths.contains(&[from, to]) {
                 continue;

@@ -54,10 +54,9 @@ impl Session {
             Some(likeliest) if !addressees.contains(&likeliest) => addressees.push(likeliest),
             _ => {}
         }
-        let (me, offer) = (
-            shared.me,
-            Message::Offer { leg: self.leg(), is_able: self.is_able(now), heard_at: self.name_address(now) },
-        );
+        let (me, heard_at) = (shared.me, self.name_address(now));
+        let ports = heard_at.into_iter().flat_map(|address| self.paths.usable_ports(now, address)).collect();
+        let offer = Message::Offer { leg: self.leg(), is_able: self.is_able(now), heard_at, ports };
         addressees.into_iter().filter(|&to| to != me).for_each(|to| shared.tell(to, offer.clone()));
         self.election.unanswered_offers = tries.saturating_add(1);
         self.election.set(Timer::Offer, Some(now + TURN));

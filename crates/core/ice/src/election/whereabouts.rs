@@ -2,7 +2,8 @@
 //!
 //! A check does not say which candidate it was for, so only the edge knows better. It vouches for the IP addresses at which
 //! it knows the party. A candidate that hears it only elsewhere is no successor while one that is sure can stand in.
-//! Some NATs show each relay another IP address. Then no candidate is sure, and all stay successors.
+//! Some NATs show each relay another IP address. Then no candidate is sure, and all stay successors. Ports are compared in
+//! the same way, since most NATs show every relay the same one (RFC 4787, REQ-1).
 //!
 //! An observer may share the party's IP address, so a candidate takes over unbidden only once the edge has lost the party.
 
@@ -32,6 +33,8 @@ pub(super) struct Whereabouts {
     is_present: bool,
     /// The party has shown this relay an address for which another edge has vouched.
     is_confirmed: bool,
+    /// And the same port.
+    is_port_confirmed: bool,
     /// As a candidate: the address that its last offer named.
     offered: Option<IpAddr>,
     /// Since when it has asked the edge about media that came here, and when it may next.
@@ -49,7 +52,10 @@ impl Session {
         whereabouts.is_present = heard.is_some() && self.paths.is_kept_to(now, self.follows_media);
         if let Some(origin) = heard {
             let addresses = self.paths.own_addresses(now);
-            whereabouts.vouched = Sighting { addresses, generation: origin.generation };
+            let mut ports: Vec<_> = self.paths.own_paths(now).map(|it| it.address.port()).collect();
+            ports.sort_unstable();
+            ports.dedup();
+            whereabouts.vouched = Sighting { addresses, generation: origin.generation, ports };
         }
     }
 
@@ -67,11 +73,19 @@ impl Session {
             && self.election.offers.iter().any(|it| is_sure(it) == Some(true) && could_stand_in(it))
     }
 
+    /// The same for an observer behind the party's own NAT.
+    pub(super) fn doubts_port(&self, offer: &Offer, could_stand_in: impl Fn(&Offer) -> bool) -> bool {
+        offer.is_same_port == Some(false)
+            && self.election.offers.iter().any(|it| it.is_same_port == Some(true) && could_stand_in(it))
+    }
+
     /// Whether it may be for an observer, while this edge is known to have the party.
     pub(super) fn would_keep_from(&self, offer: &Offer) -> bool {
-        let Whereabouts { vouched, is_confirmed, .. } = &self.election.whereabouts;
+        let Whereabouts { vouched, is_confirmed, is_port_confirmed, .. } = &self.election.whereabouts;
         let is_elsewhere = offer.heard_at.is_some_and(|it| !vouched.addresses.contains(&it));
-        (*is_confirmed && is_elsewhere) || self.doubts(offer, |_| true)
+        (*is_confirmed && is_elsewhere)
+            || self.doubts(offer, |_| true)
+            || (*is_port_confirmed && offer.is_same_port == Some(false))
     }
 
     pub fn on_whereabouts(&mut self, now: Instant, from: RelayId, party: Option<Sighting>) {
@@ -86,8 +100,10 @@ impl Session {
         (whereabouts.vouched, whereabouts.absent_until) = (party, now);
         self.review_doubt(now);
         let heard_at = self.heard_at(now);
-        let Whereabouts { vouched, is_confirmed, .. } = &mut self.election.whereabouts;
+        let Whereabouts { vouched, is_confirmed, is_port_confirmed, .. } = &mut self.election.whereabouts;
         *is_confirmed = heard_at.is_some_and(|it| vouched.addresses.contains(&it));
+        let mut ports = heard_at.into_iter().flat_map(|address| self.paths.usable_ports(now, address));
+        *is_port_confirmed = *is_confirmed && ports.any(|port| vouched.ports.contains(&port));
     }
 
     /// Prefers the addresses that are vouched for, and offers itself again if that changes what it would say.
