@@ -18,7 +18,7 @@ Its checkpoint names the other party's first incarnation. When it resumes, what 
 Nothing waits for the store that did not before. The history test excuses fewer repeats, and allows that error only if either party has lost state.
 
 **Its cost.** A sender that was only killed gets the same error, if the other party lost its state meanwhile and more than one message was unacknowledged. Without a cell it gets it however few there were, since its app may send again what was acknowledged.
-It must then join without its state. What was carried over takes one more round trip, and is not stored while the other party is away. Notes of a party that has resumed have 6 more bytes.
+It must then join without its state. What was carried over takes one more round trip, and is not stored while the other party is away. Notes of a party that has resumed have up to 3 more bytes.
 
 **What is left.** They still come again if both parties go back to old copies. Take two histories in an outage. In one, twenty messages are saved, and both parties are killed before any leaves. In the other, all are delivered, and both disks go back to that moment.
 Both disks and the store are then the same, bit for bit. To send repeats them in the second, and not to send loses them in the first, where a party with its latest state is promised that a kill skips nothing. So no fix keeps both promises, unless messages stop in every outage.
