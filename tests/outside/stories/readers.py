@@ -14,6 +14,7 @@ from smalldisk import SmallDisk
 
 DURATION_S = 25
 ESCAPED = "\x01"  # Six bytes in JSON, so the largest message makes a line of 96 KiB.
+LONG_LINE = [16384, 0, 0]
 
 
 def pipe(_):
@@ -77,7 +78,7 @@ async def book(testbed, loadgen, output):
     return call
 
 
-async def killed_behind(testbed, loadgen, output):
+async def killed_behind(testbed, loadgen, output, batches=(LONG_LINE, [0] * 300, [0, 3000] * 3)):
     """Gives the number of lines that were cut short."""
     call, dice, end = await book(testbed, loadgen, output), testbed.dice, time.time() + DURATION_S
     reader = call.b.reader
@@ -86,7 +87,7 @@ async def killed_behind(testbed, loadgen, output):
         if dice.random() < 0.5:
             reader.narrow()
         reader.stuck = dice.random() < 0.7
-        for size in dice.choice([[16384, 0, 0], [0] * 300, [0, 3000] * 3]):
+        for size in dice.choice(batches):
             call.a.say(size, ESCAPED)
         await asyncio.sleep(dice.uniform(0, 1.2))
         await call.b.kill()
@@ -194,6 +195,14 @@ async def slow_readers(testbed):
         others = [story(testbed, loadgen) for story in (unread, backlog_first, no_room_to_print, reader_gone)]
         cuts, *_ = await asyncio.gather(killed, strike(), *others)
     testbed.verdicts.hold("own: kills cut some lines short, as they were meant to", [], sum(cuts))
+
+
+async def cut_lines(testbed):
+    """As in `slow_readers`, but with no backlog of small messages, behind which the long lines there can wait until the killing is over."""
+    async with testbed.world(sites=["london", "paris"], relays_per_site=2) as (_, loadgen):
+        cuts = await asyncio.gather(*(killed_behind(testbed, loadgen, output, [LONG_LINE]) for output in [pipe, unix_socket] * 3))
+    testbed.verdicts.expect("own: kills cut long lines short, as they were meant to", sum(cuts), "none was")
+    testbed.verdicts.figures["long lines that a kill cut short"].append(sum(cuts))
 
 
 async def stuck_and_orphaned(testbed):
