@@ -54,7 +54,7 @@ BY_CORES = {
         memory.stores_out_of_reach, states.not_let_in, details.details, ages.told_of_loss, memory.lost_disks, details.only_just, operators.bad_disks,
         limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, stock.address_reused, operators.unfit_directory, overload.ring_and_refuse,
         commands.tokens, turn.turn_video, commands.no_state, stock.turn_burst, stock.own_turn_server, disks.silent_rot, shedding.no_backup, commands.commands,
-        quorums.leases, quorums.starting_together, replacing.minted_again, quorums.two_remove, quorums.two_deny, records.blame, hostile.empty_packet,
+        quorums.leases, quorums.starting_together, replacing.minted_again, replacing.unheard_state, quorums.two_remove, quorums.two_deny, records.blame, hostile.empty_packet,
         stock.replayed_check, ages.too_far, stock.turn_drain, choices.nearer_site, floods.dashboard, stock.denied_webrtc_user, publishing.recorded_join, publishing.admin_tokens, publishing.near_cells, blind_spots,
     ],
 }

@@ -54,6 +54,37 @@ async def replaced_unawares(testbed):
         testbed.verdicts.expect("own: a quarter of the replacements stored a message unheard", sum(stored) >= 25 * len(stored), stored)
 
 
+async def unheard_state(testbed):
+    """A saves a message while it is offline, and is killed before it has a record. It talks on without that state, and then goes back to it.
+
+    In the second call nothing comes between, so the state is the latest, and its message must get through.
+    """
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
+        await fleet.start_all()
+        await background(loadgen, 2)
+        old, latest = both = [await Conversation.book(testbed, loadgen, f"unheard-{age}", "P7 P57") for age in ("old", "latest")]
+        nats = [Nat(it.call.a) for it in both]
+        for it, nat in zip(both, nats):
+            passing, nat.uplink = nat.uplink, lose
+            it.say(a := await it.join(A, True))
+            await asyncio.sleep(1)
+            await a.kill()
+            nat.uplink = passing
+        backup = old.back_up(A)
+        old.restore(A)
+        a, b = await old.join_both((True, True))
+        await old.talk(a, 3)
+        await a.kill()
+        old.restore(A, backup)
+        await old.talk(await old.join(A, True), 1, due=False)
+        await old.collect(b)
+        a, b = await latest.join_both((True, True))
+        await latest.talk(a, 1)
+        await latest.collect(b)
+        for nat in nats:
+            nat.close()
+
+
 async def again(testbed, loadgen, wait_s):
     """A leaves mail under a short token. B's is minted again to last far longer, with its other claims kept, and B comes so much later."""
     it = await Conversation.book(testbed, loadgen, f"minted-again-{wait_s}", "P68 P120", minting=("--valid-s", str(TOKEN_S)))
