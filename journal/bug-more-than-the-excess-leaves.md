@@ -2,7 +2,7 @@
 
 Status: open
 
-**How it showed.** A link that carries 40 calls falls to four fifths of their load, and there is a way round. Eight must leave, and the story `way_round` allows twelve. On real processes 13 did.
+**How it showed.** A link that carries 40 calls falls to four fifths of their load, and there is a way round. Eight must leave, and the story `way_round` allows twelve. On real processes up to 14 did.
 In the simulator 13 to 15 did in 4 seeds of 30. In the other 26 the report can't tell, since it counts some calls twice.
 
 **Cause.** Read from the code, and not traced in a run. Shedding aims at 88% of the link's estimate, which is 28.2 calls here, so twelve leave by design (`routing/shedding.rs`).

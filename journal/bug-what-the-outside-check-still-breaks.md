@@ -2,22 +2,25 @@
 
 Status: open.
 
-Each was seen on real processes, by a story of [the check](../tests/outside/README.md#the-verdicts), which keeps its claim and fails. The whole runs were at `d2e2235` (seed 777840) and `d330fef` (seed 699849).
+Each was seen on real processes, by a story of [the check](../tests/outside/README.md#the-verdicts), which keeps its claim and fails. Two whole runs were on overloaded cores, at `d2e2235` (seed 777840) and `d330fef` (seed 699849).
+Four *quiet* ones had time to spare: at `a55d299` (seeds 994021 and 395183), `ecd3d45` (854298) and `46dccfb` (703525).
 The stories are not part of `scripts/test`, and **only those that name one have a test there that is expected to fail**, besides [a likeness of `full_links`](bug-full-links-on-late-hosts.md).
 
 | promise | how it showed | cause | story |
 |---|---|---|---|
-| P6, P44, P104: a full fleet carries its calls through a fault | Ten video calls fill their links, and the site's leader crashes as callers surge. Over a second later, packets still took 300 ms, and some calls then lost 9% of their video or more. Two runs of two at `d330fef`; none of two at `d2e2235`, and not in one at `f16f47d`, after changes to admission | not traced. Between those commits lie only changes to [how a narrow link is braked](bug-deep-queue.md) and when a queue is blamed. But [in the simulator](bug-full-links-on-late-hosts.md) it is older than those | `full_links` |
-| P5, P25, P55: messages are delivered, and a call ends | Parties with state files say 15 messages a second, and 5 to 9 are delivered. 75 s after the hang-up the call had not ended, and up to 37 acknowledged messages still waited. 2,000 small messages took two minutes from London to Paris. None was repeated or out of order | It is the price of [one message for each round trip](bug-two-receivers-were-handed-the-same-messages.md). A window of *n* lets *n* come again, since a crash leaves no trace of which were handed over. Test: `known_issue_a_receiver_falls_behind_…` in the caller's stories | `stores`, `parties`, `mayhem`, `slow_readers` |
-| P5, P25: the same, at two messages a second | With a cell on three continents, stored messages came at 0.7 a second, and the backlog grew until the hang-up. Both runs | [A backlog fed itself](bug-a-backlog-fed-itself.md). That is mended, and the story held in one run at `f16f47d` | `late_or_twice` |
+| P6, P44, P104: a full fleet carries its calls through a fault | Ten video calls fill their links, and the site's leader crashes as callers surge. Over a second later, packets still took 300 ms, and some calls then lost 9% of their video or more. Two runs of two at `d330fef`; none of two at `d2e2235`, and not in one at `f16f47d`, after changes to admission, or in any quiet run | not traced. Between those commits lie only changes to [how a narrow link is braked](bug-deep-queue.md) and when a queue is blamed. But [in the simulator](bug-full-links-on-late-hosts.md) it is older than those | `full_links` |
+| P5, P25, P55: messages are delivered, and a call ends | Parties with state files say 15 messages a second, and 5 to 9 are delivered. 75 s after the hang-up the call had not ended, and up to 48 acknowledged messages still waited. 2,000 small messages took two minutes from London to Paris. None was repeated or out of order | It is the price of [one message for each round trip](bug-two-receivers-were-handed-the-same-messages.md). A window of *n* lets *n* come again, since a crash leaves no trace of which were handed over. Test: `known_issue_a_receiver_falls_behind_…` in the caller's stories | `stores`, `parties`, `mayhem`, `slow_readers` |
+| P5, P25: the same, at two messages a second | With a cell on three continents, the messages that were stored during 30 s of faults came at 0.4 to 0.8 a second, long after the last. In three quiet runs of four some call had not ended 75 s after its hang-up. On seed 395183 five of twelve had not, and up to 40 acknowledged messages still waited | Each takes a write of the record. A write that takes over 600 ms is sent again to the next proxy, so a party wanders to distant ones, and probably races its own next write. With no fault, 12 messages to Singapore took 21 writes at five proxies. No fix has been tried. [A backlog that fed itself](bug-a-backlog-fed-itself.md) was only part of it | `late_or_twice` |
 | P60: control goes on while the store is down | Messages are delivered, but not acknowledged until it returns. Every run | It is the price of [the check](bug-two-replaced-incarnations-talk-on.md), without which messages came out of order. The parties can't tell an outage from a partition with a replacement beyond it. Test: `known_issue_a_message_that_is_delivered_while_…` in the caller's stories | `stores_out_of_reach` |
 | P61: a healthy call costs the store no write | Each party writes its record as it joins and as it leaves. Every run | It is the price of [acknowledging nothing after a hang-up](bug-acknowledged-after-a-hang-up.md), which was the worse bug. Only the mailbox can tell a later incarnation of a takeover or a goodbye. Test: `known_issue_a_healthy_call_writes_…` in the caller's stories | `details` |
-| P49: only the excess leaves a congested link | Where 32 calls of 40 fit, 27 stayed, at `84367a9`, `9ddcb85` and `d2e2235`. The story asks for 28, and passed at `d330fef` and in three earlier runs | [Calls are shed in bands, and with slack](bug-more-than-the-excess-leaves.md). `known_issue_only_the_excess_leaves_a_congested_link` shows it | `way_round` |
-| P1, P6, P103: media within 1 s | Gaps of 1 to 5 s, in both runs of the first story and one of the second | Overload: the checker's six cores were about 95% busy, and it stalled for 0.3 to 1.5 s in each gap. Each story held when run alone on the same seed, the first at `d2e2235` | `one_at_a_time`, `full_relays` |
-| P11, P94: a fleet starts all at once | It had not in 30 s, at `d330fef` | Its cores were full, since `endure.py` shared them. See [a relay that falls behind](a-relay-that-falls-behind.md) | `link_state_storm` |
-| P32: a restarted party is heard within 1 s | 1.1 s, once in 2,073 restarts and pauses at `d2e2235` | not traced. The checker stalled for 260 ms of it | `slow_readers` |
+| P49: only the excess leaves a congested link | Where 32 calls of 40 fit, 27 stayed, at `84367a9`, `9ddcb85` and `d2e2235`. The story asks for 28, and passed at `d330fef` and in three earlier runs. In the quiet runs 26, 31, 31 and 26 stayed | [Calls are shed in bands, and with slack](bug-more-than-the-excess-leaves.md). `known_issue_only_the_excess_leaves_a_congested_link` shows it | `way_round` |
+| P1, P6, P103: media within 1 s | Gaps of 1 to 5 s, in both runs of the first story and one of the second | Overload: the checker's six cores were about 95% busy, and it stalled for 0.3 to 1.5 s in each gap. Each story held when run alone on the same seed, the first at `d2e2235`, and in every quiet run | `one_at_a_time`, `full_relays` |
+| P11, P94: a fleet starts all at once | It had not in 30 s, at `d330fef`. It did in every quiet run | Its cores were full, since `endure.py` shared them. See [a relay that falls behind](a-relay-that-falls-behind.md) | `link_state_storm` |
+| P32: a restarted party is heard within 1 s | 1.1 s, once in 2,073 restarts and pauses at `d2e2235`, and never in a quiet run | not traced. The checker stalled for 260 ms of it | `slow_readers` |
 
-The 4% of audio that `real_queues` lost at `13d065a` did not show in either run. Nor did the gaps in `stores`, `another_history`, `damaged_disks`, `edge_gone` and `turn_backlog`, or the loss at a [reused address](bug-reused-address.md).
+The 4% of audio that `real_queues` lost at `13d065a` did not show in any of these runs. Nor did the gaps in `stores`, `another_history`, `damaged_disks`, `edge_gone` and `turn_backlog`, or the loss at a [reused address](bug-reused-address.md).
+
+Since messages come one at a time, the long lines of `slow_readers` wait behind its short ones, and in one run no kill cut a line short. The new story `cut_lines` has only those, and cuts about 40.
 
 Two runs in part, at `9b6ce62` (seed 356314) and `0b31c7a` (seed 279858), lost their logs.
 
@@ -33,4 +36,15 @@ These ran on six cores of the same busy machine. The runs at `d2e2235` shared th
 | `lossy-links` | `d2e2235`; `feccb86` | **the first broke** in both, with gaps of 1.1 s, and **the fourth** in the last | no call was usable; 6% and 10% were lost |
 | `last-mile`, `steady` | `d2e2235` | invalid: the load generator fell behind | |
 
-The relays logged hundreds of stalls in the failed runs that were examined, and `lossy-links` was no better at `84367a9`, in a run that was invalid. So the machine is the likely cause, but **no quiet run has shown that**. The larger scenarios were not run.
+The relays logged hundreds of stalls in the failed runs that were examined, and `lossy-links` was no better at `84367a9`, in a run that was invalid.
+
+At `a55d299` six were run again, one at a time on ten cores of their own, which were 16% to 59% busy. **Each was valid, kept every promise that it exercised, and met all of its bounds.** The other scenarios were not run then.
+
+| scenario | usable calls | longest gap, ms |
+|---|---|---|
+| `lossy-links` | 98.2% | 213 |
+| `changing-rates` | 100% | 138 |
+| `lossy-long-haul` | 100% | 134 |
+| `last-mile` | 96.7% | 365 |
+| `steady` | 100% | 87 |
+| `control-chaos` | 98.0% | 889 |
