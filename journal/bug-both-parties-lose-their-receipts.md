@@ -15,7 +15,7 @@ It echoes a receipt only once that is saved, or recorded if it is for an earlier
 
 **A second fix.** Messages that were delivered, and not yet acknowledged, still came again: those of one write's time, or of a whole outage. No disk that is left has their receipts, but the sender can learn that the receiver has lost its state.
 Its checkpoint names the other party's first incarnation. When it resumes, what it carried over waits until the other party has answered. If that is of another lineage, the sender [gets `StaleState`](../docs/control.md#restarts), and sends nothing.
-Nothing waits for the store that did not before. The history test excuses fewer repeats, and allows that error only if either party has lost state.
+Nothing waits for the store that did not before. The history test excuses fewer repeats, and allows that error to a party that kept its state only as the next paragraph says. `parties_that_keep_their_state_skip_nothing` holds two that are only killed to every message.
 
 **Its cost.** A sender that was only killed gets the same error, if the other party lost its state meanwhile and more than one message was unacknowledged. Without a cell it gets it however few there were, since its app may send again what was acknowledged.
 It must then join without its state. What was carried over takes one more round trip, and is not stored while the other party is away. Notes of a party that has resumed have up to 3 more bytes.

@@ -24,6 +24,9 @@ pub struct Checkpoint {
     /// The tag of the first mark in the lineage of the other party, if that had been heard of.
     #[serde(default)]
     pub(crate) peer_origin: Option<u16>,
+    /// If none of them has had a stream, the latest that is known to have begun before this state's messages were carried over.
+    #[serde(default)]
+    pub(crate) predecessor: u64,
 }
 
 /// A checkpoint of another format does not decode.
@@ -56,8 +59,19 @@ pub struct Sent {
 impl Checkpoint {
     /// The checkpoint of a party that has done nothing yet.
     pub(crate) fn blank(leg: Leg) -> Self {
-        let (ticket, sent, received, refusal, lineage, slot, peer_origin) = Default::default();
-        Self { format: Format::Lineage, leg, ticket, sent, received, refusal, lineage, slot, peer_origin }
+        let (ticket, sent, received, refusal, lineage, slot, peer_origin, predecessor) = Default::default();
+        Self {
+            format: Format::Lineage,
+            leg,
+            ticket,
+            sent,
+            received,
+            refusal,
+            lineage,
+            slot,
+            peer_origin,
+            predecessor,
+        }
     }
 
     /// Whether it was made by the party that `credential` is for. No other can resume from it.

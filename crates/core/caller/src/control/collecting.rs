@@ -3,8 +3,8 @@
 use wire::mail::Request;
 use wire::{Instant, Span};
 
+use super::Post;
 use super::incoming::Incoming;
-use super::{MAIL_RETRY, Post};
 use crate::backoff::Backoff;
 use crate::event::{ControlError, Event, Events};
 
@@ -149,8 +149,8 @@ impl Collecting {
             self.timer.get_or_insert(Backoff::starting(if is_urgent { now } else { now + WAIT_FOR_RESEND }));
         if timer.is_due(now) {
             let fetch = Request::Fetch { from: incoming.wanted(), copy: self.copy };
-            post.mail(now, fetch, self.unanswered || self.damaged > 0);
-            timer.tried(now, MAIL_RETRY);
+            let pauses = post.mail(now, fetch, self.unanswered || self.damaged > 0);
+            timer.tried(now, pauses);
             self.unanswered = true;
         }
         timer.at

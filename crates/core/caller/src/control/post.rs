@@ -1,7 +1,7 @@
 //! Sends notes and mailbox requests, paced to stay under the edge's policer.
 
 use wire::access::Up;
-use wire::mail::Request;
+use wire::mail::{Reply, Request};
 use wire::{Bucket, Instant, Kind, MAX_SEALED, Rate, Span};
 
 use super::MAIL_RETRY;
@@ -19,6 +19,35 @@ const BURST: Span = Span::from_millis(1_500);
 /// Edges count each payload as at least this many bytes.
 const LEAST_COST: usize = 200;
 
+/// The longest that a proxy is given to answer, however slow its answers have been.
+const LONGEST_ANSWER: Span = Span::from_secs(3);
+
+/// Times one request at a time, from its first try.
+#[derive(Default)]
+struct Stopwatch {
+    /// What its answer is known by, and when it was sent.
+    timed: Option<(u64, Instant)>,
+    last: Option<Span>,
+    /// The shorter of the last two times, since one may include a retry.
+    usual: Span,
+}
+
+impl Stopwatch {
+    /// Notes a request, and returns how long to wait for its answer.
+    fn start(&mut self, now: Instant, key: u64) -> Span {
+        self.timed.take_if(|&mut (_, sent)| now - sent > LONGEST_ANSWER * 2);
+        self.timed.get_or_insert((key, now));
+        (self.usual * 2).clamp(MAIL_RETRY[0], LONGEST_ANSWER)
+    }
+
+    fn stop(&mut self, now: Instant, key: u64) {
+        if let Some((_, sent)) = self.timed.take_if(|it| it.0 == key) {
+            let took = now - sent;
+            self.usual = self.last.replace(took).map_or(took, |before| before.min(took));
+        }
+    }
+}
+
 /// The state of the pacer, and the choice of mailbox proxy.
 #[derive(Default)]
 pub struct Pace {
@@ -26,6 +55,20 @@ pub struct Pace {
     /// Selects the proxy. It changes only when a request times out.
     attempt: u8,
     rotated: Instant,
+    puts: Stopwatch,
+    fetches: Stopwatch,
+}
+
+impl Pace {
+    /// Learns from `reply` how long the mailbox takes.
+    pub fn handle_reply(&mut self, now: Instant, reply: &Reply) {
+        match *reply {
+            Reply::Stored(_, Some(stamp)) | Reply::Carried(_, stamp) => self.puts.stop(now, stamp.into()),
+            Reply::Rejected(..) => self.puts.timed = None,
+            Reply::Fetched { from, .. } => self.fetches.stop(now, from),
+            Reply::Stored(_, None) | Reply::MessageFragment(_) => {}
+        }
+    }
 }
 
 /// Borrows everything that is needed to send.
@@ -48,13 +91,19 @@ impl Post<'_> {
         self.send(now, Kind::Control, sealed);
     }
 
-    /// Sends a request to the mailbox. A `retry` of an unanswered request goes to the next proxy.
-    pub fn mail(&mut self, now: Instant, request: Request, retry: bool) {
+    /// Sends a request to the mailbox. A `retry` of an unanswered request goes to the next proxy, so the backoff that
+    /// this returns outlasts an answer that is only slow.
+    pub fn mail(&mut self, now: Instant, request: Request, retry: bool) -> [Span; 2] {
+        let patience = match &request {
+            Request::Put(fragment, _) => self.pace.puts.start(now, fragment.stamp().into()),
+            Request::Fetch { from, .. } => self.pace.fetches.start(now, *from),
+        };
         // Requests that time out together count as one failure.
-        if retry && now - self.pace.rotated >= MAIL_RETRY[0] {
+        if retry && now - self.pace.rotated >= patience {
             (self.pace.attempt, self.pace.rotated) = (self.pace.attempt.wrapping_add(1), now);
         }
         self.send(now, Kind::Signal, &wire::encode(&Up::Mail { attempt: self.pace.attempt, request }));
+        [patience, patience.max(MAIL_RETRY[1])]
     }
 
     fn send(&mut self, now: Instant, kind: Kind, body: &[u8]) {

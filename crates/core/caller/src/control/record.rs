@@ -11,7 +11,7 @@ use wire::mail::{Claim, Request};
 use super::fragment::Cursor;
 use super::incoming::{MARKS_KEPT, Progress};
 use super::storing::AFTER_REJECTION;
-use super::{MAIL_RETRY, Post, slot};
+use super::{Post, slot};
 use crate::backoff::Backoff;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,8 +102,8 @@ impl Recorder {
             let sealed = post.envelopes.seal_record(version + 1, record);
             *stamp = Some(sealed.stamp());
             let claim = Claim { stream: record.mark, after: version };
-            post.mail(now, Request::Put(sealed, Some(claim)), self.retry.was_tried());
-            self.retry.tried(now, MAIL_RETRY);
+            let pauses = post.mail(now, Request::Put(sealed, Some(claim)), self.retry.was_tried());
+            self.retry.tried(now, pauses);
         }
         self.retry.at
     }

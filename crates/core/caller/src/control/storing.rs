@@ -9,7 +9,7 @@ use wire::mail::{Rejection, Request};
 use wire::{Instant, Span};
 
 use super::outgoing::{Outgoing, Pending};
-use super::{MAIL_RETRY, Post, slot};
+use super::{Post, slot};
 use crate::backoff::Backoff;
 use crate::event::{ControlError, Event, Events};
 
@@ -43,8 +43,9 @@ impl Check {
             return Instant::NEVER;
         };
         if self.retry.is_due(now) {
-            post.mail(now, Request::fetch(CHECK + stream + outgoing.count()), self.retry.was_tried());
-            self.retry.tried(now, MAIL_RETRY);
+            let pauses =
+                post.mail(now, Request::fetch(CHECK + stream + outgoing.count()), self.retry.was_tried());
+            self.retry.tried(now, pauses);
         }
         self.retry.at
     }
@@ -77,8 +78,8 @@ impl Fence {
             return Instant::NEVER;
         }
         if self.retry.is_due(now) {
-            post.mail(now, Request::fetch(FENCE + stream + safe), self.retry.was_tried());
-            self.retry.tried(now, MAIL_RETRY);
+            let pauses = post.mail(now, Request::fetch(FENCE + stream + safe), self.retry.was_tried());
+            self.retry.tried(now, pauses);
         }
         self.retry.at
     }
@@ -116,8 +117,12 @@ pub fn put(now: Instant, outgoing: &mut Outgoing, only_retries: bool, post: &mut
             }
             let envelope = post.envelopes.seal(stream, &pending.fragment);
             (pending.stamp, highest) = (Some(envelope.stamp()), envelope.number);
-            post.mail(now, Request::Put(envelope, Some(claim)), pending.put.was_tried() && !pending.rejected);
-            pending.put.tried(now, MAIL_RETRY);
+            let pauses = post.mail(
+                now,
+                Request::Put(envelope, Some(claim)),
+                pending.put.was_tried() && !pending.rejected,
+            );
+            pending.put.tried(now, pauses);
         }
         next = next.min(pending.put.at);
     }

@@ -18,6 +18,8 @@ pub struct Succession {
     pub rival: u64,
     /// The last slot that the lineage is known to have written, or 0.
     pub inherited: u64,
+    /// While it has written none: the latest stream that it knew of when it held no earlier incarnation's message.
+    pub predecessor: u64,
     /// A checkpoint names this incarnation, or none is kept. Were it to take over before that, its checkpoints would
     /// look out of date.
     pub is_saved: bool,
@@ -35,6 +37,7 @@ impl Succession {
         mut lineage: Vec<MessageStreamId>,
         mark: MessageStreamId,
         inherited: u64,
+        predecessor: u64,
         durable: bool,
     ) -> Self {
         lineage.push(mark);
@@ -46,6 +49,7 @@ impl Succession {
             mark,
             rival,
             inherited,
+            predecessor,
             is_saved: !durable,
             is_recorded,
             is_accepted,
@@ -69,9 +73,10 @@ impl Succession {
     }
 
     /// Whether the state was handed down by the last incarnation that had a stream. A lineage that never had one is as
-    /// new as a party without state.
-    pub fn is_heir(&self) -> bool {
-        self.inherited == 0 || self.lineage.iter().any(|&mark| slot::is_by(self.rival, mark))
+    /// new as a party without state, unless it `carries` messages over: a stream that it had not heard of may be later than those.
+    pub fn is_heir(&self, carries: bool) -> bool {
+        let is_new = self.inherited == 0 && (!carries || self.rival <= self.predecessor);
+        is_new || self.lineage.iter().any(|&mark| slot::is_by(self.rival, mark))
     }
 
     /// Whether `record` was written from a later version of the same state, or from one that was found to be old, or

@@ -30,6 +30,9 @@ pub struct Fleet {
     pub denied: [bool; 2],
     pub packets: Vec<Packet>,
     pub requests: Vec<(Party, Request)>,
+    /// The proxy that each party last asked, and one that passes nothing on.
+    pub proxies: [u8; 2],
+    pub stopped_proxy: Option<u8>,
 }
 
 const STREAM_SLOTS: u64 = 1 << 28;
@@ -212,7 +215,12 @@ impl Edge {
                 self.trunks.close(id);
             }
             Up::Mail { request, .. } if fleet.denied[client.party as usize] && !request.is_parting() => {}
-            Up::Mail { request, .. } => fleet.requests.push((client.party, request)),
+            Up::Mail { request, attempt } => {
+                fleet.proxies[client.party as usize] = attempt;
+                fleet
+                    .requests
+                    .extend((fleet.stopped_proxy != Some(attempt)).then_some((client.party, request)));
+            }
         }
     }
 

@@ -43,7 +43,10 @@ enum State {
 struct Life {
     party: usize,
     born: Instant,
+    ran_until: Instant,
     state: State,
+    /// If it resumed, how many of that state's messages were not acknowledged.
+    carried: Option<u64>,
     /// Its messages by number, including those of the state that it resumed from.
     sent: Vec<Id>,
     events: Vec<(Instant, Event)>,
@@ -168,6 +171,7 @@ impl History {
         let state = if disk.is_none() && !is_first { State::Missing } else { state };
         self.is_forgetful[party] |= state != State::Kept;
         let sent = disk.as_ref().map(|(life, disk)| self.lives[*life].sent[..disk.sent() as usize].to_vec());
+        let carried = disk.as_ref().map(|(_, disk)| disk.sent() - disk.acked());
         let app = &mut self.world.apps[party];
         (app.talks, app.durable) = (false, disk.is_some() || self.random.random_bool(0.7));
         (app.pace, app.disk) =
@@ -183,7 +187,7 @@ impl History {
             "{party} starts life {}: {state:?}, durable {durable}, {sent:?}",
             self.lives.len()
         ));
-        self.lives.push(Life { party, born, state, sent, events: Vec::new() });
+        self.lives.push(Life { party, born, ran_until: born, state, carried, sent, events: Vec::new() });
     }
 
     fn run(&mut self, millis: u64) {
@@ -191,9 +195,12 @@ impl History {
         let lives: Vec<_>;
         (lives, self.world.replaced) = others.unzip();
         self.world.run(ms(millis));
-        let World { apps, replaced, .. } = &mut self.world;
+        let World { apps, replaced, now, .. } = &mut self.world;
         for (&life, app) in self.running.iter().chain(&lives).zip(apps.iter_mut().chain(&mut *replaced)) {
             let party = self.lives[life].party;
+            if app.caller.is_some() {
+                self.lives[life].ran_until = *now;
+            }
             self.backups[party].extend(app.disk.clone().map(|disk| (life, disk)));
             for (at, event) in app.events.iter().filter(|_| self.is_loud) {
                 println!("{:>8}     life {life}: {:.90}", at.0 / 1_000, format!("{event:?}"));
@@ -399,7 +406,10 @@ impl History {
             .flat_map(|life| &life.events)
             .any(|(_, event)| matches!(event, Event::ControlFailed(ControlError::StaleState)));
         // Only the other party's state can show that one which was resumed is the latest.
-        let is_unproven = of(party).count() > 1 && self.is_forgetful[1 - party];
+        // A cell's record does as well, unless several messages were carried over.
+        let needs_proof =
+            |it: &Life| it.carried.is_some_and(|count| count > 1 || self.stores != Stores::Replicated);
+        let is_unproven = of(party).any(needs_proof) && of(1 - party).any(|it| it.state == State::Missing);
         assert!(
             self.is_forgetful[party] || is_unproven || !is_told_old,
             "party {party} kept its state, and was told otherwise"
@@ -458,6 +468,7 @@ impl History {
         }
         if self.stores == Stores::Replicated {
             self.judge_succession(1 - party, &acked);
+            self.judge_carried(1 - party, &acked, &got);
         }
         acked.len()
     }
@@ -508,6 +519,24 @@ impl History {
                 if acked_at < sent_at || self.lives[life].sent.contains(earlier) {
                     assert!(got[earlier].0 < got[later].0, "message {later} overtook {earlier}");
                 }
+            }
+        }
+    }
+
+    /// A message that was carried over does not come after those of an incarnation that began after its own had stopped.
+    fn judge_carried(
+        &self,
+        party: usize,
+        acked: &BTreeMap<Id, Instant>,
+        got: &BTreeMap<Id, (usize, Instant)>,
+    ) {
+        for earlier in acked.keys() {
+            for later in acked.keys().filter(|&later| got[later].0 < got[earlier].0) {
+                let between = self.lives[self.sent[*later as usize].0].born;
+                let mut holders =
+                    self.lives.iter().filter(|it| it.party == party && it.sent.contains(earlier));
+                let ran_beside = holders.any(|it| it.born < acked[later] && it.ran_until > between);
+                assert!(later < earlier || ran_beside, "message {earlier} was carried over behind {later}");
             }
         }
     }
@@ -563,10 +592,69 @@ fn a_history_that_breaks_without_the_check_holds() {
     play(10_911, true, false);
 }
 
-fn play_all(is_split: bool) {
-    let chosen = std::env::var("MESHLINE_HISTORIES").unwrap_or("0..1500".into());
+/// Kills, cuts and outages cost only time: every message that was saved arrives, once and in order.
+#[test]
+fn parties_that_keep_their_state_skip_nothing() {
+    for seed in seeds("0..300") {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut world = World::new(1, seed % 4 != 0, seed);
+        if seed % 4 == 1 {
+            world.store.assurance = Assurance::OneCopy;
+        }
+        world.weather = Weather { delay: ms(20), jitter: ms(seed % 200), loss: 0.05, duplication: 0.1 };
+        for party in [A, B] {
+            let app = &mut world.apps[party];
+            (app.durable, app.pace, app.talks) = (true, Some(ms(1)), random.random_bool(0.3));
+            world.join(party);
+        }
+        let mut sent = [0; 2];
+        for _ in 0..random.random_range(5..30) {
+            let (party, is_on, now) = (random.random_range(A..=B), random.random_bool(0.4), world.now);
+            let app = &mut world.apps[party];
+            match (random.random_range(0..10), &mut app.caller) {
+                (0..4, Some(caller)) => (0..random.random_range(1..4)).for_each(|_| {
+                    sent[party] = caller.send_control(now, &body(sent[party] as Id)).unwrap();
+                }),
+                (0..7, _) => {
+                    sent[party] = app.disk.as_ref().map_or(0, Checkpoint::sent);
+                    world.join(party);
+                }
+                (7, _) => app.caller = None,
+                (8, _) => app.offline = is_on,
+                _ => world.store.down = is_on,
+            }
+            let longest = [100, 400, 3_000][random.random_range(0..3)];
+            world.run(ms(random.random_range(20..longest)));
+        }
+        (world.store.down, world.weather.loss) = (false, 0.0);
+        for party in [A, B] {
+            world.apps[party].offline = false;
+            if world.apps[party].caller.is_none() {
+                sent[party] = world.apps[party].disk.as_ref().map_or(0, Checkpoint::sent);
+                world.join(party);
+            }
+        }
+        world.run(ms(40_000));
+        for party in [A, B] {
+            let got = world.apps[1 - party].messages();
+            assert!(
+                got.iter().cloned().eq((0..sent[party] as Id).map(body)),
+                "seed {seed}: {} of {sent:?}",
+                got.len()
+            );
+            assert_eq!(world.apps[party].acked(), sent[party], "seed {seed}");
+        }
+    }
+}
+
+fn seeds(usual: &str) -> std::ops::Range<u64> {
+    let chosen = std::env::var("MESHLINE_HISTORIES").unwrap_or(usual.into());
     let (first, end) = chosen.split_once("..").expect("the seeds are given as FIRST..END");
-    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn play_all(is_split: bool) {
+    let seeds = seeds("0..1500");
     let count = seeds.clone().count();
     let (mut acked, mut endings, mut broken) = (0, BTreeSet::new(), Vec::new());
     for seed in seeds {

@@ -104,3 +104,44 @@ fn known_issue_a_healthy_call_writes_to_the_store() {
     assert!(world.apps.iter().all(|app| app.ended().is_some_and(|summary| summary.settled)));
     assert_eq!(world.store.puts, 0, "a healthy call costs the store no write");
 }
+
+/// Twenty messages wait in a cell whose writes take `millis`, and B has begun to collect them.
+fn collecting_from_a_slow_cell(millis: u64) -> World {
+    let mut world = World::new(2, true, 1);
+    world.join(A);
+    (0..20).for_each(|number| world.send(A, &[number]));
+    world.run(ms(2_000));
+    (world.apps[A].caller, world.apps[B].pace, world.store_queue) = (None, Some(ms(1)), ms(millis));
+    world.join(B);
+    world.run(ms(3 * millis + 500));
+    world
+}
+
+#[test]
+fn a_write_that_is_only_slow_is_not_sent_again_to_ever_farther_proxies() {
+    for millis in [600, 900, 1_500, 2_200] {
+        let mut world = collecting_from_a_slow_cell(millis);
+        let (proxy, puts) = (world.proxy(B), world.store.puts);
+        world.run(ms(20 * (millis + 100)));
+        assert_eq!((world.apps[B].messages().len(), world.proxy(B)), (20, proxy), "{millis} ms");
+        assert!(world.store.puts - puts <= 20, "{} puts at {millis} ms", world.store.puts - puts);
+    }
+}
+
+#[test]
+fn a_proxy_that_fails_is_left_within_twice_the_usual_time_of_a_write() {
+    for (millis, limit) in [(0, 600), (900, 2_000)] {
+        let mut world = collecting_from_a_slow_cell(millis);
+        // The time that one failure took is not held against the next proxy.
+        for _ in 0..3 {
+            let (had, began) = (world.apps[B].messages().len(), world.now);
+            world.stop_proxy(world.proxy(B));
+            // One write is under way, the next is lost, and its repeat is answered.
+            while world.apps[B].messages().len() < had + 2 {
+                world.run(ms(10));
+                assert!(world.now - began < ms(limit + 2 * (millis + 100)), "{millis} ms");
+            }
+            world.run(ms(millis + 100));
+        }
+    }
+}

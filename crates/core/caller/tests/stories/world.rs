@@ -171,6 +171,15 @@ impl World {
         self.fleet.denied[party] = true;
     }
 
+    /// The store proxy that `party` last asked.
+    pub fn proxy(&self, party: usize) -> u8 {
+        self.fleet.proxies[party]
+    }
+
+    pub fn stop_proxy(&mut self, proxy: u8) {
+        self.fleet.stopped_proxy = Some(proxy);
+    }
+
     pub fn start_relay(&mut self, id: RelayId) {
         self.edges.insert(id, Edge::new(self.now, id, self.directory.clone(), self.random.random()));
     }

@@ -1,0 +1,16 @@
+# Slow writes went to ever farther proxies
+
+Status: mended
+
+**How it showed.** In the outside story `late_or_twice` on seed 395183, with a cell on three continents, stored messages came at one in 2.5 to 3 s, long after the last fault.
+Five calls of twelve still had acknowledged messages waiting 75 s after their hang-up. With no fault, 12 messages to Singapore took 21 writes at five proxies.
+
+**Cause.** Each stored message takes a write of the receiver's record. Every request was sent again after 600 ms, and each retry moves the party to the next proxy for good.
+Where a healthy write takes longer, a party moved on with every write, to proxies that were slower still.
+
+**Fix.** A party times its puts and its fetches (`control/post.rs`), and waits twice the shorter of the last two times: at least 600 ms, and at most 3 s. One slow answer, as after a failure, therefore does not slow the next failover.
+Those 12 messages now took 14 writes.
+
+**Cost.** Where requests take over 300 ms, a dead proxy or a lost request is noticed later, after up to 3 s. The first slow requests still move a party on by a proxy or two.
+
+**Tests.** `a_write_that_is_only_slow_…` in `crates/core/caller/tests/stories/stores.rs`. `a_proxy_that_fails_is_left_…` holds failover to its limit.
