@@ -22,7 +22,7 @@ It must then join without its state. What was carried over takes one more round 
 
 **What is left.** They still come again if both parties go back to old copies. Take two histories in an outage. In one, twenty messages are saved, and both parties are killed before any leaves. In the other, all are delivered, and both disks go back to that moment.
 Both disks and the store are then the same, bit for bit. To send repeats them in the second, and not to send loses them in the first, where a party with its latest state is promised that a kill skips nothing. So no fix keeps both promises, unless messages stop in every outage.
-That argument does not cover a receiver whose copy is from an earlier incarnation, and which is told `StaleState`. The sender could be refused then too, and **that has not been tried**. Split history 56123 fails in this way, as does `known_issue_unrecorded_messages_come_again_…`.
+The same holds if the receiver's copy is from an earlier incarnation, so that it is told `StaleState`: `a_sender_that_was_only_killed_…` compares the disks. Refusing the sender then was tried. It stopped the repeats of split history 56123 and of `known_issue_unrecorded_messages_come_again_…`, but a sender with its latest state lost all twenty messages, so it was left out.
 For the reason above, a sender that hangs up while the other party is away stores what it carried over: it can't know that the other will return without state. What an app itself sends again is a new message, and only acknowledged ones are guarded against that.
 [With one file or no mailbox](bug-receipts-that-can-not-be-recorded.md), this holds for acknowledged messages too.
 

@@ -50,6 +50,8 @@ pub struct Store {
     pub down: bool,
     pub assurance: Assurance,
     pub rejects: Option<Rejection>,
+    /// The space that a full cell keeps for records is used up too.
+    pub lacks_reserve: bool,
     pub requests: usize,
     pub puts: usize,
 }
@@ -61,10 +63,14 @@ impl Store {
         first - first % STREAM_SLOTS + number
     }
 
+    pub fn holds_the_same(&self, other: &Self) -> bool {
+        (&self.fragments, &self.records) == (&other.fragments, &other.records)
+    }
+
     fn put(&mut self, party: Party, fragment: &MessageFragment, claim: Claim) -> Result<(), Rejection> {
         // A cell that is full takes the records of the calls that it holds.
-        let is_cell = self.assurance != Assurance::OneCopy;
-        let is_exempt = is_cell && fragment.number == RECORD && self.records.iter().any(Option::is_some);
+        let has_reserve = self.assurance != Assurance::OneCopy && !self.lacks_reserve;
+        let is_exempt = has_reserve && fragment.number == RECORD && self.records.iter().any(Option::is_some);
         let (fragments, record) = (&mut self.fragments[party as usize], &mut self.records[party as usize]);
         if let Some(why) = self.rejects.filter(|&why| why != Rejection::DiskFull || !is_exempt) {
             return Err(why);

@@ -576,9 +576,26 @@ fn nor_is_it_while_replaced_incarnations_run_on_in_a_split_network() {
     play_all(true);
 }
 
+/// A cell that is at etcd's own quota takes nothing at all.
+#[test]
+fn nor_is_it_if_a_full_cell_refuses_records_too() {
+    let mut acked = 0;
+    for seed in 0..1_500 {
+        println!("seed {seed}");
+        let mut history = History::new(seed, true, false);
+        for _ in 0..history.random.random_range(5..60) {
+            history.world.store.lacks_reserve = true;
+            history.step();
+        }
+        history.finish();
+        acked += history.judge(A) + history.judge(B);
+    }
+    assert!(acked > 8 * 1_500, "{acked} acknowledged");
+}
+
 #[test]
 fn histories_that_once_broke_it_hold() {
-    for seed in [4_008, 12_931, 18_095, 36_950, 88_291, 228_324] {
+    for seed in [4_008, 12_931, 18_095, 36_950, 88_291, 202_525, 228_324, 229_562] {
         play(seed, true, false);
     }
     for seed in [202_525, 229_562] {
