@@ -11,10 +11,17 @@ With a cell this is skipped for a single message, which [may come again in any c
 
 **Cost.** The page ends so even if its storage is the latest, and the app must join again. Notes have one more field, and carry 20 bytes less of a message.
 
-**What is left.** They still come again if both pages go back to old copies, if the sender's copy is from before the pages first met, or if it stores them before the other page is back. With a cell, none of them had been acknowledged.
+**A second fix.** With one file that was up, acknowledged messages still came again if both pages went back to old copies. Now a page keeps its last receipt there, as a summary (`receipts.js`).
+It is written before the app is told of the acknowledgement, and read before anything is sent that a reload carried over. A file that has lost its disk gets the next receipt.
+The file's relay may never return, so after 2 s without progress nothing waits for it until it is back. The case was also run once with real relays and Chromium: eight repeats without this fix, and none with it.
+
+**Its cost.** With one file, a write and its round trip before each acknowledgement, or each burst of them. When the file goes down, or a page is loaded while it is, acknowledgements and what was carried over wait 2 s.
+
+**What is left.** The mailbox may be absent, or down as the receipts come. One file may also go back, or be down as the sender returns. Then they still come again if both pages go back to old copies, if the sender's copy is from before the pages first met, or if it stores them before the other page is back. With a cell, none of them had been acknowledged.
 
 **What was tried.** Taking every load for a new storage ends the first case. But then a mere reload of both pages drops their messages and ends the call, and the test "every message comes once and in order" fails.
 Storing nothing that was carried over until the other page has answered ends the last case. But then a page that is reloaded while the other is away has no message acknowledged, and "a denied page collects…" fails.
 Nothing can tell these cases apart. Both disks hold just what they would if the messages had never left, and then they must be sent.
 
-**Tests.** In `clients/js/test/control.test.mjs`: "a page sends nothing that it carried over…", "but it goes on with a page that has kept its storage…", two named `known_issue_…_if_both_pages_have_old_storage`, `known_issue_what_old_storage_stores_…` and `known_issue_…_from_before_the_pages_met`.
+**Tests.** In `clients/js/test/control.test.mjs`: "a page sends nothing that it carried over…", "but it goes on with a page that has kept its storage…", "with one file that…", "one file has each receipt…" and "a file that is down…".
+Expected to fail: three named `known_issue_…_if_both_pages_have_old_storage`, `known_issue_what_old_storage_stores_…` and two named `known_issue_…_from_before_the_pages_met`.

@@ -35,4 +35,4 @@ A cell prevents all of these for acknowledged messages.
 **Tests.** In `crates/core/caller/tests/stories/promise.rs`: two named `with_one_file_or_no_mailbox_…`, and two named `a_receiver_without_state_…_one_file…`.
 Expected to fail: two named `known_issue_…_acknowledged_messages_come_again_if_both_states_go_back`, `…_had_not_heard_of_the_other_party`, `known_issue_a_receiver_with_old_state_…`, `…_that_never_reached_it` and `…_after_their_senders_goodbye`.
 
-**Pages** [no longer run out of records](bug-a-page-ran-out-of-records.md), even in a full cell, and do not use one file. [What is left for them](bug-a-page-resent-to-a-new-tab.md) has its own entry.
+**Pages** [no longer run out of records](bug-a-page-ran-out-of-records.md), even in a full cell, and keep their receipts in one file while that is up. [What is left for them](bug-a-page-resent-to-a-new-tab.md) has its own entry.

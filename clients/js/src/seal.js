@@ -12,6 +12,12 @@ export const toBase64 = (/** @type {Bytes} */ bytes) => btoa(String.fromCharCode
 export const fromBase64 = (/** @type {string} */ text) =>
   Uint8Array.from(atob(text.replaceAll("-", "+").replaceAll("_", "/")), (it) => it.charCodeAt(0));
 
+/** By what the mailbox names a sealed `body` that it has taken: its last four bytes. @param {string} body */
+export function stampOf(body) {
+  const bytes = fromBase64(body);
+  return new DataView(bytes.buffer).getUint32(bytes.length - 4, true);
+}
+
 export class Seal {
   #own;
   #other;

@@ -20,10 +20,13 @@ export const Kind = { APP: 1, SIGNAL: 2, GOODBYE: 3 };
 /** Whether `cursor` has come to a message. @param {Cursor | undefined} cursor @param {Cursor} message */
 export const covers = (cursor, [from, number]) => cursor?.[0] === from && cursor[1] >= number;
 
+/** Whether `cursor` comes after `other`, among one party's messages. @param {Cursor | null} cursor @param {Cursor | null} other */
+export const isAfter = (cursor, other) => cursor !== null && !(other && (other[0] > cursor[0] || covers(other, cursor)));
+
 /** @typedef {{bytes: Bytes, isFirst: boolean, isLast: boolean}} Piece */
 
 /** With the longest header and the seal, this fits the 1,150 bytes that relays carry. */
-const PIECE_BYTES = 740;
+const PIECE_BYTES = 690;
 
 const NEWLINE = 10;
 

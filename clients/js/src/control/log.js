@@ -6,8 +6,8 @@
 // A record without messages is a summary. The store keeps only the last one, outside the quota and beyond the retention.
 // So each record names the last before it that held messages, and a reader passes over those between.
 
-import { fromBase64 } from "../seal.js";
-import { Batches, covers, cut, decode, encode } from "./format.js";
+import { stampOf } from "../seal.js";
+import { Batches, covers, cut, decode, encode, isAfter } from "./format.js";
 
 /** @typedef {import("./format.js").Message} Message */
 /** @typedef {import("./format.js").Cursor} Cursor */
@@ -16,7 +16,7 @@ import { Batches, covers, cut, decode, encode } from "./format.js";
 export const OVERDUE_MS = 400;
 
 /** Between fetches that nothing is waiting for, while the other page is away. */
-const POLL_MS = 1000;
+export const POLL_MS = 1000;
 
 /** Copies of a record that fail authentication before the app is told. */
 const MOST_DAMAGED = 3;
@@ -54,7 +54,7 @@ const CHECK = 2 ** 48;
  * @property {(last: Cursor) => void} wereSafe An earlier incarnation knew that of its messages up to this one.
  * @property {(message: Message) => void} arrived A message of the other party has been read.
  * @property {() => void} denied The log of one of the parties has ended with a denial.
- * @property {() => void} acknowledgesNothing The mailbox is a single copy, so it is not worth using.
+ * @property {() => void} acknowledgesNothing The mailbox is a single copy, so it is given no message.
  * @property {(by: string, isClosed: boolean) => void} found Another incarnation of this party wrote its last record.
  */
 
@@ -92,6 +92,8 @@ export class Log {
   #recorded = [];
   /** A summary says that the app's messages up to this one are safe. */
   #kept = 0;
+  /** @type {Cursor | null} The last message that another incarnation's record says is safe. It is passed on. */
+  #foundSafe = null;
   /** @type {{from: number, sent: number, dueAt: number, attempt: number} | undefined} The check that is unanswered. */
   #check;
   /** The store has taken a record without vouching for it, so only receipts acknowledge. */
@@ -238,8 +240,7 @@ export class Log {
       }
       this.#onFetched(message);
     } else if (type === "stored" && record) {
-      const sealed = fromBase64(await record.body);
-      const isIt = new DataView(sealed.buffer).getUint32(sealed.length - 4, true) === message.stamp;
+      const isIt = stampOf(await record.body) === message.stamp;
       if (isIt && record === this.#record) this.#onStored(record.number);
     } else if (type === "carried") {
       this.#hasCarried = true;
@@ -276,7 +277,8 @@ export class Log {
 
   /** @param {number} now @param {boolean} isOverdue */
   #append(now, isOverdue) {
-    const { pending, hasHungUp, cursors, echo, safe, lastSafe } = this.#state.saved;
+    const { pending, hasHungUp, cursors, echo, safe, lastSafe: ownSafe } = this.#state.saved;
+    const lastSafe = isAfter(this.#foundSafe, ownSafe) ? this.#foundSafe : ownSafe;
     const isFinal = this.isDenied || this.#isFinal;
     const mustStore = isFinal ? !this.#isFinal : isOverdue || (hasHungUp && !this.#hasClosed);
     const owesSummary = !this.#hasTakenOver || this.#inbox.hasNews || this.#owesReceipt;
@@ -360,6 +362,7 @@ export class Log {
     this.#isFinal ||= header.isFinal;
     if (header.isFinal) this.#hooks.denied();
     this.#wasClosed ||= header.isClosed;
+    this.#foundSafe = header.lastSafe;
     this.#inbox.merge(header.progress, header.cursors);
     this.#hooks.found(header.by, header.isClosed);
     if (header.lastSafe) this.#hooks.wereSafe(header.lastSafe);

@@ -1,0 +1,100 @@
+// Keeps a party's last receipt in a mailbox of one file, as a summary. Old storage then does not send its message again.
+//
+// The file may be down for good, or go back. So nothing is stored there that must last, and no wait for it is long.
+
+import { stampOf } from "../seal.js";
+import { decode, encode, isAfter } from "./format.js";
+import { OVERDUE_MS, POLL_MS } from "./log.js";
+
+/** @typedef {import("./format.js").Cursor} Cursor */
+
+/** After this long without progress nothing waits for the file, until it is back. */
+const PATIENCE_MS = 2000;
+
+export class Receipts {
+  /** The file has the receipts of the app's messages up to this one. */
+  #kept = 0;
+  /** @type {number | undefined} The number of the file's summary, as the file has said. */
+  #reported;
+  /** @type {{number: number, lastSafe: Cursor | null}} The last summary that was read or stored. */
+  #known = { number: 0, lastSafe: null };
+  /** @type {{number: number, lastSafe: Cursor | null, safe: number, claim: number, body: Promise<string>} | undefined} */
+  #record;
+  #hasRead = false;
+  #waitsSince = Infinity;
+  #request = { dueAt: 0, attempt: 0 };
+  #state;
+  #seal;
+  #hooks;
+
+  /**
+   * @param {import("../state.js").State} state
+   * @param {import("../seal.js").Seal} seal
+   * @param {Pick<import("./log.js").Hooks, "send" | "wereSafe">} hooks
+   */
+  constructor(state, seal, hooks) {
+    this.#state = state;
+    this.#seal = seal;
+    this.#hooks = hooks;
+  }
+
+  /** Whether what a reload carried over need wait no longer for the file's word on it. */
+  get isCurrent() {
+    const { id, saved } = this.#state;
+    return this.#hasRead || this.#isDown || !saved.pending.some(({ seq, from }) => seq && from !== id);
+  }
+
+  /** The last of the app's messages that it may be told is safe. */
+  get mayAck() {
+    return this.#isDown ? Infinity : this.#kept;
+  }
+
+  /** @param {number} now */
+  tick(now) {
+    const { lastSafe, safe } = this.#state.saved;
+    const isRead = this.#reported === this.#known.number;
+    if (isRead && !isAfter(lastSafe, this.#known.lastSafe)) return void (this.#kept = safe);
+    this.#waitsSince = Math.min(this.#waitsSince, now);
+    if (now < this.#request.dueAt) return;
+    const attempt = this.#request.attempt++ % 256;
+    this.#request.dueAt = now + (attempt < 2 ? OVERDUE_MS : POLL_MS);
+    if (this.#reported === undefined) return this.#hooks.send({ type: "fetch", attempt, copy: 0, from: 1 });
+    if (!isRead) return this.#hooks.send({ type: "recall", attempt, copy: 0, number: this.#reported });
+    const number = this.#known.number + 1;
+    const [claim] = crypto.getRandomValues(new Uint32Array(1));
+    this.#record ??= { number, lastSafe, safe, claim, body: this.#seal.close(number, encode({ lastSafe })) };
+    const put = { type: "put", attempt, state: this.#record.claim, number, is_summary: true };
+    this.#record.body.then((body) => this.#hooks.send({ ...put, body }));
+  }
+
+  /** @param {any} message One of the mailbox's answers. */
+  async handle({ type, own_highest, summary, stamp, is_taken }) {
+    const record = this.#record;
+    if (type === "fetched" && this.#reported === undefined) {
+      [this.#reported, this.#known, this.#request.dueAt] = [own_highest, { number: 0, lastSafe: null }, 0];
+      if (own_highest === 0) this.#note(0, null);
+    } else if (type === "recalled" && summary && this.#reported !== this.#known.number) {
+      const plain = await this.#seal.openOwn(summary.number, summary.body);
+      if (!plain) return;
+      const { lastSafe } = decode(plain)[0];
+      this.#note(summary.number, lastSafe);
+      if (lastSafe) this.#hooks.wereSafe(lastSafe);
+    } else if (type === "carried" && record && stampOf(await record.body) === stamp) {
+      this.#kept = record.safe;
+      this.#note(record.number, record.lastSafe);
+    } else if (type === "rejected" && record && is_taken) {
+      // Another incarnation has stored one, or the file has gone back.
+      [this.#reported, this.#record, this.#request.dueAt] = [undefined, undefined, 0];
+    }
+  }
+
+  get #isDown() {
+    return performance.now() - this.#waitsSince > PATIENCE_MS;
+  }
+
+  /** @param {number} number @param {Cursor | null} lastSafe */
+  #note(number, lastSafe) {
+    [this.#reported, this.#known, this.#record] = [number, { number, lastSafe }, undefined];
+    [this.#hasRead, this.#waitsSince, this.#request] = [true, Infinity, { dueAt: 0, attempt: 0 }];
+  }
+}
