@@ -30,7 +30,7 @@ gets error 438, and the new nonce gives a second sample. If that fails too, and 
 
   We built that bound. In 9 of 110 pinned worlds it broke the first promise, though their links are alike both ways, and in 5 the fourth. `webrtc-failures` missed two of its expectations.
   That would befall every fleet, while the late packets need a wrong clock, an uneven link and a path near the limit together. So it was taken out again.
-- A wall clock that is set right after its relay has started counts as wrong until that relay restarts. Following the step would need a new message on every trunk, and has not been tried.
+- A wall clock that is set right after its relay has started counts as wrong until that relay restarts. [Following the step](bug-a-wrong-clock-silences-a-long-link.md) by new handshakes cost every call a round trip of media.
 - For a client without ICE, TURN measures a last mile only as the call begins. Others are [challenged](bug-late-from-a-queued-uplink.md).
 - Clocks must still run within 100 ppm of each other.
 

@@ -50,7 +50,7 @@ pub struct Directory {
 pub struct Site {
     /// Its name.
     pub name: String,
-    /// Degrees north and east, for the map.
+    /// Degrees north and east, for the map, and for the least time that a link can take.
     pub position: (f64, f64),
     /// Its fallback sites, where its callers go if it fails, best first.
     pub neighbours: Vec<SiteId>,

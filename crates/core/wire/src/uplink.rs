@@ -54,6 +54,8 @@ struct Stream {
     /// Its rate, if that needs no measuring; and else so many ticks in so long.
     khz: Option<u64>,
     measured: (u64, Span),
+    /// Its wait at each of `RATES_KHZ`, and at the one that counts.
+    waits: [Span; RATES_KHZ.len()],
     wait: Span,
     /// Since when only packets have come that its newest has overtaken.
     behind_since: Option<Instant>,
@@ -90,7 +92,9 @@ impl Uplink {
 
     /// Takes the RTT of an echo, above the path's least. Nothing that came before it has waited for longer.
     pub fn on_echo(&mut self, queue: Span) {
-        self.streams.iter_mut().for_each(|stream| stream.wait = stream.wait.min(queue));
+        for stream in &mut self.streams {
+            stream.waits.iter_mut().chain([&mut stream.wait]).for_each(|wait| *wait = queue.min(*wait));
+        }
     }
 
     fn follow(&mut self, arrived: Instant, packet: &[u8], is_video: bool) -> Span {
@@ -138,7 +142,15 @@ impl Stream {
             None if step == 1 && ticks > 0 && ticks % (20 * OPUS_KHZ) == 0 => Some(OPUS_KHZ),
             khz => khz,
         };
-        self.wait = self.rate().map_or(Span::ZERO, |khz| self.wait + interval - sending(khz));
+        // Until its rate is known, what may be audio has the highest, at which it has waited longest.
+        let khz = self.rate().or((ticks > 0 && sending(TELEPHONE_KHZ) < PAUSE).then_some(OPUS_KHZ));
+        self.wait = Span::ZERO;
+        for (rate, wait) in RATES_KHZ.into_iter().zip(&mut self.waits) {
+            *wait = *wait + interval - sending(rate);
+            if Some(rate) == khz {
+                self.wait = *wait;
+            }
+        }
     }
 
     /// A measured rate is rounded up, since a growing queue makes it seem low. Too high a rate only costs challenges.
@@ -183,6 +195,20 @@ mod tests {
             uplink.wait(Instant(ms * 1_000), &packet, false).0 / 1_000
         });
         assert_eq!(waits, [0, 0, 500]);
+    }
+
+    /// A queue holds the third packet for half a second, and stands.
+    #[test]
+    fn other_audio_has_waited_even_before_its_rate_is_known() {
+        for ticks in [160, 320, 640] {
+            let mut uplink = Uplink::default();
+            for n in 0..50_u16 {
+                let queue = if n < 2 { 0 } else { 500 };
+                let wait = wait_ms(&mut uplink, u64::from(n) * 20 + queue, n, u32::from(n) * ticks, false);
+                let slack = if n < 20 { u64::from(n) * 17 } else { 0 };
+                assert!((queue..=queue + slack).contains(&wait), "packet {n} of {ticks} ticks: {wait}");
+            }
+        }
     }
 
     #[test]

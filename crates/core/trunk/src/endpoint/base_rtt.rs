@@ -37,12 +37,16 @@ impl Endpoint {
         Some(BaseRtt { shortest, error: base.error.min(shortest) })
     }
 
-    /// The largest rise above that which any of those trunks has seen.
+    /// The largest rise above that which any of those trunks has seen on the latest route. A dead relay's has an old one.
     fn rise_to(&self, site: SiteId) -> Option<Rise> {
-        let relays = self.relay.as_ref()?.directory.relays_at(site);
-        let rise =
-            |relay| self.trunks[self.trunks.find(Peer::Relay(relay))?].session.as_ref()?.clock.known_rise();
-        relays.filter_map(rise).max_by_key(|rise| rise.total())
+        let directory = &self.relay.as_ref()?.directory;
+        let rise = |relay| {
+            let session = self.trunks[self.trunks.find(Peer::Relay(relay))?].session.as_ref()?;
+            Some((session.heard, session.clock.known_rise()?))
+        };
+        let rises = || directory.relays_at(site).filter_map(rise);
+        let (_, latest) = rises().max_by_key(|&(heard, _)| heard)?;
+        rises().map(|(_, rise)| rise).filter(|rise| rise.fits(latest.rtt)).max_by_key(|rise| rise.total())
     }
 
     /// The base RTT of the trunk to `peer`.

@@ -30,6 +30,11 @@ impl Rise {
         self.total() > other.total() + NOTABLE
     }
 
+    /// Whether a route with this `rtt` may be the one that has risen.
+    pub fn fits(self, rtt: Span) -> bool {
+        rtt.0.abs_diff(self.rtt.0) <= NOTABLE.0
+    }
+
     /// As the peer sees it.
     pub fn reversed(self) -> Self {
         Self { outward: self.inward, inward: self.outward, ..self }
@@ -58,7 +63,7 @@ impl LongerRoute {
     /// Applies another session's `rise` to this one's `own` bounds, unless they show another route, which may be longer
     /// in the other direction. A small fall may have been in either direction, so it is taken off both.
     pub fn inherit(now: Instant, base: Span, rise: Rise, own: &ClockFilter) -> Option<Self> {
-        let rtt = own.width(now).filter(|rtt| rtt.0.abs_diff(rise.rtt.0) <= NOTABLE.0)?;
+        let rtt = own.width(now).filter(|&rtt| rise.fits(rtt))?;
         let fall = rise.total() - (rtt - base);
         let rise = Rise { outward: rise.outward - fall, inward: rise.inward - fall, rtt };
         let mut offset = ClockFilter::default();

@@ -335,6 +335,38 @@ fn a_new_session_takes_over_no_rise_of_a_route_that_has_ended() {
     }
 }
 
+/// One relay of a site dies on a long route, and another lives on to see it grow shorter.
+#[test]
+fn a_new_session_takes_over_the_rise_of_a_live_trunk_and_not_of_a_dead_one() {
+    let (mut rig, mut directory) = (Rig::strangers(path(72), Default::default(), 1), directory());
+    let (dead, live) = (wire::RelayId { index: 1, ..relay_id(FAR) }, relay_id(FAR));
+    let relays = &mut directory.sites.get_mut(&live.site).unwrap().relays;
+    let key = |id: wire::RelayId| identity(FAR + usize::from(id.index));
+    relays.insert(dead.index, wire::Member::new(address(FAR), &key(dead), wire::Rate::from_mbps(1e3)));
+    rig.set_directory(directory.clone());
+    let run_as = |rig: &mut Rig, id, seed| {
+        rig.ends[NEAR].peer = Some(meshline_trunk::Peer::Relay(id));
+        let (endpoint, now) = rig.at(FAR);
+        let (directory, secret) = (directory.clone().into(), secret_seed(seed));
+        *endpoint =
+            meshline_trunk::Endpoint::for_relay(now, id, &key(id), directory, Default::default(), secret);
+        rig.link(FAR);
+        murmur(rig, 400, ms(20));
+    };
+    run_as(&mut rig, dead, 7);
+    lengthen(&mut rig, [190, 190]);
+    murmur(&mut rig, 400, ms(20));
+    run_as(&mut rig, live, 8);
+    lengthen(&mut rig, [150, 150]);
+    murmur(&mut rig, 400, ms(20));
+    let before = worst_excess(&rig, rig.now - ms(2_000));
+    rig.pause(FAR, ms(3_000));
+    murmur(&mut rig, 100, ms(20));
+    run_as(&mut rig, live, 9);
+    let after = worst_excess(&rig, rig.now - ms(2_000));
+    assert!(before < ms(12) && after < ms(12), "{before:?}, then {after:?}");
+}
+
 /// The relays' wall clocks are wrong, so the new session sees just what it would if nothing had changed.
 #[test]
 #[should_panic(expected = "old, but said to be")]
@@ -420,6 +452,26 @@ fn a_wrong_wall_clock_makes_no_packet_older_than_light_allows() {
             assert!(oldest.unwrap() < ms(198), "{wrong_ms} ms at end {end}: {oldest:?}");
         }
     }
+}
+
+/// The wall clocks are right, and the link takes 20 ms one way and 230 back. By the directory, light takes 57.
+#[test]
+#[should_panic(expected = "old, but said to be")]
+fn known_issue_wrong_positions_flatter_a_link_that_is_much_slower_one_way() {
+    let run = |far_position| {
+        let (mut rig, mut directory) = (Rig::strangers(path(40), Default::default(), 1), directory());
+        rig.ends[FAR].lead = rig.ends[NEAR].lead;
+        rig.ends[FAR].wire.conditions.delay = ms(230);
+        for (site, position) in directory.sites.values_mut().zip([(51.5, -0.1), far_position]) {
+            site.position = position;
+        }
+        rig.set_directory(directory);
+        rig.link(NEAR);
+        rig.run(Span::from_secs(10));
+        murmur(&mut rig, 100, ms(20));
+    };
+    assert!(std::panic::catch_unwind(|| run((40.4, -3.7))).is_ok(), "right positions flatter nothing");
+    run((-33.9, 151.2));
 }
 
 /// The link takes 250 ms each way. No measurement can tell this from right clocks, and a link that takes 450 ms one way.

@@ -8,8 +8,15 @@
 use wire::uplink::{TELEPHONE_KHZ, is_telephone};
 use wire::{Instant, Span};
 
-/// Other audio than a telephone's is followed only if it counts 48 kHz, as Opus does (RFC 7587).
+/// Other audio than a telephone's is taken to count 48 kHz, as Opus does (RFC 7587), until it shows another rate.
 const OPUS_KHZ: u64 = 48;
+const RATES_KHZ: [u64; 6] = [8, 12, 16, 24, 32, OPUS_KHZ];
+
+/// A rate gets a vote for each period in which the timestamps have kept within a tenth of it.
+const PERIOD: Span = Span::from_millis(300);
+
+/// Opus in a growing queue seems to have a lower rate. So packets of its usual length begin with so many votes for it.
+const HEAD_START: u32 = 8;
 
 /// Packets of audio are this long, or a multiple.
 const SHORTEST_PACKET: Span = Span::from_millis(10);
@@ -27,12 +34,53 @@ const DRIFT: u64 = 1_000;
 pub struct Uplink {
     /// The SSRC, sequence number and timestamp of the newest audio, and when it arrived.
     newest: Option<(u32, u16, u32, Instant)>,
+    rate: Rate,
     is_followed: bool,
     wait: Span,
     /// The wait when it began or last fell, and when that was.
     mark: (Span, Instant),
     /// The wait that has grown in steps of under `PATIENCE`.
     standing: Span,
+}
+
+/// The rate of one payload type's timestamps. One that is too high would silence it, so none is ever final.
+#[derive(Default)]
+struct Rate {
+    kind: u8,
+    is_telephone: bool,
+    /// The ticks and the time of this period so far.
+    period: (u64, Span),
+    /// The shortest step of the timestamps.
+    shortest: Option<u64>,
+    votes: [u32; RATES_KHZ.len()],
+}
+
+impl Rate {
+    fn of(packet: &[u8]) -> Self {
+        Self { kind: packet[1] & 0x7f, is_telephone: is_telephone(packet), ..Self::default() }
+    }
+
+    fn note(&mut self, ticks: u64, interval: Span) {
+        self.shortest = self.shortest.into_iter().chain([ticks]).filter(|&it| it > 0).min();
+        self.period = (self.period.0 + ticks, self.period.1 + interval);
+        if self.period.1 >= PERIOD {
+            let (ticks, time) = std::mem::take(&mut self.period);
+            for (khz, votes) in RATES_KHZ.into_iter().zip(&mut self.votes) {
+                *votes += u32::from((ticks * 1_000 / khz).abs_diff(time.0) <= time.0 / 10);
+            }
+        }
+    }
+
+    /// The rate with the most votes, and in a tie the lower.
+    fn khz(&self) -> u64 {
+        if self.is_telephone {
+            return TELEPHONE_KHZ;
+        }
+        let is_like_opus = self.shortest.is_some_and(|ticks| ticks.is_multiple_of(20 * OPUS_KHZ));
+        let start = |khz| if khz == OPUS_KHZ && is_like_opus { HEAD_START } else { 0 };
+        let rates = RATES_KHZ.into_iter().zip(self.votes).map(|(khz, votes)| (khz, votes + start(khz)));
+        rates.rev().filter(|it| it.1 > 0).max_by_key(|it| it.1).map_or(OPUS_KHZ, |it| it.0)
+    }
 }
 
 impl Uplink {
@@ -47,18 +95,17 @@ impl Uplink {
         let [ssrc, timestamp] = [[a, b, c, d], [t0, t1, t2, t3]].map(u32::from_be_bytes);
         // The end of a long rush of audio is classified as video.
         if is_audio || self.newest.is_some_and(|it| it.0 == ssrc) {
-            let khz = if is_telephone(packet) { TELEPHONE_KHZ } else { OPUS_KHZ };
-            self.on_audio(arrived, ssrc, u16::from_be_bytes([s0, s1]), timestamp, khz);
+            self.on_audio(arrived, ssrc, u16::from_be_bytes([s0, s1]), timestamp, Rate::of(packet));
         }
         self.wait.max(self.standing)
     }
 
-    fn on_audio(&mut self, arrived: Instant, ssrc: u32, sequence: u16, timestamp: u32, khz: u64) {
+    fn on_audio(&mut self, arrived: Instant, ssrc: u32, sequence: u16, timestamp: u32, rate: Rate) {
         let Some((_, last_sequence, last_timestamp, last_arrived)) = self.newest.filter(|it| it.0 == ssrc)
         else {
             // Padding and retransmissions of video are small too, and must not displace the audio.
             if !self.is_followed || self.newest.is_none_or(|it| arrived > it.3 + Span::from_secs(5)) {
-                *self = Self { newest: Some((ssrc, sequence, timestamp, arrived)), ..Self::default() };
+                *self = Self { newest: Some((ssrc, sequence, timestamp, arrived)), rate, ..Self::default() };
             }
             return;
         };
@@ -67,8 +114,15 @@ impl Uplink {
             return;
         }
         self.newest = Some((ssrc, sequence, timestamp, arrived));
-        let sending = Span(u64::from(timestamp.wrapping_sub(last_timestamp)) * 1_000 / khz);
-        let interval = arrived - last_arrived;
+        let (ticks, interval) = (u64::from(timestamp.wrapping_sub(last_timestamp)), arrived - last_arrived);
+        // A packet of another type, such as a telephone's key, still has the clock of the one before it.
+        let khz = self.rate.khz();
+        let sending = Span(ticks * 1_000 / khz);
+        if rate.kind == self.rate.kind {
+            self.rate.note(ticks, interval);
+        } else {
+            self.rate = rate;
+        }
         let is_on_pace = interval.0.abs_diff(sending.0) < sending.0 / 4;
         self.is_followed = sending >= SHORTEST_PACKET && (self.is_followed || is_on_pace);
         let is_regular = self.is_followed && sending.0.is_multiple_of(SHORTEST_PACKET.0);
@@ -79,6 +133,9 @@ impl Uplink {
         self.wait = if self.is_followed { self.wait + interval - sending } else { Span::ZERO };
         if self.wait + JITTER <= self.mark.0 || (!was_waiting && self.wait > JITTER) {
             self.mark = (self.wait, arrived);
+        }
+        if self.rate.khz() != khz {
+            (self.is_followed, self.wait, self.standing) = (false, Span::ZERO, Span::ZERO);
         }
     }
 }

@@ -415,6 +415,53 @@ fn nor_is_it_if_the_client_sends_g711() {
 }
 
 #[test]
+fn nor_is_it_with_a_codec_of_another_rate() {
+    for ticks in [160, 240, 320, 480, 640] {
+        let [before, first, late, _, timely, after] =
+            heard_of(ticks, [(19, 20), (1, 1_020), (31, 0), (3, 0), (16, 0), (50, 20)]);
+        assert_eq!([before, first, late, timely, after], [19, 0, 0, 16, 50], "{ticks}");
+        assert_eq!(heard_of(ticks, [(19, 20), (200, 22), (10, 22)])[2], 0, "{ticks}");
+    }
+}
+
+/// Jitter makes one packet come at the pace of Opus, or a queue that drains makes many come at that of a higher rate.
+#[test]
+fn audio_that_was_once_taken_for_another_rate_is_still_heard() {
+    assert_eq!(heard_of(480, [(50, 30), (1, 50), (1, 10), (200, 30)])[3], 200);
+    assert_eq!(heard_of(960, [(3, 30), (1, 40), (1, 20), (150, 30), (200, 30)])[4], 200);
+    assert_eq!(heard_of(320, [(40, 10), (50, 20), (200, 20)])[2], 200);
+}
+
+/// It comes at two thirds of its pace for a second and a half, as audio of 32 kHz would.
+#[test]
+fn opus_is_not_taken_for_another_rate_because_its_queue_grows() {
+    assert_eq!(heard_of(960, [(3, 20), (50, 30), (20, 20)])[2], 0);
+}
+
+/// A key is pressed after a silence (RFC 4733). Its packet has another type, but the clock of the audio.
+#[test]
+fn a_telephones_key_is_heard_after_a_silence() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    for (sequence, (kind, frames)) in (0_u16..).zip([(0, 1); 20].into_iter().chain([(101, 50)])) {
+        world.run(Span::from_millis(20) * frames);
+        let timestamp = ((u32::from(sequence) + frames as u32) * 160).to_be_bytes();
+        let packet = [&[0x80, kind][..], &sequence.to_be_bytes(), &timestamp, &[1; 60]].concat();
+        a.send_on_channel(&mut world, &packet);
+    }
+    world.run(Span::from_millis(100));
+    assert_eq!(b.collect(&mut world).len(), 21);
+}
+
+/// The uplink stops for a second, before the client has sent for long enough to show its rate.
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_a_client_without_ice_is_held_up_before_its_rate_is_known() {
+    let [before, first, late] = heard_of(320, [(5, 20), (1, 1_020), (20, 0)]);
+    assert_eq!(before, 5);
+    assert!(first + late == 0, "a packet was delivered late");
+}
+
+#[test]
 fn a_packet_that_was_overtaken_in_a_clients_uplink_is_not_delivered_late() {
     let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
     for sequence in (1..20).chain(21..50).chain(51..55).chain([20, 50]).chain(55..60_u16) {
@@ -433,7 +480,10 @@ fn a_packet_that_was_overtaken_in_a_clients_uplink_is_not_delivered_late() {
 #[test]
 fn timestamps_that_stand_still_cost_a_client_a_tenth_of_a_second_at_most() {
     assert_eq!(heard_of(960, [(19, 20), (1, 1_020), (4, 20), (50, 20)])[3], 50);
-    assert_eq!(heard_of(160, [(100, 20), (1, 1_020), (50, 20)]), [100, 1, 50]);
+    let [before, _, _, after] = heard_of(160, [(100, 20), (1, 1_020), (4, 20), (50, 20)]);
+    assert_eq!([before, after], [100, 50]);
+    // A stream that is not followed loses nothing.
+    assert_eq!(heard_of(1_800, [(100, 20), (1, 1_020), (50, 20)]), [100, 1, 50]);
 }
 
 /// The queue grows by a tenth of each packet's length, and holds the last ten for over 400 ms.

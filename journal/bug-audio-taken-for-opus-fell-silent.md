@@ -1,0 +1,16 @@
+# Audio that was once taken for Opus fell silent
+
+Status: mended
+
+**How it showed.** In a story, a TURN client without ICE sent 30 ms of audio at 16 kHz in each packet. Jitter made one come 10 ms after the last. Only 17 more were delivered, though none was late.
+Also, the first packet of a telephone's key was dropped if it followed a silence in G.711.
+
+**Cause.** The server [finds such a client's wait](bug-late-from-a-queued-uplink.md) from its timestamps. It took any audio but a telephone's to count 48 kHz, for good, once one packet had kept that pace. Each later packet then seemed to have waited 20 ms longer.
+A key's packet has another payload type, so its step was counted at 48 kHz too.
+
+**Fix** (`turn/src/overlay/uplink.rs`). In each 0.3 s, a rate that the timestamps have kept gets a vote. The rate with the most counts, and a change of it forgives any wait. So audio of other rates is now followed too.
+Opus in a growing queue looks like a lower rate, so packets of its usual length begin with eight votes for it. A packet of a new type is dated by the clock of the one before it.
+
+**What it cost.** Those other codecs now lose 100 ms when their timestamps have stood still, as Opus does. One whose packets are like those of Opus can still be silenced, but only in its first 3 s.
+
+**Tests** (TURN stories). `audio_that_was_once_taken_for_another_rate_is_still_heard`, `a_telephones_key_is_heard_after_a_silence` and `opus_is_not_taken_for_another_rate_because_its_queue_grows`.
