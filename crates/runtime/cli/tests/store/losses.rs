@@ -341,7 +341,8 @@ fn a_node_that_has_lost_a_ledger_decides_neither_a_fence_nor_a_put() {
 fn a_node_that_has_lost_a_ledger_does_not_refuse_a_put_by_itself() {
     let mut rig = Rig::serving(quick);
     let replace_record = |proxy: &Mailbox, after: u64| {
-        let record = MessageFragment { number: wire::mail::RECORD, body: after.to_le_bytes().into() };
+        let body = [&[wire::mail::OPEN][..], &after.to_le_bytes()].concat();
+        let record = MessageFragment { number: wire::mail::RECORD, body };
         let put = Request::Put(record.clone(), Some(wire::mail::Claim { stream: 1, after }));
         assert_eq!(ask(proxy, sender(ROTTEN), token(), put), [record.stored()]);
     };
