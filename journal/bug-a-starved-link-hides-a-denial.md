@@ -13,10 +13,11 @@ The same can befall one at the end of several hops that each [take long to annou
 **Fix.** Each site's link state names the newest directory at that site. A relay renews its lease only while half of the voters are within reach, at sites that name nothing newer than its own.
 More than half hold a confirmed change, so a relay that lacks one can't count that many. Siblings tell their leader what they hold, also ahead of media, since the leader may be the one that is starved.
 
-The version is not signed by the publisher, so a stolen relay can lie about it. That costs only the votes of its own site, which it could already take away by saying that its links are down. Its siblings forget the lie 3 s after it is last told.
+The version is not signed by the publisher, so a stolen relay can lie about it. That costs [only its own vote](bug-one-relay-cost-its-sites-votes.md), unless it writes its site's link state, in which it could already say that the links are down. Its siblings forget the lie 3 s after it is last told.
 It can also leave a change out, and so lend its site's votes to a starved relay. Admitted calls never depend on a lease.
 
-**What it cost.** A relay that lacks a directory for over 2 s after most voters' sites have it starts no calls until it has it, even if the change denies nobody. Each change makes every site send two more LSAs.
+**What it cost.** A relay that lacks a directory for over 2 s after most voters' sites have it starts no calls until it has it, even if the change denies nobody. Each change makes every site send two to four more LSAs.
 LSAs and deltas are about 10 bytes longer, and each relay sends its leader one more small signal a second. A site whose leader runs an older program names no directory, and counts as before.
 
-**Tests,** in `crates/core/relay/tests/stories/spread.rs`: `a_relay_behind_a_starved_link_keeps_no_lease_without_a_change`, `a_relay_that_is_told_nothing_loses_its_lease_until_it_has_the_change` and `a_false_version_costs_only_the_votes_of_the_thiefs_site`.
+**Tests,** in `crates/core/relay/tests/stories/spread.rs`: `a_relay_behind_a_starved_link_keeps_no_lease_without_a_change`, `a_relay_that_is_told_nothing_loses_its_lease_until_it_has_the_change` and `a_false_version_costs_only_the_thiefs_vote`.
+`a_relay_that_sees_a_denial_only_in_link_state_starts_no_call`, in `crates/runtime/cli/tests/fleet/returning.rs`, runs real relays.

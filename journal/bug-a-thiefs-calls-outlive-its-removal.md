@@ -15,7 +15,16 @@ A web page's forged token was honoured in the same way.
 
 - *Calls with real credentials that it was shown.* No fix is possible. A token is a bearer token, so the thief can be both parties of a call that it has carried, and send the same bytes as they would. The first promise requires that such a call moves on when its edge is lost.
 - *WebRTC calls that it minted,* for which it chooses the expiry. Every relay must be able to work out a party's ICE password, and so can make one. Honest edges admit such a call like any other, and keep it when the fleet secret is changed.
-  To end the calls of the old secret would end every honest WebRTC call with them. A ufrag that the issuer has signed would stop the minting. That is a new credential for every backend and a signature check on the ICE port, and has not been tried.
+  To end the calls of the old secret would end every honest WebRTC call with them. A ufrag that the issuer has signed would stop the minting. It has not been built; see below.
+- *Calls that it forged with a stolen issuer's key,* which takes a second theft. A former issuer's signature is good for as long as a listed relay vouches for the token, so remove the relay as well as the issuer.
+
+**What a signed ufrag would take.** This comes from reading the code. A signature is 86 characters, so a ufrag would have up to 130, and ICE allows 256.
+
+- It helps only once every relay refuses unsigned ufrags, since a thief would mint those. That voids every backend's credentials until it is changed, so it needs a setting in the directory and a rotation in steps.
+- `IceKey::mint` and `Credential::with_ice` have no issuer's key, and all their callers would need one. So would the backends in `examples/`, and the form in `docs/webrtc.md` would change.
+- A thief's edge can also begin a session elsewhere with the message `Password`, whose ufrag is rebuilt from the claims. Sessions and that message would have to carry the signature, and accept a former issuer's for an admitted call.
+- The check would cost a signature for each new session, and must be rationed, since a thief can pass the password's check at will. Every ICE check would be 86 bytes longer, and Chromium and Firefox would have to be tried with that.
+- The thief could still use any real ufrag that it has been shown, as with tokens.
 
 **Meanwhile,** after a theft, deny any call that your backend does not know.
 

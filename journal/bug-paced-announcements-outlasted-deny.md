@@ -10,4 +10,5 @@ Status: mended
 
 **What it cost.** Whenever some relay is not reached, `deny` and `publish` return later: after 10 s with 38 sites of three relays, 22 s with 140 of 60, and 34 s with 140 of four. Nothing changes for relays with up to 24 neighbours.
 
-**Test.** `a_relay_tells_all_its_neighbours_within_the_time_that_a_publisher_allows`, in `crates/core/relay/tests/stories/spread.rs`. It holds the allowance against a replica's pace, and does not run a publisher.
+**Test.** `a_relay_tells_all_its_neighbours_within_the_time_that_a_publisher_allows`, in `crates/core/relay/tests/stories/spread.rs`. It holds the allowance against a replica's pace.
+`a_denial_waits_for_a_whole_round_of_announcements`, in `crates/runtime/cli/tests/fleet/confirming.rs`, runs a publisher.

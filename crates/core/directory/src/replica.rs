@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wire::{Bucket, Instant, PublicKey, Rate, RelayId, ShortVersion, SiteId, Span};
+use wire::{Bucket, Instant, PublicKey, Rate, RelayId, SiteId, SiteVersions, Span};
 
 use crate::fetch::Fetch;
 use crate::peer::Peer;
@@ -108,7 +108,7 @@ pub struct Replica {
     /// When it last took note of its reach.
     looked: Option<Instant>,
     /// The newest directory at each site, as link state shows it.
-    advertised: BTreeMap<SiteId, ShortVersion>,
+    advertised: BTreeMap<SiteId, SiteVersions>,
     is_cut_off: bool,
     is_behind: bool,
     /// The directory that named the voters and the neighbours.
@@ -191,7 +191,7 @@ impl Replica {
     }
 
     /// Notes the newest directory that each site advertises in link state. [`Self::set_reach`] must follow.
-    pub fn set_advertised(&mut self, advertised: BTreeMap<SiteId, ShortVersion>) {
+    pub fn set_advertised(&mut self, advertised: BTreeMap<SiteId, SiteVersions>) {
         self.advertised = advertised;
     }
 
@@ -208,7 +208,8 @@ impl Replica {
         };
         // Announcements yield to media, so a voter may be within reach and unheard. Link state proves no directory, so
         // a site's word costs only its own votes.
-        let may_be_ahead = |id: RelayId| self.advertised.get(&id.site).is_some_and(|&it| it > held.short());
+        let may_be_ahead =
+            |id: RelayId| self.advertised.get(&id.site).is_some_and(|it| it.of(id.index) > held.short());
         let is_cut_off = !has_half(&is_reached);
         self.is_behind = self.peers.keys().filter(|&&id| is_ahead(id)).count() >= WITNESSES
             || !has_half(&|id| is_reached(id) && !is_ahead(id) && !may_be_ahead(id));

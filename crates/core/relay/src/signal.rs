@@ -281,7 +281,8 @@ mod tests {
     fn link_state_for_the_most_sites_fits_in_one_packet() {
         let (from, seq, link_metrics) =
             (RelayId { site: SiteId(255), index: 255 }, 1 << 48, LinkMetrics::DOWN);
-        let directory = ShortVersion(u64::MAX, u32::MAX);
+        let newest = ShortVersion(u64::MAX, u32::MAX);
+        let directory = wire::SiteVersions { newest, alone: Some((u8::MAX, newest)) };
         let lsa = wire::encode(&Lsa { site: from.site, seq, links: vec![link_metrics; 256], directory });
         let signal = Signal::SignedLsa { lsa, signature: vec![0; 64] };
         assert!(

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use routing::LinkStatus;
 use trunk::Health;
-use wire::{Directory, Instant, RelayId, ShortVersion, SiteId, Span};
+use wire::{Directory, Instant, RelayId, ShortVersion, SiteId, SiteVersions, Span};
 
 use crate::Relay;
 use crate::leader::QUIET_GAP_PER_SITE;
@@ -20,21 +20,21 @@ const BELIEVED_FOR: Span = Span::from_secs(3);
 /// Which directories the relays of this site hold.
 #[derive(Default)]
 pub(crate) struct Versions {
-    own: ShortVersion,
     next_told: Instant,
-    /// The newest of which a sibling has told this relay, and until when that is believed.
-    sibling: (ShortVersion, Instant),
+    /// By index: this relay's, and those of which siblings have told it, and until when each is believed.
+    held: BTreeMap<u8, (ShortVersion, Instant)>,
+    /// What link state should say of them. One relay may hold what no other will take, and must not cost their votes.
+    pub site: SiteVersions,
 }
 
 impl Versions {
-    pub fn on_sibling(&mut self, now: Instant, version: ShortVersion) {
-        if version >= self.sibling.0 || now >= self.sibling.1 {
-            self.sibling = (version, now + BELIEVED_FOR);
-        }
-    }
-
-    pub fn newest(&self, now: Instant) -> ShortVersion {
-        if now < self.sibling.1 { self.own.max(self.sibling.0) } else { self.own }
+    pub fn note(&mut self, now: Instant, index: u8, version: ShortVersion) {
+        self.held.retain(|_, &mut (_, until)| now < until);
+        self.held.insert(index, (version, now + BELIEVED_FOR));
+        let held = || self.held.iter().map(|(&index, &(version, _))| (version, index));
+        let (newest, holder) = held().max().unwrap_or_default();
+        let others = held().filter(|it| it.1 != holder).map(|it| it.0).max();
+        self.site = SiteVersions { newest, alone: others.filter(|&it| it < newest).map(|it| (holder, it)) };
     }
 }
 
@@ -105,11 +105,11 @@ impl Relay {
 
     /// Has its site advertise the directory that it has `held`, and returns the newest that each site advertises. The shell
     /// calls this several times a second. Link state goes ahead of media, so it shows a change that a full link keeps out.
-    pub fn exchange_versions(&mut self, now: Instant, held: ShortVersion) -> BTreeMap<SiteId, ShortVersion> {
+    pub fn exchange_versions(&mut self, now: Instant, held: ShortVersion) -> BTreeMap<SiteId, SiteVersions> {
         let (leader, view) = (self.parts.neighbours.leader(now), &mut self.parts.view);
         let advertised: BTreeMap<_, _> = view.table.lsas().iter().map(|it| (it.site, it.directory)).collect();
-        let is_news = advertised.get(&view.me.site).is_some_and(|&it| held > it);
-        view.versions.own = held;
+        let is_news = advertised.get(&view.me.site).is_some_and(|it| held > it.of(view.me.index));
+        view.versions.note(now, view.me.index, held);
         if leader != view.me && (is_news || now >= view.versions.next_told) {
             view.versions.next_told = now + TELL_EVERY;
             self.parts.out.tell(leader, Signal::Local(Local::Holds(held)));

@@ -156,8 +156,13 @@ impl Directory {
 
     /// The former issuers of a directory that replaces this one, and has these `issuers`. The latest comes first.
     pub fn former_issuers_beside(&self, issuers: &[PublicKey]) -> Vec<PublicKey> {
-        let known = self.issuers.iter().chain(&self.former_issuers);
-        known.filter(|key| !issuers.contains(key)).take(FORMER_ISSUERS).copied().collect()
+        let mut former = Vec::new();
+        for key in self.issuers.iter().chain(&self.former_issuers) {
+            if !issuers.contains(key) && !former.contains(key) && former.len() < FORMER_ISSUERS {
+                former.push(*key);
+            }
+        }
+        former
     }
 
     /// The entry for `relay`.

@@ -131,7 +131,21 @@ impl Location {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ShortVersion(pub u64, pub u32);
 
-impl ShortVersion {
+/// The directories that a site's relays hold, as far as link state shows them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteVersions {
+    /// The newest.
+    pub newest: ShortVersion,
+    /// If only one relay has that: its index, and the newest that the others have.
+    pub alone: Option<(u8, ShortVersion)>,
+}
+
+impl SiteVersions {
+    /// The newest that the relay with this `index` may hold.
+    pub fn of(&self, index: u8) -> ShortVersion {
+        self.alone.filter(|&(holder, _)| holder != index).map_or(self.newest, |(_, others)| others)
+    }
+
     /// Whether it is the default, which is not sent.
     pub fn is_none(&self) -> bool {
         *self == Self::default()

@@ -60,6 +60,8 @@ pub struct World {
     pub is_private_network_down: bool,
     /// A host whose NAT gives it another port for each relay.
     pub symmetric_nat: Option<Handle>,
+    /// The relays for which that NAT keeps the host's own port all the same.
+    pub keeps_port_for: Vec<Handle>,
     network: Network,
     serial: u32,
 }
@@ -82,6 +84,7 @@ impl World {
             severed: BTreeSet::new(),
             is_private_network_down: false,
             symmetric_nat: None,
+            keeps_port_for: Vec::new(),
             network,
             serial: 0,
         }
@@ -313,7 +316,7 @@ impl World {
                 let Some(sender) = sender.filter(|_| !self.is_private_network_down) else { continue };
                 (from, to) = (private_address(sender), address(receiver));
             }
-            if let Some(host) = self.symmetric_nat {
+            if let Some(host) = self.symmetric_nat.filter(|_| !self.keeps_port_for.contains(&to)) {
                 let port_for = |relay| {
                     host.port()
                         + 1

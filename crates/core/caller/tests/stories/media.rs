@@ -73,6 +73,17 @@ fn a_stolen_relay_can_not_hide_the_age_of_a_packet_that_was_overtaken() {
     }
 }
 
+/// No packet is older than 380 ms, and most are overtaken.
+#[test]
+fn packets_that_an_honest_path_reorders_are_all_delivered() {
+    let mut world = World::talking(2);
+    world.weather.jitter = ms(320);
+    world.run(ms(20_000));
+    world.weather.jitter = ms(0);
+    world.run(ms(1_000));
+    assert_eq!((world.caller(B).summary().late_dropped, world.apps[B].missed()), (0, 0));
+}
+
 #[test]
 fn time_that_a_packet_waited_at_its_sender_counts() {
     let mut world = World::talking(2);

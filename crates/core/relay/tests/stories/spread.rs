@@ -467,6 +467,7 @@ fn behind_a_link_of(link_mbps: f64) -> (bool, bool) {
     (0..20).for_each(|_| _ = fleet.world.call(VideoRate::NONE, [0, 1]));
     fleet.world.directory = directory(&[1, 1, 1], link_mbps).into();
     run_leases(&mut fleet, Span::from_secs(10), &mut leases);
+    assert!(leases[&me] > fleet.world.now, "a full link alone costs no lease");
     fleet.publish(near, &signed(3, 3, 1, &publisher()));
     let wait = meshline_relay::time_to_notice_a_cut(&fleet.world.directory) + LEASE;
     run_leases(&mut fleet, wait, &mut leases);
@@ -478,6 +479,7 @@ fn a_relay_behind_a_starved_link_keeps_no_lease_without_a_change() {
     assert_eq!(behind_a_link_of(5.0), (false, true));
     let outcomes = [0.7, 0.6, 0.8, 0.5].map(behind_a_link_of);
     assert!(!outcomes.contains(&(true, true)), "it starts calls without a confirmed directory: {outcomes:?}");
+    assert!(outcomes.contains(&(true, false)), "no link kept the change out: {outcomes:?}");
 }
 
 /// No announcement reaches it, whether it leads its site or not. The change may even have the serial that it holds.
@@ -509,9 +511,9 @@ fn a_relay_that_is_told_nothing_loses_its_lease_until_it_has_the_change() {
     }
 }
 
-/// It leads its site or it does not. If that site has most voters, the lie stops new calls, but only while it is repeated.
+/// It leads its site or it does not. Its site may have most voters.
 #[test]
-fn a_false_version_costs_only_the_votes_of_the_thiefs_site() {
+fn a_false_version_costs_only_the_thiefs_vote() {
     for (sites, index) in [&[2, 2, 2][..], &[3, 1]].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
         let (thief, mut leases) = (relay(0, index), BTreeMap::new());
         let mut fleet = Replicas::new(World::new(directory(sites, 20.0)), &version(2), thief);
@@ -525,8 +527,24 @@ fn a_false_version_costs_only_the_votes_of_the_thiefs_site() {
             leases.values().all(|&until| until > fleet.world.now)
         };
         assert!(tell(&mut fleet, version(2).version().short()));
-        assert_eq!(tell(&mut fleet, ShortVersion(u64::MAX, u32::MAX)), sites.len() == 3);
+        assert!(tell(&mut fleet, ShortVersion(u64::MAX, u32::MAX)));
         assert!(tell(&mut fleet, ShortVersion::default()));
         assert_eq!(fleet.world.lost(call), 0);
+    }
+}
+
+/// It took a serial that nothing can follow from a stolen publisher's key, which the others have stopped trusting.
+#[test]
+fn one_relay_with_a_directory_that_nobody_else_trusts_costs_only_its_own_vote() {
+    let spoilt = signed(u64::MAX, 7, 10, &identity(THIEF));
+    for sites in [&[3][..], &[3, 1], &[2, 1], &[4, 3]] {
+        for odd in (0..sites[0]).map(|index| relay(0, index)) {
+            let mut fleet = Replicas::new(World::new(directory(sites, 20.0)), &version(2), relay(9, 9));
+            let mut leases = BTreeMap::new();
+            fleet.publish(odd, &spoilt);
+            run_leases(&mut fleet, Span::from_secs(8), &mut leases);
+            let mut others = fleet.honest.keys().filter(|&&id| id != odd);
+            assert!(others.all(|id| leases[id] > fleet.world.now), "{sites:?}, {odd:?}");
+        }
     }
 }

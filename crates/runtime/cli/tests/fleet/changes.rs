@@ -143,6 +143,28 @@ fn a_call_whose_issuer_was_removed_moves_to_relays_that_have_restarted() {
     call.finish();
 }
 
+/// The relay's disk goes back to before an issuer that the operator's file knows to have been removed.
+#[test]
+fn a_file_that_overrules_an_old_disk_keeps_its_former_issuers() {
+    let mut fleet = Deployment::plan(&["london"], ipv4, "");
+    let (disk, own) = (fleet.file("london/0", "directory.toml"), fleet.shared("directory.toml"));
+    let (old, mut listing) = (std::fs::read(&disk).unwrap(), fleet.listing());
+    let keys = [(); 2].map(|()| Issuer::new(&secrets::random()).public_key());
+    fleet.start();
+    for key in keys {
+        listing.directory.issuers = vec![key];
+        fleet.publish(&listing);
+    }
+    assert!(fleet.stop("london/0", SIGTERM));
+    std::fs::write(&disk, old).unwrap();
+    fleet.start();
+    fleet.run("publish --serial 9");
+    let file = std::fs::read_to_string(own).unwrap();
+    let former = file.lines().find_map(|line| line.strip_prefix("# former-issuers ")).unwrap();
+    assert_eq!(former.split(' ').filter(|it| *it == String::from(keys[0])).count(), 1, "{former}");
+    assert_eq!(former.split(' ').count(), 2, "{former}");
+}
+
 #[test]
 fn an_edge_changes_its_key_without_loss_and_then_takes_calls_again() {
     let mut fleet = Deployment::plan(&SITES, ipv4, "--lanes 2");

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use daemon::Listing;
 use daemon::admin::Client;
@@ -299,6 +300,20 @@ fn relays_that_have_never_run_hold_up_neither_a_change_nor_a_restart_of_the_flee
     running.iter().for_each(|relay| fleet.spawn(relay));
     eventually("they are ready", || running.iter().all(|relay| fleet.admin(relay).is_ready()));
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("paris/0", user)), [false, true]);
+}
+
+/// Its sixty siblings do not answer, and for all that the command knows they are running.
+#[test]
+fn a_denial_waits_for_a_whole_round_of_announcements() {
+    let fleet = start(&["london"]);
+    let siblings: String = (0..60).map(|_| format!("{} london\n", ipv4())).collect();
+    edit_hosts(&fleet, |hosts| hosts + &siblings);
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+    let least = directory::time_to_announce(60) + relay::time_to_notice_a_cut(&fleet.listing().directory);
+    let began = Instant::now();
+    fleet.run("deny --user eve");
+    assert!(began.elapsed() >= Duration::from(least) + Duration::from_secs(2), "{:?}", began.elapsed());
 }
 
 #[test]

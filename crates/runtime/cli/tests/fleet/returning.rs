@@ -204,6 +204,30 @@ fn a_running_site_that_is_cut_off_from_most_relays_starts_no_call() {
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("paris/0", user)), [false, true]);
 }
 
+/// London's only neighbour is Paris, which can't check the denial and so announces nothing new.
+#[test]
+fn a_relay_that_sees_a_denial_only_in_link_state_starts_no_call() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome", "rome", "rome"], ipv4, "");
+    let next = Identity::new(&secrets::create(&fleet.shared("next.key")).unwrap()).signing_key();
+    for relay in fleet.names() {
+        fleet.configure(&relay, |config| {
+            config.seeds.clear();
+            config.publishers.extend(relay.starts_with("rome").then_some(next));
+        });
+    }
+    fleet.start();
+    let mut listing = fleet.listing();
+    let link = (listing.site("london").unwrap(), listing.site("rome").unwrap());
+    listing.directory.links.insert(link, wire::Rate::ZERO);
+    fleet.publish(&listing);
+    eventually("one trunk is left", || fleet.report("london/0").status.trunks.len() == 1);
+    eventually("it starts calls", || starts_a_call(&fleet, "london/0", "eve"));
+
+    fs::rename(fleet.shared("next.key"), fleet.shared("publisher.key")).unwrap();
+    fleet.run(&format!("deny --user eve --to {}", fleet.url("rome/0")));
+    assert!(!starts_a_call(&fleet, "london/0", "eve"), "a denied user was admitted");
+}
+
 /// London reaches Rome only by way of Paris, and can't tell whether most of Rome has died or has been parted from the rest.
 #[test]
 fn a_relay_counts_only_the_voters_that_a_far_site_still_has() {

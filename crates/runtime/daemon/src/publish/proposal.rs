@@ -331,7 +331,8 @@ impl<'a> Proposal<'a> {
         rival: Option<Version>,
     ) -> Signed {
         let Change { serial, .. } = *self.change;
-        let former_issuers = preamble::former_issuers(&newest.file);
+        // The fleet's disks may have gone back, and the operator's file then knows of more.
+        let former_issuers = [newest, next].map(|it| preamble::former_issuers(&it.file)).concat();
         let former_issuers = Directory { former_issuers, ..newest.listing.directory.clone() }
             .former_issuers_beside(&next.listing.directory.issuers);
         if let Ok(signed) = Signed::open(&next.file, &self.keys[..1])
