@@ -14,7 +14,7 @@ So the caller took its site for dead, and the link to its fallback site was full
 **What is left.** A longer stall still moves a caller, since it can't be told from a failure. And a stall of a site's network, or of its gateways, can be taken for a link's failure. A call then changes its path for no reason, and loses nothing.
 
 **A test that was wrong.** `a_sites_relays_change_their_lanes_in_turn_without_loss_and_then_use_them_all` failed once, when a caller left its edge after a stall of 36 ms. That is what a caller should do after 50 ms of silence, if a sibling answers.
-The test, and one beside it, asserted which edge a call had at one moment of real time. They now look at all the edges that it has had, and still allow no loss.
-With a stall of 90 ms put into the first, the caller moved and the test passed, five times of five. But if the stall came just as the sibling had restarted, two packets were lost in four runs of ten. That breaks no promise, and has not been traced, but it would fail the test.
+The test, and one beside it, asserted which edge a call had at one moment of real time. They now look at all the edges that it has had, and still allow no loss. A call that knows only one edge shows that this edge admits new calls.
+With a stall of 90 ms put into the first, the caller moved and the test passed, five times of five. But if the stall came just as the sibling had restarted, two packets were lost in four runs of ten. That was [another bug](bug-an-idle-trunk-lost-its-clock.md).
 
 **Tests.** `a_stall_of_an_edge_and_its_standby_together_costs_no_packet` in `crates/testing/sim/tests/full_links/main.rs`. `known_issue_a_stall_of_the_network_costs_neither_a_packet_nor_a_move`, beside it, is expected to fail.

@@ -17,6 +17,6 @@ and with WebRTC in 73000123, 73000153 and 73000352 among the first 700.
 **Limits.** Silent parties are still left out when primaries don't fit, since they send nothing. So are those whose session has timed out.
 
 **Afterwards,** with the fixes for [going home](bug-calls-return-to-a-full-relay.md) and [stalls](bug-a-stall-of-two-relays-moves-a-caller.md), none of those 1,100 seeds overbooks a ledger. In all, 10 of the 400 fail where 12 did, and 114 of the 700 where 116 did.
-One of them, 73000489 with WebRTC, newly breaks promise 4, and has not been traced. The rest of the 5,000 seeds were not run again.
+One of them, 73000489 with WebRTC, newly broke promise 4, and has not been traced. Since other changes of timing it passes, with these fixes or without them. The rest of the 5,000 seeds were not run again.
 
 **Tests.** `backups_that_do_not_fit_are_revoked_although_some_parties_are_silent` and the one after it, in `sim/tests/found/admission.rs`.

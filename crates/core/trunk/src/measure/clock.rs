@@ -143,7 +143,7 @@ impl Clock {
     /// Records an acknowledged datagram: `sent` by our clock, `arrived` by the peer's, and its `rtt`.
     pub fn answered(&mut self, now: Instant, sent: Instant, arrived: i64, rtt: Span) {
         let bound = sent.0 as i64 - arrived;
-        self.offset.at_least(sent, bound);
+        self.offset.was_at_least(now, sent, bound);
         self.longer.take_if(|longer| !longer.at_least(now, sent, bound));
         self.window.iter_mut().for_each(|window| window.note_answer(sent, bound));
         self.learn(now, BaseRtt::unproven(rtt));

@@ -25,6 +25,11 @@ impl ClockFilter {
         self.upper.take_if(|upper| *upper + drift(when) < bound);
     }
 
+    /// The same for a bound that is only learnt `now`. The clocks may have drifted since, so it contradicts less.
+    pub fn was_at_least(&mut self, now: Instant, when: Instant, bound: i64) {
+        self.at_least(now, bound - (drift(now) - drift(when)));
+    }
+
     /// Notes that the offset was no more than `bound` at time `when`, and drops a lower bound that this contradicts.
     pub fn at_most(&mut self, when: Instant, bound: i64) {
         self.upper = Some(self.upper.unwrap_or(i64::MAX).min(bound - drift(when)));

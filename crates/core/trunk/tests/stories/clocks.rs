@@ -501,3 +501,19 @@ fn known_issue_a_link_that_has_always_been_slower_one_way_flatters_ages() {
     rig.start_calls(1, 0);
     rig.run(Span::from_secs(5));
 }
+
+/// Clocks may drift by more than such a round trip while an idle trunk's acknowledgement waits. That is no contradiction.
+#[test]
+fn the_first_payload_on_an_idle_trunk_within_a_site_has_its_true_age() {
+    for from in [NEAR, FAR] {
+        let mut rig = Rig::relays(Conditions { delay: Span(20), ..Conditions::default() }, 1);
+        let since = rig.now;
+        for idle in 1..=40 {
+            rig.run(ms(100 * idle));
+            rig.send(from, 100);
+        }
+        rig.run(ms(10));
+        assert!(rig.packets.iter().all(|packet| packet.ages.is_some()));
+        assert!(worst_excess(&rig, since) < ms(2), "{:?}", worst_excess(&rig, since));
+    }
+}

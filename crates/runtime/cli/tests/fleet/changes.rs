@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use daemon::secrets;
 use nix::sys::signal::Signal::{SIGHUP, SIGKILL, SIGTERM};
-use wire::{Identity, Issuer};
+use wire::{Credential, Identity, Issuer};
 
 use crate::conversation::Conversation;
 use crate::deployment::{Deployment, eventually, ipv4};
@@ -184,8 +184,17 @@ fn an_edge_changes_its_key_without_loss_and_then_takes_calls_again() {
 
     let mut calls = std::iter::repeat_with(|| fleet.mint("london", "paris"));
     let call = Conversation::start(calls.find(|[a, _]| a.edges[0].name == edge).unwrap());
+    let bound = admitted_by(&edge, fleet.mint("london", "paris"));
     eventually("it has carried the call", || call.edges().contains(&edge));
-    assert_eq!(call.finish().lost, 0);
+    assert_eq!([call, bound].map(|call| call.finish().lost), [0; 2]);
+}
+
+/// A call whose party A knows only `edge`, which must admit it. A party with a choice could be admitted elsewhere and move there.
+fn admitted_by(edge: &str, mut credentials: [Credential; 2]) -> Conversation {
+    credentials[0].edges.retain(|it| it.name == edge);
+    let call = Conversation::start_alone(credentials);
+    assert_eq!(call.edges()[0], edge);
+    call
 }
 
 /// Drains a relay of London, gives it so many `lanes`, and starts it again.
@@ -220,16 +229,18 @@ fn a_sites_relays_change_their_lanes_in_turn_without_loss_and_then_use_them_all(
     let present = call.edges().len() - 1;
     resize(&mut fleet, "london/1", 1);
     assert!(call.edges()[present..].contains(&edge.into()), "{:?} from {present}", call.edges());
+    eventually("the call is at home", || call.edge().starts_with("london"));
 
     let in_lane = |lane| {
         let mut calls = std::iter::repeat_with(|| fleet.mint("london", "paris"));
         calls.find(|[a, _]| a.edges[0].name == edge && wire::CallId::named(&a.call).lane(4) == lane).unwrap()
     };
     let new_calls = [0, 1, 2, 3].map(in_lane).map(Conversation::start);
+    let bound_calls = [0, 1, 2, 3].map(|lane| admitted_by(edge, in_lane(lane)));
     eventually("every lane has carried a call", || {
         new_calls.iter().all(|it| it.edges().contains(&edge.into()))
     });
-    assert_eq!(new_calls.map(|call| call.finish().lost), [0; 4]);
+    assert_eq!([new_calls, bound_calls].map(|calls| calls.map(|call| call.finish().lost)), [[0; 4]; 2]);
     assert_eq!(call.finish().lost, 0);
 }
 
