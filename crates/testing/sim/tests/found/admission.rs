@@ -252,6 +252,43 @@ fn calls_that_began_away_from_home_go_there_only_if_they_fit() {
     }
 }
 
+/// Two calls of this `client` have no place at home and stay in Paris, where this `fault` then hits them.
+fn recovers_away_from_home(client: &str, fault: &str, seed: u64) {
+    let text = include_str!("admitted-away-from-home.toml")
+        .replace("video_share = 1.0", &format!("video_share = 1.0\n{client}"))
+        .replace("brussels", "madrid")
+        .replace("seed = 1", &format!("seed = {seed}"))
+        .replace("duration_s = 20", "duration_s = 23");
+    let report = run(&format!("{text}\n[[fault]]\nat_s = 15\n{fault}"));
+    assert_eq!(report.all.calls.admitted, 4, "{report}");
+    assert_eq!(report.promises.recovery, Verdict::Held, "media stopped: {client} {fault}: {report}");
+}
+
+/// Browsers heeded the advice to stay away whatever became of their path, and their video stopped for good.
+#[test]
+fn a_call_that_has_no_place_at_home_goes_there_if_the_link_to_its_edge_narrows() {
+    for (client, mbps) in ["", "client = 'webrtc'"].into_iter().flat_map(|it| [(it, 2.0), (it, 0.3)]) {
+        recovers_away_from_home(
+            client,
+            &format!("kind = 'congest'\ntarget = ['london', 'paris']\nmbps = {mbps}"),
+            1,
+        );
+    }
+}
+
+/// About one seed in four shows it.
+#[test]
+#[should_panic(expected = "media stopped")]
+fn known_issue_a_browser_that_is_away_leaves_a_lossy_edge_within_a_second() {
+    for seed in 1..=60 {
+        recovers_away_from_home(
+            "client = 'webrtc'",
+            "kind = 'lossy'\ntarget = 'paris/0'\nloss_percent = 40",
+            seed,
+        );
+    }
+}
+
 /// Silent WebRTC parties were in the ledger, but not in their edges' answers. So the leader found no backup to revoke.
 #[test]
 fn backups_that_do_not_fit_are_revoked_although_some_parties_are_silent() {
