@@ -20,7 +20,7 @@ A place grows without a grant if its call's video does while it is away. The pin
 
 **A pinned world that the change of timing broke.** In `joined-behind-a-full-link`, calls are admitted while all of a site's links are narrow and very slow, and some are silent, as they were before.
 The judge now finds a link overfilled then, and so no longer excuses them. That is chance: of 100 other seeds of that world, 28 failed before and 24 do now. Of 80 more, 18 fail without the request for a place and 24 with it.
-On its own seed the two runs part by a tenth of a millisecond.
+On its own seed the two runs part by a tenth of a millisecond. That seed passes again since a later change of timing, so the expected failure now tries up to 60 others.
 
 **Tests.** `a_caller_that_is_away_keeps_its_place_at_home_and_no_more` and `calls_that_began_away_from_home_go_there_only_if_they_fit`, in `sim/tests/found/admission.rs`.
-`known_issue_a_call_that_goes_home_finds_its_way_there_full`, in `sim/tests/degraded`, is expected to fail. So are the two pinned worlds, in `sim/tests/promises`.
+`known_issue_a_call_that_goes_home_finds_its_way_there_full`, in `sim/tests/degraded`, is expected to fail. So are `known_issue_a_call_that_joins_behind_narrow_and_slow_links_is_silent`, beside it, and `away-from-a-full-home`, in `sim/tests/promises`.

@@ -54,3 +54,10 @@ fn known_issue_a_crash_overfills_full_links_whose_hosts_stall() {
 fn known_issue_a_call_that_goes_home_finds_its_way_there_full() {
     holds("admission", include_str!("no-way-home.toml"), 40);
 }
+
+/// About one seed in four shows it. The world's own comes and goes with each change of timing.
+#[test]
+#[should_panic(expected = "admission did not hold")]
+fn known_issue_a_call_that_joins_behind_narrow_and_slow_links_is_silent() {
+    holds("admission", include_str!("../found/joined-behind-a-full-link.toml"), 60);
+}
