@@ -3,8 +3,8 @@
 //! Each answer to a fetch is a snapshot of both parties' records and ledgers. All conclusions are drawn from one
 //! snapshot, and stay true afterwards, so an answer that is late, or was meant for another incarnation, does no harm.
 
-use wire::Instant;
 use wire::mail::{self, Assurance, Records, Rejection, Reply};
+use wire::{Instant, Span};
 
 use super::fragment::{Cursor, MessageId};
 use super::incoming::Progress;
@@ -13,6 +13,9 @@ use super::record::{Goodbye, Record};
 use super::storing::{self, Fence};
 use super::{Control, Envelopes, Mailbox, Post, WAIT_FOR_MAILBOX, slot};
 use crate::event::{ControlError, Event, Events};
+
+/// How long the next write of the record waits for the app to deal with the message that the last one let through.
+const WAIT_FOR_APP: Span = Span::from_millis(100);
 
 /// What the mailbox has shown so far.
 #[derive(Default)]
@@ -39,6 +42,8 @@ pub struct Findings {
     inherited: u64,
     /// The other party's stream, if its record has a goodbye.
     closed_stream: u64,
+    /// When a write of our record was last found to have succeeded.
+    recorded_at: Instant,
 }
 
 impl Findings {
@@ -245,7 +250,7 @@ impl Control {
         let Some(record) = self.recorder.stored.clone() else { return };
         let own = self.outgoing.stream;
         if record.mark == self.outgoing.mark {
-            self.succession.is_recorded = true;
+            (self.succession.is_recorded, self.findings.recorded_at) = (true, now);
             if Some(record.stream) > own && record.stream > self.succession.rival {
                 self.begin_stream(now, record.stream, events);
                 // Whatever was found before this incarnation was live has to be looked at again.
@@ -430,6 +435,11 @@ impl Control {
             return Instant::NEVER;
         }
         if self.recorder.is_idle() && self.is_record_behind() {
+            // Or the message after that would wait for two writes.
+            let until = self.findings.recorded_at + WAIT_FOR_APP;
+            if self.was_held_up && !self.incoming.is_saved() && now < until {
+                return until;
+            }
             let stream = self.outgoing.stream.filter(|_| self.is_live());
             let stream = stream.unwrap_or_else(|| self.succession.bid(self.recorder.stored.is_some()));
             let origin = self.succession.lineage[0];

@@ -145,3 +145,20 @@ fn a_proxy_that_fails_is_left_within_twice_the_usual_time_of_a_write() {
         }
     }
 }
+
+/// Each party's record is also due for the receipts of its own messages.
+#[test]
+fn a_stored_message_takes_one_write_though_messages_wait_both_ways() {
+    let mut world = World::new(2, true, 1);
+    world.apps.iter_mut().for_each(|app| (app.durable, app.pace) = (true, Some(ms(1))));
+    let mut world = world.joined();
+    world.store_queue = ms(900);
+    for party in [A, B] {
+        world.apps[party].lacks_peer = true;
+        (0..20).for_each(|number| world.send(party, &[number]));
+    }
+    world.run(ms(4_000));
+    world.apps.iter_mut().for_each(|app| app.lacks_peer = false);
+    world.run(ms(22_000));
+    assert_eq!(world.apps.each_ref().map(|app| (app.messages().len(), app.acked())), [(20, 20); 2]);
+}
