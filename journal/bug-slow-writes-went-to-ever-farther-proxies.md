@@ -1,6 +1,6 @@
 # Slow writes went to ever farther proxies
 
-Status: mended
+Status: partly mended
 
 **How it showed.** In the outside story `late_or_twice` on seed 395183, with a cell on three continents, stored messages came at one in 2.5 to 3 s, long after the last fault.
 Five calls of twelve still had acknowledged messages waiting 75 s after their hang-up. With no fault, 12 messages to Singapore took 21 writes at five proxies.
@@ -12,5 +12,8 @@ Where a healthy write takes longer, a party moved on with every write, to proxie
 Those 12 messages now took 14 writes.
 
 **Cost.** Where requests take over 300 ms, a dead proxy or a lost request is noticed later, after up to 3 s. The first slow requests still move a party on by a proxy or two.
+
+**What is left.** With this fix `late_or_twice` held in one run of two on that seed, both on busy cores. In the other, four calls had not ended: a write took about 1.1 s, and many messages took two.
+A party whose own messages were being delivered too began a write for their receipts just before its app had dealt with the next message.
 
 **Tests.** `a_write_that_is_only_slow_…` in `crates/core/caller/tests/stories/stores.rs`. `a_proxy_that_fails_is_left_…` holds failover to its limit.
