@@ -151,27 +151,28 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 **Open**
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
-- [A browser keeps a place at home that it never takes](bug-a-browser-keeps-a-place-it-never-takes.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
-- [Without a mailbox, a party that wakes after three replacements is not heard](bug-a-party-that-wakes-is-not-heard.md)
-- [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
-- [A relay behind a starved link keeps its lease without a denial](bug-a-starved-link-hides-a-denial.md)
-- [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
-- [A wall clock that is a little wrong can silence a long link](bug-a-wrong-clock-silences-a-long-link.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)
+- [More than the excess leaves a congested link](bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](bug-news-too-slow-for-video.md)
-- [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
 - [A link that is slow and lossy is taken for a narrow one](bug-slow-and-lossy-taken-for-narrow.md)
-- [Two pinned worlds broke when parties began to write to the mailbox](bug-two-worlds-that-a-change-of-timing-broke.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 - [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
 
 **Partly mended**
+- [A browser stayed away from home although its video had stopped](bug-a-browser-stayed-away-without-video.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
-- [A new tab stuck at a record that had expired](bug-a-new-tab-stuck-at-an-expired-record.md)
+- [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
+- [A page with old storage sent its messages again to a new tab](bug-a-page-resent-to-a-new-tab.md)
+- [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
+- [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
+- [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
+- [Calls that a stolen relay began outlived its removal](bug-a-thiefs-calls-outlive-its-removal.md)
+- [A wall clock that is a little wrong can silence a long link](bug-a-wrong-clock-silences-a-long-link.md)
+- [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [Acknowledged messages came again when both parties lost their state](bug-both-parties-lose-their-receipts.md)
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
 - [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
@@ -180,8 +181,10 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Relays had no processor time for a dead sibling's calls](bug-no-time-for-a-dead-siblings-calls.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
 - [Pinned worlds broke promises while their tests passed](bug-pinned-worlds-break-promises.md)
+- [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
 - [Refused calls made admitted calls unusable](bug-refused-calls-spoil-admitted-ones.md)
 - [A reused address got another call's packets](bug-reused-address.md)
+- [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
 - [The tickets of a call that had hung up took its bandwidth back](bug-tickets-outlive-a-hang-up.md)
 - [A WebRTC party whose only relay failed went slowly to a distant site, or to the wrong one](bug-webrtc-distant-fallback-site.md)
 - [WebRTC video overfills a small relay](bug-webrtc-fills-a-small-relay.md)
@@ -198,20 +201,24 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Mail that was only on disks that are gone](bug-mail-on-disks-that-are-gone.md)
 - [A receiver without state can get one message again](bug-one-message-comes-again.md)
 - [A path that is only just in time carries nothing](bug-silent-on-a-path-just-in-time.md)
+- [Two pinned worlds broke when parties began to write to the mailbox](bug-two-worlds-that-a-change-of-timing-broke.md)
 - [A WebRTC sender that overfills its own uplink loses its video](bug-webrtc-overfills-its-own-uplink.md)
 - [A bare browser runs out of candidates](bug-webrtc-runs-out-of-candidates.md)
 
 **Mended**
 - [A receiver with a backlog never caught up](bug-a-backlog-fed-itself.md)
+- [A browser kept a place at home that it never took](bug-a-browser-keeps-a-place-it-never-takes.md)
 - [A caller went back and forth between a lossy edge and one that was too far](bug-a-caller-flapped-between-two-edges.md)
 - [A call whose name had been used before was blocked, and still acknowledged](bug-a-calls-name-used-again.md)
 - [A clock that was put right was not believed](bug-a-clock-that-was-put-right-was-not-believed.md)
 - [A confirmed denial was lost, or undone by another operator](bug-a-confirmed-denial-was-lost.md)
 - [A damaged lease on the leader expired mail on all three nodes](bug-a-damaged-lease.md)
+- [A message was acknowledged for a denied page that had left](bug-a-denied-page-whose-last-record-was-missed.md)
 - [A denied party attached again and again](bug-a-denied-party-attached-for-ever.md)
 - [A `--serial` that failed overruled later changes](bug-a-failed-serial-overruled-later-changes.md)
 - [A forged check sent a WebRTC party's packets into another call](bug-a-forged-check-takes-an-address.md)
 - [A full cell might never expire its mail](bug-a-full-cell-may-not-expire-mail.md)
+- [Messages came again because a full cell took no record](bug-a-full-cell-took-no-record.md)
 - [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
 - [A join token that leaked later opened the fleet's secrets](bug-a-join-token-opens-recordings.md)
 - [A kept ticket could be renewed, and then used on a full link](bug-a-kept-ticket-is-renewed.md)
@@ -220,14 +227,19 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A restarted sender's messages overtook its earlier ones](bug-a-later-stream-overtook.md)
 - [A short stall of a site's only relay cost a call its video](bug-a-lone-relays-stall-cost-video.md)
 - [Two who recorded a loss at once could leave the earlier time](bug-a-loss-could-be-backdated.md)
+- [A new tab stuck at a record that had expired](bug-a-new-tab-stuck-at-an-expired-record.md)
 - [A web page opened no socket once its issuer was removed](bug-a-page-loses-its-sockets-with-its-issuer.md)
+- [A page ran out of records for its receipts](bug-a-page-ran-out-of-records.md)
+- [The messages of many loads of a page came again](bug-a-page-repeated-the-messages-of-many-loads.md)
 - [A page repeated messages that a reload had carried over](bug-a-page-repeated-what-a-reload-carried-over.md)
+- [Without a mailbox, a party that woke after three replacements was not heard](bug-a-party-that-wakes-is-not-heard.md)
 - [A receipt was given before the app had the message](bug-a-receipt-before-the-app-had-the-message.md)
 - [A receiver that found no record took itself for the first](bug-a-receiver-that-found-no-record-took-itself-for-the-first.md)
+- [A receiver that could not write its record was handed every message at once](bug-a-receiver-without-a-record-took-no-turns.md)
 - [A receiver without its latest state stuck, or started again](bug-a-receiver-without-state-stuck-or-started-again.md)
 - [A recorded join could be replayed without the token](bug-a-recorded-join-is-replayed.md)
 - [A relay that woke believed what had waited through its pause](bug-a-relay-that-woke-believed-old-answers.md)
-- [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
+- [A sender that had resumed waited without end for a note that was lost](bug-a-resumed-sender-waited-for-a-lost-note.md)
 - [An edge that returned made sound calls give way](bug-a-returning-edge-revoked-sound-calls.md)
 - [A relay that returned with an old directory served denied users](bug-a-returning-relay-served-denied-users.md)
 - [More than one message came again when the sender was replaced too](bug-a-second-repeat-when-both-restart.md)
@@ -236,7 +248,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Running relays that are paused or cut off miss denials](bug-a-site-that-is-cut-off-misses-denials.md)
 - [The id of a removed site was used again at once](bug-a-sites-id-was-used-again.md)
 - [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
+- [A relay behind a starved link kept its lease without a denial](bug-a-starved-link-hides-a-denial.md)
 - [One flipped bit rolled a state file back, and two processes could share one](bug-a-state-file-rolled-back-or-had-two-users.md)
+- [A state file that was cut short was taken for a sound one](bug-a-state-file-that-was-cut-short.md)
 - [A stolen relay froze a site's link state, beyond its own removal](bug-a-stolen-relay-freezes-link-state.md)
 - [What a stolen relay told its siblings outlived its removal](bug-a-stolen-relays-lies-outlive-it.md)
 - [A store that had lost mail said that there was none](bug-a-store-that-lost-mail-said-nothing.md)
@@ -253,9 +267,13 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Calls were admitted, and then every packet was dropped as late](bug-admitted-into-silence.md)
 - [`connect` printed a message twice into a file that was opened for appending](bug-an-appended-message-was-printed-twice.md)
 - [One empty packet from a caller crashed a relay](bug-an-empty-packet-crashes-a-relay.md)
+- [The first packets on an idle trunk were dropped as late](bug-an-idle-trunk-lost-its-clock.md)
 - [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
+- [An old state that nobody had heard of was not found old](bug-an-unheard-state-is-not-found-old.md)
 - [One caller turned its attaches into top-priority traffic on a link](bug-attaches-draw-a-flood-of-signals.md)
+- [Audio that was once taken for Opus fell silent](bug-audio-taken-for-opus-fell-silent.md)
 - [The bandwidth of a backup in use was lent again](bug-backups-lent-twice.md)
+- [A ledger stayed overbooked with backups that nobody revoked](bug-backups-that-nobody-revoked.md)
 - [Changing the keys of a fleet of two stopped new calls](bug-changing-relay-keys-left-no-voter.md)
 - [Adding or removing a site, a cell or a proxy stranded mail](bug-changing-the-fleet-stranded-mail.md)
 - [A WebRTC party turned its checks into top-priority traffic on a link](bug-checks-draw-a-flood-of-signals.md)
@@ -287,16 +305,20 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Acknowledged mail expired while its token was good](bug-mail-expired-before-its-token.md)
 - [Most relays could start together without a confirmed change](bug-most-relays-start-without-a-change.md)
 - [A new call had no messages while the one-file mailbox was down](bug-new-calls-waited-for-one-file.md)
+- [A sender that carried nothing over was refused as if it had](bug-new-messages-counted-as-carried-over.md)
 - [One call's notes could get a link's new calls refused](bug-notes-filled-a-link.md)
 - [An app that resumed from old state sent its messages twice](bug-old-state-understates-what-was-sent.md)
 - [A sender with old state used its numbers again](bug-old-state-used-numbers-again.md)
 - [One credential disturbed others' calls over TCP](bug-one-credential-evicts-tcp-calls.md)
 - [One damaged database lost a later write, or kept the cell down](bug-one-damaged-database.md)
+- [One relay with an odd directory cost its whole site's votes](bug-one-relay-cost-its-sites-votes.md)
 - [One token could hold up other calls' mail](bug-one-token-held-up-the-mailbox.md)
 - [One token stopped a mailbox for everybody](bug-one-token-stops-a-mailbox.md)
+- [Overruling old disks forgot a former issuer](bug-overruling-forgot-a-former-issuer.md)
 - [Paced announcements outlasted the wait of `deny`](bug-paced-announcements-outlasted-deny.md)
 - [A page was acknowledged after the other had left or was denied](bug-page-acknowledged-after-the-end.md)
 - [A replaced tab was handed a message that its copy had had](bug-page-replaced-tab-handed-a-message.md)
+- [The pages' seeded tests did not repeat from run to run](bug-page-tests-did-not-repeat.md)
 - [A page could not hang up with a full storage, and never ended without its peer](bug-page-that-can-not-end.md)
 - [A page waited for a mailbox that could tell it nothing](bug-page-waited-for-a-mailbox-in-vain.md)
 - [A page with an old state was acknowledged for messages that were dropped](bug-page-with-an-old-state.md)
@@ -315,6 +337,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A starved relay took its own lateness for congestion](bug-starvation-taken-for-congestion.md)
 - [A call without a reservation stayed on a path that was too slow](bug-stranded-on-a-slow-path.md)
 - [The `ice` fuzz target stopped on a false alarm](bug-the-ice-fuzzer-raises-a-false-alarm.md)
+- [The judge let a packet that reached a WebRTC party twice pass](bug-the-judge-let-webrtc-copies-pass.md)
 - [A site's last small relay degraded its own calls](bug-the-last-small-relay.md)
 - [The default mailbox acknowledged from one disk](bug-the-one-file-mailbox-acknowledged.md)
 - [The check from outside said "all held" while all four promises broke](bug-the-outside-check-excused-too-much.md)
