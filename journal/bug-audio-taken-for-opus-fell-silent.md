@@ -12,5 +12,6 @@ A key's packet has another payload type, so its step was counted at 48 kHz too.
 Opus in a growing queue looks like a lower rate, so packets of its usual length begin with eight votes for it. A packet of a new type is dated by the clock of the one before it.
 
 **What it cost.** Those other codecs now lose 100 ms when their timestamps have stood still, as Opus does. One whose packets are like those of Opus can still be silenced, but only in its first 3 s.
+`timestamps_that_stand_still_…` had asserted that 8 kHz audio loses nothing then, which held only because its late packets were delivered. It now allows that audio 100 ms, and a stream that is not followed nothing.
 
 **Tests** (TURN stories). `audio_that_was_once_taken_for_another_rate_is_still_heard`, `a_telephones_key_is_heard_after_a_silence` and `opus_is_not_taken_for_another_rate_because_its_queue_grows`.

@@ -15,6 +15,6 @@ Those 12 messages now took 14 writes.
 
 **What is left.** With this fix `late_or_twice` held in one run of two on that seed, both on busy cores. In the other, four calls had not ended: a write took about 1.1 s, and many messages took two.
 A party whose own messages were being delivered too began a write for their receipts just before its app had dealt with the next message.
-While messages wait, the next write now waits up to 100 ms for the app. The outside story has not been run since, and one write for each message may still be too slow for it.
+While messages wait, the next write now waits up to 100 ms for the app. The outside story has since held in two runs of two, on other seeds. That seed was not run again, and one write for each message may still be too slow for it.
 
 **Tests.** `a_write_that_is_only_slow_…` and `a_stored_message_takes_one_write_…` in `crates/core/caller/tests/stories/stores.rs`. `a_proxy_that_fails_is_left_…` holds failover to its limit.
