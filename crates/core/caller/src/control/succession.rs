@@ -16,6 +16,8 @@ pub struct Succession {
     mark: MessageStreamId,
     /// The latest stream that another incarnation is known to have begun.
     pub rival: u64,
+    /// The latest stream that this incarnation has asked for, or 0.
+    asked: u64,
     /// The last slot that the lineage is known to have written, or 0.
     pub inherited: u64,
     /// While it has written none: the latest stream that it knew of when it held no earlier incarnation's message.
@@ -48,6 +50,7 @@ impl Succession {
             lineage,
             mark,
             rival,
+            asked: 0,
             inherited,
             predecessor,
             is_saved: !durable,
@@ -68,8 +71,12 @@ impl Succession {
     }
 
     /// The stream to ask for. Its turn tells the other party whether an earlier incarnation `was_recorded`.
-    pub fn bid(&self, was_recorded: bool) -> u64 {
-        slot::stream((slot::turn(self.rival) + 1).max(slot::FOUND_FIRST + u64::from(was_recorded)), self.mark)
+    ///
+    /// It never goes back: the other party may have read an earlier bid, in a record that the store has lost since.
+    pub fn bid(&mut self, was_recorded: bool) -> u64 {
+        let turn = (slot::turn(self.rival) + 1).max(slot::FOUND_FIRST + u64::from(was_recorded));
+        self.asked = self.asked.max(slot::stream(turn, self.mark));
+        self.asked
     }
 
     /// Whether the state was handed down by the last incarnation that had a stream. A lineage that never had one is as
@@ -94,7 +101,9 @@ impl Succession {
     /// Handles the other party's word that `latest` is the latest stream, while ours is `own`.
     pub fn handle_word(&mut self, latest: u64, own: Option<u64>) {
         self.has_heard = true;
-        if latest == 0 || slot::is_by(latest, self.mark) {
+        // Another incarnation may have the same tag, so a stream that we have not asked for is not ours.
+        let is_ours = slot::is_by(latest, self.mark) && latest <= self.asked.max(own.unwrap_or(0));
+        if latest == 0 || is_ours {
             self.is_accepted |= Some(latest) == own;
         } else {
             self.meet(latest, own, self.is_accepted);
