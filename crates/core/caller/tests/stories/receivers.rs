@@ -132,3 +132,51 @@ fn known_issue_a_receiver_falls_behind_a_sender_of_more_than_one_message_a_round
     world.run(ms(2_000));
     assert_eq!(world.apps[B].messages().len(), 150, "messages are delivered as fast as they are sent");
 }
+
+/// Two seeds whose incarnations have different marks, with the same tag.
+fn seeds_with_one_tag() -> [[u8; 32]; 2] {
+    let mut seen = std::collections::BTreeMap::new();
+    let pair = (0..=u16::MAX).find_map(|number| {
+        let seed = std::array::from_fn(|at| number.to_be_bytes()[at % 2]);
+        let drawn = wire::Secret(seed).derive(b"life").0;
+        Some([seen.insert([drawn[10], drawn[11]], seed)?, seed])
+    });
+    pair.unwrap()
+}
+
+/// Without a mailbox, A loses its state and comes back with the same tag. Its next message is to be delivered.
+fn come_back_with_the_same_tag(meets_a_party_without_state: bool) -> World {
+    let mut world = World::new(1, false, 1);
+    let [first, second] = seeds_with_one_tag();
+    world.apps[B].durable = true;
+    world.apps[A].start(world.now, world.options.clone(), first);
+    world.join(B);
+    world.send(A, b"first");
+    world.run(ms(2_000));
+    let disk = world.apps[B].disk.clone();
+    world.apps[A].start(world.now, world.options.clone(), second);
+    if meets_a_party_without_state {
+        world.apps[B].disk = None;
+        world.join(B);
+        world.run(ms(2_000));
+        world.apps[B].disk = disk;
+        world.join(B);
+    }
+    world.apps[A].events.clear();
+    world.send(A, b"second");
+    world.run(ms(5_000));
+    assert_eq!(world.apps[A].acked(), 1);
+    world
+}
+
+#[test]
+fn an_incarnation_with_the_tag_of_an_earlier_one_takes_a_later_stream() {
+    assert_eq!(come_back_with_the_same_tag(false).apps[B].messages(), [&b"first"[..], b"second"]);
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged message is delivered")]
+fn known_issue_two_incarnations_with_one_tag_share_a_stream_if_nobody_remembers_the_first() {
+    let messages = come_back_with_the_same_tag(true).apps[B].messages();
+    assert!(messages.contains(&b"second".to_vec()), "an acknowledged message is delivered");
+}
