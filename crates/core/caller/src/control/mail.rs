@@ -270,6 +270,11 @@ impl Control {
         } else if own.is_none() {
             self.judge_lineage(now, events);
         }
+        let heard = record.received.cursor.slot;
+        if self.is_peer_unproven && slot::turn(heard) == slot::DECLARED_FIRST {
+            // That incarnation began a lineage, and may have taken messages without ever writing a record.
+            self.peer_origin.get_or_insert(slot::writer(heard));
+        }
         self.incoming.adopt(&record.received, events);
         self.outgoing.receipt = self.outgoing.receipt.max(record.delivered);
         if own.is_none() && self.outgoing.ack_carried(record.delivered.last, &self.succession.lineage) {
@@ -290,6 +295,7 @@ impl Control {
         if let Some(theirs) = &snapshot.theirs {
             self.meet_stream(now, theirs.stream);
             self.incoming.adopt(&Progress { cursor: theirs.delivered, earlier: Vec::new() }, events);
+            self.incoming.recall(&theirs.passed);
             self.handle_receipt(now, theirs.received.cursor, &theirs.received.earlier, events);
             self.findings.is_theirs_closed |= theirs.goodbye.is_some();
             if self.is_peer_unproven {
@@ -451,6 +457,11 @@ impl Control {
                 is_stale: self.outgoing.stale,
                 goodbye: self.own_goodbye(stream),
                 delivered: self.outgoing.receipt,
+                passed: self
+                    .recorder
+                    .stored
+                    .as_ref()
+                    .map_or(Vec::new(), |it| it.passed_by(self.outgoing.receipt.last)),
                 received: self.incoming.latest_saved(self.recorder.stored.as_ref().map(|it| &it.received)),
             });
         }

@@ -8,11 +8,14 @@ use wire::Instant;
 use wire::access::{Reason, Refusal};
 use wire::mail::{Claim, Request};
 
-use super::fragment::Cursor;
+use super::fragment::{Cursor, MessageId};
 use super::incoming::{MARKS_KEPT, Progress};
 use super::storing::AFTER_REJECTION;
 use super::{Post, slot};
 use crate::backoff::Backoff;
+
+/// How many writers a record names in `passed`. Twice as many would not fit.
+pub const PASSED_KEPT: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -32,8 +35,11 @@ pub struct Record {
     #[serde(default)]
     pub is_stale: bool,
     /// The origins of the last lineages before it, the latest last.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub replaced: Vec<u32>,
+    /// The last message of each other writer that `delivered` has named, the latest last. A later stream may hold them again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub passed: Vec<MessageId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +55,13 @@ impl Record {
         let all: Vec<_> =
             self.replaced.iter().copied().chain([self.origin]).filter(|&it| it != origin).collect();
         all[all.len().saturating_sub(MARKS_KEPT)..].into()
+    }
+
+    /// What the next version has as `passed`, if its `delivered` names the message `last`.
+    pub fn passed_by(&self, last: MessageId) -> Vec<MessageId> {
+        let all = self.passed.iter().copied().chain([self.delivered.last]);
+        let all: Vec<_> = all.filter(|it| it.0 != last.0 && it.1 > 0).collect();
+        all[all.len().saturating_sub(PASSED_KEPT)..].into()
     }
 
     /// Whether an honest party could have written it.

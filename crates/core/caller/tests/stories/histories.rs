@@ -598,7 +598,7 @@ fn histories_that_once_broke_it_hold() {
     for seed in [4_008, 12_931, 18_095, 36_950, 88_291, 202_525, 228_324, 229_562] {
         play(seed, true, false);
     }
-    for seed in [54_237, 202_525, 229_562, 355_667, 393_361] {
+    for seed in [54_237, 202_525, 229_562, 355_667, 388_714, 388_887, 393_361] {
         play(seed, false, false);
     }
 }
