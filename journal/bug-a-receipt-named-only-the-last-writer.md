@@ -10,7 +10,7 @@ The receiver's own record had none of the four, since they had come directly.
 
 **Fix.** When the receipt in a record passes to another writer, the record keeps the last message of the one before, in `passed`. A receiver takes those as dealt with.
 
-**Cost.** A record has 2 more bytes, and up to 10 for each such writer. No message waits longer. Only the last eight writers fit, where a sender may carry over the messages of fifteen:
+**Cost.** A record that names such writers has up to 2 more bytes, and 10 for each. Other records are as they were. No message waits longer. Only the last eight writers fit, where a sender may carry over the messages of fifteen:
 if receipts pass more than eight of them before the receiver comes to the new stream, and it then loses its state, the oldest can still come again.
 
 **Test.** `histories_that_once_broke_it_hold` in `crates/core/caller/tests/stories/histories.rs`.

@@ -3,7 +3,8 @@
 //! It is written by compare-and-swap. An incarnation takes over by writing its own stream there, and from then on the
 //! store refuses whatever an earlier one puts. Every fetch returns both parties' records.
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 use wire::Instant;
 use wire::access::{Reason, Refusal};
 use wire::mail::{Claim, Request};
@@ -17,7 +18,7 @@ use crate::backoff::Backoff;
 /// How many writers a record names in `passed`. Twice as many would not fit.
 pub const PASSED_KEPT: usize = 8;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Record {
     /// The live incarnation's stream, and its mark.
     pub stream: u64,
@@ -38,8 +39,31 @@ pub struct Record {
     #[serde(default)]
     pub replaced: Vec<u32>,
     /// The last message of each other writer that `delivered` has named, the latest last. A later stream may hold them again.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub passed: Vec<MessageId>,
+}
+
+/// Fields are known by their place, so an empty list is left out only if nothing follows it.
+impl Serialize for Record {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { stream, mark, goodbye, delivered, received, origin, is_stale, replaced, passed } = self;
+        let lists = if passed.is_empty() { usize::from(!replaced.is_empty()) } else { 2 };
+        let mut fields = serializer.serialize_struct("Record", 7 + lists)?;
+        fields.serialize_field("stream", stream)?;
+        fields.serialize_field("mark", mark)?;
+        fields.serialize_field("goodbye", goodbye)?;
+        fields.serialize_field("delivered", delivered)?;
+        fields.serialize_field("received", received)?;
+        fields.serialize_field("origin", origin)?;
+        fields.serialize_field("is_stale", is_stale)?;
+        if lists > 0 {
+            fields.serialize_field("replaced", replaced)?;
+        }
+        if lists > 1 {
+            fields.serialize_field("passed", passed)?;
+        }
+        fields.end()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
