@@ -157,6 +157,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)
 - [More than the excess leaves a congested link](bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](bug-news-too-slow-for-video.md)
+- [Two messages come again around a hang-up, after both parties have lost state](bug-repeats-around-a-hang-up.md)
 - [A link that is slow and lossy is taken for a narrow one](bug-slow-and-lossy-taken-for-narrow.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 - [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
@@ -164,9 +165,11 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 **Partly mended**
 - [A browser stayed away from home although its video had stopped](bug-a-browser-stayed-away-without-video.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
+- [A party that had joined without a record was taken for one that never had](bug-a-first-join-was-taken-for-no-join.md)
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
 - [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
 - [A page with old storage sent its messages again to a new tab](bug-a-page-resent-to-a-new-tab.md)
+- [Messages came again because a receipt named only the last writer](bug-a-receipt-named-only-the-last-writer.md)
 - [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
 - [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
@@ -186,6 +189,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A reused address got another call's packets](bug-reused-address.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
 - [The tickets of a call that had hung up took its bandwidth back](bug-tickets-outlive-a-hang-up.md)
+- [Two incarnations with one tag wrote the same stream](bug-two-incarnations-with-one-tag.md)
 - [A WebRTC party whose only relay failed went slowly to a distant site, or to the wrong one](bug-webrtc-distant-fallback-site.md)
 - [WebRTC video overfills a small relay](bug-webrtc-fills-a-small-relay.md)
 - [The edge's own shaping spoiled WebRTC video](bug-webrtc-shaper-spoils-video.md)
@@ -207,6 +211,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 **Mended**
 - [A receiver with a backlog never caught up](bug-a-backlog-fed-itself.md)
+- [A sender took an earlier stream than the one it had asked for](bug-a-bid-for-a-stream-went-back.md)
 - [A browser kept a place at home that it never took](bug-a-browser-keeps-a-place-it-never-takes.md)
 - [A caller went back and forth between a lossy edge and one that was too far](bug-a-caller-flapped-between-two-edges.md)
 - [A call whose name had been used before was blocked, and still acknowledged](bug-a-calls-name-used-again.md)
@@ -336,6 +341,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The test rigs did not notice a machine that spins](bug-spins-went-unnoticed.md)
 - [A starved relay took its own lateness for congestion](bug-starvation-taken-for-congestion.md)
 - [A call without a reservation stayed on a path that was too slow](bug-stranded-on-a-slow-path.md)
+- [The dashboard stayed blank after the package for pages gained a file](bug-the-dashboard-lacked-a-file.md)
 - [The `ice` fuzz target stopped on a false alarm](bug-the-ice-fuzzer-raises-a-false-alarm.md)
 - [The judge let a packet that reached a WebRTC party twice pass](bug-the-judge-let-webrtc-copies-pass.md)
 - [A site's last small relay degraded its own calls](bug-the-last-small-relay.md)

@@ -1,6 +1,6 @@
 # Messages came again because a receipt named only the last writer
 
-Status: mended
+Status: partly mended
 
 **How it showed.** In history 388887 a receiver took four messages, two by each of two incarnations of their sender. Meanwhile a third had carried them over, and then stored them.
 The receiver went back to an old state, and got the first two again. The limit is one.

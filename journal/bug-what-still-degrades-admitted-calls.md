@@ -19,3 +19,6 @@ These are the other causes that are known. Each has a test in `crates/testing/si
 WebRTC calls fail more often: on 16 of 200 seeds from 7,300,000. Those have not been traced, apart from [small relays](bug-webrtc-fills-a-small-relay.md).
 With the later fixes, 11 of the first 100 break this promise, and 16 break promise 1. Several of those 16 have a last mile that is made worse.
 `webrtc-on-mobile-networks`, in the same folder, is one of the 11: audio has gaps before any fault, while sites' networks stall for up to 44 ms. The eight untraced seeds of library callers have no test.
+
+With every record one byte longer, seed 120 of `two-relays-of-three-down.toml` broke this promise too: one call lost 1,053 of 3,445 video packets. The byte only changed the timing, and was not kept. The cause was not traced, and no test shows it.
+[The latest sweeps](../docs/simulator.md#the-sweep) overbooked a ledger on ten seeds of 15,000, among them 73002890, 73004564 and 73004967 of the second. Those were not traced either.

@@ -603,6 +603,18 @@ fn histories_that_once_broke_it_hold() {
     }
 }
 
+#[test]
+#[should_panic(expected = "is the second of one incarnation's to come again")]
+fn known_issue_two_messages_come_again_after_their_receiver_hangs_up() {
+    play(504_983, false, false);
+}
+
+#[test]
+#[should_panic(expected = "is the second of one incarnation's to come again")]
+fn known_issue_two_messages_come_again_after_their_sender_hangs_up() {
+    play(516_178, false, false);
+}
+
 /// Few histories need the check, since the write of a receipt does its work for a sender that keeps state.
 #[test]
 fn a_history_that_breaks_without_the_check_holds() {
