@@ -9,10 +9,11 @@ The other party named the earlier stream, and the new incarnation took that for 
 
 **Fix.** A stream is an incarnation's own only if it has asked for that one or a later one. It costs nothing, and no format changes.
 
-**What is left.** The two can still share a stream if nobody who remembers the first is there as the second joins. That takes the same tag, a mailbox that is absent or has lost the record, and another party that has lost its state or never heard the first.
+**What is left.** The two can still share a stream if the second asks for one before it has heard of the first's. That takes the same tag, and either a mailbox that has lost the record, or no mailbox and another party that has lost its state or never heard the first.
 A message can then be acknowledged and lost, or be put together from pieces of two. The tag also tells whose state is whose, so an equal one can hide that a state is old.
 With tags cut to three bits, 9 of 3,000 histories broke before the fix, and 2 after it. Both had a mailbox of one file that had lost its disk.
 A longer tag would make it rarer, but a slot has no bits to spare, so that changes the formats of notes, stores and state files. It has not been tried.
+Nor has taking a receipt for a rival's if it is in our stream and names a mark outside our lineage.
 
 **Tests.** `histories_that_once_broke_it_hold` in `crates/core/caller/tests/stories/histories.rs`, and `an_incarnation_with_the_tag_of_an_earlier_one_takes_a_later_stream` in `receivers.rs` beside it.
-`known_issue_two_incarnations_with_one_tag_share_a_stream_if_nobody_remembers_the_first` shows what is left.
+Two named `known_issue_two_incarnations_with_one_tag_share_a_stream_…` show what is left.

@@ -180,3 +180,32 @@ fn known_issue_two_incarnations_with_one_tag_share_a_stream_if_nobody_remembers_
     let messages = come_back_with_the_same_tag(true).apps[B].messages();
     assert!(messages.contains(&b"second".to_vec()), "an acknowledged message is delivered");
 }
+
+/// A's first message is delivered, the cell loses its disks, and A comes back without state. Returns what B has had.
+fn come_back_to_an_emptied_cell(second: [u8; 32]) -> Vec<Vec<u8>> {
+    let mut world = World::new(1, true, 1);
+    world.apps[A].start(world.now, world.options.clone(), seeds_with_one_tag()[0]);
+    world.join(B);
+    world.send(A, b"first");
+    world.run(ms(2_000));
+    world.store = Default::default();
+    world.store.assurance = wire::mail::Assurance::Unknown;
+    world.apps[A].start(world.now, world.options.clone(), second);
+    world.apps[A].events.clear();
+    world.send(A, b"second");
+    world.run(ms(15_000));
+    assert_eq!(world.apps[A].acked(), 1);
+    world.apps[B].messages()
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged message is delivered")]
+fn known_issue_two_incarnations_with_one_tag_share_a_stream_if_the_mailbox_forgets_the_first() {
+    let both = [&b"first"[..], b"second"];
+    assert_eq!(come_back_to_an_emptied_cell([77; 32]), both, "with another tag all is well");
+    assert_eq!(
+        come_back_to_an_emptied_cell(seeds_with_one_tag()[1]),
+        both,
+        "an acknowledged message is delivered"
+    );
+}
