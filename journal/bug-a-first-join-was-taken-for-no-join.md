@@ -15,4 +15,5 @@ It did not if that party had no record and the checkpoint did not name it, since
 **What is left.** If neither party's record shows that they met, as when the store was down all the while, the disks are those of a call that is still ringing. Messages that were not acknowledged can then still come again.
 To prevent that, a first join would have to wait for the store, which is what the option is there to avoid.
 
-**Test.** `histories_that_once_broke_it_hold` in `crates/core/caller/tests/stories/histories.rs`. No test shows what is left.
+**Test.** `histories_that_once_broke_it_hold` in `crates/core/caller/tests/stories/histories.rs`.
+`known_issue_messages_come_again_after_a_first_join_that_no_record_shows` in `crates/core/caller/tests/stories/promise.rs` shows what is left, and is expected to fail.
