@@ -615,6 +615,18 @@ fn known_issue_two_messages_come_again_after_their_sender_hangs_up() {
     play(516_178, false, false);
 }
 
+#[test]
+#[should_panic(expected = "came again after its receiver had ended settled")]
+fn known_issue_a_message_comes_again_after_a_settled_end_beside_a_replaced_receiver() {
+    play(648_402, true, false);
+}
+
+#[test]
+#[should_panic(expected = "came again after its receiver had ended settled")]
+fn known_issue_a_message_comes_again_after_a_settled_end_in_an_outage() {
+    play(683_245, true, false);
+}
+
 /// Few histories need the check, since the write of a receipt does its work for a sender that keeps state.
 #[test]
 fn a_history_that_breaks_without_the_check_holds() {
