@@ -4,18 +4,21 @@ Status: open.
 
 Each was seen on real processes, by a story of [the check](../tests/outside/README.md#the-verdicts), which keeps its claim and fails. Two whole runs were on overloaded cores, at `d2e2235` (seed 777840) and `d330fef` (seed 699849).
 Four *quiet* ones had time to spare: at `a55d299` (seeds 994021 and 395183), `ecd3d45` (854298) and `46dccfb` (703525).
-The last two, at `6e28a7f` (251854 and 449363), were in between: their cores were about 70% busy.
+The last three, at `6e28a7f` (251854 and 449363) and `2ff90d6` (5744), were in between: their cores were 60% to 70% busy.
+At `2ff90d6` no message was repeated, changed or out of order. The only acknowledged ones that did not come were the three of `all_goes_back`.
 The stories are not part of `scripts/test`, and **only those that name one have a test there that is expected to fail**, besides [a likeness of `full_links`](bug-full-links-on-late-hosts.md).
 
 | promise | how it showed | cause | story |
 |---|---|---|---|
-| P6, P44, P104: a full fleet carries its calls through a fault | Ten video calls fill their links, and the site's leader crashes as callers surge. Over a second later, packets still took 300 ms, and some calls then lost 9% of their video or more. Two runs of two at `d330fef`; none of two at `d2e2235`, and not in one at `f16f47d`, after changes to admission, in any quiet run, or in the last two. In one of those, two calls had a gap of 200 ms as the checker stalled | not traced. Between those commits lie only changes to [how a narrow link is braked](bug-deep-queue.md) and when a queue is blamed. But [in the simulator](bug-full-links-on-late-hosts.md) it is older than those | `full_links` |
+| P6, P44, P104: a full fleet carries its calls through a fault | Ten video calls fill their links, and the site's leader crashes as callers surge. Over a second later, packets still took 300 ms, and some calls then lost 9% of their video or more. Two runs of two at `d330fef`; none of two at `d2e2235`, and not in one at `f16f47d`, after changes to admission, in any quiet run, or in the last three. In one of those, two calls had a gap of 200 ms as the checker stalled | not traced. Between those commits lie only changes to [how a narrow link is braked](bug-deep-queue.md) and when a queue is blamed. But [in the simulator](bug-full-links-on-late-hosts.md) it is older than those | `full_links` |
 | P5, P25, P55: messages are delivered, and a call ends | Parties with state files say 15 messages a second, and 5 to 9 are delivered. 75 s after the hang-up the call had not ended, and up to 48 acknowledged messages still waited. 2,000 small messages took two minutes from London to Paris, and longer in one of the last runs, where 800 went through the mailbox. None was repeated or out of order | It is the price of [one message for each round trip](bug-two-receivers-were-handed-the-same-messages.md). A window of *n* lets *n* come again, since a crash leaves no trace of which were handed over. Test: `known_issue_a_receiver_falls_behind_…` in the caller's stories | `stores`, `parties`, `mayhem`, `slow_readers` |
-| P5, P25: the same, at two messages a second | With a cell on three continents, the messages that were stored during 30 s of faults came at 0.4 to 0.8 a second, long after the last. In three quiet runs of four some call had not ended 75 s after its hang-up. On seed 395183 five of twelve had not, and up to 40 acknowledged messages still waited | Each takes a write of the record. [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md), and [a backlog fed itself](bug-a-backlog-fed-itself.md). With both fixes that seed still failed in one run of two. After a third, the story held in both runs at `6e28a7f`, on other seeds | `late_or_twice` |
+| P5, P25: the same, at two messages a second | With a cell on three continents, the messages that were stored during 30 s of faults came at 0.4 to 0.8 a second, long after the last. In three quiet runs of four some call had not ended 75 s after its hang-up. On seed 395183 five of twelve had not, and up to 40 acknowledged messages still waited | Each takes a write of the record. [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md), and [a backlog fed itself](bug-a-backlog-fed-itself.md). With both fixes that seed still failed in one run of two. After a third, the story held in the last three runs, on other seeds | `late_or_twice` |
 | P60: control goes on while the store is down | Messages are delivered, but not acknowledged until it returns. Every run | It is the price of [the check](bug-two-replaced-incarnations-talk-on.md), without which messages came out of order. The parties can't tell an outage from a partition with a replacement beyond it. Test: `known_issue_a_message_that_is_delivered_while_…` in the caller's stories | `stores_out_of_reach` |
 | P61: a healthy call costs the store no write | Each party writes its record as it joins and as it leaves. Every run | It is the price of [acknowledging nothing after a hang-up](bug-acknowledged-after-a-hang-up.md), which was the worse bug. Only the mailbox can tell a later incarnation of a takeover or a goodbye. Test: `known_issue_a_healthy_call_writes_…` in the caller's stories | `details` |
-| P49: only the excess leaves a congested link | Where 32 calls of 40 fit, 27 stayed, at `84367a9`, `9ddcb85` and `d2e2235`. The story asks for 28, and passed at `d330fef` and in three earlier runs. In the quiet runs 26, 31, 31 and 26 stayed, and in the last two 28 and 27 | [Calls are shed in bands, and with slack](bug-more-than-the-excess-leaves.md). `known_issue_only_the_excess_leaves_a_congested_link` shows it | `way_round` |
-| P11, P50: a starved relay refuses new calls | At `6e28a7f` on seed 251854, a relay said that it was full, admitted a call 2.7 s later, and was full again and dropped video a second after that. The story held in three more runs on that seed, and in the five other whole runs from `a55d299` on | Not fully traced. A relay stays full for only about a second after an overload, and this one had just shed its link's calls, which may have hidden its load. No test shows it | `starved` |
+| P49: only the excess leaves a congested link | Where 32 calls of 40 fit, 27 stayed, at `84367a9`, `9ddcb85` and `d2e2235`. The story asks for 28, and passed at `d330fef` and in three earlier runs. In the quiet runs 26, 31, 31 and 26 stayed, and at `6e28a7f` 28 and 27. It passed at `2ff90d6` | [Calls are shed in bands, and with slack](bug-more-than-the-excess-leaves.md). `known_issue_only_the_excess_leaves_a_congested_link` shows it | `way_round` |
+| P11, P50: a starved relay refuses new calls | At `6e28a7f` on seed 251854, a relay said that it was full, admitted a call 2.7 s later, and was full again and dropped video a second after that. The story held in three more runs on that seed, and in the six other whole runs from `a55d299` on | Not fully traced. A relay stays full for only about a second after an overload, and this one had just shed its link's calls, which may have hidden its load. No test shows it | `starved` |
+| P1, P15: a path of 370 ms carries media | At `2ff90d6` it carried 64%, and was a trickle for 2.4 s. At `6e28a7f` it once carried 91%. Three more runs on each seed gave 99% or more | Not traced. Packets were dropped as late, and the checker did not stall. The path has only about 10 ms to spare before [it carries nothing](bug-silent-on-a-path-just-in-time.md), so a busy host may be enough | `only_just` |
+| P3, P15: no packet after 400 ms | At `2ff90d6`, one packet came through a lying relay after 1.5 s | Not traced. It was among the last that the relay passed on, so probably [no later one overtook it](bug-a-stolen-relay-hides-a-packets-age.md) | `hostile_party` |
 | P1, P6, P103: media within 1 s | Gaps of 1 to 5 s, in both runs of the first story and one of the second | Overload: the checker's six cores were about 95% busy, and it stalled for 0.3 to 1.5 s in each gap. Each story held when run alone on the same seed, the first at `d2e2235`, and in every quiet run | `one_at_a_time`, `full_relays` |
 | P11, P94: a fleet starts all at once | It had not in 30 s, at `d330fef`. It did in every quiet run | Its cores were full, since `endure.py` shared them. See [a relay that falls behind](a-relay-that-falls-behind.md) | `link_state_storm` |
 | P32: a restarted party is heard within 1 s | 1.1 s, once in 2,073 restarts and pauses at `d2e2235`, and never in a quiet run | not traced. The checker stalled for 260 ms of it | `slow_readers` |
