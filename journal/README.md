@@ -360,6 +360,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Two publishers could still lose a change](bug-two-publishers-can-still-lose-a-change.md)
 - [Two processes of one party were handed the same messages](bug-two-receivers-were-handed-the-same-messages.md)
 - [Two replaced incarnations went on talking to each other](bug-two-replaced-incarnations-talk-on.md)
+- [Two hosts of a test drew the same port](bug-two-test-hosts-drew-one-port.md)
 - [A call that had been denied its bandwidth sent full video again](bug-video-resumed-without-a-grant.md)
 - [A WebRTC call was admitted onto a path on which all its packets were dropped](bug-webrtc-admitted-into-silence.md)
 - [Relays took a WebRTC party from each other when it came back online, or its home did](bug-webrtc-bidders-fight.md)

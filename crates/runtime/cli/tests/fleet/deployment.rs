@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -35,8 +37,11 @@ pub fn ipv4() -> SocketAddr {
 
 /// IPv6 has one loopback address, so these differ by port, below those that the kernel hands out.
 pub fn ipv6() -> SocketAddr {
-    let [a, b, ..] = secrets::random().0;
-    (Ipv6Addr::LOCALHOST, 12_000 + u16::from_be_bytes([a, b]) % 20_000).into()
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| {
+        let [a, b, ..] = secrets::random().0;
+        AtomicU16::new(u16::from_be_bytes([a, b]) % 19_000)
+    });
+    (Ipv6Addr::LOCALHOST, 12_000 + NEXT.fetch_add(1, Ordering::Relaxed)).into()
 }
 
 pub fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
