@@ -1,10 +1,15 @@
-# A message comes again after its receiver has ended settled
+# A message came again after its receiver had ended settled
 
-Status: open
+Status: mended
 
-**How it shows.** In split histories 648402 and 683245, a receiver is handed a stored message and ends `settled`. A later incarnation, started without the latest state, is handed it again, with the same identifier.
-In both the cell is down for a while, and a replaced incarnation runs on. They are the only two that broke, of 100,000 plain and 100,000 split histories from 600,000 at `4413b62`. Both break at `6e28a7f` too.
+**How it showed.** In split histories 648402 and 683245, a receiver was handed a stored message and ended `settled`. A later incarnation, started without the latest state, was handed it again.
 
-**Cause.** It has not been traced, and no fix has been tried. A settled end should mean that the mailbox knows how far the receiver came.
+**Cause.** The receiver had recorded its goodbye and fetched everything. The cell went down before the record had its last message. A party waits for that write before it leaves, but only for its `linger`.
+When that ran out, `settled` asked only whether the party had every message, and not whether the mailbox knew it.
 
-**Tests.** Two named `known_issue_a_message_comes_again_after_a_settled_end_…`, in `crates/core/caller/tests/stories/histories.rs`.
+**Fix.** With a cell, a party is settled only if its record names the last message that it dealt with. The history test now allows no repeat after a settled end, even of a message that came directly.
+A page already waited for that record.
+
+**Cost.** Such a party ends unsettled, and `connect` exits with 1. Joining again settles it, and repeats nothing if the state was kept.
+
+**Tests.** `a_party_ends_settled_only_if_the_mailbox_knows_how_far_it_came` in `crates/core/caller/tests/stories/promise.rs`, and both histories in `histories_that_once_broke_it_hold`.

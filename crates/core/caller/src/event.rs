@@ -138,7 +138,8 @@ pub struct Summary {
     pub duplicates_dropped: u64,
     /// Packets that were forged, from another call, or meant for an earlier incarnation of this party.
     pub unreadable_dropped: u64,
-    /// Whether, at the end, it was sure to have every message that the other party saw acknowledged.
+    /// Whether, at the end, it was sure to have every message that the other party saw acknowledged, and a cell
+    /// knew that.
     pub settled: bool,
 }
 

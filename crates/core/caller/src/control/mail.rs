@@ -392,6 +392,12 @@ impl Control {
         }
     }
 
+    /// Whether the record names the last message that was dealt with, if it can be relied on for that.
+    pub(super) fn is_cursor_recorded(&self) -> bool {
+        let recorded = self.recorder.stored.as_ref().map(|record| record.received.cursor.last);
+        !self.needs_checks() || recorded == Some(self.incoming.saved.cursor.last)
+    }
+
     /// The number of the last message before `cursor`, if this state's lineage wrote it, and otherwise 0.
     fn own_seq(&self, Cursor { last: MessageId(mark, seq), .. }: Cursor) -> u64 {
         if self.succession.lineage.contains(&mark) { seq } else { 0 }

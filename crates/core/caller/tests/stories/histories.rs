@@ -432,13 +432,14 @@ impl History {
                     "message {id} came twice in a life"
                 );
                 let was_stored = acked.get(&id).is_some_and(|&acked_at| acked_at < first_at);
+                let is_safe = self.stores == Stores::Replicated;
                 let mut ends =
                     of(party).filter(|it| it.got().contains(&(first_at, id))).filter_map(Life::settled_at);
-                let is_recorded = was_stored && ends.any(|end| end < life.born) && !self.has_lost_disks();
+                let is_recorded =
+                    (was_stored || is_safe) && ends.any(|end| end < life.born) && !self.has_lost_disks();
                 assert!(!is_recorded, "message {id} came again after its receiver had ended settled");
                 // Its sender has had the receipt, and the mailbox knows.
                 let was_known = self.calms.iter().any(|&(from, to)| first_at < from && to < life.born);
-                let is_safe = self.stores == Stores::Replicated;
                 assert!(!(was_known && is_safe), "message {id} came again long after its receipt");
             }
         }
@@ -556,7 +557,21 @@ impl History {
 
 /// Returns how many messages were acknowledged, and the ways in which incarnations ended.
 fn play(seed: u64, is_split: bool, is_loud: bool) -> (usize, Vec<EndReason>) {
+    play_out(History::new(seed, is_split, is_loud))
+}
+
+/// No step lasts long enough for a call to be given up as lost, so these histories have one that does.
+fn play_with_a_long_cut(seed: u64, is_split: bool, is_loud: bool) -> Vec<EndReason> {
     let mut history = History::new(seed, is_split, is_loud);
+    (0..history.random.random_range(5..20)).for_each(|_| history.step());
+    history.say(format_args!("0 is offline for long"));
+    history.world.apps[A].offline = true;
+    history.run(70_000);
+    history.world.apps[A].offline = false;
+    play_out(history).1
+}
+
+fn play_out(mut history: History) -> (usize, Vec<EndReason>) {
     for _ in 0..history.random.random_range(5..60) {
         history.step();
     }
@@ -595,7 +610,7 @@ fn nor_is_it_if_a_full_cell_refuses_records_too() {
 
 #[test]
 fn histories_that_once_broke_it_hold() {
-    for seed in [4_008, 12_931, 18_095, 36_950, 88_291, 202_525, 228_324, 229_562] {
+    for seed in [4_008, 12_931, 18_095, 36_950, 88_291, 202_525, 228_324, 229_562, 648_402, 683_245] {
         play(seed, true, false);
     }
     for seed in [54_237, 202_525, 229_562, 355_667, 388_714, 388_887, 393_361] {
@@ -613,18 +628,6 @@ fn known_issue_two_messages_come_again_after_their_receiver_hangs_up() {
 #[should_panic(expected = "is the second of one incarnation's to come again")]
 fn known_issue_two_messages_come_again_after_their_sender_hangs_up() {
     play(516_178, false, false);
-}
-
-#[test]
-#[should_panic(expected = "came again after its receiver had ended settled")]
-fn known_issue_a_message_comes_again_after_a_settled_end_beside_a_replaced_receiver() {
-    play(648_402, true, false);
-}
-
-#[test]
-#[should_panic(expected = "came again after its receiver had ended settled")]
-fn known_issue_a_message_comes_again_after_a_settled_end_in_an_outage() {
-    play(683_245, true, false);
 }
 
 /// Few histories need the check, since the write of a receipt does its work for a sender that keeps state.
@@ -699,7 +702,14 @@ fn play_all(is_split: bool) {
     let count = seeds.clone().count();
     let (mut acked, mut endings, mut broken) = (0, BTreeSet::new(), Vec::new());
     for seed in seeds {
-        match std::panic::catch_unwind(|| play(seed, is_split, count == 1)) {
+        let play_both = || {
+            let (acked, mut endings) = play(seed, is_split, count == 1);
+            if seed % 20 == 0 {
+                endings.extend(play_with_a_long_cut(seed, is_split, count == 1));
+            }
+            (acked, endings)
+        };
+        match std::panic::catch_unwind(play_both) {
             Ok((more, ways)) => {
                 acked += more;
                 endings.extend(ways.into_iter().map(|way| way as u8));
