@@ -12,7 +12,7 @@ pub const FETCH_LIMIT: usize = 32;
 pub const RECORD: u64 = 0;
 
 /// The largest record. Two fit in one packet.
-pub const MAX_RECORD: usize = 448;
+pub const MAX_RECORD: usize = 536;
 
 /// The first byte of a record: its party is still in the call.
 pub const OPEN: u8 = 0;

@@ -6,6 +6,7 @@ use wire::{Credential, Leg};
 
 use super::fragment::{Cursor, MessageFragment, MessageStreamId};
 use super::incoming::Progress;
+use super::slot::{self, Slot};
 
 /// All that a party needs to resume. It holds the text of unacknowledged messages, but no key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,19 +21,22 @@ pub struct Checkpoint {
     /// The marks of the incarnations that have handed this state down, the latest last.
     pub(crate) lineage: Vec<MessageStreamId>,
     /// The last slot that was written in the last stream that one of them had, or 0.
-    pub(crate) slot: u64,
-    /// The tag of the first mark in the lineage of the other party, if that had been heard of.
+    #[serde(with = "slot")]
+    pub(crate) slot: Slot,
+    /// The first mark in the lineage of the other party, if that had been heard of.
     #[serde(default)]
-    pub(crate) peer_origin: Option<u16>,
+    pub(crate) peer_origin: Option<u32>,
     /// If none of them has had a stream, the latest that is known to have begun before this state's messages were carried over.
-    #[serde(default)]
-    pub(crate) predecessor: u64,
+    #[serde(default, with = "slot")]
+    pub(crate) predecessor: Slot,
 }
 
 /// A checkpoint of another format does not decode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Format {
+    /// Its slots name their writers by tags alone.
     Lineage,
+    WholeMarks,
 }
 
 /// The sender's part of a [`Checkpoint`].
@@ -61,7 +65,7 @@ impl Checkpoint {
     pub(crate) fn blank(leg: Leg) -> Self {
         let (ticket, sent, received, refusal, lineage, slot, peer_origin, predecessor) = Default::default();
         Self {
-            format: Format::Lineage,
+            format: Format::WholeMarks,
             leg,
             ticket,
             sent,

@@ -5,6 +5,7 @@ use wire::{Instant, Span};
 
 use super::Post;
 use super::incoming::Incoming;
+use super::slot::{self, Slot};
 use crate::backoff::Backoff;
 use crate::event::{ControlError, Event, Events};
 
@@ -31,12 +32,12 @@ pub struct Collecting {
     copy: u8,
     /// Consecutive replies in which the wanted fragment failed to decrypt.
     damaged: u8,
-    /// The highest slot that the other party is known to have filled.
+    /// The highest number that the other party is known to have filled in the mailbox.
     pub highest: u64,
-    /// The slot that was last found to hold nothing, and the highest slot at that time.
-    dry: (u64, u64),
+    /// The slot that was last found to hold nothing, and the highest number at that time.
+    dry: (Slot, u64),
     /// The slot of a fragment that has expired.
-    expired: Option<u64>,
+    expired: Option<Slot>,
     /// Whether the owner was told of that.
     is_expiry_reported: bool,
     /// When a fetch last showed this incarnation to be the live one.
@@ -55,7 +56,7 @@ impl Collecting {
 
     /// Whether the mailbox may hold the next fragment.
     fn is_behind(&self, incoming: &Incoming) -> bool {
-        self.highest >= incoming.wanted() && self.dry != (incoming.wanted(), self.highest)
+        self.highest >= slot::stored(incoming.wanted()) && self.dry != (incoming.wanted(), self.highest)
     }
 
     /// Whether a fragment expired before it was collected, and has not come from its sender since.
@@ -98,15 +99,15 @@ impl Collecting {
         }
     }
 
-    /// Notes that the slot `at` is empty, in an answer with this `highest` slot.
-    pub fn handle_dry(&mut self, at: u64, highest: u64) {
+    /// Notes that the slot `at` is empty, in an answer with this `highest` number.
+    pub fn handle_dry(&mut self, at: Slot, highest: u64) {
         self.dry = (at, highest);
     }
 
-    /// Handles a fragment in the slot `at` that failed to decrypt. If it is wanted, the next fetch goes to another
+    /// Handles a fragment with the number `at` that failed to decrypt. If it is wanted, the next fetch goes to another
     /// proxy and another copy.
     pub fn handle_damage(&mut self, at: u64, incoming: &Incoming, events: &mut Events) {
-        if incoming.wanted() != at {
+        if slot::stored(incoming.wanted()) != at {
             return;
         }
         (self.copy, self.damaged) = (self.copy.wrapping_add(1), self.damaged.saturating_add(1));
@@ -148,7 +149,7 @@ impl Collecting {
         let timer =
             self.timer.get_or_insert(Backoff::starting(if is_urgent { now } else { now + WAIT_FOR_RESEND }));
         if timer.is_due(now) {
-            let fetch = Request::Fetch { from: incoming.wanted(), copy: self.copy };
+            let fetch = Request::Fetch { from: slot::stored(incoming.wanted()), copy: self.copy };
             let pauses = post.mail(now, fetch, self.unanswered || self.damaged > 0);
             timer.tried(now, pauses);
             self.unanswered = true;

@@ -4,6 +4,7 @@ use wire::{Instant, Span};
 
 use super::fragment::{MAX_TEXT, MessageFragment};
 use super::outgoing::Outgoing;
+use super::slot::Slot;
 use crate::backoff::Backoff;
 
 /// The RTT assumed before one is measured: about one and a half ocean crossings.
@@ -38,7 +39,7 @@ pub struct Direct {
     /// While a receipt is overdue: the last fragment to be tried meanwhile.
     stalled: Option<u64>,
     /// The slot that the receiver last waited to record, and until when that explains an overdue receipt.
-    recording: (u64, Instant),
+    recording: (Slot, Instant),
 }
 
 impl Direct {
@@ -49,7 +50,7 @@ impl Direct {
     }
 
     /// Notes that the receiver has the next message, and waits for its record to pass the stored one in `slot`.
-    pub fn handle_recording(&mut self, now: Instant, slot: u64) {
+    pub fn handle_recording(&mut self, now: Instant, slot: Slot) {
         if slot > self.recording.0 {
             self.recording = (slot, now + LONGEST_WRITE);
         }

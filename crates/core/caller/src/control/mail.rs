@@ -3,6 +3,8 @@
 //! Each answer to a fetch is a snapshot of both parties' records and ledgers. All conclusions are drawn from one
 //! snapshot, and stay true afterwards, so an answer that is late, or was meant for another incarnation, does no harm.
 
+use std::collections::BTreeMap;
+
 use wire::mail::{self, Assurance, Records, Rejection, Reply};
 use wire::{Instant, Span};
 
@@ -10,12 +12,16 @@ use super::fragment::{Cursor, MessageId};
 use super::incoming::Progress;
 use super::outgoing::Outgoing;
 use super::record::{Goodbye, Record};
+use super::slot::{self, Slot};
 use super::storing::{self, Fence};
-use super::{Control, Envelopes, Mailbox, Post, WAIT_FOR_MAILBOX, slot};
+use super::{Control, Envelopes, Mailbox, Post, WAIT_FOR_MAILBOX};
 use crate::event::{ControlError, Event, Events};
 
 /// How long the next write of the record waits for the app to deal with the message that the last one let through.
 const WAIT_FOR_APP: Span = Span::from_millis(100);
+
+/// More streams than one ledger has room for.
+const STREAMS_KEPT: usize = 1_024;
 
 /// What the mailbox has shown so far.
 #[derive(Default)]
@@ -38,10 +44,14 @@ pub struct Findings {
     is_drained: bool,
     /// This party's record was once written from another state, which this incarnation does not have.
     has_lost_state: bool,
-    /// A mailbox of one copy was filled up to this slot when that was found.
+    /// A mailbox of one copy was filled up to this number when that was found.
     inherited: u64,
     /// The other party's stream, if its record has a goodbye.
-    closed_stream: u64,
+    closed_stream: Slot,
+    /// The other party's streams that it has shown a fragment of, by their numbers there.
+    streams: BTreeMap<u64, Slot>,
+    /// The slot of the fragment that it last gave under the number that was wanted.
+    given: Slot,
     /// When a write of our record was last found to have succeeded.
     recorded_at: Instant,
 }
@@ -67,7 +77,7 @@ impl Findings {
 struct Snapshot {
     from: u64,
     highest: u64,
-    /// The first slot in use at or after `from`, or 0.
+    /// The first number in use at or after `from`, or 0.
     next: u64,
     expired: bool,
     theirs: Option<Record>,
@@ -101,7 +111,7 @@ impl Control {
             Reply::Fetched { from, highest, expired, own_highest, assurance, records, .. } => {
                 self.handle_assurance(assurance, events);
                 self.outgoing.put_through = self.outgoing.put_through.max(own_highest);
-                if self.succession.has_forgotten(own_highest) {
+                if self.succession.has_forgotten(slot::among(own_highest, [self.succession.inherited])) {
                     self.report_old_state(now, events);
                 }
                 let snapshot = self.read_records(now, (from, highest, expired), records, envelopes, events);
@@ -150,8 +160,15 @@ impl Control {
                     storing::report_rejection(&mut self.outgoing, seq, why, events);
                 }
             }
+            // An incarnation can store fragments without a record, in a store that has lost it.
+            Rejection::Conflict if self.outgoing.in_slot(at).is_some() => self.leave_stream(),
             _ => storing::handle_rejection(now, &mut self.outgoing, at, why, events),
         }
+    }
+
+    /// Asks for a later stream, since another incarnation's has the same numbers in the mailbox as ours.
+    fn leave_stream(&mut self) {
+        self.succession.meet(self.outgoing.stream.unwrap_or(0), None, false);
     }
 
     fn doubt_record(&mut self) {
@@ -166,17 +183,31 @@ impl Control {
         envelopes: &Envelopes,
         events: &mut Events,
     ) {
-        let at = envelope.number;
-        let Some(fragment) = envelopes.open(envelope) else {
-            return self.collecting.handle_damage(at, &self.incoming, events);
+        let number = envelope.number;
+        let Some((at, fragment)) = envelopes.open(envelope) else {
+            return self.collecting.handle_damage(number, &self.incoming, events);
         };
+        let stream = slot::stream_of(at);
+        if number == slot::stored(self.incoming.wanted()) {
+            self.findings.given = at;
+        }
+        self.findings.streams.insert(slot::stored(stream), stream);
+        if self.findings.streams.len() > STREAMS_KEPT {
+            self.findings.streams.pop_first();
+        }
+        if self.incoming.stream() == slot::with_rest(slot::stored(stream), 0)
+            && slot::number(self.incoming.wanted()) == 1
+        {
+            // The receiver has come to this stream by its number, before any fragment said whose it is.
+            self.incoming.begin(stream, events);
+        }
         if self.may_be_repeat(at) {
             return;
         }
         if at >= self.incoming.wanted() {
             self.collecting.handle_fragment(now);
         }
-        if self.incoming.handle_fragment(slot::stream_of(at), fragment) {
+        if self.incoming.handle_fragment(stream, fragment) {
             self.collecting.handle_news(now);
             (self.owes_note, self.patient_until) = (true, now + WAIT_FOR_MAILBOX);
         }
@@ -184,9 +215,11 @@ impl Control {
 
     /// Whether an earlier incarnation may have had the stored fragment `at`, unknown to this one. No message waits for the
     /// record in a mailbox of one copy, so only its sender can tell: in a note, or in its record as it leaves.
-    pub(super) fn may_be_repeat(&self, at: u64) -> bool {
+    pub(super) fn may_be_repeat(&self, at: Slot) -> bool {
         let stream = slot::stream_of(at);
-        at <= self.findings.inherited && stream != self.accepted_in && stream != self.findings.closed_stream
+        slot::stored(at) <= self.findings.inherited
+            && stream != self.accepted_in
+            && stream != self.findings.closed_stream
     }
 
     /// Opens both records, and takes in our own.
@@ -265,6 +298,9 @@ impl Control {
         if self.is_superseded() {
             return;
         }
+        if own.is_some_and(|own| slot::stored(own) == slot::stored(record.stream)) {
+            self.leave_stream();
+        }
         if own.is_none() && self.succession.is_outdated_by(&record) {
             self.give_up_messages(now, events);
         } else if own.is_none() {
@@ -299,10 +335,10 @@ impl Control {
             self.handle_receipt(now, theirs.received.cursor, &theirs.received.earlier, events);
             self.findings.is_theirs_closed |= theirs.goodbye.is_some();
             if self.is_peer_unproven {
-                self.peer_origin.get_or_insert(slot::tag(*theirs.replaced.first().unwrap_or(&theirs.origin)));
+                self.peer_origin.get_or_insert(*theirs.replaced.first().unwrap_or(&theirs.origin));
             }
             let has_answered = self.outgoing.number_of(theirs.received.cursor.slot).is_some();
-            self.meet_origin(now, theirs.stream, slot::tag(theirs.origin), has_answered, events);
+            self.meet_origin(now, theirs.stream, theirs.origin, has_answered, events);
         }
         self.is_peer_unproven &= !snapshot.is_peer_vacant || self.peer_origin.is_some();
         if snapshot.is_peer_vacant && !self.findings.acknowledges_nothing() {
@@ -337,24 +373,28 @@ impl Control {
     fn read_on(&mut self, now: Instant, snapshot: &Snapshot, events: &mut Events) {
         let (wanted, reading) = (self.incoming.wanted(), self.incoming.stream());
         let recorded = snapshot.theirs.as_ref().map_or(0, |theirs| theirs.stream);
-        let is_exhausted = snapshot.highest < wanted;
-        let is_about_wanted = !is_exhausted && snapshot.from == wanted;
-        let may_be_repeat = snapshot.next == wanted && self.may_be_repeat(wanted);
-        if is_about_wanted && (snapshot.expired || may_be_repeat) {
+        // After a store has gone back, the numbers of the stream that is being read may be another's there.
+        let [highest, next] = [snapshot.highest, snapshot.next].map(|at| {
+            let shown = self.findings.streams.get(&(at - at % slot::STREAM_SLOTS));
+            let given = Some(self.findings.given).filter(|&it| slot::stored(it) == at);
+            slot::among(at, given.into_iter().chain([recorded]).chain(shown.copied()).chain([reading]))
+        });
+        let is_exhausted = highest < wanted || snapshot.highest < slot::stored(wanted);
+        let is_about_wanted = !is_exhausted && snapshot.from == slot::stored(wanted);
+        let may_be_repeat = self.may_be_repeat(wanted);
+        if is_about_wanted && next == wanted && (snapshot.expired || may_be_repeat) {
             let will_resend = now < self.present_until && reading == self.incoming.latest;
             let seq = self.incoming.next_seq();
             let error =
                 if may_be_repeat { ControlError::MayBeRepeat { seq } } else { ControlError::Expired { seq } };
             self.collecting.handle_expiry(will_resend, error, &self.incoming, events);
         }
-        let mut is_dry = is_exhausted || is_about_wanted && snapshot.next != wanted;
+        let mut is_dry = is_exhausted || is_about_wanted && next != wanted;
         if is_dry && reading < recorded {
             // A later incarnation has taken over, so the gap will never be filled, and nothing beyond it was acknowledged.
-            let next = if is_exhausted { recorded } else { slot::stream_of(snapshot.next) };
-            self.incoming.begin(
-                next.clamp(reading + slot::STREAM_SLOTS, recorded.max(reading + slot::STREAM_SLOTS)),
-                events,
-            );
+            let next = if is_exhausted { recorded } else { slot::stream_of(next) };
+            let next = if next > reading { next } else { slot::beyond(reading) };
+            self.incoming.begin(next.min(recorded), events);
             self.collecting.reset();
             self.patient_until = now + WAIT_FOR_MAILBOX;
             is_dry = is_exhausted;
@@ -382,11 +422,12 @@ impl Control {
     }
 
     /// The slot up to which the next message need not wait for the record.
-    pub(super) fn recorded_slot(&self) -> u64 {
+    pub(super) fn recorded_slot(&self) -> Slot {
         let recorded = self.own_record().map_or(0, |record| record.received.cursor.slot);
         // An echo will do for a message that came directly.
         if self.cannot_record() {
-            self.incoming.saved.cursor.slot.min(self.collecting.highest)
+            let saved = self.incoming.saved.cursor.slot;
+            saved.min(slot::among(self.collecting.highest, [saved]))
         } else {
             recorded
         }
@@ -418,8 +459,8 @@ impl Control {
         self.own_record().map_or(0, |record| self.own_seq(record.delivered))
     }
 
-    fn own_goodbye(&self, stream: u64) -> Option<Goodbye> {
-        let after = stream + self.outgoing.written.number - u64::from(self.outgoing.written.closed);
+    fn own_goodbye(&self, stream: Slot) -> Option<Goodbye> {
+        let after = slot::at(stream, self.outgoing.written.number - u64::from(self.outgoing.written.closed));
         self.goodbye.map(|refusal| Goodbye { after, refusal })
     }
 
@@ -428,11 +469,15 @@ impl Control {
         let Some(record) = self.own_record() else { return true };
         let goodbye = self.own_goodbye(record.stream);
         let (recorded, delivered) = (record.delivered.slot, self.outgoing.receipt.slot);
-        let passes_stored = recorded < delivered.min(self.outgoing.put_through);
+        let stored = slot::among(self.outgoing.put_through, [record.stream, recorded]);
+        let passes_stored = recorded < delivered.min(stored);
         // With no message in the stream, its beginning is its end, and takes no receipt to reach.
         let passes_end =
             goodbye.is_some_and(|it| it.after > record.stream.max(recorded) && it.after <= delivered);
-        let stored = self.collecting.highest.max(self.may_be_stored());
+        let stored = slot::among(
+            self.collecting.highest.max(self.may_be_stored()),
+            [self.incoming.saved.cursor.slot, record.received.cursor.slot],
+        );
         let took_stored = record.received.cursor.last != self.incoming.saved.cursor.last
             && (goodbye.is_some() || record.received.cursor.slot < stored);
         record.goodbye != goodbye

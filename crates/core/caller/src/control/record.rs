@@ -9,10 +9,11 @@ use wire::Instant;
 use wire::access::{Reason, Refusal};
 use wire::mail::{Claim, Request};
 
+use super::Post;
 use super::fragment::{Cursor, MessageId};
 use super::incoming::{MARKS_KEPT, Progress};
+use super::slot::{self, Slot};
 use super::storing::AFTER_REJECTION;
-use super::{Post, slot};
 use crate::backoff::Backoff;
 
 /// How many writers a record names in `passed`. Twice as many would not fit.
@@ -21,7 +22,8 @@ pub const PASSED_KEPT: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Record {
     /// The live incarnation's stream, and its mark.
-    pub stream: u64,
+    #[serde(with = "slot")]
+    pub stream: Slot,
     pub mark: u32,
     /// Once it is here, the mailbox acknowledges nothing more to the other party. Later incarnations keep it.
     pub goodbye: Option<Goodbye>,
@@ -43,13 +45,17 @@ pub struct Record {
     pub passed: Vec<MessageId>,
 }
 
+#[derive(Serialize)]
+#[serde(transparent)]
+struct Written(#[serde(with = "slot")] Slot);
+
 /// Fields are known by their place, so an empty list is left out only if nothing follows it.
 impl Serialize for Record {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { stream, mark, goodbye, delivered, received, origin, is_stale, replaced, passed } = self;
         let lists = if passed.is_empty() { usize::from(!replaced.is_empty()) } else { 2 };
         let mut fields = serializer.serialize_struct("Record", 7 + lists)?;
-        fields.serialize_field("stream", stream)?;
+        fields.serialize_field("stream", &Written(*stream))?;
         fields.serialize_field("mark", mark)?;
         fields.serialize_field("goodbye", goodbye)?;
         fields.serialize_field("delivered", delivered)?;
@@ -69,7 +75,8 @@ impl Serialize for Record {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Goodbye {
     /// The slot that ends the party's last message.
-    pub after: u64,
+    #[serde(with = "slot")]
+    pub after: Slot,
     pub refusal: Option<Refusal>,
 }
 
@@ -159,7 +166,7 @@ impl Recorder {
     /// late answer, but a store with one disk can also go back.
     pub fn handle_read(&mut self, version: u64, record: Option<&Record>) -> bool {
         let is_same = self.version == Some(version) && self.stored.as_ref() == record;
-        if is_same || version >= slot::LAST || Some(version) < self.version && !self.is_in_doubt {
+        if is_same || version >= slot::LAST_STORED || Some(version) < self.version && !self.is_in_doubt {
             return false;
         }
         (self.version, self.stored, self.writing) = (Some(version), record.cloned(), None);

@@ -8,8 +8,9 @@
 use wire::mail::{Rejection, Request};
 use wire::{Instant, Span};
 
+use super::Post;
 use super::outgoing::{Outgoing, Pending};
-use super::{Post, slot};
+use super::slot::{self, Slot};
 use crate::backoff::Backoff;
 use crate::event::{ControlError, Event, Events};
 
@@ -19,12 +20,22 @@ const PUTS_IN_FLIGHT: usize = 32;
 /// The pause after a rejection. A full disk may be emptied, but not in a moment.
 pub const AFTER_REJECTION: Span = Span::from_secs(5);
 
-/// Marks a fence: a fetch from beyond every fragment, which returns only the records. The low bits hold the slot up
-/// to which all was stored when it was sent, so that even a late reply is unambiguous.
+/// Marks a fence: a fetch from beyond every fragment, which returns only the records. The low bits hold the [`label`]
+/// of the stream, and the fragment up to which all was stored when it was sent, so that even a late reply is unambiguous.
 const FENCE: u64 = 1 << 62;
 
-/// Marks a check, which is a fetch of the same kind. The low bits hold the stream, and how many messages it had then.
-const CHECK: u64 = FENCE + slot::LAST;
+/// Marks a check, which is a fetch of the same kind. The low bits hold the label, and how many messages the stream had then.
+const CHECK: u64 = FENCE + slot::LAST_STORED;
+
+/// Stands for `stream` in 33 bits. Its number in the mailbox would not do, since that lacks half of the mark.
+fn label(stream: Slot) -> u64 {
+    (slot::turn(stream) * 0x9E37_79B9 + u64::from(slot::writer(stream))) % (1 << 33) * slot::STREAM_SLOTS
+}
+
+/// The number that goes with the label of our stream in `from`, if that is a fetch of this `kind`.
+fn labelled(outgoing: &Outgoing, kind: u64, from: u64) -> Option<u64> {
+    from.checked_sub(kind + label(outgoing.stream?)).filter(|&number| number < slot::STREAM_SLOTS)
+}
 
 /// The read of the record that shows this incarnation to have been the live one when it wrote a message.
 ///
@@ -43,8 +54,11 @@ impl Check {
             return Instant::NEVER;
         };
         if self.retry.is_due(now) {
-            let pauses =
-                post.mail(now, Request::fetch(CHECK + stream + outgoing.count()), self.retry.was_tried());
+            let pauses = post.mail(
+                now,
+                Request::fetch(CHECK + label(stream) + outgoing.count()),
+                self.retry.was_tried(),
+            );
             self.retry.tried(now, pauses);
         }
         self.retry.at
@@ -52,7 +66,7 @@ impl Check {
 
     /// Handles an answer to the fetch `from` this slot, in which no other incarnation has taken over.
     pub fn handle_answer(&mut self, outgoing: &mut Outgoing, from: u64) {
-        let count = from.checked_sub(CHECK).and_then(|at| outgoing.number_of(at));
+        let count = labelled(outgoing, CHECK, from);
         if count.is_some_and(|count| outgoing.check(count)) {
             self.hurry();
         }
@@ -73,12 +87,12 @@ pub struct Fence {
 
 impl Fence {
     /// Sends a fence after the fragment `safe` of `stream` unless one was answered, and returns when to retry.
-    pub fn send(&mut self, now: Instant, stream: u64, safe: u64, post: &mut Post) -> Instant {
+    pub fn send(&mut self, now: Instant, stream: Slot, safe: u64, post: &mut Post) -> Instant {
         if safe <= self.passed {
             return Instant::NEVER;
         }
         if self.retry.is_due(now) {
-            let pauses = post.mail(now, Request::fetch(FENCE + stream + safe), self.retry.was_tried());
+            let pauses = post.mail(now, Request::fetch(FENCE + label(stream) + safe), self.retry.was_tried());
             self.retry.tried(now, pauses);
         }
         self.retry.at
@@ -86,7 +100,7 @@ impl Fence {
 
     /// If the fetch `from` this slot was a fence of ours, the fragment that it came after.
     pub fn after(stream: &Outgoing, from: u64) -> Option<u64> {
-        stream.number_of(from.checked_sub(FENCE)?)
+        labelled(stream, FENCE, from)
     }
 
     /// Handles the answer to the fence after the fragment `number`.
@@ -107,7 +121,8 @@ impl Fence {
 pub fn put(now: Instant, outgoing: &mut Outgoing, only_retries: bool, post: &mut Post) -> Instant {
     let Some(stream) = outgoing.stream else { return Instant::NEVER };
     let (claim, last, mut next, mut highest) = (outgoing.claim(), outgoing.released(), Instant::NEVER, 0);
-    let last = if only_retries { last.min(outgoing.put_through.saturating_sub(stream)) } else { last };
+    let last =
+        if only_retries { last.min(outgoing.put_through.saturating_sub(slot::stored(stream))) } else { last };
     let ready = outgoing.unacked_mut().take_while(|pending| pending.fragment.number <= last);
     for pending in ready.filter(|pending| !pending.stored).take(PUTS_IN_FLIGHT) {
         if pending.put.is_due(now) {

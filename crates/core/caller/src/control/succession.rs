@@ -5,7 +5,7 @@
 
 use super::fragment::MessageStreamId;
 use super::record::Record;
-use super::slot;
+use super::slot::{self, Slot};
 
 /// How many incarnations a checkpoint names. More restarts than this in a row, none of which got a stream, make it stale.
 const LINEAGE_KEPT: usize = 64;
@@ -15,13 +15,13 @@ pub struct Succession {
     pub lineage: Vec<MessageStreamId>,
     mark: MessageStreamId,
     /// The latest stream that another incarnation is known to have begun.
-    pub rival: u64,
+    pub rival: Slot,
     /// The latest stream that this incarnation has asked for, or 0.
-    asked: u64,
+    asked: Slot,
     /// The last slot that the lineage is known to have written, or 0.
-    pub inherited: u64,
+    pub inherited: Slot,
     /// While it has written none: the latest stream that it knew of when it held no earlier incarnation's message.
-    pub predecessor: u64,
+    pub predecessor: Slot,
     /// A checkpoint names this incarnation, or none is kept. Were it to take over before that, its checkpoints would
     /// look out of date.
     pub is_saved: bool,
@@ -38,8 +38,8 @@ impl Succession {
     pub fn new(
         mut lineage: Vec<MessageStreamId>,
         mark: MessageStreamId,
-        inherited: u64,
-        predecessor: u64,
+        inherited: Slot,
+        predecessor: Slot,
         durable: bool,
     ) -> Self {
         lineage.push(mark);
@@ -66,14 +66,14 @@ impl Succession {
     }
 
     /// Whether `stream` is ours, and no later one is known.
-    pub fn is_latest(&self, stream: Option<u64>) -> bool {
+    pub fn is_latest(&self, stream: Option<Slot>) -> bool {
         stream.is_some_and(|stream| stream > self.rival) && !self.is_superseded
     }
 
     /// The stream to ask for. Its turn tells the other party whether an earlier incarnation `was_recorded`.
     ///
     /// It never goes back: the other party may have read an earlier bid, in a record that the store has lost since.
-    pub fn bid(&mut self, was_recorded: bool) -> u64 {
+    pub fn bid(&mut self, was_recorded: bool) -> Slot {
         let turn = (slot::turn(self.rival) + 1).max(slot::FOUND_FIRST + u64::from(was_recorded));
         self.asked = self.asked.max(slot::stream(turn, self.mark));
         self.asked
@@ -83,7 +83,7 @@ impl Succession {
     /// new as a party without state, unless it `carries` messages over: a stream that it had not heard of may be later than those.
     pub fn is_heir(&self, carries: bool) -> bool {
         let is_new = self.inherited == 0 && (!carries || self.rival <= self.predecessor);
-        is_new || self.lineage.iter().any(|&mark| slot::is_by(self.rival, mark))
+        is_new || self.lineage.iter().any(|&mark| slot::is_mark(slot::writer(self.rival), mark))
     }
 
     /// Whether `record` was written from a later version of the same state, or from one that was found to be old, or
@@ -94,15 +94,15 @@ impl Succession {
     }
 
     /// Whether a fragment in the slot `at` shows that the state is old. None leaves before it is saved.
-    pub fn has_forgotten(&self, at: u64) -> bool {
+    pub fn has_forgotten(&self, at: Slot) -> bool {
         at > self.inherited && slot::stream_of(at) == slot::stream_of(self.inherited)
     }
 
     /// Handles the other party's word that `latest` is the latest stream, while ours is `own`.
-    pub fn handle_word(&mut self, latest: u64, own: Option<u64>) {
+    pub fn handle_word(&mut self, latest: Slot, own: Option<Slot>) {
         self.has_heard = true;
-        // Another incarnation may have the same tag, so a stream that we have not asked for is not ours.
-        let is_ours = slot::is_by(latest, self.mark) && latest <= self.asked.max(own.unwrap_or(0));
+        // A stream that we have not asked for is not ours, even if it has our mark.
+        let is_ours = slot::writer(latest) == self.mark && latest <= self.asked.max(own.unwrap_or(0));
         if latest == 0 || is_ours {
             self.is_accepted |= Some(latest) == own;
         } else {
@@ -112,7 +112,7 @@ impl Succession {
 
     /// Handles the `stream` of another incarnation. If it is later than ours, it supersedes us only if it is known to
     /// have `come_after` us. Otherwise we ask for a later one still, and the record will show who is right.
-    pub fn meet(&mut self, stream: u64, own: Option<u64>, came_after: bool) {
+    pub fn meet(&mut self, stream: Slot, own: Option<Slot>, came_after: bool) {
         self.rival = self.rival.max(stream.min(slot::LAST));
         self.is_superseded |= came_after && own.is_some_and(|own| stream > own);
     }

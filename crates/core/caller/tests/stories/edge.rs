@@ -42,7 +42,7 @@ const STREAM_SLOTS: u64 = 1 << 28;
 pub struct Store {
     pub fragments: [BTreeMap<u64, Vec<u8>>; 2],
     /// Each party's record, and the stream that wrote it.
-    records: [Option<(Record, u32)>; 2],
+    pub records: [Option<(Record, u32)>; 2],
     /// Fragments that have a bit flipped, each in one of the three copies.
     pub damaged: Vec<(u8, u64)>,
     /// Only the ends of its answers get through.

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshline_caller::{Checkpoint, ControlError, EndReason, Event};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::Instant;
@@ -108,6 +109,10 @@ struct History {
 
 impl History {
     fn new(seed: u64, is_split: bool, is_loud: bool) -> Self {
+        Self::with_seeds(seed, is_split, is_loud, Vec::new())
+    }
+
+    fn with_seeds(seed: u64, is_split: bool, is_loud: bool, seeds: Vec<[u8; 32]>) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let stores = match random.random_range(0..10) {
             0 => Stores::Absent,
@@ -116,6 +121,7 @@ impl History {
             _ => Stores::Replicated,
         };
         let mut world = World::new(1, stores != Stores::Absent, seed);
+        world.seeds = seeds;
         let loss = [0.0, 0.03, 0.25][random.random_range(0..3)];
         world.weather =
             Weather { delay: ms(20), jitter: ms(random.random_range(0..200)), loss, duplication: 0.1 };
@@ -589,6 +595,42 @@ fn nothing_that_was_acknowledged_is_lost_repeated_or_reordered() {
 #[test]
 fn nor_is_it_while_replaced_incarnations_run_on_in_a_split_network() {
     play_all(true);
+}
+
+/// Seeds whose incarnations have different marks, which all have the same tag.
+fn seeds_with_one_tag() -> Vec<[u8; 32]> {
+    let seed = |number: u32| std::array::from_fn(|at| number.to_be_bytes()[at % 4]);
+    let mut seeds = BTreeMap::new();
+    for seed in (0..).map(seed) {
+        let drawn = wire::Secret(seed).derive(b"life").0;
+        if drawn[10..12] == [7, 7] && seeds.insert([drawn[8], drawn[9]], seed).is_none() && seeds.len() == 48
+        {
+            break;
+        }
+    }
+    seeds.into_values().collect()
+}
+
+/// A cell that keeps its disks gives each turn to one incarnation, so most histories with one are left out.
+#[test]
+fn nor_is_it_if_all_incarnations_have_the_same_tag() {
+    let (marks, chosen) = (seeds_with_one_tag(), seeds("0..4000"));
+    let (count, mut acked, mut broken) = (chosen.clone().count(), 0, Vec::new());
+    // In the last, two incarnations once stored fragments under the same numbers.
+    for seed in chosen.chain((count > 1).then_some(98_654)) {
+        let mut marks = marks.clone();
+        marks.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        let history = History::with_seeds(seed, seed % 2 == 1, count == 1, marks);
+        if history.stores == Stores::Replicated && seed % 8 > 1 && count > 1 {
+            continue;
+        }
+        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| play_out(history))) {
+            Ok((more, _)) => acked += more,
+            Err(_) => broken.push(seed),
+        }
+    }
+    assert!(broken.is_empty(), "the promise broke with {} seeds: {broken:?}", broken.len());
+    assert!(count < 1_000 || acked > 3 * count, "{acked} acknowledged");
 }
 
 /// A cell that is at etcd's own quota takes nothing at all.

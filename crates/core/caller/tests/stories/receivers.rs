@@ -175,8 +175,7 @@ fn an_incarnation_with_the_tag_of_an_earlier_one_takes_a_later_stream() {
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged message is delivered")]
-fn known_issue_two_incarnations_with_one_tag_share_a_stream_if_nobody_remembers_the_first() {
+fn two_incarnations_with_one_tag_share_no_stream_if_nobody_remembers_the_first() {
     let messages = come_back_with_the_same_tag(true).apps[B].messages();
     assert!(messages.contains(&b"second".to_vec()), "an acknowledged message is delivered");
 }
@@ -199,8 +198,7 @@ fn come_back_to_an_emptied_cell(second: [u8; 32]) -> Vec<Vec<u8>> {
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged message is delivered")]
-fn known_issue_two_incarnations_with_one_tag_share_a_stream_if_the_mailbox_forgets_the_first() {
+fn two_incarnations_with_one_tag_share_no_stream_if_the_mailbox_forgets_the_first() {
     let both = [&b"first"[..], b"second"];
     assert_eq!(come_back_to_an_emptied_cell([77; 32]), both, "with another tag all is well");
     assert_eq!(
@@ -208,4 +206,46 @@ fn known_issue_two_incarnations_with_one_tag_share_a_stream_if_the_mailbox_forge
         both,
         "an acknowledged message is delivered"
     );
+}
+
+/// An earlier version named streams by tags alone. These are A's and B's state files and mail, as it left them.
+/// B has had "direct". A's first incarnation has stored "stored", and its second has only saved "saved".
+const TAGGED: [[&str; 2]; 2] = [
+    [
+        "010a6200020ba5dea6c3e6c38dbcc4010001010109290302010000030e81808080c1e80800c1e8d8e00d0101050e0103\
+         ecb9bc9a0901057361766564020102020d030a8080808091a408000000000002c1e8d8e00decb9bc9a0981808080ecb9\
+         0c01912400",
+        "01010248034600b3ad1d10a42961f8b43866b6116f55a6fd61097eb1934913dc8593b334a8b80213432c9e740774ab10\
+         bb4fa78c4692b6df4d55f710d2720a531438526ea6b6273613af037decb9bc9a090182808080c1e8082281f0dad68348\
+         353c05c89e72bc30609dc2f431e79b1fc984fed8651b218b273ff632",
+    ],
+    [
+        "010a4c00020ba5dea6c3e6c38dbcc4010101010109140000000000030a8080808091a4080000000000000211030e8180\
+         8080c1e80800c1e8d8e00d0100000191a490ce0e8080808091a40801c16800",
+        "010102380136003bedc3ead791dedc693d8fbc7b247b1634c5b452d27c5adead0944a52d15e4d68145da9f8fd3b8c632\
+         2a13062b2a1d45b34184271391a490ce0e00",
+    ],
+];
+
+#[test]
+fn state_files_and_mail_that_name_streams_by_tags_are_still_read() {
+    let bytes = |hex: &str| -> Vec<u8> {
+        (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap()).collect()
+    };
+    for has_state in [true, false] {
+        let mut world = World::new(1, true, 2);
+        for (party, [disk, mail]) in TAGGED.into_iter().enumerate() {
+            let app = &mut world.apps[party];
+            (app.durable, app.disk) = (true, Some(wire::decode(&bytes(disk)).unwrap()));
+            (world.store.records[party], world.store.fragments[party]) = wire::decode(&bytes(mail)).unwrap();
+        }
+        world.apps[B].disk.take_if(|_| !has_state);
+        let mut world = world.joined();
+        world.send(A, b"new");
+        world.send(B, b"back");
+        world.run(ms(5_000));
+        assert_eq!(world.apps[B].messages(), [&b"stored"[..], b"saved", b"new"]);
+        assert_eq!(world.apps[A].messages(), [b"back"]);
+        assert_eq!([A, B].map(|party| world.apps[party].acked()), [4, 1]);
+    }
 }

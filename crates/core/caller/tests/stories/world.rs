@@ -66,6 +66,8 @@ pub struct World {
     pub pings: usize,
     /// Every ping is answered with "busy", even where no relay runs.
     pub is_busy: bool,
+    /// If there are any, each incarnation takes one of these in place of a random seed.
+    pub seeds: Vec<[u8; 32]>,
     directory: Arc<Directory>,
     fleet: Fleet,
     in_flight: BTreeMap<(Instant, u64), InFlight>,
@@ -125,6 +127,7 @@ impl World {
             bytes: 0,
             pings: 0,
             is_busy: false,
+            seeds: Vec::new(),
             directory: directory.clone(),
             fleet: Fleet::default(),
             in_flight: BTreeMap::new(),
@@ -150,7 +153,8 @@ impl World {
     /// Starts a party, or starts it again.
     pub fn join(&mut self, party: usize) {
         self.fleet.hung_up[party] = false;
-        self.apps[party].start(self.now, self.options.clone(), self.random.random());
+        let seed = self.random.random();
+        self.apps[party].start(self.now, self.options.clone(), self.seeds.pop().unwrap_or(seed));
     }
 
     pub fn caller(&mut self, party: usize) -> &mut Caller {

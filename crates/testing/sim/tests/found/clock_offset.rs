@@ -81,10 +81,9 @@ fn a_packet_that_is_only_just_in_time_waits_for_no_others() {
     assert_eq!([report.promises.at_most_once, report.promises.recovery], [Verdict::Held; 2], "{report}");
 }
 
-/// It stands alone, so that no other seed can hide it once it passes.
+/// It passes by luck of timing. The next test shows that the world is not mended.
 #[test]
-#[should_panic(expected = "media flows again within a second")]
-fn known_issue_video_flows_in_that_world_on_its_own_seed() {
+fn video_flows_in_that_world_on_its_own_seed() {
     let report = run_with_half_the_last_miles(include_str!("late-for-waiting-in-a-bundle.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second: {report}");
 }
