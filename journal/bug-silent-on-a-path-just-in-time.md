@@ -6,7 +6,7 @@ Status: no fix is possible that keeps the second promise.
 
 | receiver | is silent from |
 |---|---|
-| the library | 399 ms, less the one-way delay of both last miles |
+| the library | 399 ms, or 396 as the app gets it, less the one-way delay of both last miles |
 | TURN | 396 ms, less the same |
 | stock WebRTC | 370 ms, less the same; and up to 40 ms sooner if the hosts have been seen to stall |
 

@@ -6,6 +6,7 @@ Each was seen on real processes, by a story of [the check](../tests/outside/READ
 Four *quiet* ones had time to spare: at `a55d299` (seeds 994021 and 395183), `ecd3d45` (854298) and `46dccfb` (703525).
 The last three, at `6e28a7f` (251854 and 449363) and `2ff90d6` (5744), were in between: their cores were 60% to 70% busy.
 At `2ff90d6` no message was repeated, changed or out of order. The only acknowledged ones that did not come were the three of `all_goes_back`.
+At `2cbbbe1` (107416), with cores 65% busy, that was so again.
 The stories are not part of `scripts/test`, and **only those that name one have a test there that is expected to fail**, besides [a likeness of `full_links`](bug-full-links-on-late-hosts.md).
 
 | promise | how it showed | cause | story |
@@ -16,12 +17,15 @@ The stories are not part of `scripts/test`, and **only those that name one have 
 | P60: control goes on while the store is down | Messages are delivered, but not acknowledged until it returns. Every run | It is the price of [the check](bug-two-replaced-incarnations-talk-on.md), without which messages came out of order. The parties can't tell an outage from a partition with a replacement beyond it. Test: `known_issue_a_message_that_is_delivered_while_…` in the caller's stories | `stores_out_of_reach` |
 | P61: a healthy call costs the store no write | Each party writes its record as it joins and as it leaves. Every run | It is the price of [acknowledging nothing after a hang-up](bug-acknowledged-after-a-hang-up.md), which was the worse bug. Only the mailbox can tell a later incarnation of a takeover or a goodbye. Test: `known_issue_a_healthy_call_writes_…` in the caller's stories | `details` |
 | P49: only the excess leaves a congested link | Where 32 calls of 40 fit, 27 stayed, at `84367a9`, `9ddcb85` and `d2e2235`. The story asks for 28, and passed at `d330fef` and in three earlier runs. In the quiet runs 26, 31, 31 and 26 stayed, and at `6e28a7f` 28 and 27. It passed at `2ff90d6` | [Calls are shed in bands, and with slack](bug-more-than-the-excess-leaves.md). `known_issue_only_the_excess_leaves_a_congested_link` shows it | `way_round` |
-| P11, P50: a starved relay refuses new calls | At `6e28a7f` on seed 251854, a relay said that it was full, admitted a call 2.7 s later, and was full again and dropped video a second after that. The story held in three more runs on that seed, and in the six other whole runs from `a55d299` on | Not fully traced. A relay stays full for only about a second after an overload, and this one had just shed its link's calls, which may have hidden its load. No test shows it | `starved` |
-| P1, P15: a path of 370 ms carries media | At `2ff90d6` it carried 64%, and was a trickle for 2.4 s. At `6e28a7f` it once carried 91%. Three more runs on each seed gave 99% or more | Not traced. Packets were dropped as late, and the checker did not stall. The path has only about 10 ms to spare before [it carries nothing](bug-silent-on-a-path-just-in-time.md), so a busy host may be enough | `only_just` |
-| P3, P15: no packet after 400 ms | At `2ff90d6`, one packet came through a lying relay after 1.5 s | Not traced. It was among the last that the relay passed on, so probably [no later one overtook it](bug-a-stolen-relay-hides-a-packets-age.md) | `hostile_party` |
+| P11, P50: a starved relay refuses new calls | At `6e28a7f` on seed 251854, a relay said that it was full, admitted a call 2.7 s later, and was full again and dropped video a second after that. The story held in three more runs on that seed, and in the six other whole runs from `a55d299` on | The first spell was taken for a congested link, so the relay's own hold-down of 2 s never began. Its senders were at the minimum rate for 1.2 s, and it judges its load by the least of its recent samples. That is from the logs and the code, and no test shows it | `starved` |
+| P1, P15: a path of 370 ms carries media | At `2ff90d6` it carried 64%, and was a trickle for 2.4 s. At `6e28a7f` it once carried 91%. Three more runs on each seed gave 99% or more | The story's 370 ms is the quickest packet's, and most take 3 ms more. Both last miles count for 20 ms, and `connect` [drops at 396 ms](bug-silent-on-a-path-just-in-time.md), so 3 ms are left. On a busy machine twelve calls got 40% to 86% at 370 ms, under 8% at 373 and nothing at 375. `quality` hid most of that loss, which the new story `told_of_lateness` looks for | `only_just` |
+| P3, P15: no packet after 400 ms | At `2ff90d6`, one packet came through a lying relay after 1.5 s | The liar sends each packet four times, which is over its rate, and about 30% never come. So a late copy can be the first. This was #580 of about 600, so it seems that the lying had ended and [no later one overtook it](bug-a-stolen-relay-hides-a-packets-age.md) | `hostile_party` |
 | P1, P6, P103: media within 1 s | Gaps of 1 to 5 s, in both runs of the first story and one of the second | Overload: the checker's six cores were about 95% busy, and it stalled for 0.3 to 1.5 s in each gap. Each story held when run alone on the same seed, the first at `d2e2235`, and in every quiet run | `one_at_a_time`, `full_relays` |
 | P11, P94: a fleet starts all at once | It had not in 30 s, at `d330fef`. It did in every quiet run | Its cores were full, since `endure.py` shared them. See [a relay that falls behind](a-relay-that-falls-behind.md) | `link_state_storm` |
-| P32: a restarted party is heard within 1 s | 1.1 s, once in 2,073 restarts and pauses at `d2e2235`, and never in a quiet run | not traced. The checker stalled for 260 ms of it | `slow_readers` |
+| P32: a restarted party is heard within 1 s | 1.1 s, once in 2,073 restarts and pauses at `d2e2235`, and never in a quiet run. At `2cbbbe1`, 1.1 s once more, until the party was killed again | not traced. The checker stalled for 260 ms of the first, and 29 ms of the second. It did not show in 853 more restarts of that kind | `slow_readers`, `cut_lines` |
+| P69: a full store says so | At `2cbbbe1`, no sender had an error 9 s after all three file systems were filled. Nothing was lost | etcd exited on each store in spite of its reserve, and [the cell waited for all three](bug-a-cell-waits-for-all-three.md) for 12 s, until there was space | `etcd_on_full_disks` |
+| P51: messages are acknowledged | At `2cbbbe1`, a party with its latest state could send nothing more | [The other party had lost its own](bug-both-parties-lose-their-receipts.md) | `histories` |
+| P59, P73: an expired token is refused | At `2cbbbe1`, one was admitted 1.8 s after its `exp` | A relay dropped the fraction of a second when it read the clock, and a token was good through the second of its `exp` | `not_let_in` |
 
 The 4% of audio that `real_queues` lost at `13d065a` did not show in any of these runs. Nor did the gaps in `stores`, `another_history`, `damaged_disks`, `edge_gone` and `turn_backlog`, or the loss at a [reused address](bug-reused-address.md).
 

@@ -12,6 +12,7 @@ from pathlib import Path
 from media import AUDIO, VIDEO, Stream
 
 TICK_S = 0.02  # Audio's 50 packets a second.
+ENDS_S = 40  # After a hang-up. Only a party whose mailbox does not answer may take longer.
 VIDEO_PER_TICK = 3  # 1.44 Mbit/s, just under the token's 1.5.
 
 
@@ -145,6 +146,7 @@ class Call:
         self.joined = None  # When the later party first started.
         self.since = self.until = None  # From when both were admitted, until the first hang-up.
         self.away = []  # Spans in which we had stopped a party ourselves.
+        self.overdue = []  # The parties that had not ended `ENDS_S` after we hung up.
         self.overdrive = 1  # How many times its token's rate it sends.
         self.follows_rate = False  # Whether its video heeds the `rate` event.
         self.about = ""  # Further promises that its recovery puts to the test.
@@ -164,7 +166,9 @@ class Call:
         started = [party for party in self.parties if party.process]
         for party in started:
             party.hang_up()
-        await until(lambda: all(party.life.done() for party in started), patience_s)
+        await until(lambda: all(party.life.done() for party in started), min(patience_s, ENDS_S))
+        self.overdue = [party.name for party in started if not party.life.done()]
+        await until(lambda: all(party.life.done() for party in started), patience_s - ENDS_S)
         for party in started:
             party.process.kill()
             await party.life

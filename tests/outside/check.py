@@ -47,11 +47,11 @@ BY_CORES = {
         partial.cut_from_relays, operators.wrong_clocks, operators.confirmed_denials, turn.turn, rates.changing_rates, ages.uneven_last_miles,
         limits.etcd_on_full_disks, strangers.roaming, networks.bad_routes, admission.asking_together, limits.etcd_at_its_quota,
         limits.etcd_at_its_quota_with_short_leases, publishing.joining, operators.publisher_missed, networks.behind_a_firewall, tls.store_with_tls, sabotage,
-        runbook.rolling_upgrade, starving.stuck_threads, replacing.replaced_unawares, hostile.hostile_party, choices.prices,
+        runbook.rolling_upgrade, runbook.mixed_libraries, starving.stuck_threads, replacing.replaced_unawares, hostile.hostile_party, choices.prices,
     ],
     0.15: [
         memory.all_goes_back, operators.secret_then_upgrade, memory.lone_mailbox, partial.cut_for_good, memory.sites_come_and_go, stock.stale_standby, partial.unstarted_relays,
-        memory.stores_out_of_reach, states.not_let_in, details.details, ages.told_of_loss, memory.lost_disks, details.only_just, operators.bad_disks,
+        memory.stores_out_of_reach, states.not_let_in, details.details, ages.told_of_loss, ages.told_of_lateness, memory.lost_disks, details.only_just, operators.bad_disks,
         limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, stock.address_reused, operators.unfit_directory, overload.ring_and_refuse,
         commands.tokens, turn.turn_video, commands.no_state, stock.turn_burst, stock.own_turn_server, disks.silent_rot, shedding.no_backup, commands.commands,
         quorums.leases, quorums.starting_together, replacing.minted_again, replacing.unheard_state, quorums.two_remove, quorums.two_deny, records.blame, hostile.empty_packet,

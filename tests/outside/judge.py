@@ -172,6 +172,8 @@ def judge(call, stalls, verdicts):
         fair = ("hung_up", "peer_hung_up") + ("refused",) * (not call.since)
         clean = ends and all(end["reason"] in fair and end["at"] >= (call.since and call.until or 0) for end in ends)
         verdicts.expect("P25: a call ends only by a hang-up, and then does end", clean, f"{party.name}: {ends}, exits {party.exits[-3:]}")
+        is_slow = party.name in getattr(call, "overdue", ()) and any(end["settled"] for end in ends)
+        verdicts.expect("P25: a party whose mailbox answers ends within 40 s", not is_slow, party.name)
         verdicts.expect("P62: connect accepts our credentials, ports and state files", 2 not in party.exits, party.name)
         status = [int(end["reason"] not in ("hung_up", "peer_hung_up") or not end["settled"]) for end in ends]
         verdicts.hold("P62: connect's exit status matches `ended`", [party.name] * (status not in ([], party.exits[-1:])))

@@ -46,6 +46,22 @@ async def slow_and_jittery(testbed):
         testbed.verdicts.expect("P1 P103: a call between London and Sydney is admitted despite jitter", calls[-1].since, calls[-1].a.events[:1])
 
 
+async def told_of_lateness(testbed):
+    """The only link grows so long that packets run out of time at the last step, between the library and the app."""
+    async with testbed.world("--redb", sites=LINK, relays_per_site=2, loss_percent=0) as (world, loadgen):
+        call = await loadgen.place("late", *LINK, says_per_s=0)
+        await asyncio.sleep(5)
+        audio = call.a.streams[AUDIO]
+        usual_ms = min(at - audio.sent[number] for number, at in zip(audio.numbers, audio.arrived)) * 1e3
+        for age_ms in (370, 373, 376):
+            await world.fault("degrade", 8, single=False, target=LINK, add_delay_ms=round(age_ms - usual_ms))  # `only_just` judges its media.
+            await asyncio.sleep(10)
+            start, end = world.faults[-1].start + 2, world.faults[-1].end - 0.5
+            lost = 100 * (1 - delivered(call, AUDIO, start, end))
+            told = [event["loss_percent"] for party in call.parties for event in party.saw("quality") if start < event["at"] < end + 2]
+            testbed.verdicts.expect("P64: `quality` reports what was late", max(told, default=0) >= lost - 20, f"{age_ms} ms: {lost:.0f}% was lost, and it said {told}")
+
+
 async def told_of_loss(testbed):
     """The only link is cut, and later made too long. What was lost must be reported, and what was late counted."""
     async with testbed.world("--redb", sites=LINK, relays_per_site=2, loss_percent=0) as (world, loadgen):

@@ -198,3 +198,26 @@ async def rolling_upgrade(testbed):
                 testbed.verdicts.expect("P95: an upgraded host serves beside those that are not", await fleet.serving([name]), name)
                 await asyncio.sleep(5)
         await waiting.collect(await waiting.join(B, True))
+
+
+async def mixed_libraries(testbed):
+    """Apps are not upgraded together. One party has the earlier program, and its receiver is there or comes later."""
+    if not testbed.earlier:
+        raise Skipped("it needs --earlier")
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
+        await fleet.start_all()
+        await asyncio.sleep(AFTERMATH_S)
+
+        async def talk(name, sender, receiver, is_there):
+            it = await Conversation.book(testbed, loadgen, name + "-there" * is_there, "P95")
+            it.call.program = sender
+            a = await it.join(A, True)
+            it.call.program = receiver
+            b = is_there and await it.join(B, True)
+            await it.talk(a, 3, due=sender == receiver)
+            await a.kill()
+            await it.collect(b or await it.join(B, True), 8)
+
+        versions = {"old": testbed.earlier, "new": testbed.program}
+        pairs = [("old", "new"), ("new", "old"), ("new", "new")]
+        await asyncio.gather(*(talk(f"{a}-to-{b}", versions[a], versions[b], is_there) for a, b in pairs for is_there in (False, True)))

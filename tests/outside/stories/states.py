@@ -53,6 +53,9 @@ async def old_copy(testbed, loadgen):
     acked, new = max([event["seq"] - 5 for event in last if event["event"] == "acked"], default=0), bodies(call.b)[10:]
     right = bodies(call.b)[:10] == first_story and new == a.said[5 : 5 + len(new)] and len(new) >= acked
     right &= not (any("join without it" in event.get("message", "") for event in last) and (acked or new))
+    testbed.verdicts.expect("P57: an old state file gets no acknowledgement", acked <= 0, f"{call.name}: {last}")
+    numbers = [event["seq"] for event in call.b.saw("control")]
+    testbed.verdicts.expect("P57: an old state file makes the other party repeat no number", numbers == list(range(1, len(numbers) + 1)), f"{call.name}: {numbers}")
     ids = [(event["stream"], event["seq"]) for event in call.b.saw("control")]
     right &= len(set(ids)) == len(ids)
     testbed.verdicts.expect("P5 P57: what is said from an old state file comes in order, with no hole, or is not acknowledged", right, f"{call.name}: {acked} acknowledged; {bodies(call.b)}")

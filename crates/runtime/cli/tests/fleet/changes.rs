@@ -3,14 +3,14 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use daemon::secrets;
 use nix::sys::signal::Signal::{SIGHUP, SIGKILL, SIGTERM};
 use wire::{Credential, Identity, Issuer};
 
 use crate::conversation::Conversation;
-use crate::deployment::{Deployment, eventually, ipv4};
+use crate::deployment::{Deployment, PATIENCE, eventually, ipv4};
 
 const SITES: [&str; 4] = ["paris", "london", "london", "london"];
 
@@ -187,6 +187,38 @@ fn an_edge_changes_its_key_without_loss_and_then_takes_calls_again() {
     let bound = admitted_by(&edge, fleet.mint("london", "paris"));
     eventually("it has carried the call", || call.edges().contains(&edge));
     assert_eq!([call, bound].map(|call| call.finish().lost), [0; 2]);
+}
+
+#[test]
+#[should_panic(expected = "a call outlives its edge")]
+fn known_issue_a_call_can_not_move_to_a_relay_whose_key_has_changed() {
+    let mut fleet = Deployment::plan(&["london"; 3], ipv4, "");
+    fleet.start();
+    let mut credentials = fleet.mint("london", "london");
+    credentials[0].edges.retain(|edge| edge.name != "london/2");
+    let [a, _b] = credentials.map(|it| sdk::Call::join(&it, sdk::Config::default()).unwrap());
+    let comes_to = |edge: &str, patience: Duration| {
+        let deadline = Instant::now() + patience;
+        std::iter::from_fn(|| a.next_event(Some(deadline.checked_duration_since(Instant::now())?))).any(|event| {
+            matches!(event, sdk::Event::Admitted(at) | sdk::Event::Route(at) if at.edge.starts_with(edge))
+        })
+    };
+    assert!(comes_to("london", PATIENCE), "it is admitted");
+
+    let mut listing = fleet.listing();
+    let identity = Identity::new(&secrets::create(&fleet.file("london/1", "next.key")).unwrap());
+    let id = listing.directory.relay_named("london/1").unwrap();
+    let member = listing.directory.sites.get_mut(&id.site).unwrap().relays.get_mut(&id.index).unwrap();
+    (member.exchange_key, member.signing_key) = (identity.exchange_key(), identity.signing_key());
+    fleet.stop("london/1", SIGTERM);
+    fleet.configure("london/1", |config| config.key_file = "next.key".into());
+    fleet.publish(&listing);
+    fleet.start();
+    sleep(Duration::from_secs(3));
+
+    while a.next_event(Some(Duration::ZERO)).is_some() {}
+    fleet.stop("london/0", SIGKILL);
+    assert!(comes_to("london/1", Duration::from_secs(5)), "a call outlives its edge");
 }
 
 /// A call whose party A knows only `edge`, which must admit it. A party with a choice could be admitted elsewhere and move there.
