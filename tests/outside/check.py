@@ -19,7 +19,7 @@ from pathlib import Path
 
 from judge import Verdicts
 from saboteur import blind_spots, sabotage
-from testbed import Testbed
+from testbed import Testbed, with_one_file
 from stories import abuse, ages, admission, choices, commands, details, disks, failures, floods, hostile, lanes, library, limits, mayhem, memory, messages, networks, operators
 from stories import overload, pages, partial, power, publishing, quorums, rates, readers, records, replacing, runbook, shedding, starving, states, stock, storms, strangers, tls, turn
 from world import Skipped, clock
@@ -35,6 +35,7 @@ BY_CORES = {
         admission.full_fleet_restarts, admission.leaders_cut_off, admission.full_site_splits, strangers.strangers, abuse.turn_churn, shedding.one_gateway,
         abuse.turn_on_four_lanes, readers.stuck_and_orphaned, power.power_cuts, commands.simulator, abuse.turn_backlog,
         power.blackouts, disks.damaged_disks, partial.cut_in_a_large_site, partial.private_network, floods.page_floods, floods.tcp_floods,
+        *map(with_one_file, (power.power_cuts, readers.stuck_and_orphaned, readers.cut_lines)),
     ],
     0.5: [
         operators.returning_alone, lanes.mixed_lanes, failures.thin_and_far,

@@ -20,8 +20,10 @@ class Testbed:
     dice: random.Random
     verdicts: Verdicts
     earlier: Path = None  # The program from which a fleet is upgraded.
+    flags: tuple = ()  # For every lab of the story.
 
     def world(self, *flags, **settings):
+        flags += self.flags
         if "--redb" not in flags:
             needs("etcd")
         settings = {"relays_per_site": 3, "relay_mbps": 200, "link_mbps": 100, "loss_percent": 0.1} | settings
@@ -53,6 +55,17 @@ class Testbed:
             judge(call, loadgen.stalls, self.verdicts)
         for other in loadgen.others:
             other.judge(loadgen.stalls, self.verdicts)
+
+
+def with_one_file(story):
+    """The same story, with a mailbox of one file in place of a cell."""
+
+    async def variant(testbed):
+        testbed.flags = ("--redb",)
+        await story(testbed)
+
+    variant.__name__ = f"{story.__name__}_with_one_file"
+    return variant
 
 
 def needs(*programs):

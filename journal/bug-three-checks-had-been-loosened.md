@@ -1,4 +1,4 @@
-# Two checks from outside had been loosened
+# Three checks from outside had been loosened
 
 Status: mended
 
@@ -6,12 +6,13 @@ Status: mended
 
 - A call that a fault had struck was given 75 s to end, and not 40, when a party's wait for its mailbox grew from 25 s to 60.
 - `state_files` no longer asked that an old state file get no acknowledgement, nor that the other party repeat no number.
+- Seven stories had been moved from a mailbox of one file to a cell, since a file no longer acknowledges. Not all of them needed that.
 
-**Fix.** Only a party that ends unsettled has 75 s. The two claims are back, beside those that had replaced them.
+**Fix.** Only a party that ends unsettled has 75 s. The two claims are back, beside those that had replaced them. `power_cuts`, `stuck_and_orphaned` and `cut_lines` run with each kind of mailbox.
 
 **What stays looser.**
 
-- Seven stories now use a cell, and not one file, which no longer acknowledges. `lone_mailbox` and the stories of limits still use the file.
+- `parties`, `state_files`, `not_let_in` and `ring_and_refuse` ask for an acknowledgement while the receiver is away, and so run only with a cell. So does `slow_readers`, for which `cut_lines` stands in.
 - The simulator's judge has [three narrow excuses](bug-judge-false-verdicts.md), and [one for a call that begins during a drain](bug-judge-excuses-too-much.md). Each removes a verdict that the judge had no grounds for.
 
 **Test.** `state_files`, and the judging of every call.
