@@ -1,6 +1,6 @@
 # Messages came again because a receipt named only the last writer
 
-Status: partly mended
+Status: mended
 
 **How it showed.** In history 388887 a receiver took four messages, two by each of two incarnations of their sender. Meanwhile a third had carried them over, and then stored them.
 The receiver went back to an old state, and got the first two again. The limit is one.
@@ -10,10 +10,13 @@ The receiver's own record had none of the four, since they had come directly.
 
 **Fix.** When the receipt in a record passes to another writer, the record keeps the last message of the one before, in `passed`. A receiver takes those as dealt with.
 
-**Cost.** A record that names such writers has up to 2 more bytes, and 10 for each. Other records are as they were. No message waits longer. Only the last eight writers fit, where a sender may carry over the messages of fifteen:
-if receipts pass more than eight of them before the receiver comes to the new stream, and it then loses its state, the oldest can still come again.
+**What that left.** Only eight writers fitted, where a sender may carry over the messages of fifteen. With fifteen, a receiver that lost its state after 13 messages got three of the oldest again.
+A receiver whose own list of sixteen writers was full ignored `passed` altogether. Now a record has room for sixteen, and a receiver keeps what records have named apart from its own list.
+A sender that would carry over the messages of more than fifteen gets `StaleState` and sends nothing, as before.
 
-**Also left.** `Progress::merge` can move a receipt's last message back to an earlier writer's. It could before, and this fix makes it commoner: 87 times in the caller's stories, where it was 68.
-No story fails by it, but by reading it can put a wrong number in `AlreadyDelivered`. A trial fix left 18 of the 87, and was not kept. Neither this nor the limit of eight has a test.
+**`AlreadyDelivered` could name a wrong number.** When a receiver learned of an earlier writer's message, and knew of the last one already, `Progress::merge` made the earlier one the last. Now the last stays the last.
 
-**Test.** `histories_that_once_broke_it_hold` in `crates/core/caller/tests/stories/histories.rs`.
+**Cost.** A record that names such writers has up to 2 more bytes, and 10 for each. The largest has 536 bytes and not 448, so proxies need this version. No message waits longer.
+
+**Tests.** `histories_that_once_broke_it_hold` in `crates/core/caller/tests/stories/histories.rs`. Every history now also judges `AlreadyDelivered`, and `news_of_an_earlier_writer_leaves_the_last_message_the_last` in `incoming.rs` shows the cause.
+In `receivers.rs`: `messages_of_as_many_incarnations_as_can_be_carried_over_do_not_come_again`, and the two after it.

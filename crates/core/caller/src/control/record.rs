@@ -16,8 +16,8 @@ use super::slot::{self, Slot};
 use super::storing::AFTER_REJECTION;
 use crate::backoff::Backoff;
 
-/// How many writers a record names in `passed`. Twice as many would not fit.
-pub const PASSED_KEPT: usize = 8;
+/// How many writers a record names in `passed`. A sender carries over the messages of fewer.
+pub const PASSED_KEPT: usize = MARKS_KEPT;
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Record {

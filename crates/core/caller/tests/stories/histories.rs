@@ -453,6 +453,10 @@ impl History {
             self.judge_repeats(party, &acked, &got, |place| all[place].1);
         }
 
+        for life in of(party) {
+            self.judge_skips(life, &got);
+        }
+
         let has_by = |id: &Id, time: Instant| got.get(id).is_some_and(|&(_, at)| at <= time);
         for settled in of(party).filter_map(Life::settled_at) {
             let lacking: Vec<_> = acked
@@ -503,6 +507,23 @@ impl History {
             for (_, id) in life.got().into_iter().filter(is_repeat) {
                 let before = again.insert(std::ptr::from_ref(receiver_at(got[&id].0)), id);
                 assert_eq!(before, None, "message {id} is the second of one incarnation's to come again");
+            }
+        }
+    }
+
+    /// `AlreadyDelivered` names a message that has come. A cell keeps streams in order, so there it names none that came
+    /// before one which this incarnation knows of.
+    fn judge_skips(&self, life: &Life, got: &BTreeMap<Id, (usize, Instant)>) {
+        let (mut known, mut handed) = (None, life.got().into_iter());
+        for (_, event) in &life.events {
+            if let Event::Control { .. } = event {
+                known = handed.next().map(|(_, id)| got[&id].0);
+            } else if let &Event::ControlFailed(ControlError::AlreadyDelivered { seq }) = event {
+                let senders = self.lives.iter().filter(|it| it.party != life.party);
+                let named = senders.filter_map(|it| Some(got.get(it.sent.get(seq as usize - 1)?)?.0));
+                let is_ordered = self.stores == Stores::Replicated;
+                known = named.filter(|&place| Some(place) > known || !is_ordered).min();
+                assert!(known.is_some(), "`AlreadyDelivered` goes back to message {seq}");
             }
         }
     }

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use meshline_caller::{ControlError, Event};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -248,4 +249,61 @@ fn state_files_and_mail_that_name_streams_by_tags_are_still_read() {
         assert_eq!(world.apps[A].messages(), [b"back"]);
         assert_eq!([A, B].map(|party| world.apps[party].acked()), [4, 1]);
     }
+}
+
+/// `settled` incarnations of A have a message delivered each, and then `writers` more each write one and are killed.
+/// The next sends them all, and is killed too. B works through them while yet another carries them over, and after `taken`
+/// goes back to its state from before them, or has none.
+fn go_back_among_the_messages_of(settled: u8, writers: u8, taken: u8) -> World {
+    let mut world = World::new(1, true, 1);
+    world.weather.delay = ms(0);
+    world.apps.iter_mut().for_each(|app| (app.talks, app.pace) = (false, Some(ms(0))));
+    (world.apps[A].durable, world.apps[B].durable) = (true, settled > 0);
+    let mut world = world.joined();
+    for number in 1..=settled + writers {
+        world.apps[A].offline = number > settled;
+        world.send(A, &[number]);
+        world.run(ms(if number > settled { 100 } else { 1_000 }));
+        world.join(A);
+    }
+    let (old, end) = (world.apps[B].disk.clone(), world.now + ms(20_000));
+    world.apps[A].offline = false;
+    for (count, party) in [(2, A), (taken, B)] {
+        while world.apps[B].messages().len() < usize::from(settled + count) && world.now < end {
+            world.run(ms(1));
+        }
+        if party == B {
+            world.apps[B].disk.clone_from(&old);
+        }
+        world.join(party);
+    }
+    world.run(ms(20_000));
+    world
+}
+
+fn check_that_only_the_last_comes_again(settled: u8, writers: u8) {
+    for taken in 3..=writers {
+        let world = go_back_among_the_messages_of(settled, writers, taken);
+        let mut had = world.apps[B].messages().concat();
+        had.dedup_by(|again, last| *again == *last && *last == settled + taken);
+        assert_eq!(had, Vec::from_iter(1..=settled + writers), "B went back after {taken}");
+        assert_eq!(world.apps[A].acked(), u64::from(settled + writers));
+    }
+}
+
+#[test]
+fn messages_of_as_many_incarnations_as_can_be_carried_over_do_not_come_again() {
+    check_that_only_the_last_comes_again(0, 15);
+}
+
+#[test]
+fn nor_do_they_to_a_receiver_that_remembers_as_many_writers_as_it_can() {
+    check_that_only_the_last_comes_again(20, 6);
+}
+
+#[test]
+fn a_sender_that_would_carry_over_those_of_more_gets_an_error() {
+    let world = go_back_among_the_messages_of(0, 16, 3);
+    assert!(world.apps[A].saw(&Event::ControlFailed(ControlError::StaleState)));
+    assert_eq!((world.apps[B].messages().len(), world.apps[A].acked()), (0, 0));
 }
