@@ -1,6 +1,6 @@
 # A party that had joined without a record was taken for one that never had
 
-Status: partly mended
+Status: mended
 
 **How it showed.** In history 388714 a receiver with `is_first_join` took four messages, and was killed before it had written its record. Their sender went back to a state from before it had heard of that receiver.
 It stored two of them again, which were not yet acknowledged, and the receiver came back without state and got both. The limit is one.
@@ -12,8 +12,6 @@ It did not if that party had no record and the checkpoint did not name it, since
 
 **Cost.** Such a sender now waits for the other party's answer, and gets `StaleState` if that has lost its state, like any other.
 
-**What is left.** If neither party's record shows that they met, as when the store was down all the while, the disks are those of a call that is still ringing. Messages that were not acknowledged can then still come again.
-To prevent that, a first join would have to wait for the store, which is what the option is there to avoid.
+**A second fix.** Messages still came again if neither party's record showed that they had met. With a cell, [a burst now waits for the record of each receipt](bug-repeats-around-a-hang-up.md), and the sender no longer waits for that answer.
 
-**Test.** `histories_that_once_broke_it_hold` in `crates/core/caller/tests/stories/histories.rs`.
-`known_issue_messages_come_again_after_a_first_join_that_no_record_shows` in `crates/core/caller/tests/stories/promise.rs` shows what is left, and is expected to fail.
+**Tests.** `histories_that_once_broke_it_hold` in `crates/core/caller/tests/stories/histories.rs`, and `at_most_one_message_comes_again_after_a_first_join_that_no_record_shows` in `promise.rs`.

@@ -12,4 +12,7 @@ A page already waited for that record.
 
 **Cost.** Such a party ends unsettled, and `connect` exits with 1. Joining again settles it, and repeats nothing if the state was kept.
 
-**Tests.** `a_party_ends_settled_only_if_the_mailbox_knows_how_far_it_came` in `crates/core/caller/tests/stories/promise.rs`, and both histories in `histories_that_once_broke_it_hold`.
+**A second cause.** In split histories 1208406, 1357999 and 1453723 a party had found itself settled, and waited only for its edge to confirm its last note. A message came in that moment, and was handed over with no time left to record it.
+A party now takes no message from then on. Such a message is not acknowledged.
+
+**Tests.** `a_party_ends_settled_only_if_…` and `a_party_that_is_settled_takes_no_message_…` in `crates/core/caller/tests/stories/promise.rs`, and the five histories in `histories_that_once_broke_it_hold`.

@@ -20,15 +20,13 @@ Nothing waits for the store that did not before. The history test excuses fewer 
 **Its cost.** A sender that was only killed gets the same error, if the other party lost its state meanwhile and more than one message was unacknowledged. Without a cell it gets it however few there were, since its app may send again what was acknowledged.
 It must then join without its state. What was carried over takes one more round trip, and is not stored while the other party is away. Notes of a party that has resumed have up to 3 more bytes.
 
-**What is left.** They still come again if both parties go back to old copies. Take two histories in an outage. In one, twenty messages are saved, and both parties are killed before any leaves. In the other, all are delivered, and both disks go back to that moment.
-Both disks and the store are then the same, bit for bit. To send repeats them in the second, and not to send loses them in the first, where a party with its latest state is promised that a kill skips nothing. So no fix keeps both promises, unless messages stop in every outage.
-The same holds if the receiver's copy is from an earlier incarnation, so that it is told `StaleState`: `a_sender_that_was_only_killed_…` compares the disks. Refusing the sender then was tried. It stopped the repeats of split history 56123 and of `known_issue_unrecorded_messages_come_again_…`, but a sender with its latest state lost all twenty messages, so it was left out.
-For the reason above, a sender that hangs up while the other party is away stores what it carried over: it can't know that the other will return without state. What an app itself sends again is a new message, and only acknowledged ones are guarded against that.
-[With one file or no mailbox](bug-receipts-that-can-not-be-recorded.md), this holds for acknowledged messages too.
+**A third fix.** They still came again if both parties went back to old copies, or if the sender hung up before the other returned. With a cell, [a burst now waits for the record of each receipt](bug-repeats-around-a-hang-up.md).
+That replaces the second fix there, and its error. It had once been left out for its cost in time, but a repeat is worse.
 
-**What was tried.** Echoing only recorded receipts closes that case. But then a sender with a state file, and every page, delivers one message and no more while the store is down. With writes that took 1 s, 73 of 250 messages came in two minutes.
-That breaks every such call in every outage, to prevent a repeat that takes an outage and two lost disks, so it was taken out.
+**What is left.** [With one file or no mailbox](bug-receipts-that-can-not-be-recorded.md), messages still come again if both parties go back to old copies, and the second fix still has its cost.
+Take two histories. In one, twenty messages are saved, and both parties are killed before any leaves. In the other, all are delivered, and both disks go back to that moment.
+Every disk is then the same, bit for bit. To send repeats them in the second, and not to send loses them in the first, after mere kills. There is no record to wait for that can't go back too.
+What an app itself sends again is a new message, and only acknowledged ones are guarded against that.
 
 **Tests.** In `crates/core/caller/tests/stories/promise.rs`: `acknowledged_messages_do_not_come_again_…`, `what_is_sent_again_…_that_has_lost_its_own`, `a_sender_that_is_killed_as_it_saves_a_receipt_…`, `…_do_not_come_again_to_a_party_without_state` and `messages_go_on_after_both_parties_were_killed_…`.
-Expected to fail: `known_issue_messages_that_were_delivered_while_the_store_was_down_…` and `known_issue_they_come_again_…`.
 In `clients/js/test/control.test.mjs`: "acknowledged messages do not come again…", "a long call leaves all…" and those of [the pages' own entry](bug-a-page-resent-to-a-new-tab.md).

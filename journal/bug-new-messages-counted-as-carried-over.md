@@ -7,6 +7,6 @@ The sender got `StaleState`, though with a cell [that is only for several messag
 
 **Cause.** Once the new messages were known to be no repeats, nothing told them from those of earlier incarnations.
 
-**Fix.** Messages with this incarnation's own mark are not counted. It costs nothing.
+**Fix.** Messages with this incarnation's own mark are not counted. It costs nothing. With a cell, [a later fix](bug-repeats-around-a-hang-up.md) has done away with the count.
 
 **Test.** `histories_that_once_broke_it_hold` in `crates/core/caller/tests/stories/histories.rs`.

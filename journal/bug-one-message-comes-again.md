@@ -8,7 +8,7 @@ Status: no fix is possible
 
 **What was done.** The message has the same `stream` and `seq` both times, in the library, in C and in `connect`. The next message is handed over only once the sender has echoed the last receipt or the record has it, so only one comes again.
 That also holds [for an old copy of a state, and while the earlier process still runs](bug-two-receivers-were-handed-the-same-messages.md): a process that is slow to give its receipt leaves the same traces as one that has crashed.
-More can come again if [the sender loses receipts that no record has](bug-both-parties-lose-their-receipts.md), or if they wait in [a mailbox of one file](bug-receipts-that-can-not-be-recorded.md).
+Without a cell, more can come again if [the sender loses receipts that no record has](bug-both-parties-lose-their-receipts.md), or if they wait in [a mailbox of one file](bug-receipts-that-can-not-be-recorded.md).
 
 **Cost.** One message for each round trip to the sender or the store. Each that comes from the mailbox costs a write.
 

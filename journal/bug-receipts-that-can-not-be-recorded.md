@@ -30,7 +30,7 @@ Status: partly mended
 | the same, and the receiver loses its state, but had never written its record; or the file lost that | this is the receiver's first join |
 | the same, and the receiver loses its state, but the sender had recorded its goodbye before the file went down | the sender left them, and the receiver was killed before it had them |
 
-A cell prevents all of these for acknowledged messages.
+A cell prevents all of these.
 
 **Tests.** In `crates/core/caller/tests/stories/promise.rs`: two named `with_one_file_or_no_mailbox_…`, and two named `a_receiver_without_state_…_one_file…`.
 Expected to fail: two named `known_issue_…_acknowledged_messages_come_again_if_both_states_go_back`, `…_had_not_heard_of_the_other_party`, `known_issue_a_receiver_with_old_state_…`, `…_that_never_reached_it` and `…_after_their_senders_goodbye`.

@@ -15,6 +15,7 @@ The stories are not part of `scripts/test`, and **only those that name one have 
 | P5, P25, P55: messages are delivered, and a call ends | Parties with state files say 15 messages a second, and 5 to 9 are delivered. 75 s after the hang-up the call had not ended, and up to 48 acknowledged messages still waited. 2,000 small messages took two minutes from London to Paris, and longer in one of the last runs, where 800 went through the mailbox. None was repeated or out of order | It is the price of [one message for each round trip](bug-two-receivers-were-handed-the-same-messages.md). A window of *n* lets *n* come again, since a crash leaves no trace of which were handed over. Test: `known_issue_a_receiver_falls_behind_…` in the caller's stories | `stores`, `parties`, `mayhem`, `slow_readers` |
 | P5, P25: the same, at two messages a second | With a cell on three continents, the messages that were stored during 30 s of faults came at 0.4 to 0.8 a second, long after the last. In three quiet runs of four some call had not ended 75 s after its hang-up. On seed 395183 five of twelve had not, and up to 40 acknowledged messages still waited | Each takes a write of the record. [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md), and [a backlog fed itself](bug-a-backlog-fed-itself.md). With both fixes that seed still failed in one run of two. After a third, the story held in the last three runs, on other seeds | `late_or_twice` |
 | P60: control goes on while the store is down | Messages are delivered, but not acknowledged until it returns. Every run | It is the price of [the check](bug-two-replaced-incarnations-talk-on.md), without which messages came out of order. The parties can't tell an outage from a partition with a replacement beyond it. Test: `known_issue_a_message_that_is_delivered_while_…` in the caller's stories | `stores_out_of_reach` |
+| P60: the same | A burst from a party with a state file is not delivered either until the store returns | It is the price of [recording each receipt of a burst](bug-repeats-around-a-hang-up.md), without which messages came again. Test: `known_issue_a_burst_…` in the caller's stories | `stores_out_of_reach` |
 | P61: a healthy call costs the store no write | Each party writes its record as it joins and as it leaves. Every run | It is the price of [acknowledging nothing after a hang-up](bug-acknowledged-after-a-hang-up.md), which was the worse bug. Only the mailbox can tell a later incarnation of a takeover or a goodbye. Test: `known_issue_a_healthy_call_writes_…` in the caller's stories | `details` |
 | P49: only the excess leaves a congested link | Where 32 calls of 40 fit, 27 stayed, at `84367a9`, `9ddcb85` and `d2e2235`. The story asks for 28, and passed at `d330fef` and in three earlier runs. In the quiet runs 26, 31, 31 and 26 stayed, and at `6e28a7f` 28 and 27. It passed at `2ff90d6` | [Calls are shed in bands, and with slack](bug-more-than-the-excess-leaves.md). `known_issue_only_the_excess_leaves_a_congested_link` shows it | `way_round` |
 | P11, P50: a starved relay refuses new calls | At `6e28a7f` on seed 251854, a relay said that it was full, admitted a call 2.7 s later, and was full again and dropped video a second after that. The story held in three more runs on that seed, and in the six other whole runs from `a55d299` on | The first spell was taken for a congested link, so the relay's own hold-down of 2 s never began. Its senders were at the minimum rate for 1.2 s, and it judges its load by the least of its recent samples. That is from the logs and the code, and no test shows it | `starved` |

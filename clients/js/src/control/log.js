@@ -180,6 +180,11 @@ export class Log {
     this.checked = Math.max(this.checked, seq);
   }
 
+  /** Whether a summary has the receipt for the app's message `seq`, or none can be relied on. @param {number} seq */
+  hasReceipt(seq) {
+    return this.isLossy || Math.max(this.#kept, this.#state.saved.acked) >= seq;
+  }
+
   /** @param {Message} message */
   has(message) {
     return this.#appended.has(message);

@@ -216,7 +216,7 @@ pub enum ControlError {
     /// This party resumed from old state, so the messages after [`crate::Checkpoint::sent`] may have left after all. It
     /// sends no more, since they may be repeats, and none is acknowledged. It still receives.
     ///
-    /// The same holds if the other party has lost its state, and with it the only proof that this one's is the latest.
+    /// Without a cell, the same holds if the other party has lost its state, and with it the only proof that this one's is the latest.
     #[error(
         "the saved state is out of date, or the other party has lost its own, so this party's messages can't be sent; join without it"
     )]

@@ -46,8 +46,7 @@ struct Life {
     born: Instant,
     ran_until: Instant,
     state: State,
-    /// If it resumed, how many of that state's messages were not acknowledged.
-    carried: Option<u64>,
+    has_resumed: bool,
     /// Its messages by number, including those of the state that it resumed from.
     sent: Vec<Id>,
     events: Vec<(Instant, Event)>,
@@ -103,7 +102,6 @@ struct History {
     /// An incarnation that is replaced runs on, each may reach only the store or only the other party, and the store may fill.
     is_split: bool,
     is_denied: bool,
-    has_hung_up: [bool; 2],
     is_loud: bool,
 }
 
@@ -146,7 +144,6 @@ impl History {
             calms,
             is_split,
             is_denied: false,
-            has_hung_up: [false; 2],
             is_loud,
         };
         history
@@ -177,7 +174,7 @@ impl History {
         let state = if disk.is_none() && !is_first { State::Missing } else { state };
         self.is_forgetful[party] |= state != State::Kept;
         let sent = disk.as_ref().map(|(life, disk)| self.lives[*life].sent[..disk.sent() as usize].to_vec());
-        let carried = disk.as_ref().map(|(_, disk)| disk.sent() - disk.acked());
+        let has_resumed = disk.is_some();
         let app = &mut self.world.apps[party];
         (app.talks, app.durable) = (false, disk.is_some() || self.random.random_bool(0.7));
         (app.pace, app.disk) =
@@ -193,7 +190,7 @@ impl History {
             "{party} starts life {}: {state:?}, durable {durable}, {sent:?}",
             self.lives.len()
         ));
-        self.lives.push(Life { party, born, ran_until: born, state, carried, sent, events: Vec::new() });
+        self.lives.push(Life { party, born, ran_until: born, state, has_resumed, sent, events: Vec::new() });
     }
 
     fn run(&mut self, millis: u64) {
@@ -240,8 +237,6 @@ impl History {
 
     fn hang_up(&mut self, party: usize) {
         self.say(format_args!("{party} hangs up"));
-        self.has_hung_up[party] |=
-            !self.is_up(1 - party) || self.world.apps.iter().any(|it| it.offline || it.lacks_peer);
         self.world.hang_up(party);
     }
 
@@ -412,9 +407,8 @@ impl History {
             .flat_map(|life| &life.events)
             .any(|(_, event)| matches!(event, Event::ControlFailed(ControlError::StaleState)));
         // Only the other party's state can show that one which was resumed is the latest.
-        // A cell's record does as well, unless several messages were carried over.
-        let needs_proof =
-            |it: &Life| it.carried.is_some_and(|count| count > 1 || self.stores != Stores::Replicated);
+        // A cell's record does as well.
+        let needs_proof = |it: &Life| it.has_resumed && self.stores != Stores::Replicated;
         let is_unproven = of(party).any(needs_proof) && of(1 - party).any(|it| it.state == State::Missing);
         assert!(
             self.is_forgetful[party] || is_unproven || !is_told_old,
@@ -450,7 +444,7 @@ impl History {
             }
         }
         if self.stores == Stores::Replicated {
-            self.judge_repeats(party, &acked, &got, |place| all[place].1);
+            self.judge_repeats(party, &got, |place| all[place].1);
         }
 
         for life in of(party) {
@@ -488,20 +482,11 @@ impl History {
     fn judge_repeats<'a>(
         &self,
         party: usize,
-        acked: &BTreeMap<Id, Instant>,
         got: &BTreeMap<Id, (usize, Instant)>,
         receiver_at: impl Fn(usize) -> &'a Life,
     ) {
         let of = |party| self.lives.iter().filter(move |life| life.party == party);
-        let is_repeat = |&(at, id): &(Instant, Id)| {
-            // A receipt is lost if its sender goes back to old state before the mailbox has it.
-            let unrecorded =
-                self.sent[id as usize].1..acked.get(&id).map_or(at, |&acked_at| acked_at.min(at));
-            let is_lost = of(1 - party).any(|it| it.state == State::Old && unrecorded.contains(&it.born));
-            // That sender is stopped, unless the receiver only went back to old state too, or it hung up unanswered.
-            let is_unseen = of(party).any(|it| it.state == State::Old) || self.has_hung_up[1 - party];
-            got[&id].1 < at && !(is_lost && is_unseen)
-        };
+        let is_repeat = |&(at, id): &(Instant, Id)| got[&id].1 < at;
         for life in of(party) {
             let mut again = BTreeMap::new();
             for (_, id) in life.got().into_iter().filter(is_repeat) {
@@ -673,24 +658,17 @@ fn nor_is_it_if_a_full_cell_refuses_records_too() {
 
 #[test]
 fn histories_that_once_broke_it_hold() {
-    for seed in [4_008, 12_931, 18_095, 36_950, 88_291, 202_525, 228_324, 229_562, 648_402, 683_245] {
+    for seed in [
+        4_008, 12_931, 18_095, 36_950, 88_291, 202_525, 228_324, 229_562, 648_402, 683_245, 56_123,
+        1_065_587, 1_208_406, 1_357_999, 1_453_723,
+    ] {
         play(seed, true, false);
     }
-    for seed in [54_237, 202_525, 229_562, 355_667, 388_714, 388_887, 393_361] {
+    for seed in
+        [54_237, 202_525, 229_562, 355_667, 388_714, 388_887, 393_361, 504_983, 516_178, 1_014_414, 1_103_906]
+    {
         play(seed, false, false);
     }
-}
-
-#[test]
-#[should_panic(expected = "is the second of one incarnation's to come again")]
-fn known_issue_two_messages_come_again_after_their_receiver_hangs_up() {
-    play(504_983, false, false);
-}
-
-#[test]
-#[should_panic(expected = "is the second of one incarnation's to come again")]
-fn known_issue_two_messages_come_again_after_their_sender_hangs_up() {
-    play(516_178, false, false);
 }
 
 /// Few histories need the check, since the write of a receipt does its work for a sender that keeps state.
