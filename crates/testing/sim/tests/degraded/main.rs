@@ -13,10 +13,11 @@ fn holds(check: &str, text: &str, seeds: u64) {
     }
 }
 
+/// About one seed in 25 breaks, and any change of timing picks others.
 #[test]
 #[should_panic(expected = "admission did not hold")]
 fn known_issue_a_relay_that_is_losing_packets_admits_calls() {
-    holds("admission", &include_str!("admitted-at-a-lossy-relay.toml").replace("= 19.0", "= 9.0"), 120);
+    holds("admission", &include_str!("admitted-at-a-lossy-relay.toml").replace("= 19.0", "= 9.0"), 400);
 }
 
 #[test]
