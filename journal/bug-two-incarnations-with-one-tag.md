@@ -15,9 +15,9 @@ The mailbox's numbers have no room for that, and are as they were. So:
 - An incarnation that finds its own stream's numbers in another's record, or filled by another's fragments, takes a later stream. A first version of the fix lacked the second case, and one history of 100,000 seeds then stalled.
 - A fence or a check names its stream by the whole mark.
 
-**Cost.** A note has about 10 more bytes, a record up to 8 and a stored fragment up to 3. The largest record grows, so proxies need this version. No message waits longer.
+**Cost.** A note has about 10 more bytes, a record up to 12 and a stored fragment up to 3. The largest record grows, so proxies need this version. No message waits longer.
 A note that would not fit a packet leaves two hints to the next. That takes a whole fragment, and millions of messages or a thousand restarts before it.
-Both parties need this version. It reads the state files, records and fragments of the one before, whose streams are still known only by their tags. That one refuses this one's.
+This version reads the state files, records and fragments of the one before, whose streams are still known only by their tags. That one refuses this one's state files and notes, but reads its mail. So messages between the two need the mailbox.
 
 **What it rests on.** A mark is 32 random bits, which also identify messages to the app. Two incarnations that draw the same whole mark, one pair in 4,294,967,296, are not told apart.
 

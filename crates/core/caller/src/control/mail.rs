@@ -34,6 +34,8 @@ pub struct Findings {
     pub is_ours_foreign: bool,
     /// The same of the other party's.
     pub is_theirs_foreign: bool,
+    /// It holds mail of an earlier version, which may have been acknowledged.
+    has_unreadable: bool,
     /// A fetch has been answered.
     is_read: bool,
     /// The last try to write our record found no space.
@@ -66,7 +68,7 @@ impl Findings {
     /// Whether it is sure to hold nothing more that was, or ever will be, acknowledged.
     pub fn has_everything(&self) -> bool {
         match self.assurance {
-            Assurance::Replicated => self.is_drained,
+            Assurance::Replicated => self.is_drained && !self.has_unreadable,
             Assurance::OneCopy => true,
             Assurance::Unknown => false,
         }
@@ -184,7 +186,8 @@ impl Control {
         events: &mut Events,
     ) {
         let number = envelope.number;
-        let Some((at, fragment)) = envelopes.open(envelope) else {
+        let Some((at, fragment)) = envelopes.open(envelope.clone()) else {
+            self.findings.has_unreadable |= envelopes.is_authentic(envelope);
             return self.collecting.handle_damage(number, &self.incoming, events);
         };
         let stream = slot::stream_of(at);
@@ -242,6 +245,8 @@ impl Control {
             events.push_back(Event::ControlFailed(ControlError::NameInUse));
         }
         findings.is_read = true;
+        // This version writes its record before any fragment.
+        findings.has_unreadable |= records.theirs.is_none() && highest > 0;
         let is_another_state = ours
             .as_ref()
             .is_some_and(|it| it.origin != self.succession.lineage[0] || !it.replaced.is_empty());

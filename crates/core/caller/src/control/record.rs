@@ -95,8 +95,33 @@ impl Record {
         all[all.len().saturating_sub(PASSED_KEPT)..].into()
     }
 
+    /// The rests of its slots follow it, so that an earlier version can read it, and with it the mail.
+    pub fn encode(&self) -> Vec<u8> {
+        let (mut record, mut rests) = (self.clone(), [0_u16; 4]);
+        for (at, rest) in record.slots().zip(&mut rests) {
+            (*at, *rest) = (slot::with_rest(slot::stored(*at), 0), slot::rest(*at));
+        }
+        wire::encode(&(record, rests))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let Ok((mut record, rests)) = wire::decode::<(Self, [u16; 4])>(bytes) else {
+            return wire::decode(bytes).ok().filter(Self::is_sane);
+        };
+        let is_sane = record.is_sane() && record.slots().all(|at| *at < slot::LAST);
+        is_sane.then(|| {
+            record.slots().zip(rests).for_each(|(at, rest)| *at = slot::with_rest(slot::stored(*at), rest));
+            record
+        })
+    }
+
+    fn slots(&mut self) -> impl Iterator<Item = &mut Slot> {
+        let after = self.goodbye.as_mut().map(|it| &mut it.after);
+        [&mut self.stream, &mut self.delivered.slot, &mut self.received.cursor.slot].into_iter().chain(after)
+    }
+
     /// Whether an honest party could have written it.
-    pub fn is_sane(&self) -> bool {
+    fn is_sane(&self) -> bool {
         self.stream < slot::LAST && self.delivered.is_sane() && self.received.cursor.is_sane()
     }
 }

@@ -95,10 +95,10 @@ pub fn beyond(stream: Slot) -> Slot {
     with_rest(stored(stream) + STREAM_SLOTS, 0)
 }
 
-/// An earlier version wrote slots as the mailbox numbers them, and refuses any that are higher. So those of this
-/// version are written above them.
+/// An earlier version wrote slots as the mailbox numbers them, and refuses any that are higher. So those that
+/// have a rest are written above them.
 pub fn serialize<S: Serializer>(&slot: &Slot, serializer: S) -> Result<S::Ok, S::Error> {
-    if slot == 0 { 0 } else { slot + Slot::from(LAST_STORED) }.serialize(serializer)
+    if rest(slot) == 0 { stored(slot).into() } else { slot + Slot::from(LAST_STORED) }.serialize(serializer)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Slot, D::Error> {

@@ -162,3 +162,30 @@ fn a_stored_message_takes_one_write_though_messages_wait_both_ways() {
     world.run(ms(22_000));
     assert_eq!(world.apps.each_ref().map(|app| (app.messages().len(), app.acked())), [(20, 20); 2]);
 }
+
+/// An earlier version kept no record, and sealed its fragments in another form.
+#[test]
+fn a_receiver_that_can_not_read_an_earlier_versions_mail_does_not_end_settled() {
+    use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+
+    for (has_mail, sender_is_upgraded) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = World::new(1, true, 1);
+        let secret = world.apps[A].credential.secret.derive(b"meshline call story").derive(b"mail\0");
+        let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &secret.0).unwrap());
+        let mut body = wire::encode(&(77_u32, "a fragment"));
+        let nonce = Nonce::assume_unique_for_key([0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1]);
+        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut body).unwrap();
+        world.store.fragments[A].extend(has_mail.then_some((1, body)));
+        // Without the sender's record, the end of an answer is enough.
+        world.store.drops_fragments = !sender_is_upgraded;
+        if sender_is_upgraded {
+            world.join(A);
+            world.run(ms(2_000));
+        }
+        world.join(B);
+        world.run(ms(5_000));
+        world.hang_up(B);
+        world.run(ms(70_000));
+        assert_eq!(world.apps[B].ended().map(|it| it.settled), Some(!has_mail), "{sender_is_upgraded}");
+    }
+}
