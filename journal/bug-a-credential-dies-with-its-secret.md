@@ -6,7 +6,7 @@ Status: no fix is possible
 
 **Cause.** Its password is derived from that secret, and no relay has seen it yet.
 
-**Why no fix is possible.** A secret is removed so that a thief can't use it. The thief can make the same bytes as the backend made, with any expiry, so a relay that honours one honours the other.
+**Why no fix is possible.** A secret is removed so that a thief can't use it. Without it a relay can't sign its answer to a check. With it, the thief can pass for any party whose ufrag it has seen, and ufrags are sent in the clear. Where they need not be [signed](bug-a-thiefs-calls-outlive-its-removal.md), it can also mint its own.
 
 **What was done.** The runbook now keeps the old secret until its credentials have expired, unless it was stolen. [Admitted calls outlive it](bug-rotating-keys-and-restarting-ended-calls.md) in either case.
 

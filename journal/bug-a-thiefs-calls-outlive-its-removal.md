@@ -9,24 +9,25 @@ A web page's forged token was honoured in the same way.
 
 **Fix.** A token that is vouched for must also bear the signature of a present or former issuer. The publisher notes the last 16 that it has removed in the signed directory, so a relay that restarts knows them too.
 
-**What it cost.** A directory can have one more comment, `# former-issuers`. A call can't move to a relay whose directory is too old to list its issuer.
+**WebRTC calls.** Every relay must be able to work out a party's ICE password, so a thief could mint calls with any expiry. Honest edges admitted them like any other, and kept them when the fleet secret was changed.
+The issuer now signs the ufrag, and a directory with `signed_ufrags` has its relays answer no other (`ice/src/signatures.rs`). A session verifies that once, after the password, so the message `Password` gains a thief nothing either.
+A former issuer's signature counts only in an admitted call. The signature follows the claims, where older relays ignore it, and the password is unchanged.
+
+**What it cost.** A ufrag and each check are 88 bytes longer, and each candidate verifies one signature for each party. A WebRTC credential that is yet to be used is void once its issuer is removed.
+`meshline fleet` sets `signed_ufrags` in a new fleet, so a backend that does not sign can start no WebRTC call there. In an older fleet credentials are good as before, a thief's too, until the operator sets it. That ends every unsigned call.
+A lane verifies no more after 1,000 false signatures in a second, and one for each leg. So a thief, or a user with a thousand credentials, can keep new parties and restarted candidates waiting there.
+
+A directory can have one more comment, `# former-issuers`. A call can't move to a relay whose directory is too old to list its issuer.
 
 **What is left.** These calls of a thief still go on until they are denied by name, or until a day after their credentials expire. They hold bandwidth, and so can get new calls refused. They reach no other call's media.
 
-- *Calls with real credentials that it was shown.* No fix is possible. A token is a bearer token, so the thief can be both parties of a call that it has carried, and send the same bytes as they would. The first promise requires that such a call moves on when its edge is lost.
-- *WebRTC calls that it minted,* for which it chooses the expiry. Every relay must be able to work out a party's ICE password, and so can make one. Honest edges admit such a call like any other, and keep it when the fleet secret is changed.
-  To end the calls of the old secret would end every honest WebRTC call with them. A ufrag that the issuer has signed would stop the minting. It has not been built; see below.
+- *Calls with real credentials that it was shown.* No fix is possible. A token is a bearer token, and so is a ufrag to whoever has the ICE key. So the thief can be both parties of a call that it has carried, and send the same bytes as they would. The first promise requires that such a call moves on when its edge is lost.
+- *TURN calls that it minted.* Every relay has the TURN secret, and an allocation outlives that by up to a day.
 - *Calls that it forged with a stolen issuer's key,* which takes a second theft. A former issuer's signature is good for as long as a listed relay vouches for the token, so remove the relay as well as the issuer.
-
-**What a signed ufrag would take.** This comes from reading the code. A signature is 86 characters, so a ufrag would have up to 130, and ICE allows 256.
-
-- It helps only once every relay refuses unsigned ufrags, since a thief would mint those. That voids every backend's credentials until it is changed, so it needs a setting in the directory and a rotation in steps.
-- `IceKey::mint` and `Credential::with_ice` have no issuer's key, and all their callers would need one. So would the backends in `examples/`, and the form in `docs/webrtc.md` would change.
-- A thief's edge can also begin a session elsewhere with the message `Password`, whose ufrag is rebuilt from the claims. Sessions and that message would have to carry the signature, and accept a former issuer's for an admitted call.
-- The check would cost a signature for each new session, and must be rationed, since a thief can pass the password's check at will. Every ICE check would be 86 bytes longer, and Chromium and Firefox would have to be tried with that.
-- The thief could still use any real ufrag that it has been shown, as with tokens.
 
 **Meanwhile,** after a theft, deny any call that your backend does not know.
 
-**Tests,** in `crates/core/relay/tests/stories/stolen.rs`: `a_call_whose_tokens_a_thief_forged_ends_with_its_removal`, `a_thief_can_not_vouch_for_the_forged_token_of_a_page` and `known_issue_a_webrtc_call_that_a_thief_minted_outlives_its_removal`.
+**Tests,** in `crates/core/relay/tests/stories/stolen.rs`: `a_call_whose_tokens_a_thief_forged_ends_with_its_removal`, `a_thief_can_not_vouch_for_the_forged_token_of_a_page`, `no_webrtc_call_that_a_thief_minted_outlives_its_removal`,
+`a_password_that_a_thief_tells_its_siblings_starts_no_call`, `unsigned_ufrags_are_good_until_the_directory_asks_for_signatures` and `known_issue_a_call_with_credentials_that_a_thief_was_shown_outlives_its_removal`.
+`a_webrtc_call_outlives_its_issuer_and_its_secret_and_a_restart_of_every_relay` is in `rotation.rs`. The browsers in `clients/js/test` have signed ufrags.
 `a_call_whose_issuer_was_removed_moves_to_relays_that_have_restarted`, in `crates/runtime/cli/tests/fleet/changes.rs`, runs a real publisher.

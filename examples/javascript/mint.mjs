@@ -5,7 +5,7 @@
 // Each URL is a relay's admin address, from which the directory is fetched. The key that signs it is read from `publisher.pub`,
 // and the ICE key, for browsers, from `ice.key`, both beside the issuer's.
 
-import { createHash, createHmac, createPrivateKey, createPublicKey, randomBytes, verify } from "node:crypto";
+import { createHash, createHmac, createPrivateKey, createPublicKey, randomBytes, sign, verify } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { SignJWT } from "jose";
@@ -83,8 +83,8 @@ function candidates(edges) {
   });
 }
 
-// What a browser needs. The ufrag holds the token's claims, and the password is their HMAC.
-function icePart(iceKey, claims, user, callId, edges) {
+// What a browser needs. The ufrag holds the token's claims and their signature, and the password is their HMAC.
+function icePart(issuer, iceKey, claims, user, callId, edges) {
   const bytes = Buffer.alloc(user ? 33 : 24);
   bytes.set([user ? 2 : 1, Number(claims.party === "b"), claims.home, claims.peer_home]);
   bytes.writeUInt32BE(claims.video_kbps, 4);
@@ -93,7 +93,9 @@ function icePart(iceKey, claims, user, callId, edges) {
   if (user) createHash("sha256").update(user).digest().copy(bytes, 25);
   const ufrag = bytes.toString("base64");
   const pwd = createHmac("sha256", iceKey).update(ufrag).digest().toString("base64", 0, 18);
-  return { ufrag, pwd, candidates: candidates(edges) };
+  const key = Buffer.from(issuer.export({ format: "jwk" }).x, "base64url");
+  const signature = Buffer.concat([key.subarray(0, 2), sign(null, Buffer.from(`meshline ufrag ${ufrag}`), issuer)]);
+  return { ufrag: ufrag + signature.toString("base64"), pwd, candidates: candidates(edges) };
 }
 
 // The newest directory that any of a few relays has. A backend keeps one, and calls `refresh` every few seconds.
@@ -147,7 +149,7 @@ async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, va
     const { one_file } = directory.cell?.find((it) => it.id === cell) ?? {};
     const more = { aud, sub, since, one_file, first_exp: exp, edges: named, pages: pages || undefined };
     const token = await new SignJWT({ ...claims, ...more }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
-    return { call, party, token, secret, edges, ice: icePart(iceKey, claims, sub, callId, edges) };
+    return { call, party, token, secret, edges, ice: icePart(issuer, iceKey, claims, sub, callId, edges) };
   }
 
   return [await credential("a", siteA, siteB), await credential("b", siteB, siteA)];

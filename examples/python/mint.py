@@ -23,6 +23,7 @@ from pathlib import Path
 import jwt
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 EDGES_BY_SITE = (4, 2, 1)  # at the home site, then at each of its nearest neighbours
 REGION_KM = 1000  # cells that are no farther than the nearest plus this share its calls
@@ -89,13 +90,15 @@ def candidates(edges):
     ]
 
 
-def ice_part(ice_key, claims, call_id, edges):
-    """What a browser needs. The ufrag holds the token's claims, and the password is their HMAC."""
+def ice_part(issuer, ice_key, claims, call_id, edges):
+    """What a browser needs. The ufrag holds the token's claims and their signature, and the password is their HMAC."""
     fields = [claims[key] for key in ("home", "peer_home", "video_kbps")]
     user = b"\0" + hashlib.sha256(claims["sub"].encode()).digest()[:8] if claims.get("sub") else b""
     packed = struct.pack(">BBBBIQQ", 2 if user else 1, claims["party"] == "b", *fields, call_id, claims["exp"])
     ufrag = base64.b64encode(packed + user)
     pwd = base64.b64encode(hmac.digest(ice_key, ufrag, "sha256")[:18])
+    key = issuer.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
+    ufrag += base64.b64encode(key[:2] + issuer.sign(b"meshline ufrag " + ufrag))
     return {"ufrag": ufrag.decode(), "pwd": pwd.decode(), "candidates": candidates(edges)}
 
 
@@ -166,7 +169,7 @@ def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600, users=(N
             "sub": users[party == "b"],
         }
         token = jwt.encode({key: value for key, value in claims.items() if value is not None}, issuer, algorithm="EdDSA")
-        ice = ice_part(ice_key, claims, call_id, edges)
+        ice = ice_part(issuer, ice_key, claims, call_id, edges)
         return {"call": call, "party": party, "token": token, "secret": secret, "edges": edges, "ice": ice}
 
     return credential("a", *homes), credential("b", *reversed(homes))

@@ -7,7 +7,7 @@ use stun_types::message::{
     BINDING, IntegrityAlgorithm, IntegrityKey, Message, MessageClass, MessageType, MessageWrite,
     MessageWriteExt, MessageWriteVec, ShortTermCredentials, TransactionId,
 };
-use wire::{CallId, IceClaims};
+use wire::{CallId, IceClaims, PublicKey};
 
 use crate::path::Origin;
 
@@ -56,6 +56,8 @@ pub struct Check<'a> {
     message: Message<'a>,
     pub claims: IceClaims,
     pub origin: Origin,
+    /// Its ufrag is too short for an issuer's signature.
+    pub is_short: bool,
 }
 
 impl<'a> Check<'a> {
@@ -64,7 +66,18 @@ impl<'a> Check<'a> {
         let (ours, theirs) = username.username().split_once(':')?;
         let generation = theirs.bytes().fold(0, |digest, byte| wire::mix(digest, byte.into()));
         let priority = u32::from_be_bytes(*message.raw_attribute(PRIORITY)?.value.first_chunk()?);
-        Some(Self { claims: IceClaims::parse(ours)?, message, origin: Origin { generation, priority } })
+        let is_short = ours.len() < IceClaims::LENGTH + IceClaims::SIGNATURE;
+        Some(Self {
+            claims: IceClaims::parse(ours)?,
+            message,
+            is_short,
+            origin: Origin { generation, priority },
+        })
+    }
+
+    /// Which of the `issuers` has signed its claims.
+    pub fn signer<'k>(&self, issuers: impl IntoIterator<Item = &'k PublicKey>) -> Option<PublicKey> {
+        self.claims.signer(self.message.attribute::<Username>().ok()?.username(), issuers)
     }
 
     pub fn is_signed_with(&self, key: &Key) -> bool {

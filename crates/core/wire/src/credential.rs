@@ -30,9 +30,12 @@ pub struct Credential {
 
 impl Credential {
     /// This credential with the `ice` part that goes with its token and its edges.
-    pub fn with_ice(self, key: &IceKey) -> Self {
-        let ice =
-            Claims::peek(&self.token).ok().map(|claims| key.mint(&IceClaims::from(&claims), &self.edges));
+    pub fn with_ice(self, key: &IceKey, issuer: &Issuer) -> Self {
+        let ice = Claims::peek(&self.token).ok().map(|claims| {
+            let claims = IceClaims::from(&claims);
+            let ice = key.mint(&claims, &self.edges);
+            IceCredential { ufrag: ice.ufrag + &claims.signature(&issuer.seed), ..ice }
+        });
         Self { ice, ..self }
     }
 }
@@ -58,6 +61,7 @@ pub struct Invitation {
 #[derive(Clone)]
 pub struct Issuer {
     key: EncodingKey,
+    seed: Secret,
     public: PublicKey,
 }
 
@@ -66,7 +70,11 @@ impl Issuer {
     pub fn new(secret: &Secret) -> Self {
         let signer = secret.signer();
         let der = signer.to_pkcs8v1().expect("a key can be written out");
-        Self { key: EncodingKey::from_ed_der(der.as_ref()), public: PublicKey::of_signer(&signer) }
+        Self {
+            key: EncodingKey::from_ed_der(der.as_ref()),
+            seed: *secret,
+            public: PublicKey::of_signer(&signer),
+        }
     }
 
     /// The key to list in the directory.

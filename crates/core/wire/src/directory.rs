@@ -35,6 +35,8 @@ pub struct Directory {
     pub former_issuers: Vec<PublicKey>,
     /// The name that tokens must bear, so that those for another fleet with the same issuer are not honoured.
     pub audience: Option<String>,
+    /// A WebRTC party's ufrag must bear an issuer's signature, so that no relay can make one.
+    pub signed_ufrags: bool,
     /// The calls and users that are shut out.
     pub denied: Denied,
     /// Where control messages are stored.
@@ -135,6 +137,7 @@ impl Directory {
             issuers: Vec::new(),
             former_issuers: Vec::new(),
             audience: None,
+            signed_ufrags: false,
             denied: Denied::default(),
             cells: BTreeMap::new(),
             retiring: BTreeSet::new(),

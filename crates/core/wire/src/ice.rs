@@ -1,19 +1,20 @@
 //! The part of a credential that a stock WebRTC client uses. `docs/webrtc.md` gives its exact form.
 //!
-//! A token does not fit in an ICE ufrag, so the ufrag holds the claims unsigned, and the password is their
+//! A token does not fit in an ICE ufrag, so the ufrag holds the claims, and the password is their
 //! HMAC. An edge works the password out from the ufrag of each check, and the check's signature proves both.
+//! So any relay could make one, and the issuer's signature follows the claims to show that none did.
 
 use std::net::SocketAddr;
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 
-use crate::{CallId, Claims, EdgeHint, Leg, Party, Secret, SiteId, UserId, VideoRate};
+use crate::{CallId, Claims, EdgeHint, Leg, Party, PublicKey, Secret, SiteId, UserId, VideoRate};
 
 /// What a party puts in the other's description, in place of the other's own ICE parameters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IceCredential {
-    /// For `a=ice-ufrag`: the encoded [`IceClaims`].
+    /// For `a=ice-ufrag`: the encoded [`IceClaims`], and their issuer's signature.
     pub ufrag: String,
     /// For `a=ice-pwd`.
     pub pwd: String,
@@ -37,13 +38,42 @@ pub struct IceClaims {
 }
 
 impl IceClaims {
-    /// The characters of a ufrag that hold the claims. Any more are ignored, so that a page can restart ICE alone.
+    /// The characters of a ufrag that hold the claims.
     pub const LENGTH: usize = 32;
 
     /// The same in version 2, which adds a zero byte and the user.
     const LENGTH_WITH_USER: usize = 44;
 
-    /// The ufrag for these claims.
+    /// The characters of the signature that may follow: two bytes of the issuer's key, and 64 of Ed25519. Any more are
+    /// ignored, so that a page can restart ICE alone.
+    pub const SIGNATURE: usize = 88;
+
+    /// Their signature by the issuer that has this `seed`.
+    pub(crate) fn signature(&self, seed: &Secret) -> String {
+        let signer = seed.signer();
+        let (key, signature) = (PublicKey::of_signer(&signer), signer.sign(&self.statement()));
+        BASE64_STANDARD_NO_PAD.encode([&key.0[..2], signature.as_ref()].concat())
+    }
+
+    /// Which of the `issuers` has signed these claims, in the `ufrag` that makes them.
+    pub fn signer<'a>(
+        &self,
+        ufrag: &str,
+        issuers: impl IntoIterator<Item = &'a PublicKey>,
+    ) -> Option<PublicKey> {
+        let text = ufrag.get(self.ufrag().len()..)?.get(..Self::SIGNATURE)?;
+        let bytes = BASE64_STANDARD_NO_PAD.decode(text).ok()?;
+        let (hint, signature) = bytes.split_at_checked(2)?;
+        let mut named = issuers.into_iter().filter(|key| key.0.starts_with(hint));
+        named.find(|key| key.signed(&self.statement(), signature)).copied()
+    }
+
+    /// What is signed. No token has a space.
+    fn statement(&self) -> Vec<u8> {
+        format!("meshline ufrag {}", self.ufrag()).into()
+    }
+
+    /// The ufrag for these claims, without a signature.
     pub fn ufrag(&self) -> String {
         let Self { leg, homes, video_limit, expires, user } = *self;
         let fields: [&[u8]; 5] = [
@@ -107,7 +137,7 @@ impl IceKey {
         BASE64_STANDARD_NO_PAD.encode(&self.0.derive(claims.ufrag().as_bytes()).0[..18])
     }
 
-    /// The credential for `claims`, with candidates at the `edges`, best first.
+    /// The unsigned credential for `claims`, with candidates at the `edges`, best first.
     pub fn mint(&self, claims: &IceClaims, edges: &[EdgeHint]) -> IceCredential {
         /// The priority of a host candidate with the highest local preference (RFC 8445, section 5.1.2.1).
         const BEST_PRIORITY: usize = 2_130_706_431;

@@ -66,7 +66,7 @@ impl Args {
         let usual_ice_key = Some(self.directory.with_file_name("ice.key")).filter(|path| path.exists());
         if let Some(path) = self.ice_key.or(usual_ice_key) {
             let key = IceKey(secrets::read(&path)?);
-            credentials = credentials.map(|credential| credential.with_ice(&key));
+            credentials = credentials.map(|credential| credential.with_ice(&key, &issuer));
         }
         self.new_call.write(&credentials)?;
         println!("{}", invitation.call);

@@ -95,9 +95,10 @@ impl Settings {
             let site = directory.sites.get_mut(&self.id.site).expect("the relay was found by name");
             site.relays.insert(self.id.index, self.member().clone());
         } else {
-            let Directory { denied, issuers, former_issuers, audience, .. } = next.directory;
+            let Directory { denied, issuers, former_issuers, audience, signed_ufrags, .. } = next.directory;
             next = Listing::clone(&self.listing);
-            next.directory = Directory { denied, issuers, former_issuers, audience, ..next.directory };
+            next.directory =
+                Directory { denied, issuers, former_issuers, audience, signed_ufrags, ..next.directory };
         }
         Self { listing: Arc::new(next), ..self.clone() }
     }

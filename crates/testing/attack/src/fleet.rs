@@ -49,5 +49,10 @@ pub fn directory(relays: &[u8], link_mbps: f64) -> Directory {
         (SiteId(site), Site { neighbours, ..Site::new(&name, relays) })
     };
     let (sites, issuers) = ((0..).zip(relays).map(site).collect(), vec![Issuer::new(&APP_KEY).public_key()]);
-    Directory { issuers, ..Directory::new(sites, Rate::from_mbps(link_mbps)) }
+    Directory { issuers, signed_ufrags: true, ..Directory::new(sites, Rate::from_mbps(link_mbps)) }
+}
+
+/// A `credential` with its `ice` part, as the app's backend mints it.
+pub fn with_ice(credential: wire::Credential) -> wire::Credential {
+    credential.with_ice(&wire::IceKey::of_fleet(&FLEET_SECRET), &Issuer::new(&APP_KEY))
 }

@@ -8,8 +8,8 @@ use caller::{Caller, Checkpoint, Options};
 use relay::{Event, MailJob, Policy, Relay, Setup, Status};
 use trunk::{Endpoint, Peer};
 use wire::{
-    CallId, Credential, Directory, IceKey, Identity, Instant, Invitation, Issuer, LIFETIME, Lane, Leg,
-    Outbox, RelayId, Secret, SiteId, Span, VideoRate,
+    CallId, Credential, Directory, Identity, Instant, Invitation, Issuer, LIFETIME, Lane, Leg, Outbox,
+    RelayId, Secret, SiteId, Span, VideoRate,
 };
 
 use crate::network::{Datagram, Network};
@@ -195,7 +195,7 @@ impl World {
 
     /// The same credentials as [`Self::mint`] gives, with their `ice` parts.
     pub fn mint_ice(&mut self, video: VideoRate, homes: [u8; 2]) -> [Credential; 2] {
-        self.mint(video, homes).map(|credential| credential.with_ice(&IceKey::of_fleet(&FLEET_SECRET)))
+        self.mint(video, homes).map(crate::with_ice)
     }
 
     /// A stock WebRTC client starts to connect.

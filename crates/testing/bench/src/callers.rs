@@ -65,7 +65,9 @@ fn exchange<P: 'static>(fleet: &Fleet, media: Media, phone: fn(Credential) -> P)
             expires: EXPIRY,
             secret: secrets::random(),
         };
-        Ok(issuer.mint(&directory, &invitation).map(|credential| phone(credential.with_ice(&ice_key))))
+        Ok(issuer
+            .mint(&directory, &invitation)
+            .map(|credential| phone(credential.with_ice(&ice_key, &issuer))))
     })
 }
 

@@ -55,6 +55,7 @@ impl Fleet {
             prices: prices.filter(|&(_, price)| price != 1.0).collect(),
             risks: world.risks.iter().map(|risk| (risk.name.clone(), risk.links.clone())).collect(),
             issuers: vec![issuer.public_key()],
+            signed_ufrags: true,
             cells: (0..).map(CellId).zip(world.stores.iter().map(|sites| cell(world, sites))).collect(),
             ..Directory::new([].into(), link_rate)
         };
@@ -111,7 +112,9 @@ impl Fleet {
     /// Those of a `call` of the workload. Only a WebRTC party's has the `ice` part, which takes time to mint.
     pub fn mint_for(&self, call: &Call, valid: [u64; 2]) -> [Credential; 2] {
         let credentials = self.mint(&call.name(), call.video, call.guessed_homes, valid);
-        credentials.map(|it| if call.client == Client::Webrtc { it.with_ice(&self.ice_key()) } else { it })
+        credentials.map(|it| {
+            if call.client == Client::Webrtc { it.with_ice(&self.ice_key(), &self.issuer) } else { it }
+        })
     }
 }
 

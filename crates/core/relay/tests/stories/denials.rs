@@ -58,9 +58,8 @@ fn a_call_that_is_denied_ends_and_its_ticket_resumes_it_nowhere() {
 fn a_webrtc_user_is_denied() {
     let mut world = three_sites(100.0);
     let [for_eve, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
-    let key = wire::IceKey::of_fleet(&attack::FLEET_SECRET);
     let for_eve = amended(&for_eve, |claims| claims.sub = Some("eve".into()));
-    let [_, bob] = [for_eve, for_bob].map(|it| world.browse(&it.with_ice(&key)));
+    let [_, bob] = [for_eve, for_bob].map(|it| world.browse(&attack::with_ice(it)));
     world.run(Span::from_secs(3));
     deny(&mut world, Denied { users: [UserId::named("eve")].into(), ..Denied::default() });
     let before = world.browser(bob).heard;

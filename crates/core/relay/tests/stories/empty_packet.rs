@@ -2,7 +2,7 @@
 
 use attack::address;
 use trunk::{Endpoint, Settings};
-use wire::{Credential, IceKey, Kind, Outbox, VideoRate};
+use wire::{Credential, Kind, Outbox, VideoRate};
 
 use crate::{attach, ms, three_sites};
 
@@ -13,7 +13,7 @@ fn an_empty_packet_for_a_webrtc_party_that_has_left_does_no_harm() {
     // Party B uses only its candidate at the neighbouring site, so what it is sent is shaped to that link's rate.
     let edge = a.edges[0].clone();
     let away = Credential { edges: vec![edge.clone()], ..b.clone() };
-    let browser = world.browse(&away.with_ice(&IceKey::of_fleet(&attack::FLEET_SECRET)));
+    let browser = world.browse(&attack::with_ice(away));
     let sender = attach(&mut world, edge.id, &a.token, None);
     world.browser(browser).video_packets = 1;
     world.run(ms(5_000));

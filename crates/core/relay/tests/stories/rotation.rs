@@ -51,7 +51,7 @@ fn a_webrtc_call_outlives_its_fleet_secret_and_a_restart_of_every_relay() {
     assert!(!connects(&mut world, latecomers), "the old secret started a call");
 }
 
-/// An edge can't tell such a credential from one that a thief made with the old secret a moment ago.
+/// An edge can't tell such a credential from one whose password a thief has worked out with the old secret.
 #[test]
 #[should_panic(expected = "a credential is good until it expires")]
 fn known_issue_a_webrtc_credential_is_void_once_its_fleet_secret_is_removed() {
@@ -75,6 +75,28 @@ fn a_call_outlives_its_issuer_and_a_restart_of_every_relay() {
     world.run(Span::from_secs(5));
     assert_eq!(world.total(|status| status.callers), 2, "the old issuer started a call");
     assert!(latecomers.iter().all(|&party| !world.phone(party).has_heard()));
+}
+
+#[test]
+fn a_webrtc_call_outlives_its_issuer_and_its_secret_and_a_restart_of_every_relay() {
+    for secret in [attack::FLEET_SECRET, NEXT_KEY] {
+        let mut world = three_sites(100.0);
+        let (_, parties) = call(&mut world, VideoRate::NONE);
+        let issuers = vec![Issuer::new(&NEXT_KEY).public_key()];
+        world.reload(Directory { issuers, ..Directory::clone(&world.directory) });
+        set_secrets(&mut world, &[secret, attack::FLEET_SECRET]);
+        world.run(Span::from_secs(60));
+        set_secrets(&mut world, &[secret]);
+        restart_each(&mut world, |relay| relay.set_fleet_secrets(vec![secret]));
+        assert_eq!(lost(&mut world, parties), [0, 0]);
+
+        for (issuer, is_listed) in [(attack::APP_KEY, false), (NEXT_KEY, true)] {
+            let (key, issuer) = (wire::IceKey::of_fleet(&secret), Issuer::new(&issuer));
+            let parties =
+                world.mint(VideoRate::NONE, [1, 0]).map(|it| world.browse(&it.with_ice(&key, &issuer)));
+            assert_eq!(connects(&mut world, parties), is_listed);
+        }
+    }
 }
 
 #[test]

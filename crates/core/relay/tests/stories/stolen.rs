@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use attack::{World, address, directory, identity, relay};
+use attack::{Handle, World, address, directory, identity, relay};
 use routing::{LinkMetrics, LinkStatus, Lsa};
 use serde::Serialize;
 use wire::{
-    Address, Credential, Directory, Header, Invitation, Issuer, Kind, Path, Rate, RelayId, Secret, SiteId,
-    Span, TrafficClass, VideoRate,
+    Address, Credential, Directory, Header, IceClaims, IceKey, Invitation, Issuer, Kind, Path, Rate, RelayId,
+    Secret, SiteId, Span, TrafficClass, VideoRate,
 };
 
 use crate::abuse::pair;
 use crate::ms;
+use crate::webrtc::lost;
 
 /// Their places among the signals, and among those that stay inside a site.
 const LOCAL: u8 = 1;
@@ -52,10 +53,14 @@ fn tell(world: &mut World, siblings: &[RelayId], lies: &[impl Serialize]) {
 }
 
 fn remove_the_thief(world: &mut World) {
+    remove_the_thief_and_wait(world, Span::from_secs(30));
+}
+
+fn remove_the_thief_and_wait(world: &mut World, wait: Span) {
     let mut directory = Directory::clone(&world.directory);
     directory.sites.get_mut(&THIEF.site).unwrap().relays.remove(&THIEF.index);
     world.reload(directory);
-    world.run(Span::from_secs(30));
+    world.run(wait);
 }
 
 /// The false changes keep the sequence number, so no digest shows them.
@@ -196,20 +201,102 @@ fn a_thief_can_not_vouch_for_the_forged_token_of_a_page() {
     assert_eq!(is_believed, [true, false]);
 }
 
-/// It has the ICE key, so its credentials are like the backend's. The operator removes it, and changes the fleet secret.
-#[test]
-#[should_panic(expected = "a thief's call outlived its removal")]
-fn known_issue_a_webrtc_call_that_a_thief_minted_outlives_its_removal() {
-    let mut world = World::new(directory(&[3, 2, 2], 100.0));
-    let [party, _] = world.mint_ice(VideoRate::NONE, [1, 2]).map(|it| world.browse(&it));
+/// What a thief can mint with the ICE key: no signature, its own, or that of a call which it was shown.
+fn forgeries(world: &mut World) -> [[Credential; 2]; 3] {
+    let (key, forger) = (IceKey::of_fleet(&attack::FLEET_SECRET), Issuer::new(&Secret([66; 32])));
+    let [shown, _] = world.mint_ice(VideoRate::NONE, [1, 2]).map(|it| it.ice.unwrap().ufrag);
+    [Some(""), None, Some(&shown[IceClaims::LENGTH..])].map(|signature| {
+        world.mint(VideoRate::NONE, [1, 2]).map(|credential| {
+            let mut credential = credential.with_ice(&key, &forger);
+            let ufrag = &mut credential.ice.as_mut().unwrap().ufrag;
+            signature.inspect(|it| ufrag.replace_range(IceClaims::LENGTH.., it));
+            credential
+        })
+    })
+}
+
+/// Which of these calls are heard in the next 2 s.
+fn are_heard<const N: usize>(world: &mut World, calls: [[Handle; 2]; N]) -> [bool; N] {
+    let before = calls.map(|call| world.browser(call[0]).heard[0]);
+    world.run(Span::from_secs(2));
+    std::array::from_fn(|call| world.browser(calls[call][0]).heard[0] > before[call])
+}
+
+/// The honest call comes first.
+fn start_webrtc_calls(world: &mut World) -> [[Handle; 2]; 4] {
+    let ([a, b, c], honest) = (forgeries(world), world.mint_ice(VideoRate::NONE, [1, 2]));
+    let calls = [honest, a, b, c].map(|call| call.map(|it| world.browse(&it)));
     world.run(Span::from_secs(4));
-    remove_the_thief(&mut world);
+    calls
+}
+
+fn remove_the_thief_and_its_secret(world: &mut World) {
+    remove_the_thief(world);
     for relay in world.directory.clone().relays() {
         world.relay(relay).set_fleet_secrets(vec![Secret([77; 32])]);
     }
     world.run(Span::from_secs(30));
-    let before = world.browser(party).heard[0];
-    world.run(Span::from_secs(2));
-    assert!(before > 0);
-    assert_eq!(world.browser(party).heard[0], before, "a thief's call outlived its removal");
+}
+
+#[test]
+fn no_webrtc_call_that_a_thief_minted_outlives_its_removal() {
+    let mut world = World::new(directory(&[3, 2, 2], 100.0));
+    let calls = start_webrtc_calls(&mut world);
+    remove_the_thief_and_its_secret(&mut world);
+    assert_eq!(are_heard(&mut world, calls), [true, false, false, false]);
+    assert_eq!((world.total(|status| status.callers), lost(&mut world, calls[0])), (2, [0, 0]));
+}
+
+/// Its place among the signals.
+const ICE: u8 = 15;
+
+/// A restarted candidate is told the password of an admitted call in this way.
+#[test]
+fn a_password_that_a_thief_tells_its_siblings_starts_no_call() {
+    for signed_ufrags in [false, true] {
+        let mut world = World::new(Directory { signed_ufrags, ..directory(&[3, 2, 2], 100.0) });
+        let rogue = world.pose(THIEF, &identity(THIEF));
+        world.run(Span::from_secs(3));
+        let call = world.mint(VideoRate::NONE, [0, 0]).map(|credential| {
+            let claims = IceClaims::from(&wire::Claims::peek(&credential.token).unwrap());
+            let ice = IceKey(Secret([66; 32])).mint(&claims, &credential.edges);
+            let (leg, ufrag, password) = (claims.leg, ice.ufrag.clone(), ice.pwd.clone());
+            let lie = wire::encode(&pair(THIEF, (ICE, ice::Message::Password { leg, ufrag, password })));
+            for to in SIBLINGS {
+                let header =
+                    Header::new(Kind::Signal, Address::Relay(to.index), Path::new([to.site]).unwrap());
+                world.rogue(rogue).pass(to, header, &lie);
+            }
+            world.run(ms(10));
+            Credential { ice: Some(ice), ..credential }
+        });
+        world.kill(rogue);
+        remove_the_thief_and_wait(&mut world, Span::from_secs(3));
+        let call = call.map(|it| world.browse(&it));
+        world.run(Span::from_secs(8));
+        assert_eq!(are_heard(&mut world, [call]), [!signed_ufrags]);
+    }
+}
+
+/// A fleet whose backend has not always signed. Its relays can't tell those credentials from a thief's.
+#[test]
+fn unsigned_ufrags_are_good_until_the_directory_asks_for_signatures() {
+    let mut world = World::new(Directory { signed_ufrags: false, ..directory(&[3, 2, 2], 100.0) });
+    let calls = start_webrtc_calls(&mut world);
+    assert_eq!(are_heard(&mut world, calls), [true; 4]);
+    world.reload(directory(&[3, 2, 2], 100.0));
+    world.run(Span::from_secs(1));
+    assert_eq!(are_heard(&mut world, calls), [true, false, false, false]);
+    assert_eq!((world.total(|status| status.callers), lost(&mut world, calls[0])), (2, [0, 0]));
+}
+
+/// It is both parties of a call that it has carried, and sends just what they would.
+#[test]
+#[should_panic(expected = "a thief's call outlived its removal")]
+fn known_issue_a_call_with_credentials_that_a_thief_was_shown_outlives_its_removal() {
+    let mut world = World::new(directory(&[3, 2, 2], 100.0));
+    let call = at_the_thief(|| world.mint_ice(VideoRate::NONE, [0, 0])).map(|it| world.browse(&it));
+    world.run(Span::from_secs(4));
+    remove_the_thief_and_its_secret(&mut world);
+    assert_eq!(are_heard(&mut world, [call]), [false], "a thief's call outlived its removal");
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use attack::{FLEET_SECRET, Handle, World, address, directory};
+use attack::{Handle, World, address, directory};
 use caller::Stream;
 use emulation::Signer;
 use meshline_relay::{Blame, Reports};
@@ -232,10 +232,9 @@ fn one_credential_in_many_hands_reserves_one_stream() {
     let mut world = three_sites(100.0);
     let (credentials, _) = call(&mut world, VideoRate::USUAL);
     let held = streams_held(&world);
-    let key = IceKey::of_fleet(&FLEET_SECRET);
     for edge in credentials[1].edges.clone() {
         let clone =
-            Credential { edges: vec![edge], party: Party::B, ..credentials[1].clone() }.with_ice(&key);
+            attack::with_ice(Credential { edges: vec![edge], party: Party::B, ..credentials[1].clone() });
         world.browse(&clone);
     }
     world.run(Span::from_secs(8));

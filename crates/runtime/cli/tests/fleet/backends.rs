@@ -54,7 +54,7 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
     for (theirs, ours) in theirs.iter().zip(&ours) {
         assert_eq!(theirs.edges, ours.edges);
         assert_eq!(Claims { exp, ..claims(&theirs.token) }, claims(&ours.token));
-        assert_eq!(theirs.ice, theirs.clone().with_ice(&ice_key).ice);
+        assert_eq!(theirs.ice, theirs.clone().with_ice(&ice_key, &issuer).ice);
     }
 }
 

@@ -22,6 +22,7 @@ pub fn listing(document: &Document) -> Result<Listing, Problem> {
     let directory = Directory {
         issuers: file.issuers.clone(),
         audience: file.audience.clone(),
+        signed_ufrags: file.signed_ufrags,
         denied: Denied {
             calls: hashes(document, "denied_calls", &file.denied_calls)?.into_iter().map(CallId).collect(),
             users: hashes(document, "denied_users", &file.denied_users)?.into_iter().map(UserId).collect(),

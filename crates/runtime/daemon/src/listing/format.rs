@@ -13,6 +13,8 @@ use super::Listing;
 pub struct File {
     pub issuers: Vec<PublicKey>,
     pub audience: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub signed_ufrags: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub denied_calls: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -123,6 +125,7 @@ impl From<&Listing> for File {
         Self {
             issuers: directory.issuers.clone(),
             audience: directory.audience.clone(),
+            signed_ufrags: directory.signed_ufrags,
             denied_calls: directory.denied.calls.iter().map(|call| format!("{:016x}", call.0)).collect(),
             denied_users: directory.denied.users.iter().map(|user| format!("{:016x}", user.0)).collect(),
             link_mbps: directory.link_rate.as_mbps(),

@@ -461,6 +461,7 @@ fn key(edition: &Edition, relay: RelayId) -> Option<PublicKey> {
 fn only_adds(old: &Edition, next: &Edition) -> bool {
     let (before, after) = (&old.listing.directory, &next.listing.directory);
     (&before.denied, &before.issuers, &before.audience) == (&after.denied, &after.issuers, &after.audience)
+        && before.signed_ufrags == after.signed_ufrags
         && before.relays().all(|id| key(old, id) == key(next, id))
 }
 

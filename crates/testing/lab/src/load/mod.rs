@@ -19,9 +19,7 @@ use daemon::admin::Console;
 use daemon::udp::open_more_files;
 use emulation::{Action, COLLECTION, Call, Script, Timetable};
 use scenario::{Scenario, World};
-use wire::{
-    Credential, Directory, IceKey, Instant, Invitation, Issuer, Party, RelayId, Secret, SiteId, Span,
-};
+use wire::{Directory, IceKey, Instant, Invitation, Issuer, Party, RelayId, Secret, SiteId, Span};
 
 pub use shard::Shard;
 
@@ -129,7 +127,7 @@ impl Load {
             let is_here = |party: Party| shard.has(call.homes[party as usize], call.number);
             let here =
                 issuer.mint(&directory, &invitation).into_iter().filter(|minted| is_here(minted.party));
-            here.map(|minted| ice_key.iter().fold(minted, Credential::with_ice)).collect()
+            here.map(|minted| ice_key.iter().fold(minted, |it, key| it.with_ice(key, &issuer))).collect()
         })
     }
 }

@@ -104,7 +104,8 @@ impl Handle {
                 edge.web = Some(format!("ws://{}", self.world.network.addresses.web(edge.id)));
             }
         }
-        Ok(credentials.map(|credential| credential.with_ice(&self.world.fleet.ice_key())))
+        Ok(credentials
+            .map(|credential| credential.with_ice(&self.world.fleet.ice_key(), &self.world.fleet.issuer)))
     }
 
     fn site(&self, name: &str) -> Result<SiteId> {
