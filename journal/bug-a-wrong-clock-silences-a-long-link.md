@@ -1,24 +1,30 @@
 # A wall clock that is a little wrong can silence a long link
 
-Status: partly mended. It is the price of [counting a link that is slower one way](bug-late-on-an-uneven-last-mile.md).
+Status: mended once the clock is set right. Until then no fix is possible. It is the price of [counting a link that is slower one way](bug-late-on-an-uneven-last-mile.md).
 
 **How it showed.** In a story, a link took 250 ms each way, and one relay's wall clock was 200 ms out. Packets in one direction were said to be over 400 ms old. An error of 300 ms or more did no harm, since the link's own delay disproves it.
 
 **Cause.** Relays believe their wall clocks wherever the link's round trip allows it. They can't tell this from right clocks and a link that takes 450 ms one way, where such packets must be dropped.
-A clock that drifts, with no time service, passes through this range too. A relay follows no step, so it stays wrong until it is restarted.
+A clock that drifts, with no time service, passes through this range too. And a relay followed no step, so it stayed wrong until it was restarted.
 
 **Why the rule stays.** Without it an uneven link delivers late packets, which is a wrong answer. With it a wrong clock costs only paths that are in time by less than its error.
 
 **Fix** (`trunk/src/measure/clock.rs`). Wall clocks are believed only as far as they leave each direction the time that light takes in a vacuum. A link from London to Sydney of 125 ms each way now counts 193 ms at most, and counted up to 250.
 That needs the sites' positions in the directory. Like the proof of a base RTT, it trusts them if the round trip allows.
 
-**What it cost.** If the directory puts two sites much too far apart, and their link is also over twice as slow one way as the other, right clocks are disbelieved and packets can be late.
+A relay also measures each second how far its wall clock has been stepped, and tells each peer inside their session, once a second while the trunk sends anything. Both then go by the clocks as they are now.
+If the link disproves those, they go by the clocks as they were at the start, so a step far from the right time loses nothing.
+We had first tried a new handshake at each step. That lost a round trip of datagrams on each trunk, and peers took it for a restart.
+
+**What it cost.** A relay whose clock has been stepped by 1 ms or more sends 34 more bytes a second on each busy trunk. Older relays ignore them. A right clock that is stepped a little wrong is now believed, as one that began so always was.
+
+If the directory puts two sites much too far apart, and their link is also over twice as slow one way as the other, right clocks are disbelieved and packets can be late.
 Between London and a Madrid that was given Sydney's position, a way back of 230 ms counted as 193. We kept the fix, since a wrong clock is likelier than those two together.
 
-**What is left.** An error within that range still counts, even after the clock has been set right. So restart a relay whose clock was wrong when it started.
+**What is left, and why no fix is possible.** Take a link of 125 ms each way, with one clock 105 ms out, and a link of 20 ms one way and 230 back, with right clocks. Relays read the same clocks at the same events in both, so they must act alike.
 
-We tried following such a step. The handshake said how far the wall clock had moved from the timestamps, and a relay whose clock was stepped made a new session on each trunk. Ages that were 20 to 200 ms too high were then right within 1 ms.
-But each trunk lost a round trip of datagrams in one direction: 4 packets of a call's audio at 72 ms, and 25 at 500 ms. And its peers took the new session for a restart, on which they forget that a relay is draining, and reconsider its WebRTC parties.
-That would befall all of a relay's calls at any step, so it was taken out again. A message within the session would avoid both. It needs a new kind of datagram, and was not built.
+- While a clock is wrong within what light allows, the error counts. To ignore it would deliver late packets on an uneven link.
+- Beyond that, only the sites' positions decide between those two worlds, and wrong positions decide wrongly. No exchange can check a position whose distance the round trip allows. Keep them right to about 1,000 km, which is 3 ms.
 
-**Tests.** `a_wrong_wall_clock_makes_no_packet_older_than_light_allows`, `known_issue_wrong_positions_flatter_a_link_that_is_much_slower_one_way` and `known_issue_a_wall_clock_that_is_a_little_wrong_silences_a_long_link`, in `crates/core/trunk/tests/stories/clocks.rs`.
+**Tests.** `a_wall_clock_that_is_set_right_ends_the_silence_of_a_long_link`, `wall_clocks_that_agree_before_or_after_a_step_show_which_way_a_link_is_slower`, `a_wrong_wall_clock_makes_no_packet_older_than_light_allows`, `known_issue_wrong_positions_flatter_a_link_that_is_much_slower_one_way` and `known_issue_a_wall_clock_that_is_a_little_wrong_silences_a_long_link`, in `crates/core/trunk/tests/stories/clocks.rs`.
+`it_measures_a_step_of_the_wall_clock` is in `daemon/src/clock.rs`.

@@ -15,7 +15,7 @@ A TURN nonce is eight characters longer.
 
 **A link** that had *always* been slower one way still made ages too low by half the difference. No exchange over it can show that, but wall clocks can. A relay's timestamps now begin as its wall clock's (`daemon/src/clock.rs`).
 If the bounds on a link allow that the two clocks agree, a packet is at least as old as those say. Link state counts that, and so does the edge of a caller that is away from home.
-It never makes an age lower. A clock that is wrong by less than the link's delay makes ages too high by as much in one direction, and one that is further out is ignored. So is a step after the relay's start.
+It never makes an age lower. A clock that is wrong by less than the link's delay makes ages too high by as much in one direction, and one that is further out is ignored. A clock that is set right later [is followed](bug-a-wrong-clock-silences-a-long-link.md) within about 2 s.
 
 **TURN without ICE** believed at most 100 ms of the nonce's round trip, since that may include a retransmission. It now believes all of it. If it is over 200 ms, the client's first request for a permission or a channel
 gets error 438, and the new nonce gives a second sample. If that fails too, and the two are over 400 ms, the allocation carries no call: it is admitted, since nobody yet knows that the client does no ICE, and is silent.
@@ -30,8 +30,7 @@ gets error 438, and the new nonce gives a second sample. If that fails too, and 
 
   We built that bound. In 9 of 110 pinned worlds it broke the first promise, though their links are alike both ways, and in 5 the fourth. `webrtc-failures` missed two of its expectations.
   That would befall every fleet, while the late packets need a wrong clock, an uneven link and a path near the limit together. So it was taken out again.
-- A wall clock that is set right after its relay has started counts as wrong until that relay restarts. [Following the step](bug-a-wrong-clock-silences-a-long-link.md) by new handshakes cost every call a round trip of media.
-- For a client without ICE, TURN measures a last mile only as the call begins. Others are [challenged](bug-late-from-a-queued-uplink.md).
+- For a client without ICE, TURN measures a last mile only as the call begins, and such a client [can be asked nothing later](bug-late-from-a-queued-uplink.md). Others are [challenged](bug-late-from-a-queued-uplink.md).
 - Clocks must still run within 100 ppm of each other.
 
 **Tests.** `a_last_mile_that_is_slower_one_way_flatters_nothing`, `wall_clocks_that_agree_show_which_way_a_link_has_always_been_slower` and `known_issue_a_link_that_has_always_been_slower_one_way_flatters_ages` (trunk stories);

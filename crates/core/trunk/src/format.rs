@@ -36,6 +36,9 @@ const _: () = assert!(MAX_BUNDLE < 1 << LENGTH_BITS);
 /// The error bound is this unit times the square of its field: fine for small values, and up to 3.8 s.
 const ERROR_UNIT: Span = Span::from_millis(4);
 
+/// Begins a relay's notice of how far its wall clock is ahead of its timestamps. Four bytes of µs follow.
+pub const WALL_STEP: u8 = 1;
+
 const ACK_NOW: u8 = 1 << 2;
 const HAS_ACK: u8 = 1 << 3;
 const HAS_TOKEN: u8 = 1 << 4;
@@ -170,7 +173,7 @@ impl Unsealed {
 /// The kind of content that follows a datagram's [`SessionHeader`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BodyKind {
-    /// No body, as in a bare acknowledgement or a probe.
+    /// No body, as in a bare acknowledgement or a probe. Padding or a [`WALL_STEP`] may follow.
     Nothing,
     /// A bundle of payloads. It is identified by the number of the datagram that first carried it.
     Bundle {

@@ -43,6 +43,12 @@ impl Clock {
         since_boot() - self.started
     }
 
+    /// How far the wall clock has been stepped since the start, in µs and modulo 2^32, unless a pause spoilt the reading.
+    pub fn wall_step(&self) -> Option<u32> {
+        let (before, unix, after) = (self.now(), unix_time(), self.now());
+        (after - before < Span(200)).then(|| Span::from(unix).0.wrapping_sub(before.0) as u32)
+    }
+
     /// The time since 1970. It may be stepped.
     pub fn unix(&self) -> Duration {
         unix_time()
@@ -68,5 +74,15 @@ mod tests {
         let [before, now, after] = [Span::from(clock.unix()).0, clock.now().0, Span::from(clock.unix()).0];
         let slack = Span::from_millis(20).0;
         assert!(now.wrapping_sub(before - slack) % WRAP <= after - before + 2 * slack);
+    }
+
+    #[test]
+    fn it_measures_a_step_of_the_wall_clock() {
+        let right = Clock::start();
+        let began_ahead = Clock { first_reading: right.first_reading + Span::from_millis(200), ..right };
+        for (clock, step) in [(right, 0), (began_ahead, -200_000)] {
+            let measured = std::iter::repeat_with(|| clock.wall_step()).flatten().next().unwrap();
+            assert!(measured.cast_signed().abs_diff(step) < 20_000, "{measured}");
+        }
     }
 }

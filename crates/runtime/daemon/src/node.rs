@@ -66,7 +66,7 @@ impl Node {
         self.spread.follow(self).await;
     }
 
-    /// Reads the wall clock again for all that judges tokens, since it may have been put right.
+    /// Reads the wall clock again for all that judges tokens or ages, since it may have been put right.
     pub fn read_wall_clock(&self) {
         let (at, unix_time) = (self.services.clock.now(), self.services.clock.unix().as_secs());
         // A pause between the two readings would pass for a step.
@@ -76,6 +76,9 @@ impl Node {
                 .iter()
                 .for_each(|it| it.offer(move |lane, _| lane.relay.set_wall_clock(at, unix_time)));
             self.turn.iter().for_each(|turn| turn.set_wall_clock(at, unix_time));
+        }
+        if let Some(step) = self.services.clock.wall_step() {
+            self.lanes.iter().for_each(|it| it.offer(move |lane, _| lane.relay.set_wall_step(step)));
         }
     }
 

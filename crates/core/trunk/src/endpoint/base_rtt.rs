@@ -65,6 +65,13 @@ impl Endpoint {
         }
     }
 
+    /// Says how far the wall clock is ahead of the timestamps, in µs and modulo 2^32. Under 1 ms is an error of reading.
+    pub fn set_wall_step(&mut self, step: u32) {
+        if step.wrapping_sub(self.shared.wall_step.unwrap_or(0)).cast_signed().unsigned_abs() >= 1_000 {
+            self.shared.wall_step = Some(step);
+        }
+    }
+
     /// The encoded [`Introduction`] for `peer`. It is empty for a caller.
     pub(super) fn introduction(&self, peer: Option<RelayId>) -> Vec<u8> {
         let Some((own, peer)) = self.relay.as_ref().zip(peer) else { return Vec::new() };

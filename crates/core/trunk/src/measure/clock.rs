@@ -6,7 +6,8 @@
 //! mile, which may be much slower one way than the other.
 //!
 //! So may a link be, and no exchange over it can tell. But a relay's timestamps are its wall clock's. Where the bounds
-//! allow that two relays' wall clocks agree, a datagram is also taken to be as old as those say.
+//! allow that two relays' wall clocks agree, a datagram is also taken to be as old as those say. A wall clock
+//! that is set leaves the timestamps alone, and the peer is told of the step.
 
 use wire::{BaseRtt, Instant, Span, Timestamp};
 
@@ -53,6 +54,10 @@ pub struct Clock {
     longer: Option<Box<LongerRoute>>,
     /// A rise that another session has seen, until this one has measured the path.
     inherited: Option<Rise>,
+    /// How far our wall clock is ahead of our timestamps, in µs and modulo 2^32.
+    pub wall_step: u32,
+    /// The same for the peer, and the number of the datagram that said so.
+    peers_wall_step: (u32, u64),
     windows: u8,
     hop: Hop,
     /// How many round trips were measured.
@@ -72,6 +77,8 @@ impl Clock {
             light: Span::ZERO,
             longer: None,
             inherited: None,
+            wall_step: 0,
+            peers_wall_step: (0, 0),
             windows: 0,
             hop,
             samples: 0,
@@ -91,6 +98,13 @@ impl Clock {
         self.longer.take_if(|longer| !longer.at_most(now, delay));
         self.window.get_or_insert_with(|| Window::new(now, number)).note_arrival(now, delay);
         (stamp, Span((newest - stamp).max(0) as u64))
+    }
+
+    /// Records the step of the peer's wall clock that datagram `number` has told.
+    pub fn heard_wall_step(&mut self, step: u32, number: u64) {
+        if number >= self.peers_wall_step.1 {
+            self.peers_wall_step = (step, number);
+        }
     }
 
     /// The peer's latest timestamp.
@@ -211,11 +225,14 @@ impl Clock {
     }
 
     /// The offset if both wall clocks are right, unless the bounds show that they are not. Timestamps have 32 bits.
+    /// If they are wrong now, they may have been right before they were stepped.
     ///
     /// Clocks by which a datagram would be quicker than light in a vacuum are believed only up to that limit.
     fn wall_offset(&self, now: Instant) -> Option<i64> {
         let (lower, upper) = self.offset.lower(now).zip(self.offset.upper(now))?;
-        let offset = Some(upper >> 32 << 32).filter(|&offset| self.hop == Hop::LINK && offset >= lower)?;
+        let steps = [self.peers_wall_step.0.wrapping_sub(self.wall_step), 0].map(i64::from);
+        let offsets = steps.map(|step| ((upper - step) >> 32 << 32) + step);
+        let offset = offsets.into_iter().find(|&offset| self.hop == Hop::LINK && offset >= lower)?;
         // Light in fibre has two thirds of that speed.
         let least = Some(self.light.0 as i64).filter(|&light| light <= upper - lower).unwrap_or(0) / 3;
         Some(offset.clamp(lower + least, upper - least))

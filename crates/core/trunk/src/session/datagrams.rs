@@ -1,14 +1,17 @@
 //! Builds datagrams: fragments them to fit the path MTU, encrypts them, and records them as sent.
 
-use wire::{IP_UDP_OVERHEAD, Instant, Outbox, Purpose, TrafficClass};
+use wire::{IP_UDP_OVERHEAD, Instant, Outbox, Purpose, Span, TrafficClass};
 
 use super::loss_detection::AckRequest;
 use super::transmit::Load;
 use super::{Outflow, Session, Shared, Side};
 use crate::cipher::Framing;
-use crate::format::{BodyKind, SessionHeader};
+use crate::format::{BodyKind, SessionHeader, WALL_STEP};
 use crate::path::split;
 use crate::{Counters, LinkId};
+
+/// How often a relay whose wall clock was stepped says so, on a trunk that sends anything.
+const WALL_STEP_EVERY: Span = Span::from_secs(1);
 
 /// A datagram that has yet to be given its number.
 #[derive(Clone, Copy)]
@@ -46,6 +49,11 @@ impl Session {
         if is_split {
             shared.counters.split += 1;
             self.probe_mtu(now, out, shared);
+        }
+        if let Some(step) = shared.wall_step.filter(|_| self.side.is_relay() && now >= self.next_wall_step) {
+            self.next_wall_step = now + WALL_STEP_EVERY;
+            let [a, b, c, d] = step.to_le_bytes();
+            self.write_aside(now, &[WALL_STEP, a, b, c, d], 0, out, shared);
         }
     }
 
@@ -161,11 +169,29 @@ impl Session {
         let Some(size) = self.mtu.poll_probe(now, self.flight.next_number(), self.loss_timeout()) else {
             return;
         };
+        self.write_aside(now, &[], size, out, shared);
+    }
+
+    /// Sends a datagram that asks for no answer, and has only these `bytes`, padded to `size`.
+    fn write_aside(
+        &mut self,
+        now: Instant,
+        bytes: &[u8],
+        size: usize,
+        out: &mut Outbox,
+        shared: &mut Shared,
+    ) {
         let (purpose, stamp, body_kind) = (Purpose::Probe, now.0 as u32, BodyKind::Nothing);
         let header = SessionHeader { purpose, ack_now: false, stamp, token: None, ack: &[], body_kind };
-        let padding = size - header.datagram_len();
-        self.write(now, Draft { header, bundle: None, bytes: None, padding }, out, &mut shared.counters);
-        shared.scheduler.charge_overhead(now, self.link, size + IP_UDP_OVERHEAD);
+        let len = header.datagram_len() + bytes.len();
+        let padding = size.saturating_sub(len);
+        self.write(
+            now,
+            Draft { header, bundle: None, bytes: Some(bytes), padding },
+            out,
+            &mut shared.counters,
+        );
+        shared.scheduler.charge_overhead(now, self.link, len + padding + IP_UDP_OVERHEAD);
     }
 
     fn write(&mut self, now: Instant, draft: Draft, out: &mut Outbox, counters: &mut Counters) {

@@ -92,6 +92,8 @@ pub struct Shared {
     pub counters: Counters,
     pub stall: Stall,
     pub scheduler: Scheduler,
+    /// How far this relay's wall clock is ahead of its timestamps, once it has been stepped.
+    pub wall_step: Option<u32>,
     probe_budget: probe_budget::ProbeBudget,
     sample_budget: probe_budget::SampleBudget,
     ack: Vec<u8>,
@@ -146,6 +148,8 @@ pub struct Session {
     /// Some datagram has met a notable queue.
     pub is_unsteady: bool,
     last_sent: Instant,
+    /// When the peer is next told of a step of the wall clock.
+    next_wall_step: Instant,
     pub link: LinkId,
     /// The least time between probes that its link can afford.
     probe_spacing: Span,
@@ -216,6 +220,7 @@ impl Session {
             heard_promptly: now,
             is_unsteady: false,
             last_sent: now,
+            next_wall_step: now,
             link: LinkId::LOCAL,
             probe_spacing: Span::ZERO,
             probe_turn: Instant(0),

@@ -4,7 +4,9 @@ use wire::{Instant, Malformed, Span};
 
 use super::{LAZY_ACK_DELAY, Session, Shared, Side, observed};
 use crate::cipher::Framing;
-use crate::format::{Ack, BodyKind, CLEARTEXT_HEADER, Fragment, Reader, SessionHeader, unbundle, widen};
+use crate::format::{
+    Ack, BodyKind, CLEARTEXT_HEADER, Fragment, Reader, SessionHeader, WALL_STEP, unbundle, widen,
+};
 use crate::repair::Decoder;
 use crate::short_header::alias_of;
 use crate::{Feedback, LinkId, Payloads};
@@ -83,6 +85,10 @@ impl Session {
         self.has_heard_long |= size > wire::BASE_DATAGRAM;
         self.credit(size);
         let (stamp, overtaken) = self.clock.heard(now, header.stamp, number);
+        self.clock.wall_step = shared.wall_step.unwrap_or(0);
+        if let (BodyKind::Nothing, &[WALL_STEP, a, b, c, d]) = (header.body_kind, body) {
+            self.clock.heard_wall_step(u32::from_le_bytes([a, b, c, d]), number);
+        }
         self.receipts.note_overtaken(now, if number < newest { overtaken } else { Span::ZERO });
         let is_routine = number == newest + 1 && self.clock.held_up(now, stamp) < NOTABLE_QUEUE;
         self.note_requests(now, &header, is_routine);

@@ -491,6 +491,57 @@ fn known_issue_a_wall_clock_that_is_a_little_wrong_silences_a_long_link() {
     assert!(oldest(200) < wire::LIFETIME, "a path that is in time carries media");
 }
 
+/// Sets the wall clock of one `end` so that it is `ahead_ms` of the other's timestamps.
+fn set_wall_clock(rig: &mut Rig, end: usize, ahead_ms: u64) {
+    let step = (rig.ends[1 - end].lead + ms(ahead_ms)).0.wrapping_sub(rig.ends[end].lead.0);
+    rig.at(end).0.set_wall_step(step as u32);
+}
+
+/// The link takes 250 ms each way. The step costs no packet and no session, and a peer that restarts learns of it too.
+#[test]
+fn a_wall_clock_that_is_set_right_ends_the_silence_of_a_long_link() {
+    for (ahead, wrong) in [(NEAR, NEAR), (NEAR, FAR), (FAR, NEAR), (FAR, FAR)] {
+        let mut rig = Rig::strangers(path(500), Default::default(), 1);
+        rig.ends[ahead].lead = rig.ends[1 - ahead].lead + ms(200);
+        rig.link(NEAR);
+        rig.run(Span::from_secs(10));
+        murmur(&mut rig, 100, ms(20));
+        assert!(worst_excess(&rig, rig.now - ms(1_000)) > ms(195));
+        set_wall_clock(&mut rig, wrong, 0);
+        murmur(&mut rig, 100, ms(20));
+        assert!(worst_excess(&rig, rig.now - ms(1_000)) < ms(5), "{ahead}, {wrong}");
+        assert!([NEAR, FAR].iter().all(|&end| rig.quality(end).age_error < ms(5)));
+        rig.run(ms(300));
+        assert!(rig.packets.iter().all(|packet| packet.ages.is_some()));
+
+        let lead = rig.ends[1 - wrong].lead;
+        rig.restart(1 - wrong);
+        rig.ends[1 - wrong].lead = lead;
+        rig.link(1 - wrong);
+        rig.run(Span::from_secs(10));
+        murmur(&mut rig, 100, ms(20));
+        assert!(worst_excess(&rig, rig.now - ms(1_000)) < ms(5), "{ahead}, {wrong}");
+    }
+}
+
+/// One clock was far out when its relay started, or was right then and is far out now. The rig fails on any age that is too low.
+#[test]
+fn wall_clocks_that_agree_before_or_after_a_step_show_which_way_a_link_is_slower() {
+    for (longer, end) in [([200, 0], NEAR), ([200, 0], FAR), ([0, 200], NEAR), ([0, 200], FAR)] {
+        for (first_ms, later_ms) in [(5_000, 0), (0, 5_000)] {
+            let mut rig = Rig::strangers(path(72), Default::default(), 1);
+            (rig.ends[end].lead, rig.flattery) = (rig.ends[1 - end].lead + ms(first_ms), ms(1));
+            lengthen(&mut rig, longer);
+            rig.link(NEAR);
+            rig.run(Span::from_secs(10));
+            set_wall_clock(&mut rig, end, later_ms);
+            rig.run(Span::from_secs(3));
+            murmur(&mut rig, 100, ms(20));
+            assert!(worst_excess(&rig, rig.now - ms(1_000)) < ms(102));
+        }
+    }
+}
+
 /// Between relays whose wall clocks are wrong, no measurement can tell this from a link that takes 56 ms each way.
 #[test]
 #[should_panic(expected = "old, but said to be")]
