@@ -13,5 +13,8 @@ Opus in a growing queue looks like a lower rate, so packets of its usual length 
 
 **What it cost.** Those other codecs now lose 100 ms when their timestamps have stood still, as Opus does. One whose packets are like those of Opus can still be silenced, but only in its first 3 s.
 `timestamps_that_stand_still_…` had asserted that 8 kHz audio loses nothing then, which held only because its late packets were delivered. It now allows that audio 100 ms, and a stream that is not followed nothing.
+It can't be strict again: up to the packet that it wanted delivered, its client sends just what that of `nor_is_it_with_a_codec_of_another_rate` does, whose packet is a second old.
 
-**Tests** (TURN stories). `audio_that_was_once_taken_for_another_rate_is_still_heard`, `a_telephones_key_is_heard_after_a_silence` and `opus_is_not_taken_for_another_rate_because_its_queue_grows`.
+**A key hid a queue.** A key's new type and its repeated timestamp each forgave any wait, so behind a standing queue of 600 ms all that followed was delivered late. A new type now keeps the rate before it until it has a vote, and a key's repeats change nothing.
+
+**Tests** (TURN stories). `audio_that_was_once_taken_for_another_rate_is_still_heard`, `a_telephones_key_is_heard_after_a_silence`, `a_telephones_key_does_not_hide_a_queue` and `opus_is_not_taken_for_another_rate_because_its_queue_grows`.

@@ -1,6 +1,6 @@
 # What waited in a stock client's uplink was delivered late
 
-Status: mended for every client that sends RTP and does ICE. Partly mended for a TURN client without ICE, for which little more is possible.
+Status: mended for every client that sends RTP and does ICE. Partly mended for a TURN client without ICE, where little more is possible.
 
 **How it showed.** A stock client's packets were dated by their arrival, less a round trip that was measured every few seconds, or for TURN only once. A queue on its uplink was not counted, however deep.
 
@@ -12,15 +12,20 @@ TURN has no challenge, but the client's ICE agent has. The server sends it an un
 It does so every 2 s anyway, so a last mile of over 100 ms, or one that has grown slower, now counts in both directions.
 
 For a TURN client that answers no challenge, a wait in any of that audio counts while it drains, and also while it stands if it grew little by little (`turn/src/overlay/uplink.rs`).
-At first only Opus was followed so, and such a client's G.711 was delivered a second late. Other audio [shows its rate](bug-audio-taken-for-opus-fell-silent.md) in 0.3 s.
+At first only Opus was followed so, and such a client's G.711 was delivered a second late. Other audio [shows its rate](bug-audio-taken-for-opus-fell-silent.md) in 0.3 s, or in 3 s if its packets are like those of Opus.
+A stop in that time used to go unseen. The pace of its packets so far now counts from the third, and a wait that drains counts for all that are like Opus.
 
 **What it cost.** A sender whose timestamps stood still while it was muted loses a round trip of media when it resumes, or 100 ms without ICE. In a call without audio, up to about 100 ms in the sender's encoder and pacer count as a wait.
-A TURN client without ICE whose clock is over 0.1% slow falls silent after some minutes. In its first 0.3 s a rare codec can seem up to 250 ms too old, until an echo comes.
+A TURN client without ICE whose clock is over 0.1% slow falls silent after some minutes. In its first 0.3 s a rare codec can seem up to 250 ms too old, until an echo comes. Without ICE, one whose packets are like those of Opus can seem about 120 ms too old in its first 3 s.
 
-**What is left.** A TURN client without ICE whose uplink stops, and then stays that far behind, sends the very same bytes at the same times as one whose timestamps stood still. The server can ask it nothing, so it must deliver for both or for neither.
-A client that sends no RTP shows no sending time at all. A TURN client without ICE that has a rare codec is not followed for its first 0.3 s, or 3 s if its packets are like those of Opus. Nor is it if its rate is not 8, 12, 16, 24, 32 or 48 kHz.
-With no echo to correct it, a rate that is assumed too high [silences a client](bug-audio-taken-for-opus-fell-silent.md) whose packets are in time.
+**What is left, and why no fix is possible.** In each case two clients send the same bytes at the same times, and only one's packets are late. TURN has no exchange that the server can begin, and a client without ICE answers nothing, so it must deliver for both or for neither.
+
+- *A TURN client without ICE whose uplink stops, and then stays that far behind.* The other's timestamps stood still while it was muted. To drop for both would silence that one for good.
+- *A client that sends no RTP.* It shows no sending time at all, so the other simply sent later. With ICE, challenges show a queue that stands, but not one that comes and goes between two of them.
+- *A TURN client without ICE that has a rare codec, in a queue that grows from the start.* Packets of 320 ticks that come 20 ms apart are 16 kHz on time, or 32 kHz in such a queue. A rate that is assumed too high [silences a client](bug-audio-taken-for-opus-fell-silent.md) whose packets are in time.
+
+Such a client is also not followed before its third packet, or if its rate is far from 8, 12, 16, 24, 32 and 48 kHz. A stop could be seen there in part, by assuming 8 kHz. That was not built.
 
 **Tests.** `what_waited_in_a_queue_on_the_senders_uplink_is_not_delivered_late` and `video_without_audio_is_not_delivered_late_either` (relay stories); `g711_is_followed_from_its_first_packet` and `other_audio_has_waited_even_before_its_rate_is_known` (`wire/src/uplink.rs`); `what_was_held_up_in_a_clients_uplink_is_not_delivered_late`, `nor_is_it_if_the_client_sends_g711`, `nor_is_it_with_a_codec_of_another_rate`,
 `what_waited_in_a_standing_queue_on_a_clients_uplink_is_not_delivered_late`, `a_client_of_ice_is_heard_when_its_timestamps_stood_still_and_not_when_a_queue_stands`,
-`known_issue_a_client_without_ice_is_held_up_before_its_rate_is_known` and `known_issue_a_client_without_ice_stays_behind_after_a_stop` (TURN stories).
+`a_client_without_ice_that_is_held_up_before_its_rate_is_known_is_not_delivered_late`, `known_issue_a_client_without_ice_is_held_up_before_it_has_kept_any_pace` and `known_issue_a_client_without_ice_stays_behind_after_a_stop` (TURN stories).

@@ -48,6 +48,8 @@ pub struct Uplink {
 struct Rate {
     kind: u8,
     is_telephone: bool,
+    /// What counts until there is a vote: the rate that it last kept, or that of the type before it.
+    guess: Option<u64>,
     /// The ticks and the time of this period so far.
     period: (u64, Span),
     /// The shortest step of the timestamps.
@@ -63,12 +65,19 @@ impl Rate {
     fn note(&mut self, ticks: u64, interval: Span) {
         self.shortest = self.shortest.into_iter().chain([ticks]).filter(|&it| it > 0).min();
         self.period = (self.period.0 + ticks, self.period.1 + interval);
-        if self.period.1 >= PERIOD {
-            let (ticks, time) = std::mem::take(&mut self.period);
+        let (ticks, time) = self.period;
+        let is_kept = |khz: u64| ticks > 0 && (ticks * 1_000 / khz).abs_diff(time.0) <= time.0 / 10;
+        self.guess = RATES_KHZ.into_iter().find(|&khz| is_kept(khz)).or(self.guess);
+        if time >= PERIOD {
+            self.period = Default::default();
             for (khz, votes) in RATES_KHZ.into_iter().zip(&mut self.votes) {
-                *votes += u32::from((ticks * 1_000 / khz).abs_diff(time.0) <= time.0 / 10);
+                *votes += u32::from(is_kept(khz));
             }
         }
+    }
+
+    fn is_like_opus(&self) -> bool {
+        self.shortest.is_some_and(|ticks| ticks.is_multiple_of(20 * OPUS_KHZ))
     }
 
     /// The rate with the most votes, and in a tie the lower.
@@ -76,10 +85,15 @@ impl Rate {
         if self.is_telephone {
             return TELEPHONE_KHZ;
         }
-        let is_like_opus = self.shortest.is_some_and(|ticks| ticks.is_multiple_of(20 * OPUS_KHZ));
-        let start = |khz| if khz == OPUS_KHZ && is_like_opus { HEAD_START } else { 0 };
+        let start = |khz| if khz == OPUS_KHZ && self.is_like_opus() { HEAD_START } else { 0 };
         let rates = RATES_KHZ.into_iter().zip(self.votes).map(|(khz, votes)| (khz, votes + start(khz)));
-        rates.rev().filter(|it| it.1 > 0).max_by_key(|it| it.1).map_or(OPUS_KHZ, |it| it.0)
+        rates
+            .rev()
+            .filter(|it| it.1 > 0)
+            .max_by_key(|it| it.1)
+            .map(|it| it.0)
+            .or(self.guess)
+            .unwrap_or(OPUS_KHZ)
     }
 }
 
@@ -113,6 +127,10 @@ impl Uplink {
         if step <= 0 {
             return;
         }
+        // All the packets of a telephone's key have the timestamp of its first (RFC 4733).
+        if timestamp == last_timestamp && self.rate.guess.is_some() && self.rate.shortest.is_none() {
+            return;
+        }
         self.newest = Some((ssrc, sequence, timestamp, arrived));
         let (ticks, interval) = (u64::from(timestamp.wrapping_sub(last_timestamp)), arrived - last_arrived);
         // A packet of another type, such as a telephone's key, still has the clock of the one before it.
@@ -121,7 +139,7 @@ impl Uplink {
         if rate.kind == self.rate.kind {
             self.rate.note(ticks, interval);
         } else {
-            self.rate = rate;
+            self.rate = Rate { guess: Some(khz), ..rate };
         }
         let is_on_pace = interval.0.abs_diff(sending.0) < sending.0 / 4;
         self.is_followed = sending >= SHORTEST_PACKET && (self.is_followed || is_on_pace);
@@ -130,7 +148,12 @@ impl Uplink {
         self.standing =
             if is_regular { self.standing + step - sending - sending / DRIFT } else { Span::ZERO };
         let was_waiting = self.mark.0 > JITTER;
-        self.wait = if self.is_followed { self.wait + interval - sending } else { Span::ZERO };
+        // A rate that is too high costs little here, since a wait that does not drain is soon forgiven.
+        self.wait = if self.is_followed || self.rate.is_like_opus() {
+            self.wait + interval - sending
+        } else {
+            Span::ZERO
+        };
         if self.wait + JITTER <= self.mark.0 || (!was_waiting && self.wait > JITTER) {
             self.mark = (self.wait, arrived);
         }

@@ -452,12 +452,46 @@ fn a_telephones_key_is_heard_after_a_silence() {
     assert_eq!(b.collect(&mut world).len(), 21);
 }
 
-/// The uplink stops for a second, before the client has sent for long enough to show its rate.
+/// A queue grows to 600 ms and stands. A key is pressed for 100 ms, in five packets with one timestamp. Then the queue drains, and another is pressed.
+#[test]
+fn a_telephones_key_does_not_hide_a_queue() {
+    for (kind, ticks) in [(0, 160), (96, 320), (111, 960)] {
+        let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+        let runs = [(50, 20), (300, 22), (5, 20), (50, 20), (60, 10), (20, 20), (40, 20), (50, 20)];
+        let mut frames = 0_u16..;
+        for (run, (count, interval)) in (0..).zip(runs) {
+            let first = frames.start;
+            for frame in frames.by_ref().take(count) {
+                world.run(Span::from_millis(interval));
+                let (kind, stamped) = if [2, 6].contains(&run) { (101, first) } else { (kind, frame) };
+                let timestamp = (u32::from(stamped) * ticks).to_be_bytes();
+                let parts = [&[0x80, kind][..], &frame.to_be_bytes(), &timestamp, &[1; 60], &[run]];
+                a.send_on_channel(&mut world, &parts.concat());
+            }
+        }
+        let heard = b.collect(&mut world);
+        let of = |run| heard.iter().filter(|it| it.payload.last() == Some(&run)).count();
+        assert_eq!([2, 3].map(of), [0, 0], "type {kind} was delivered late");
+        assert_eq!([0, 5, 6, 7].map(of), [50, 20, 40, 50], "type {kind}");
+    }
+}
+
+/// The uplink stops for a second, before any rate has a vote, or while that of Opus has its head start.
+#[test]
+fn a_client_without_ice_that_is_held_up_before_its_rate_is_known_is_not_delivered_late() {
+    for (ticks, pace, held) in [(160, 20, 20), (320, 20, 20), (640, 20, 20), (960, 30, 15), (960, 60, 7)] {
+        let [before, first, late, _, after] =
+            heard_of(ticks, [(5, pace), (1, 1_000 + pace), (held, 0), (20, pace), (100, pace)]);
+        assert_eq!([before, first, late, after], [5, 0, 0, 100], "{ticks} in {pace} ms");
+    }
+}
+
+/// Its first two packets come a second apart. They may be anything that is small and whose timestamps stood still.
 #[test]
 #[should_panic(expected = "a packet was delivered late")]
-fn known_issue_a_client_without_ice_is_held_up_before_its_rate_is_known() {
-    let [before, first, late] = heard_of(320, [(5, 20), (1, 1_020), (20, 0)]);
-    assert_eq!(before, 5);
+fn known_issue_a_client_without_ice_is_held_up_before_it_has_kept_any_pace() {
+    let [before, first, late] = heard_of(320, [(1, 20), (1, 1_020), (20, 0)]);
+    assert_eq!(before, 1);
     assert!(first + late == 0, "a packet was delivered late");
 }
 
