@@ -1,7 +1,8 @@
 //! Authentication by long-term credentials (RFC 8489). No state is kept for a client until it has shown one.
 //!
 //! Credentials are coturn's time-limited ones: the user name is `EXPIRY` or `EXPIRY:NAME`, with the expiry
-//! in seconds since 1970, and the password is made from it by [`password`].
+//! in seconds since 1970, and the password is made from it by [`password`]. Any relay could make one, so
+//! a dot and an issuer's signature may follow the expiry.
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
@@ -10,7 +11,7 @@ use aws_lc_rs::{constant_time, hmac};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use stun_types::attribute::{AttributeStaticType, ErrorCode, MessageIntegrity, Nonce, Realm, Username};
 use stun_types::message::{IntegrityAlgorithm, IntegrityKey, LongTermKeyCredentials, Message};
-use wire::{Bucket, Instant, Rate, Secret, Span, UserId, mix};
+use wire::{Bucket, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
 
 use crate::Settings;
 use crate::message::{Answer, Code, Question, required};
@@ -41,6 +42,8 @@ pub fn password(shared_secret: &str, username: &str) -> String {
 pub struct Login {
     pub username: String,
     pub key: IntegrityKey,
+    /// An issuer had signed its name when it made an allocation.
+    pub is_signed: bool,
 }
 
 impl Login {
@@ -63,6 +66,7 @@ pub struct Authenticator {
     realm: String,
     shared_secrets: Vec<String>,
     denied: BTreeSet<UserId>,
+    issuers: Vec<PublicKey>,
     nonce_secret: Secret,
 }
 
@@ -72,6 +76,7 @@ impl Authenticator {
             realm: settings.rules.realm.clone(),
             shared_secrets: settings.shared_secrets.clone(),
             denied: settings.directory.denied.users.clone(),
+            issuers: settings.directory.issuers.clone(),
             nonce_secret: Secret(nonce_secret),
         }
     }
@@ -80,6 +85,16 @@ impl Authenticator {
         self.realm.clone_from(&settings.rules.realm);
         self.shared_secrets.clone_from(&settings.shared_secrets);
         self.denied.clone_from(&settings.directory.denied.users);
+        self.issuers.clone_from(&settings.directory.issuers);
+    }
+
+    /// Whether an issuer has signed the name of `login`. This is slow.
+    pub fn is_signed(&self, login: &Login) -> bool {
+        let (head, name) = login.username.split_at(login.username.find(':').unwrap_or(login.username.len()));
+        let Some((expiry, signature)) = head.split_once('.') else { return false };
+        let statement = format!("meshline turn {expiry}{name}");
+        let signature = BASE64_URL_SAFE_NO_PAD.decode(signature).unwrap_or_default();
+        self.issuers.iter().any(|key| key.signed(statement.as_bytes(), &signature))
     }
 
     /// Whether the operator has shut out its user.
@@ -116,7 +131,7 @@ impl Authenticator {
         if let Some(held) = held.filter(|held| held.username == username && is_signed_by(&held.key)) {
             return Ok(held.clone());
         }
-        let expiry = username.split(':').next().and_then(|digits| digits.parse::<u64>().ok());
+        let expiry = username.split([':', '.']).next().and_then(|digits| digits.parse::<u64>().ok());
         if expiry.is_none_or(|expiry| expiry < unix_time) || realm.realm() != self.realm {
             return Err(Denial::BadCredential);
         }
@@ -125,7 +140,7 @@ impl Authenticator {
                 .make_key(IntegrityAlgorithm::Sha1)
         });
         let key = keys.find(is_signed_by).ok_or(Denial::BadCredential)?;
-        Some(Login { username: username.into(), key })
+        Some(Login { username: username.into(), key, is_signed: false })
             .filter(|it| !self.is_denied(it))
             .ok_or(Denial::BadCredential)
     }

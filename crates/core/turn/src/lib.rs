@@ -119,10 +119,12 @@ impl Server {
     }
 
     /// Applies reloaded settings, in which this relay's IP address and `ports` must be unchanged. Allocations outlive
-    /// the secret that authenticated them, but not the denial of their user.
+    /// the secret that authenticated them, but not the denial of their user, or a demand for a signature that they lack.
     pub fn follow(&mut self, settings: Settings) {
         self.authenticator.follow(&settings);
-        self.allocations.expire(|login| self.authenticator.is_denied(login));
+        self.allocations.expire(|login| {
+            self.authenticator.is_denied(login) || (settings.rules.signed_names && !login.is_signed)
+        });
         self.overlay.follow(&settings);
         self.peers = Peers::new(&settings);
         self.rules = settings.rules;

@@ -46,6 +46,9 @@ pub struct Rules {
     pub user_mbps: f64,
     /// What all may exchange with peers outside the fleet. It is on top of the relay's capacity in the directory.
     pub direct_mbps: f64,
+    /// A user name must bear an issuer's signature, so that no relay can make one.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub signed_names: bool,
 }
 
 impl Default for Rules {
@@ -67,6 +70,7 @@ impl Default for Rules {
             // A gallery of video from a conference server.
             user_mbps: 20.0,
             direct_mbps: 200.0,
+            signed_names: false,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use caller::Caller;
 use meshline_turn::{Client, Rules, password};
 use proptest::collection::vec;
@@ -10,7 +11,7 @@ use proptest::test_runner::TestRunner;
 use stun_types::attribute::{AttributeType, AttributeWrite, RawAttribute};
 use stun_types::message::{BINDING, MessageClass, Method};
 use turn_types::message::ALLOCATE;
-use wire::{Claims, Invitation, Issuer, Outbox, Span, VideoRate};
+use wire::{Claims, Identity, Invitation, Issuer, Outbox, Secret, Span, VideoRate};
 
 use crate::client::User;
 use crate::world::{APP_KEY, FLEET_SECRET, LONDON, SHARED_SECRET, UNIX_START, World};
@@ -64,6 +65,50 @@ fn an_allocation_outlives_its_credential_its_nonce_and_its_secret() {
     user.username = format!("{}:eve", UNIX_START * 2);
     user.password = password("the next", &user.username);
     assert_eq!(user.refresh(&mut world, 0), Err(441));
+}
+
+/// A thief has the shared secret. It mints a name without a signature, with its own, and with that of another name.
+#[test]
+fn no_allocation_that_a_thief_minted_outlives_a_demand_for_signatures() {
+    let mut world = World::lone(Rules::default());
+    let ([issuer, thief], expiry) = ([1, 2].map(|it| Identity::new(&Secret([it; 32]))), UNIX_START + 600);
+    let sign = |key: &Identity, name| {
+        BASE64_URL_SAFE_NO_PAD.encode(key.sign(format!("meshline turn {expiry}:{name}").as_bytes()))
+    };
+    let names = [
+        format!("{expiry}.{}:ada", sign(&issuer, "ada")),
+        format!("{expiry}:eve"),
+        format!("{expiry}.{}:eve", sign(&thief, "eve")),
+        format!("{expiry}.{}:eve", sign(&issuer, "ada")),
+        format!("{}.{}:ada", expiry + 1, sign(&issuer, "ada")),
+    ];
+    let follow = |world: &mut World, issuer: &Identity, signed_names| {
+        let host = world.host(LONDON);
+        std::sync::Arc::make_mut(&mut host.settings.directory).issuers = vec![issuer.signing_key()];
+        host.settings.rules.signed_names = signed_names;
+        host.server.follow(host.settings.clone());
+        world.run(Span::from_millis(10));
+    };
+    let mut number = 0;
+    let mut allocate = |world: &mut World| {
+        names.clone().map(|name| {
+            number += 1;
+            let mut user = User::new(LONDON, number);
+            (user.password, user.username) = (password(SHARED_SECRET, &name), name);
+            user.allocate(world, &[]).map(|_| user)
+        })
+    };
+    follow(&mut world, &issuer, false);
+    let [mut honest, ..] = allocate(&mut world).map(Result::unwrap);
+
+    follow(&mut world, &issuer, true);
+    assert_eq!(world.host(LONDON).server.population().allocations, 1);
+    assert_eq!(allocate(&mut world).map(Result::err), [None, Some(401), Some(401), Some(401), Some(401)]);
+
+    // An allocation outlives its issuer.
+    follow(&mut world, &Identity::new(&Secret([3; 32])), true);
+    assert_eq!(honest.refresh(&mut world, 600), Ok(600));
+    assert_eq!(allocate(&mut world).map(Result::err), [Some(401); 5]);
 }
 
 #[test]
