@@ -94,6 +94,12 @@ impl Caller {
         })
     }
 
+    /// Counts a packet that was delivered, but grew too old before the app had it, as dropped for being late.
+    pub fn count_as_late(&mut self) {
+        self.summary.received = self.summary.received.saturating_sub(1);
+        self.summary.late_dropped += 1;
+    }
+
     /// Tells the owner when the call is interrupted or restored. A change of edge is over too soon to count:
     /// what is sent meanwhile is replayed in time.
     pub(crate) fn watch_for_interruption(&mut self, now: Instant) {

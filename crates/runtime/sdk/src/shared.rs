@@ -8,7 +8,7 @@ use caller::Caller;
 
 use crate::clock::uptime;
 use crate::event::HANDED_OVER_WITHIN;
-use crate::{EndReason, Event, Packet, Stream, Summary};
+use crate::{EndReason, Event, Packet, Stream};
 
 /// The caller's state machine, and its output that the app has not taken yet.
 pub struct Inner {
@@ -16,8 +16,6 @@ pub struct Inner {
     /// Received packets, each with its send time by the state machine's clock.
     media: VecDeque<(wire::Instant, Stream, Vec<u8>)>,
     pub events: VecDeque<Event>,
-    /// Packets that grew too old after the state machine had delivered them.
-    pub expired: u64,
     /// Set at admission, whether or not the app has taken that event.
     pub admitted: bool,
     pub must_save: bool,
@@ -46,15 +44,8 @@ impl Inner {
     /// Drops the packets at the front that can no longer be handed over in time.
     fn expire_media(&mut self, now: wire::Instant) {
         while self.media.pop_front_if(|(sent_at, ..)| now - *sent_at > HANDED_OVER_WITHIN).is_some() {
-            self.expired += 1;
+            self.caller.count_as_late();
         }
-    }
-
-    /// The state machine's statistics, corrected for packets that expired after it delivered them.
-    pub fn summary(&self) -> Summary {
-        let summary = self.caller.summary();
-        let (received, late_dropped) = (summary.received - self.expired, summary.late_dropped + self.expired);
-        Summary { received, late_dropped, ..summary }
     }
 }
 
@@ -77,8 +68,7 @@ impl Shared {
     pub fn new(caller: Caller, waker: mio::Waker) -> Self {
         let (media, events) = Default::default();
         let (admitted, must_save, cannot_save, over) = Default::default();
-        let inner =
-            Mutex::new(Inner { caller, media, events, expired: 0, admitted, must_save, cannot_save, over });
+        let inner = Mutex::new(Inner { caller, media, events, admitted, must_save, cannot_save, over });
         Self { inner, origin: uptime(), media_came: Condvar::new(), news_came: Condvar::new(), waker }
     }
 

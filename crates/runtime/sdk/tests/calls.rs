@@ -82,6 +82,7 @@ fn media_that_the_app_leaves_waiting_is_dropped_as_late() {
     a.send_media(Stream::Audio, b"fresh").unwrap();
     assert_eq!(b.next_media(PATIENCE).unwrap().payload, b"fresh");
     assert_eq!((b.summary().received, b.summary().late_dropped), (1, 1));
+    assert_eq!(b.quality().map(|it| (it.packets_expected, it.packets_lost)), Some((2, 1)));
 }
 
 #[test]
