@@ -207,6 +207,9 @@ impl WallClock {
             let until = if step > 60 { now + Span::from_secs(LONGEST_CALL_S) } else { self.stepped.1 };
             *self =
                 Self { seconds, read_at: now, stepped: (seconds.saturating_sub(self.earliest(now)), until) };
+        } else if seconds > self.unix_time(now) {
+            // The last reading was made late in its second.
+            (self.seconds, self.read_at) = (seconds, now);
         }
     }
 

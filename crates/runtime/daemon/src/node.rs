@@ -68,9 +68,11 @@ impl Node {
 
     /// Reads the wall clock again for all that judges tokens or ages, since it may have been put right.
     pub fn read_wall_clock(&self) {
-        let (at, unix_time) = (self.services.clock.now(), self.services.clock.unix().as_secs());
+        let (at, unix) = (self.services.clock.now(), self.services.clock.unix());
         // A pause between the two readings would pass for a step.
         if self.services.clock.now() - at < wire::STALL {
+            // It is dated by the start of its second, so that no fraction is lost.
+            let (at, unix_time) = (at - wire::Span(unix.subsec_micros().into()), unix.as_secs());
             self.memory().wall_clock.set(at, unix_time);
             self.lanes
                 .iter()

@@ -168,3 +168,19 @@ fn a_step_of_the_clock_is_believed_for_new_calls_and_ends_no_admitted_one() {
     let next = world.call(VideoRate::NONE, [0, 1]);
     assert_eq!((world.lost(library), world.lost(next), lost(&mut world, webrtc)), (0, 0, [0, 0]));
 }
+
+/// The relays first read their clocks late in a second, and then as the next begins.
+#[test]
+fn a_credential_starts_no_call_from_the_moment_that_it_expires() {
+    for (wait_ms, is_good) in [(58_500, true), (59_010, false)] {
+        let mut world = three_sites(100.0);
+        let (library, webrtc) =
+            (world.mint(VideoRate::NONE, [0, 0]), world.mint_ice(VideoRate::NONE, [0, 0]));
+        let (now, expires) = (world.now, wire::Claims::peek(&library[0].token).unwrap().exp);
+        relays(&world).into_iter().for_each(|relay| world.relay(relay).set_wall_clock(now, expires - 59));
+        world.run(ms(wait_ms));
+        let [party, _] = library.map(|it| world.join(&it, VideoRate::NONE));
+        let parties = webrtc.map(|it| world.browse(&it));
+        assert_eq!([connects(&mut world, parties), world.phone(party).has_heard()], [is_good; 2]);
+    }
+}
