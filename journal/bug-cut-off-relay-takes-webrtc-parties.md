@@ -20,5 +20,6 @@ The relay still wins parties in the moment before it knows, so they have a gap o
 **A relay that loses only some of the others.** Two seeds still had gaps of 1.4 and 1.1 s. The relay had lost both its siblings, and won their parties before it knew more. It listed no sibling as a successor, so nobody watched it.
 Now a relay that loses two siblings within 150 ms waits 450 ms before it bids, and an edge that is ousted by a sibling watches that one even if it is not listed.
 If two relays of a site really die together, their WebRTC parties wait 450 ms longer. `webrtc_parties_do_not_wait_at_a_relay_that_has_lost_only_some_others` has both worlds.
+`webrtc-severed-twice` now names the relay that both its faults hit. When checks grew longer another became the busiest, and the world had no single failure.
 
 TURN allocations at a relay that is cut off were not tried.
