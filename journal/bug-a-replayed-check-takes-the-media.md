@@ -1,6 +1,6 @@
 # One recorded check took a WebRTC party's media away, and let junk into its call
 
-Status: partly mended. An observer with the party's own IP address can still hold up a failover, if their NAT gives each relay another port.
+Status: partly mended. An observer with the party's own IP address can still hold up a failover, if their NAT gives each relay another port. For that no fix is possible.
 
 **How it showed.** An observer replayed one check from its own address, echoed the challenges, and sent junk. The party heard 1 of 500 packets, or half if this was done at another of its candidates.
 The junk was also carried to the other party, whose SRTP rejected it.
@@ -26,6 +26,11 @@ And a muted Firefox, whose next packet is seconds away, took up to 20 s to move.
   So does a successor that has heard the observer first and the party later.
 - While the party is silent, an observer passes for it at a new address. So it does with a check from a socket that the edge has not heard, or from before Firefox last restarted ICE, until the party's next packet.
 - Whoever can forge the party's source address can send junk in its name. The other party's SRTP rejects all such packets.
+
+**Why no fix is possible for the first.** We had a successor that got no media in its first 250 ms ask the others to bid. That beat the observer of our story, which only echoes.
+But the same observer sees the party's media too. When it forwarded that to the successor, the gap was over a second again. Such an observer does all that an honest NAT does, until it drops what comes back.
+Only the party knows of that, and its reports are encrypted. A relay could send by both ways, but an honest party would then get each packet twice.
+The change would also have moved a muted party again after each failover, so it was not kept.
 
 **Cost.** When a NAT gives a party a new port, about 80 ms more of what it sends is lost. A party that moves to another candidate by itself waits for the edge's answer, for up to 0.4 s, and what it sends meanwhile is lost.
 One that does so a fourth time in 8 s, never having stayed there, has to wait. Offers and leads are up to 20 bytes longer for each address, and 3 for each port. If a NAT keeps a party's port for some relays and not for others, it may fail over to another site where a sibling would have done, and stay there.
