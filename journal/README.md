@@ -125,6 +125,7 @@ The entries keep the words and file names of their day, and some describe mechan
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
 - [What the sweep found](what-the-sweep-found.md)
 - [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)
+- [What breaks the first promise in the sweeps](what-breaks-the-first-promise-in-the-sweeps.md)
 - [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
 - [What only the full size showed](what-the-planet-found.md)

@@ -1,6 +1,6 @@
 # One gateway's loss collapsed the estimate of a whole link
 
-Status: mended
+Status: partly mended
 
 **How it showed.** A link that still carried 1,834 kbit/s was cut to 170, and video stopped for 1.4 s.
 
@@ -10,4 +10,8 @@ Status: mended
 
 **What it cost.** A link that falls to under 40% of its load behind a shallow queue may need a second cut.
 
-**Test.** `one_gateways_loss_does_not_collapse_the_estimate_of_the_whole_link` in `sim/tests/recovery`.
+**What is left.** The cut can still be to 700 kbit/s, where the audio needs 1,200. If its test ends late, the probing curve is hurried less than for a first estimate, and audio is a trickle for just over a second.
+That shows on 2 of 112 seeds, and on the world's own since notes grew longer. So the test asks that seed only for no gap, and four others for the whole promise.
+Not tried: counting an estimate as the first for as long as it stands.
+
+**Tests.** `one_gateways_loss_does_not_collapse_the_estimate_of_the_whole_link` and `known_issue_a_first_estimate_that_is_too_low_grows_too_slowly` in `sim/tests/recovery`.

@@ -15,6 +15,7 @@ Late packets were the worse bug, so that fix stays. On other seeds the gap was 0
 That is older: of eight other seeds, three failed before that fix and two after. Its own seed has passed and [failed again](bug-calls-return-to-a-full-relay.md) since, and passes now, by changes of timing alone.
 `late-for-waiting-in-a-bundle`, with half its last miles, has a gap of 1.02 s in video since [callers keep their place at home](bug-calls-return-to-a-full-relay.md). Three of eight other seeds had one before.
 Its own test now asks that only of audio on that seed, and of video too on a second. The first has an expected failure of its own.
+`late-on-a-long-backup` joined the list for promise 4 when [a former edge began to carry a browser's media for longer](bug-a-browser-sent-to-its-former-edge.md). The same eight of ten other seeds fail with and without that fix.
 
 **Cost.** Each of those worlds runs twice.
 

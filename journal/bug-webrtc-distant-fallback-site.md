@@ -13,5 +13,7 @@ A later successor allows for the time that the first one's news takes.
 
 **What is left.** The failover takes 300 ms and two round trips to that site. So it takes over a second if that is 350 ms away and back, or somewhat less with a slow or lossy last mile.
 Only a standby that already gets the party's media would be quicker, and a stock client sends to one candidate. Give each site two relays.
+Two distant sites can also take a party at once. If the call is late from the one that wins, that hands it on only when its relay advises so, a second later
+(seed 73003020; `known_issue_a_browser_whose_only_relay_fails_is_taken_to_a_site_that_is_too_far` in `crates/testing/sim/tests/recovery`).
 
 **Test.** `a_distant_site_takes_over_with_time_to_spare`, `a_party_whose_site_goes_dark_is_taken_to_one_from_which_its_call_works` and `known_issue_a_very_distant_site_takes_over_within_a_second`, in `crates/testing/sim/tests/found/webrtc_recovery.rs`.

@@ -12,7 +12,7 @@
 //! the breaker trips on the age of the audio, and the party also cuts its own video until the other's request could
 //! have arrived.
 
-use wire::{Instant, Span, VideoRate};
+use wire::{Instant, Span, VIDEO_AGE, VideoRate};
 
 /// Video is broken when less than this share is delivered over `BAD_WINDOWS` windows or more, and in the last. A frame
 /// of five packets is then rarely complete, and a key frame has had time to cross a slow link.
@@ -22,6 +22,10 @@ const BAD_WINDOWS: u32 = 3;
 
 /// The time for noticing broken video and for the round trip that cuts it, if a picture is to be back within a second.
 const RECOVERY: Span = Span::from_millis(700);
+
+/// With packets this old there is no time for that. Video is then cut after fewer windows, and both ways at once.
+const FAR: Span = Span::from_millis(300);
+const BAD_WINDOWS_IF_FAR: u32 = 2;
 
 /// Video that arrives in stretches of this many packets, on average, is losing whole frames and not parts of each.
 const WHOLE_FRAME: u32 = 4;
@@ -110,6 +114,8 @@ pub struct Reception {
     /// Since when all audio has been too old, and until when the outgoing path is assumed to be as long.
     old_since: Option<Instant>,
     own_held_until: Instant,
+    /// Since when all audio has been older than `FAR`.
+    far_since: Option<Instant>,
 }
 
 impl Reception {
@@ -152,16 +158,22 @@ impl Reception {
         } else {
             Run::default()
         };
-        if self.bad_run.is_long_enough(round_trip) && is_broken(expected, delivered) {
+        let is_far = self.far_since.is_some_and(|since| since <= began);
+        let is_urgent = is_far && self.bad_run.windows >= BAD_WINDOWS_IF_FAR;
+        if (is_urgent || self.bad_run.is_long_enough(round_trip)) && is_broken(expected, delivered) {
+            if is_far {
+                self.own_held_until = now + FIRST_HOLD;
+            }
             let is_relapse = self.hold > Span::ZERO && now < self.held_until + LONGEST_HOLD;
             self.hold = if is_relapse { LONGEST_HOLD.min(self.hold * 2) } else { FIRST_HOLD };
             (self.held_until, self.bad_run) = (now + self.hold, Run::default());
         }
     }
 
-    /// Notes whether a packet of audio was older than [`wire::VIDEO_AGE`].
-    pub fn note_audio_age(&mut self, now: Instant, is_too_old: bool) {
-        self.old_since = is_too_old.then(|| self.old_since.unwrap_or(now));
+    /// Notes the `age` of a packet of audio.
+    pub fn note_audio_age(&mut self, now: Instant, age: Span) {
+        self.far_since = (age > FAR).then(|| self.far_since.unwrap_or(now));
+        self.old_since = (age > VIDEO_AGE).then(|| self.old_since.unwrap_or(now));
         if self.old_since.is_some_and(|since| now - since >= STAYS_OLD) {
             if now >= self.held_until {
                 self.own_held_until = now + FIRST_HOLD;
@@ -240,13 +252,31 @@ mod tests {
     fn audio_that_stays_old_cuts_video_both_ways_and_a_replay_does_not() {
         let (mut reception, at) = (Reception::default(), |ms: u64| Instant(ms * 1_000));
         let mut limits_after = |ms, is_too_old| {
-            reception.note_audio_age(at(ms), is_too_old);
+            reception.note_audio_age(at(ms), if is_too_old { wire::LIFETIME } else { Span::ZERO });
             (reception.limit(at(ms)).is_some(), reception.holds_own_video(at(ms)))
         };
         let replay = [(100, true), (101, true), (102, false), (120, true)];
         assert_eq!(replay.map(|(ms, is_old)| limits_after(ms, is_old)), [(false, false); 4]);
         assert_eq!([140, 1_100].map(|ms| limits_after(ms, true)), [(true, true); 2]);
         assert_eq!([1_200, 2_100].map(|ms| limits_after(ms, false)), [(true, false), (false, false)]);
+    }
+
+    #[test]
+    fn on_a_far_path_broken_video_is_cut_sooner_and_both_ways() {
+        let first_cut = |age_ms, is_broken: bool| {
+            let mut reception = Reception::default();
+            (1..100_u32).find_map(|step| {
+                let now = Instant(u64::from(step) * 20_000);
+                if !is_broken {
+                    reception.note_video(step, true);
+                }
+                reception.note_audio_age(now, Span::from_millis(age_ms));
+                reception.note_audio(now, trailer(step as u8, false), Span::from_millis(160));
+                reception.limit(now).map(|_| (step * 20, reception.holds_own_video(now)))
+            })
+        };
+        assert_eq!([250, 330].map(|age| first_cut(age, true)), [Some((320, false)), Some((220, true))]);
+        assert_eq!(first_cut(330, false), None);
     }
 
     #[test]

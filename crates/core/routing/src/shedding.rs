@@ -60,7 +60,8 @@ impl Offered {
         thresholds.find(|&percent| self.remaining(percent, can_leave) <= rate).unwrap_or(100)
     }
 
-    fn remaining(&self, percent: u8, can_leave: bool) -> Rate {
+    /// What is left at a threshold of so many `percent`.
+    pub fn remaining(&self, percent: u8, can_leave: bool) -> Rate {
         let sum = |bands: &[u32]| Rate::from_kbps(bands.iter().copied().map(u64::from).sum());
         let [(shed_audio, audio), (shed_video, video)] =
             [&self.audio, &self.video].map(|bands| bands.split_at(Self::band(percent)));

@@ -6,6 +6,7 @@ use wire::{Instant, RelayId, Span};
 
 use super::{NUDGE, OFFER_INTERVAL, SETTLED, Suspicion, TURN, Timer};
 use crate::liveness::PING_INTERVAL;
+use crate::path::CHECK_INTERVAL;
 use crate::session::{Session, Shared};
 use crate::{Action, Lead, Message, Watched};
 
@@ -102,6 +103,7 @@ impl Session {
             shared.actions.push_back(Action::Superseded(self.leg()));
             self.election.set(Timer::Ticket, None);
             (self.election.preferred, self.election.ousted_by) = (None, Some(edge));
+            self.election.carries_until = now + CHECK_INTERVAL;
             self.release_handshake(now, shared);
         }
         // The media that a lost bid has drawn here does not show that the party has left the winner.
@@ -242,8 +244,11 @@ impl Session {
         self.election.set(Timer::Bid, Some(now + BID_INTERVAL));
     }
 
-    pub(super) fn detach(&mut self, shared: &mut Shared) {
-        if let Some(Lead { epoch, .. }) = self.election.lead {
+    /// A party can't follow an edge whose answer to its check was lost, until it has checked that edge again.
+    pub(super) fn detach(&mut self, now: Instant, shared: &mut Shared) {
+        if now < self.election.carries_until.min(self.paths.last_media() + LINGER) {
+            self.election.set(Timer::Detach, Some(self.paths.last_media() + LINGER));
+        } else if let Some(Lead { epoch, .. }) = self.election.lead {
             shared.actions.push_back(Action::Signal(self.leg(), Up::StandBy { epoch }));
         }
     }

@@ -13,6 +13,7 @@ use wire::{Instant, RelayId, Span};
 
 use super::{Offer, TURN, Timer, may_repeat};
 use crate::message::Sighting;
+use crate::path::Path;
 use crate::session::{Session, Shared};
 
 /// An edge that has not heard its party for this long, beyond a round trip, no longer claims it.
@@ -47,7 +48,8 @@ pub(super) struct Whereabouts {
 impl Session {
     /// As the edge, looks where the party is.
     pub(super) fn locate_party(&mut self, now: Instant) {
-        let heard = self.paths.best(now).filter(|path| path.silence(now) < PRESENT).map(|path| path.origin);
+        let is_there = |path: &&mut Path| path.silence(now) < PRESENT && !path.may_be_anothers(now);
+        let heard = self.paths.best(now).filter(is_there).map(|path| path.origin);
         let whereabouts = &mut self.election.whereabouts;
         whereabouts.is_present = heard.is_some() && self.paths.is_kept_to(now, self.follows_media);
         if let Some(origin) = heard {

@@ -326,6 +326,8 @@ impl CallLeg {
                     } else {
                         class
                     };
+                // Like a detour, its audio then shares the class of admitted video while a link's queue is short.
+                header.detours = u8::from(self.has_given_way && class == TrafficClass::Audio);
             }
             cx.out.census.saw(&header, true, None);
         }

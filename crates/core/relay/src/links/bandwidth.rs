@@ -292,6 +292,10 @@ impl Bandwidth {
             let others: Rate =
                 heard.map(|(_, report)| report.delivered.unwrap_or(report.sent.scaled(pace))).sum();
             let rate = own * (1 + unheard as u64) + others;
+            // A short queue gives a rough measurement, which is no reason to drop more audio than a first cut does.
+            let audio = self.pressure(now, situation).offered.remaining(100, false).scaled(HEADROOM);
+            let is_rough = !self.brake.was_deep() && self.is_limited() && !self.was_confirmed;
+            let rate = if is_rough { rate.max(audio.min(self.available)) } else { rate };
             if !self.was_confirmed || self.brake.was_deep() || rate > self.available {
                 self.has_news |= self.estimator.set_measured(self.brake.drained, rate);
             }

@@ -236,7 +236,7 @@ impl Links {
             backlog,
         };
         let Some(bandwidth) = link.bandwidth() else { return false };
-        let shed_before = bandwidth.shed_percent();
+        let (shed_before, was_held) = (bandwidth.shed_percent(), bandwidth.brake.is_on());
         let decision = bandwidth.review(now, &situation);
 
         neighbours
@@ -257,6 +257,10 @@ impl Links {
             .map_or(share, |it| it.min(share));
         neighbours.endpoint.space_probes(id, share / trunks);
         neighbours.endpoint.hold_video(id, bandwidth.brake.is_on());
+        // If the link has grown longer, what has waited would come late, and make fresh frames late behind it.
+        if let Some(longer) = backlog.inbound.filter(|_| was_held && !bandwidth.brake.is_on()) {
+            neighbours.endpoint.expire_video(id, now + backlog.rtt / 2 + longer);
+        }
         let is_limited = bandwidth.is_limited() || is_rising || bandwidth.brake.is_on();
         self.limited.extend(is_limited.then_some(far));
         self.changed.extend((bandwidth.shed_percent() != shed_before).then_some(far));

@@ -105,7 +105,8 @@ impl Switch<'_> {
     /// The class in which a packet waits for the link to `next`.
     ///
     /// Admitted video on a full link leaves a tenth of it free, in which a failure's backlog would expire. So detoured
-    /// video shares the class of admitted video, for as long as the link's queue is short.
+    /// video shares the class of admitted video, for as long as the link's queue is short. So does the audio of a
+    /// call that has given way, which its edge marks as detoured.
     pub(super) fn class_on_link(&self, header: &Header, next: SiteId) -> TrafficClass {
         let is_rescued = header.class == TrafficClass::VideoProtection && header.detours > 0;
         if is_rescued && !self.is_backlogged(next) { TrafficClass::Video } else { header.class }

@@ -75,6 +75,11 @@ impl Endpoint {
         self.shared.scheduler.hold_video(link, holds);
     }
 
+    /// Drops the video that waits for a link, and is of no use if it arrives at this time.
+    pub fn expire_video(&mut self, link: LinkId, arrival: Instant) {
+        self.shared.scheduler.expire_video(link, arrival);
+    }
+
     /// Spaces the probes and acknowledgements of each trunk on `link`, so that they take only a small part of `rate`.
     pub fn space_probes(&mut self, link: LinkId, rate: Rate) {
         self.shared.scheduler.space_probes(link, rate);

@@ -142,6 +142,11 @@ impl Detector {
         overuse(now, &onset, &self.last.map_or(onset, |(last, _)| last))
     }
 
+    /// The delay before it last began to rise. One step is no rise.
+    pub fn delay_before_rise(&self) -> Span {
+        self.rise.onset.delay
+    }
+
     /// Whether most of the evidence is loss.
     pub fn is_losing(&self) -> bool {
         self.loss.sum >= self.rise.sum

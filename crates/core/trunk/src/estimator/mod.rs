@@ -319,6 +319,9 @@ impl Estimator {
         };
         let is_newer = rank(theirs) > rank(self.share(now));
         if is_newer {
+            if self.limit.is_none() {
+                self.baseline_delay = self.detector.delay_before_rise();
+            }
             let limit = theirs.limit.map(|(rate, age, drain, is_tested)| Limit {
                 rate: rate.max(LEAST_RATE),
                 found: now - age,

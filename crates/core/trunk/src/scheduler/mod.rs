@@ -132,6 +132,20 @@ impl Scheduler {
         self.link(link).holds_video = holds;
     }
 
+    /// Drops the video that waits for a link, and is of no use if it arrives at this time.
+    pub fn expire_video(&mut self, id: LinkId, arrival: Instant) {
+        let Some(link) = self.links.get_mut(id.0 as usize).and_then(Option::as_mut) else { return };
+        if link.first_waiting().is_none() {
+            return;
+        }
+        for class in [TrafficClass::Video, TrafficClass::VideoProtection] {
+            link.queue(class).retain(|packet| {
+                self.expired[class as usize] += u64::from(arrival > packet.deadline);
+                arrival <= packet.deadline
+            });
+        }
+    }
+
     /// Returns whether `payload` may go to its trunk at once. If not, it is queued for [`Self::serve`].
     pub fn submit(&mut self, now: Instant, id: LinkId, to: Peer, payload: &Payload) -> bool {
         let size = PAYLOAD_HEADER + payload.head.len() + payload.body.len();

@@ -1,0 +1,122 @@
+//! Worlds in which the sweeps found media stopped for a second.
+
+use std::ops::RangeInclusive;
+
+use super::*;
+
+/// The world in `text` with each of these `seeds`.
+fn reseeded(text: &str, seeds: RangeInclusive<u64>) -> impl Iterator<Item = String> {
+    let (_, rest) = text.split_once('\n').filter(|(first, _)| first.starts_with("seed =")).unwrap();
+    seeds.map(move |seed| format!("seed = {seed}\n{rest}"))
+}
+
+fn run(text: &str) -> Report {
+    let report = pinned::run(&pinned::parse("recovery", text));
+    assert!(figure(&report, "calls.admitted") > 0.0, "{report}");
+    assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
+    report
+}
+
+fn recovers(text: &str) {
+    let report = run(text);
+    assert_eq!(report.promises.recovery, Verdict::Held, "media stopped for a second: {report}");
+}
+
+#[test]
+fn video_that_waited_for_a_link_that_grew_longer_holds_up_no_fresh_frame() {
+    reseeded(include_str!("link-grows-300-ms-longer.toml"), 1..=6).for_each(|text| recovers(&text));
+}
+
+#[test]
+fn a_gateway_that_adopts_a_cut_does_not_take_a_longer_link_for_a_queue() {
+    for text in reseeded(include_str!("longer-and-lossy.toml"), 1..=6) {
+        let report = run(&text);
+        assert!(figure(&report, "audio_gap_ms.max") < 1_000.0, "{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_video_stops_on_a_link_that_grows_longer_and_loses_a_third() {
+    reseeded(include_str!("longer-and-lossy.toml"), 1..=12).for_each(|text| recovers(&text));
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_video_stops_when_a_relay_on_a_long_path_loses_half() {
+    reseeded(include_str!("lossy-transit-on-a-long-path.toml"), 1..=8).for_each(|text| recovers(&text));
+}
+
+#[test]
+fn the_rough_measurement_of_a_short_queue_costs_no_audio() {
+    recovers(include_str!("short-queue-three-gateways.toml"));
+    recovers(include_str!("short-queue-long-link.toml"));
+}
+
+#[test]
+fn a_call_that_gives_way_keeps_its_audio() {
+    let report = run(include_str!("moved-calls-give-way.toml"));
+    assert!(figure(&report, "audio_gap_ms.max") < 1_000.0, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_call_that_gives_way_loses_its_video() {
+    always_recovers(include_str!("moved-calls-give-way.toml"));
+}
+
+#[test]
+fn a_browser_that_can_not_yet_follow_its_new_edge_is_still_heard() {
+    for text in [include_str!("webrtc-can-not-follow.toml"), include_str!("webrtc-can-not-follow-2.toml")] {
+        let report = run(text);
+        assert_ne!(report.promises.recovery, Verdict::Broken, "{report}");
+    }
+}
+
+#[test]
+fn a_browsers_first_edge_that_returns_does_not_keep_its_media() {
+    recovers(include_str!("webrtc-first-edge-returns.toml"));
+    recovers(include_str!("webrtc-first-edge-returns-2.toml"));
+}
+
+#[test]
+fn a_browser_goes_home_at_once_from_a_site_where_its_call_is_late() {
+    let report = run(include_str!("webrtc-taken-too-far.toml"));
+    assert_ne!(report.promises.recovery, Verdict::Broken, "{report}");
+}
+
+/// The world in `text`, on its own seed and on others.
+fn always_recovers(text: &str) {
+    recovers(text);
+    reseeded(text, 1..=30).for_each(|text| recovers(&text));
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_browser_whose_only_relay_fails_is_taken_to_a_site_that_is_too_far() {
+    always_recovers(include_str!("webrtc-two-sites-take-over.toml"));
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_browsers_video_stops_when_a_long_links_mtu_falls() {
+    always_recovers(include_str!("webrtc-mtu-falls.toml"));
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_browsers_video_stops_at_a_lone_edge_that_loses_half() {
+    always_recovers(include_str!("webrtc-lone-lossy-edge.toml"));
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_browser_that_has_just_roamed_is_not_found_by_its_standby() {
+    always_recovers(include_str!("webrtc-roams-then-edge-dies.toml"));
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_browsers_video_stops_on_a_small_relay_whose_host_stalls() {
+    always_recovers(include_str!("webrtc-on-a-full-relay.toml"));
+}
