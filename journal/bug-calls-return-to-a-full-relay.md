@@ -15,7 +15,7 @@ A caller that [never returns](bug-a-browser-keeps-a-place-it-never-takes.md) giv
 Now such a call's edge asks the home's leader for a place, as for a new call, and tells the caller to stay (`StayAway`) until it has one. It takes two grants in a row, since the place of a caller that is on its way home seems free for a moment.
 So it goes home a few seconds later, or stays away for good. It goes without a place if its edge fails or its media is late, or if its video has been cut, or its access is queueing, and the leader has not yet said no.
 
-**What is left.** Nothing is kept along the way home. A call that moves loses its route's reservation, and others may have taken a link or the far site's relays (seed 7100332 of the plain sweep, and 73000885 of the second).
+**What is left.** [The way home](bug-no-way-home.md) is kept from new calls only, and not for a call that began away.
 A place grows without a grant if its call's video does while it is away. The pinned world `away-from-a-full-home` still fails: one call now loses 30 packets where it lost 96, and that has not been traced.
 
 **A pinned world that the change of timing broke.** In `joined-behind-a-full-link`, calls are admitted while all of a site's links are narrow and very slow, and some are silent, as they were before.

@@ -20,5 +20,7 @@ WebRTC calls fail more often: on 16 of 200 seeds from 7,300,000. Those have not 
 With the later fixes, 11 of the first 100 break this promise, and 16 break promise 1. Several of those 16 have a last mile that is made worse.
 `webrtc-on-mobile-networks`, in the same folder, is one of the 11: audio has gaps before any fault, while sites' networks stall for up to 44 ms. The eight untraced seeds of library callers have no test.
 
-With every record one byte longer, seed 120 of `two-relays-of-three-down.toml` broke this promise too: one call lost 1,053 of 3,445 video packets. The byte only changed the timing, and was not kept. The cause was not traced, and no test shows it.
-[The latest sweeps](../docs/simulator.md#the-sweep) overbooked a ledger on ten seeds of 15,000, among them 73002890, 73004564 and 73004967 of the second. Those were not traced either.
+Four sweep worlds of 15,000 were over by less than a video stream before any fault: 73004967 of the second sweep, and 73000864, 73003270 and 73004727 with WebRTC.
+In 73003270 a caller was moved twice, as in `moved-twice`. In 73004727 a call had lost its route, and was given room that backups held, which [is allowed](bug-going-home-without-a-reservation.md). The other two were not traced.
+In seed 73000546 of the first sweep, video stays at the minimum for over 10 s after its lone relay has stopped losing packets. That loss was probably taken for a narrow last mile. No test shows it.
+Ledgers that stay over [after a fault](bug-guests-overbook-a-site.md), and [a site's last small relay](bug-the-last-small-relay.md), have their own entries.

@@ -147,6 +147,8 @@ pub(crate) enum Local {
     Limit(SiteId, Option<Rate>),
     /// To the site leader: "I hold this directory."
     Holds(ShortVersion),
+    /// Site leader to all: "admitted calls lack capacity here, so other sites' callers should go home when they can."
+    Crowded,
 }
 
 /// The start of an encoded [`Envelope`].
@@ -187,9 +189,8 @@ impl Envelope {
             }
             Signal::Ice(ice::Message::Missed { .. } | ice::Message::Unheard { .. }) => self.lane.keys(),
             Signal::Ice(ice::Message::Ping(_)) => only(*self.lane.keys().start()),
-            Signal::Local(Local::Look(_) | Local::Bandwidth(..)) | Signal::Audit(Audit::Overbooked(_)) => {
-                0..=u16::MAX
-            }
+            Signal::Local(Local::Look(_) | Local::Bandwidth(..) | Local::Crowded)
+            | Signal::Audit(Audit::Overbooked(_)) => 0..=u16::MAX,
             // Link state and reservation tables are kept by the first lane.
             _ => only(0),
         }

@@ -31,6 +31,11 @@ pub enum Risk {
     Group(u16),
 }
 
+impl Risk {
+    /// No failure, but the end of one: it stands for what displaced calls will need when they go back.
+    pub(crate) const RETURN: Self = Self::Group(u16::MAX);
+}
+
 /// Which path of a route uses a resource.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
@@ -161,7 +166,16 @@ impl Demand {
 
     /// The extra load after each failure.
     pub(crate) fn triggered(&self) -> impl Iterator<Item = &Load> {
-        self.backups.iter().map(|(_, load)| load)
+        self.backups.iter().filter(|&&(risk, _)| risk != Risk::RETURN).map(|(_, load)| load)
+    }
+
+    /// This total as a new call must see it: with the calls back that are displaced from `resource`.
+    pub(crate) fn after_return(&self, resource: Resource) -> Option<Self> {
+        let is_return =
+            |&(risk, _): &(Risk, Load)| risk == Risk::RETURN || risk == Risk::Site(resource.owner());
+        let mut total = self.backups.iter().any(is_return).then(|| self.clone())?;
+        total.backups.extract_if(.., |it| is_return(it)).for_each(|(_, load)| total.primary.adjust(load, 1));
+        Some(total)
     }
 
     /// The extra load after the failure of `risk`. The list must be sorted, as it is in a sum.

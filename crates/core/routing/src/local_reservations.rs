@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wire::{Leg, SiteId, Span};
+use wire::{Leg, SiteId, Span, VideoRate};
 
 use crate::{Demand, Load, Reservation, Resource, Risk};
 
@@ -65,11 +65,13 @@ impl LocalReservations {
         self.adjust(held, -1);
     }
 
-    /// Changes what `leg` holds at one `site`, for a reservation that was requested only there.
+    /// Changes what `leg` holds of the links of one `site`, for a reservation that was requested only there. The call's
+    /// routes count for the site's relays.
     pub fn replace_at(&mut self, site: SiteId, leg: Leg, old: Option<Reservation>, new: Option<Reservation>) {
         let here = self.sites.entry(site).or_default();
         for (held, sign) in old.map(|it| (it, -1)).into_iter().chain(new.map(|it| (it, 1))) {
-            for (resource, _, demand) in Demand::of(held).filter(|(resource, ..)| resource.owner() == site) {
+            let is_meant = |resource| matches!(resource, Resource::Link(from, _) if from == site);
+            for (resource, _, demand) in Demand::of(held).filter(|&(resource, ..)| is_meant(resource)) {
                 here.demands.entry(resource).or_default().adjust(&demand, sign);
             }
         }
@@ -85,6 +87,16 @@ impl LocalReservations {
         for (load, sign) in [(old, -1), (new, 1)] {
             let demand = Demand { primary: Load::default(), backups: vec![(Risk::Site(home), load)] };
             here.demands.entry(Resource::Site(home)).or_default().adjust(&demand, sign);
+        }
+    }
+
+    /// Keeps new calls from what a displaced stream of this much `video` will need of these `resources` if `sign` is 1.
+    /// Undoes that if it is -1.
+    pub fn claim(&mut self, resources: &[Resource], video: VideoRate, sign: i32) {
+        for &resource in resources {
+            let demand = Demand { primary: Load::default(), backups: vec![(Risk::RETURN, Load::of(video))] };
+            let site = self.sites.entry(resource.owner()).or_default();
+            site.demands.entry(resource).or_default().adjust(&demand, sign);
         }
     }
 

@@ -116,6 +116,8 @@ pub enum Down {
     /// "Your home site has no place for you, so stay here while I work", or the end of that. It is valid for
     /// [`STAY_AWAY_FOR`].
     StayAway(bool),
+    /// "This site is short of capacity, so go home as soon as a relay there works." It is valid for [`STAY_AWAY_FOR`].
+    GoHome,
 }
 
 /// How far a relay is cut off from the others, least first.

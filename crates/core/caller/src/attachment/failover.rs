@@ -211,8 +211,9 @@ impl Attachment {
     /// Whether to leave a working edge for `next`, because that is preferred and has been stable for long enough.
     fn should_revert(&self, now: Instant, active: usize, next: usize) -> bool {
         let (edge, candidate) = (&self.candidates[active], &self.candidates[next]);
-        let is_badly_served =
-            edge.distance > 0 && (self.admission.is_video_shed() || self.is_much_farther(active, next));
+        let is_sent_home = candidate.distance == 0 && now < self.sent_home_until;
+        let is_badly_served = edge.distance > 0
+            && (is_sent_home || self.admission.is_video_shed() || self.is_much_farther(active, next));
         let wait = if is_badly_served {
             FAST_REVERT_AFTER.scaled(1.0 + self.jitter)
         } else {

@@ -9,10 +9,11 @@ use wire::{Instant, Span};
 use super::Attachment;
 use super::edges::Edge;
 
-/// A relay at another site that first answers this long after the report was probably behind the same cut, which has
-/// just ended. It must then answer for `STEADY`, by when the edge will have withdrawn its report.
+/// A relay that first answers this long after the report was probably paused, or behind the same cut, which has just
+/// ended. It must then answer for `STEADY`, by when the edge will have withdrawn its report. That is sooner for a sibling.
 const PROMPT: Span = Span::from_millis(500);
 const STEADY: Span = Span::from_secs(1);
+const STEADY_SIBLING: Span = Span::from_millis(200);
 
 /// What a relay last said of its isolation.
 #[derive(Clone, Copy, Default)]
@@ -52,9 +53,9 @@ impl Attachment {
         let (here, there) = self.isolations(now, active, next);
         let (edge, since) = (&self.candidates[active], self.session(next).since);
         let has_answered = self.quality(next).is_some_and(|trunk| trunk.confirmed >= edge.report.since);
-        let is_steady = self.candidates[next].hint.id.site == edge.hint.id.site
-            || since < edge.report.since + PROMPT
-            || now >= since + STEADY;
+        let is_sibling = self.candidates[next].hint.id.site == edge.hint.id.site;
+        let is_steady = since < edge.report.since + PROMPT
+            || now >= since + if is_sibling { STEADY_SIBLING } else { STEADY };
         (here.max(there) != Isolation::None).then_some(there < here && has_answered && is_steady)
     }
 

@@ -69,6 +69,8 @@ pub struct Attachment {
     tolerant_until: Instant,
     /// Until this time the home site is known to have no place for the call.
     stays_away_until: Instant,
+    /// Until when the edge wants the caller to go home without the usual wait.
+    sent_home_until: Instant,
     /// The relay that the edge has asked us to move to.
     recommended: Option<usize>,
     /// This caller's random number from 0 to 1, used as timer jitter so that callers do not all act at once.
@@ -105,6 +107,7 @@ impl Attachment {
             has_stalled: false,
             tolerant_until: Instant::default(),
             stays_away_until: Instant::default(),
+            sent_home_until: Instant::default(),
             recommended: None,
             last_mile: None,
             video_dropped: 0,
@@ -224,7 +227,9 @@ impl Attachment {
             Down::StayAway(stays) if from_edge => {
                 self.stays_away_until = if stays { now + STAY_AWAY_FOR } else { now };
             }
+            Down::GoHome if from_edge => self.sent_home_until = now + STAY_AWAY_FOR,
             Down::Prefer(_)
+            | Down::GoHome
             | Down::FallbackSite(_)
             | Down::Failing(_)
             | Down::Resized { .. }

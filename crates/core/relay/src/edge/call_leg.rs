@@ -18,6 +18,7 @@ use super::remote_access::RemoteAccess;
 use super::route_state::RouteState;
 use super::startup_copies::StartupCopies;
 use super::ticket::TicketContents;
+use super::way_back::WayBack;
 use crate::ice_agent::WebRtc;
 use crate::neighbours::Neighbours;
 use crate::switch::Ports;
@@ -43,6 +44,7 @@ pub(super) struct CallLeg {
     pub contact: Contact,
     pub requests: RequestState,
     pub remote_access: Option<Box<RemoteAccess>>,
+    pub way_back: WayBack,
     pub rates: Rates,
     /// The number of the caller's latest request for a rate.
     video_request: Option<u32>,
@@ -109,6 +111,7 @@ impl CallLeg {
             contact: Contact::new(cx, newer.or(remembered)),
             requests: RequestState::new(cx),
             remote_access: RemoteAccess::needed(cx, id, &pass, video.max(far), admission.as_ref()),
+            way_back: WayBack::default(),
             rates: Rates { far, ..Rates::default() },
             video_request: None,
             load: LegLoad::default(),

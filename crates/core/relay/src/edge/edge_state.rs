@@ -32,6 +32,8 @@ pub(super) struct EdgeState {
     pub handovers: Handovers,
     pub load: EdgeLoad,
     pub shortages: Shortages,
+    /// Until when the site is known to lack capacity for admitted calls.
+    pub crowded_until: Instant,
     /// The token buckets of legs that have just left, kept until they have refilled.
     pub debts: FxHashMap<Leg, Allowance>,
     /// The sessions of denied parties that are settling their messages. They have no port, and get only mail.
@@ -61,6 +63,7 @@ impl EdgeState {
             handovers: Handovers::new(),
             load: EdgeLoad::default(),
             shortages: Shortages::default(),
+            crowded_until: now,
             debts: FxHashMap::default(),
             parting: FxHashMap::default(),
             states_sent: FxHashMap::default(),

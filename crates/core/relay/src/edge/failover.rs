@@ -96,7 +96,12 @@ impl CallLeg {
         (self.refresh_from, self.has_given_way) = (cx.now, false);
         self.update_refresh(cx);
         cx.edge_state.local_reservations.settle(self.pass.leg, Reservation { route, video });
-        let home = route_state.home.filter(|_| route.primary == route_state.route.primary);
+        // A call that is away remembers its way home, and one that is home has no use for a path from elsewhere.
+        let home =
+            route_state.home.filter(|home| match [home, &route.primary].map(|it| self.joins_homes(it)) {
+                [was_home, is_home] if was_home != is_home => was_home,
+                _ => route.primary == route_state.route.primary,
+            });
         self.follow(cx, RouteState { is_reserved: true, video, home, ..route_state }, route);
     }
 
@@ -130,17 +135,17 @@ impl CallLeg {
     pub fn update_refresh(&mut self, cx: &mut Context) {
         let held = self.route_state.filter(|_| !self.pass.is_stray && cx.now >= self.refresh_from);
         let held = held.map(|route_state| route_state.held(cx.view.me.site));
-        if held == self.refreshed {
-            return self.keep_place_at_home(cx);
-        }
-        let reservations = &mut cx.edge_state.local_reservations;
-        held.inspect(|&held| reservations.hold(held));
-        match std::mem::replace(&mut self.refreshed, held) {
-            Some(before) => reservations.release(before),
-            // The leg has a grant from its admission, or one that was kept for it while it changed edge.
-            None => held.into_iter().for_each(|held| reservations.settle(self.pass.leg, held)),
+        if held != self.refreshed {
+            let reservations = &mut cx.edge_state.local_reservations;
+            held.inspect(|&held| reservations.hold(held));
+            match std::mem::replace(&mut self.refreshed, held) {
+                Some(before) => reservations.release(before),
+                // The leg has a grant from its admission, or one that was kept for it while it changed edge.
+                None => held.into_iter().for_each(|held| reservations.settle(self.pass.leg, held)),
+            }
         }
         self.keep_place_at_home(cx);
+        self.claim_way_back(cx);
     }
 
     /// Leaves the leg's reservation to the edge that the party is moving to. If both refreshed it, it would count twice.
@@ -266,11 +271,24 @@ impl CallLeg {
         let Route { primary, backup } = route_state.route;
         let here = Route { primary, backup: None };
         let held = route_state.held(trip.from).route;
+        // The calls that come home all fitted on the paths that they had, and may not on the best one.
+        let planner = cx.view.planner();
+        let is_open = |it: &Path| self.joins_homes(it) && planner.welcomes(it) && planner.is_usable(trip, it);
+        if let Some(before) =
+            route_state.home.filter(|it| self.is_homecoming && !route_state.is_reserved && is_open(it))
+        {
+            return self.request(cx, Route { primary: before, backup: None }, held);
+        }
         if !route_state.is_reserved && !self.is_full(cx, &primary) {
             return self.request(cx, here, held);
         }
         if let Some(route) = self.better_route(cx, route_state, trip) {
             return self.request(cx, route, held);
+        }
+        // Others' denials say little: a new call needs more room than this one does.
+        if !route_state.is_reserved {
+            self.requests.not_before = cx.in_about(LOOK_AGAIN);
+            return self.request(cx, here, held);
         }
 
         let planner = cx.view.planner();
@@ -302,8 +320,9 @@ impl CallLeg {
         best.cost_to(trip.to).filter(|&cost| pays(cost, route_state.home.is_some()))?;
 
         // A resource that is full for a new call may not be for this one, if it already has a reservation there.
+        let held = route_state.held(trip.from).route;
         let is_own = |resource| {
-            [primary, route_state.route.backup.unwrap_or_default()]
+            [held.primary, held.backup.unwrap_or_default()]
                 .iter()
                 .flat_map(routing::resources)
                 .any(|own| own == resource)
@@ -322,7 +341,13 @@ impl CallLeg {
             (cx.edge_state.shortages.of(self.video())(resource, backup_of) && !is_own(resource))
                 || (backup_of.is_none() && is_closed(resource))
         };
-        let route = planner.route(trip, is_full).ok();
+        let route = if route_state.is_reserved {
+            planner.route(trip, is_full).ok()
+        } else {
+            // Any path with room is better than none. Its backup can wait.
+            let route = planner.route(trip, |it, backup_of| backup_of.is_none() && is_full(it, None));
+            route.ok().map(|route| Route { backup: None, ..route })
+        };
         let route = route.filter(|route| {
             route.primary != primary
                 && (!route_state.is_reserved || planner.may_step(&primary, &route.primary))

@@ -15,6 +15,7 @@
 //! - `balance`: moving callers to a sibling that has less load
 //! - `remote_access`: bandwidth for a caller that is attached away from its home site
 //! - `place_at_home`: what such a caller keeps of its home site, or must ask for before it goes there
+//! - `way_back`: what a displaced leg claims of the path that it had
 //! - `fallback_site`: where a caller should go if its site goes dark
 //! - `webrtc`: legs of stock WebRTC clients
 //! - `embedded`: legs of the relay's own TURN server
@@ -50,6 +51,7 @@ mod startup_copies;
 mod succession;
 mod ticket;
 mod vouching;
+mod way_back;
 mod webrtc;
 
 use std::cmp::Reverse;

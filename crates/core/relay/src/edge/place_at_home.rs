@@ -10,14 +10,14 @@ use wire::{Instant, Path, Route, SiteId, Span};
 
 use super::remote_access::QUEUED;
 use super::ticket::TicketContents;
-use super::{CallLeg, Context};
+use super::{CallLeg, Context, Edge};
 use crate::signal::Signal;
 
 /// The least time between requests, and between repeats of the advice to stay.
 const REPEAT: Span = Span(STAY_AWAY_FOR.0 / 4);
 
 /// A browser gives up a candidate after 15 s. So one that has not been heard at home for longer will not go there.
-const FORGOTTEN: Span = Span::from_secs(20);
+pub(super) const FORGOTTEN: Span = Span::from_secs(20);
 
 pub(super) struct PlaceAtHome {
     tenure: Tenure,
@@ -27,6 +27,8 @@ pub(super) struct PlaceAtHome {
     next_request: Instant,
     /// When the advice to stay is next due, if the caller has been given it.
     next_advice: Option<Instant>,
+    /// When it may next be told to go home.
+    next_send_off: Instant,
     /// When the caller was last heard at home, or could not have been.
     wanted_at: Instant,
 }
@@ -50,7 +52,17 @@ impl PlaceAtHome {
             request: None,
             next_request: now,
             next_advice: None,
+            next_send_off: now,
             wanted_at: now,
+        }
+    }
+}
+
+impl Edge {
+    /// The site's leader finds too little capacity for the calls that are admitted.
+    pub fn on_crowded(&mut self, now: Instant) {
+        if std::mem::replace(&mut self.edge_state.crowded_until, now + routing::REFRESH * 2) <= now {
+            self.wake(now, |call_leg| call_leg.remote_access.is_some());
         }
     }
 }
@@ -106,6 +118,15 @@ impl CallLeg {
             };
             (place.request, place.next_request) = (Some(request), cx.now + REPEAT);
             cx.out.tell_leader(home, Signal::ReservationRequest(request));
+        }
+
+        // A caller's idle session can't show that its home is still losing packets.
+        let (here, table) = (cx.view.me.site, &cx.view.table);
+        let is_sound = is_up && !table.said(here, home).is_lossy() && !table.said(home, here).is_lossy();
+        let is_in_the_way = !lacks_place && cx.now < cx.edge_state.crowded_until;
+        if is_in_the_way && is_sound && cx.now >= place.next_send_off {
+            place.next_send_off = cx.now + REPEAT;
+            cx.out.tell_caller(self.id, Down::GoHome);
         }
 
         // A call that suffers here does not wait for an answer, and one that is hardly heard does not heed it.

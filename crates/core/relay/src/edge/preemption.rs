@@ -1,7 +1,7 @@
 //! The edge's side of pre-emption: it tells a site leader what its callers have of an overbooked ledger, and makes the
 //! legs that the leader chooses give way.
 
-use routing::{Overbooking, Role, Shortage};
+use routing::{Overbooking, Resource, Role, Shortage};
 use wire::{Instant, Leg, RelayId, Route};
 
 use super::route_state::RouteState;
@@ -29,7 +29,11 @@ impl Edge {
             let admitted = admitted.or(overbooking.risk.map(|_| cx.unix_time() + 1))?;
             Some((admitted, call_leg.pass.leg, held))
         });
-        let holdings = overbooking.holdings(legs, &cx.view.directory);
+        // Backups must also fit beside what callers from another site take of the link to it.
+        let call_legs = self.clients.iter().flatten().filter_map(|client| client.call_leg.as_deref());
+        let remote = call_legs.filter_map(|it| Some((0, it.pass.leg, it.remote_access.as_ref()?.held()?)));
+        let counts = overbooking.risk.is_some() && matches!(overbooking.resource, Resource::Link(..));
+        let holdings = overbooking.holdings(legs.chain(remote.filter(|_| counts)), &cx.view.directory);
         cx.out.tell(leader, Signal::Audit(Audit::Holdings(overbooking, holdings)));
     }
 

@@ -63,6 +63,11 @@ impl Tenure {
 }
 
 impl RemoteAccess {
+    /// What it holds of the link.
+    pub fn held(&self) -> Option<Reservation> {
+        self.tenure.held(self.request.reservation())
+    }
+
     pub fn needed(
         cx: &mut Context,
         id: AccessId,

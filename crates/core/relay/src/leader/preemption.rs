@@ -47,7 +47,7 @@ impl Preemption {
 
     pub fn tick(&mut self, now: Instant, cx: &mut Control, reservation_table: &ReservationTable) {
         if let Some(Round { overbooking, answers, .. }) = self.round.take_if(|round| round.is_over(now)) {
-            for (edge, leg) in overbooking.choose(&answers, &cx.view.directory) {
+            for (edge, leg) in overbooking.choose(&answers, &cx.view.directory, &cx.view.table) {
                 cx.out.tell(edge, Signal::Audit(Audit::Revoke(overbooking, leg)));
             }
             self.due.insert(overbooking, now + ASK_AGAIN);
@@ -56,7 +56,8 @@ impl Preemption {
             let first = if it.risk.is_some() { now + BACKUPS_GRACE } else { now };
             (it, self.due.get(&it).copied().unwrap_or(first))
         };
-        self.due = reservation_table.overbookings(&cx.view.directory).into_iter().map(due).collect();
+        self.due =
+            reservation_table.overbookings(&cx.view.directory, &cx.view.table).into_iter().map(due).collect();
         if self.round.is_none() {
             let next = self
                 .due

@@ -45,6 +45,11 @@ impl Priority {
         self.limits.insert(far, (limit, now + LIMIT_LIFETIME));
     }
 
+    /// Whether a stranded call is waiting for any of this site's capacity.
+    pub fn has_waiting_list(&self, now: Instant) -> bool {
+        self.wanted.values().any(|&until| now < until)
+    }
+
     /// One of this site's links has failed, or has come back.
     pub fn on_link_change(&mut self, now: Instant, link: Resource) {
         self.hold_down_until = now + HOLD_DOWN;

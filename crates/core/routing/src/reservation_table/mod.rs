@@ -108,6 +108,8 @@ impl ReservationTable {
             // It replaces only what its own edge has given up. The call may be running on another edge's grant.
             self.revoke(leg, |_, grant| {
                 grant.age_at(request).is_some_and(|age| age == 0 || stream.held.is_none())
+                    // What was kept for its move is of no use to a leg that has lost that route.
+                    || (grant.request.is_none() && request.requester == Requester::Stranded)
             });
             let mut demands = Vec::new();
             for (resource, role, demand) in
@@ -126,9 +128,14 @@ impl ReservationTable {
                     self.tight.insert(resource);
                 }
                 // A call that has no reservation at all comes before other calls' backups, which can be revoked.
-                let primaries = (request.requester == Requester::Stranded && role == Role::Primary)
-                    .then(|| Demand { primary: total.primary, backups: Vec::new() });
-                if !bandwidth_model.allows(primaries.as_ref().unwrap_or(total), &demand) {
+                let seen = match (request.requester, role) {
+                    (Requester::Stranded, Role::Primary) => {
+                        Some(Demand { primary: total.primary, backups: Vec::new() })
+                    }
+                    (Requester::New, Role::Primary) => total.after_return(resource),
+                    _ => None,
+                };
+                if !bandwidth_model.allows(seen.as_ref().unwrap_or(total), &demand) {
                     short.push(Shortage { resource: request.on_own_way(leg, resource), role });
                 }
                 demands.push((resource, net));
@@ -205,6 +212,14 @@ impl ReservationTable {
     pub fn exceeds(&self, link: Resource, rate: Rate, directory: &Directory) -> bool {
         let needed = |total: &Demand| BandwidthModel::nominal(link, directory).price(total.primary);
         self.totals.get(&link).is_some_and(|total| needed(total) > rate.scaled(FILL))
+    }
+
+    /// Whether the primaries alone are more than some ledger can hold.
+    pub fn is_crowded(&self, directory: &Directory) -> bool {
+        self.totals.iter().any(|(&resource, total)| {
+            let bandwidth_model = BandwidthModel::nominal(resource, directory);
+            bandwidth_model.price(total.primary) > bandwidth_model.capacity
+        })
     }
 
     /// The ledgers that are not empty.

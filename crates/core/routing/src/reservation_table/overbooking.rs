@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Directory, LaneId, Leg, RelayId, VideoRate};
 
 use super::ReservationTable;
-use crate::{BandwidthModel, Demand, Load, Reservation, Resource, Risk, Role};
+use crate::{BandwidthModel, Demand, Load, Reservation, Resource, Risk, Role, Table};
 
 /// The most legs that an edge names. They fit in one packet.
 const MOST_NAMED: usize = 40;
@@ -47,6 +47,14 @@ impl Overbooking {
         if self.risk.is_some() { Role::Backup } else { Role::Primary }
     }
 
+    /// What they must fit in. Loss leaves a link less capacity, which costs backups their place but no primary.
+    fn bandwidth_model(self, directory: &Directory, table: &Table) -> BandwidthModel {
+        match (self.resource, self.risk) {
+            (Resource::Link(..), Some(_)) => BandwidthModel::of(self.resource, directory, table),
+            _ => BandwidthModel::nominal(self.resource, directory),
+        }
+    }
+
     /// An edge's answer, given each of its `legs` with the time of its admission and its reservation.
     pub fn holdings(
         self,
@@ -77,8 +85,13 @@ impl Overbooking {
     }
 
     /// The legs that must give way, with their edges. An answer that is missing can only make them fewer.
-    pub fn choose(self, answers: &BTreeMap<LaneId, Holdings>, directory: &Directory) -> Vec<(RelayId, Leg)> {
-        let bandwidth_model = BandwidthModel::nominal(self.resource, directory);
+    pub fn choose(
+        self,
+        answers: &BTreeMap<LaneId, Holdings>,
+        directory: &Directory,
+        table: &Table,
+    ) -> Vec<(RelayId, Leg)> {
+        let bandwidth_model = self.bandwidth_model(directory, table);
         let mut load = Load::default();
         answers.values().for_each(|holdings| load.adjust(holdings.load, 1));
         if bandwidth_model.price(load) <= bandwidth_model.capacity {
@@ -102,18 +115,24 @@ impl Overbooking {
 
 impl ReservationTable {
     /// The ledgers that are over their capacity. A site's primaries are left to its edges, which limit their own load.
-    pub fn overbookings(&self, directory: &Directory) -> Vec<Overbooking> {
+    pub fn overbookings(&self, directory: &Directory, table: &Table) -> Vec<Overbooking> {
         let mut found = Vec::new();
         for (&resource, total) in &self.totals {
-            let bandwidth_model = BandwidthModel::nominal(resource, directory);
-            let is_over = |backup| {
+            let is_over = |bandwidth_model: &BandwidthModel, backup| {
                 bandwidth_model.peak(total.primary, Option::into_iter(backup)) > bandwidth_model.capacity
             };
-            if matches!(resource, Resource::Link(..)) && is_over(None) {
-                found.push(Overbooking { resource, risk: None });
-            } else {
-                let risks = total.backups.iter().filter(|(_, load)| is_over(Some(load)));
-                found.extend(risks.map(|&(risk, _)| Overbooking { resource, risk: Some(risk) }));
+            let primaries = Overbooking { resource, risk: None };
+            if matches!(resource, Resource::Link(..))
+                && is_over(&primaries.bandwidth_model(directory, table), None)
+            {
+                found.push(primaries);
+                continue;
+            }
+            let mut bandwidth_model = None;
+            for (risk, load) in total.backups.iter().filter(|(risk, _)| *risk != Risk::RETURN) {
+                let backups = Overbooking { resource, risk: Some(*risk) };
+                let model = bandwidth_model.get_or_insert_with(|| backups.bandwidth_model(directory, table));
+                found.extend(is_over(model, Some(load)).then_some(backups));
             }
         }
         found

@@ -124,3 +124,30 @@ fn the_last_small_relay_of_a_site_keeps_its_own_calls_whole() {
         );
     }
 }
+
+fn two_relays_down(seed: u64) -> check::Report {
+    let text = include_str!("two-relays-of-three-down.toml").replace("62139", &seed.to_string());
+    pinned::run(&pinned::parse("crowded", &text))
+}
+
+/// They heard the sibling wake before their edge could say that it had too. One that came back later had lost its place.
+#[test]
+fn callers_do_not_leave_a_sites_last_relay_because_its_sibling_wakes() {
+    for report in [159, 175, 240].map(two_relays_down) {
+        assert!(report.all.calls.admitted >= 45, "{report}");
+        assert_eq!(report.promises.admission, check::Verdict::Held, "{report}");
+    }
+}
+
+/// About one seed in twenty shows it.
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_the_audio_of_two_dead_siblings_callers_overfills_a_small_relay() {
+    for report in (143..260).map(two_relays_down) {
+        assert_ne!(
+            report.promises.admission,
+            check::Verdict::Broken,
+            "an admitted call was degraded: {report}"
+        );
+    }
+}

@@ -62,3 +62,10 @@ fn known_issue_a_call_that_goes_home_finds_its_way_there_full() {
 fn known_issue_a_call_that_joins_behind_narrow_and_slow_links_is_silent() {
     holds("admission", include_str!("../found/joined-behind-a-full-link.toml"), 60);
 }
+
+/// The link is sound again and has room. But its capacity is still that of a lossy one.
+#[test]
+#[should_panic(expected = "ledgers did not hold")]
+fn known_issue_a_link_that_was_lossy_stays_overbooked_by_callers_who_are_away() {
+    holds("ledgers", include_str!("guests-on-a-link-that-was-lossy.toml"), 40);
+}

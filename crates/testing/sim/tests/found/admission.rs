@@ -327,3 +327,59 @@ fn a_browser_that_has_forgotten_its_home_keeps_no_place_there() {
     assert!(report.all.calls.admitted >= 2 && report.promises.admission != Verdict::Broken, "{report}");
     assert_eq!(report.all.calls.admitted, 4, "calls that fit were refused: {report}");
 }
+
+/// Checks that a world keeps every promise and ledger, although it admits at least so many calls.
+fn holds_and_admits(text: &str, calls: u64) {
+    let trial = meshline_sim::sweep::trial(&pinned::parse("found", text), Policy::default());
+    assert_eq!(trial.failures, [""; 0]);
+    assert!(trial.calls.all >= calls, "{trial}");
+}
+
+/// New calls had been given the link that it needed to get home.
+#[test]
+fn a_call_that_is_away_keeps_new_calls_off_its_way_home() {
+    holds_and_admits(include_str!("way-home-taken.toml"), 31);
+}
+
+/// They all asked for the direct link, and those that came last had no video.
+#[test]
+fn calls_go_home_by_the_paths_that_they_had() {
+    holds_and_admits(include_str!("home-by-one-link.toml"), 24);
+}
+
+/// What was kept for its move counted against its own request, at the other party's site.
+#[test]
+fn a_call_that_goes_home_is_counted_once_at_the_far_site() {
+    holds_and_admits(include_str!("far-site-counted-twice.toml"), 45);
+}
+
+/// Callers without video stayed for 5 to 8 s after their home was back, and a video call had to wait for them.
+#[test]
+fn callers_go_home_at_once_if_an_admitted_call_needs_their_room() {
+    holds_and_admits(include_str!("guests-on-a-full-link.toml"), 19);
+}
+
+#[test]
+fn callers_go_home_at_once_if_they_overbook_the_site_that_they_fled_to() {
+    holds_and_admits(include_str!("guests-at-a-full-site.toml"), 27);
+}
+
+/// The relay sent no more than before, but its ledger had a third stream for each of those calls.
+#[test]
+fn what_is_sent_to_a_caller_from_another_site_is_counted_once() {
+    holds_and_admits(include_str!("guests-counted-twice.toml"), 29);
+}
+
+/// Pre-emption knew neither of the capacity that loss had taken, nor of the callers that crossed the link.
+#[test]
+fn backups_that_no_longer_fit_on_a_lossy_link_are_revoked() {
+    holds_and_admits(include_str!("backups-on-a-lossy-link.toml"), 65);
+}
+
+/// It found a path with room, and did not take it because there was none for a backup.
+#[test]
+fn a_call_without_a_reservation_takes_a_path_that_has_no_backup() {
+    let report = run(include_str!("no-room-for-a-backup.toml"));
+    assert_eq!(report.all.calls.admitted, 3, "{report}");
+    assert!(report.get("media.loss_percent").unwrap().as_f64().unwrap() < 1.0, "{report}");
+}

@@ -1,0 +1,24 @@
+# Callers from another site kept a ledger overbooked after the fault
+
+Status: partly mended
+
+**How it showed.** Ten sweep worlds of 15,000 overbooked a ledger. In six it was still over 5 s after a fault had ended, each time at a site that callers had fled to.
+The other four were over before any fault, and are [listed elsewhere](bug-what-still-degrades-admitted-calls.md).
+
+**Causes and fixes.**
+
+| seeds | cause | fix |
+|---|---|---|
+| 73000889, and 73002890 and 73004564 of the second sweep | What an edge sends to such a caller was counted twice on the site's relays: for the other party's route, and with the link to the caller's home | The second holds only the link (`routing/local_reservations.rs`). The request must still fit on the relays |
+| 73001324, 73002814 | Audio is never refused, and its callers stayed for 5 to 8 s after their home was back | A leader tells its edges when primaries exceed a ledger, or a call without a reservation is waiting (`Crowded`). They tell such callers to `GoHome`, which cuts the wait to about a second |
+| 74000413, found since | Loss had lowered a link's capacity, but backups were revoked only if they exceeded its full one. And the edges' answers left out the callers who crossed it | Backups must fit in the lowered capacity, beside those callers (`routing/reservation_table/overbooking.rs`) |
+
+**Tried.** At first callers were sent home whatever link state said. Twelve went back to a relay that was still losing half of its packets, and their media stopped. So nobody is sent over a link that is lossy.
+
+**What it cost.** Two new messages. Callers leave a crowded site within a shorter time of each other. A call can lose its backup on a link that is both lossy and full.
+
+**What is left.** Seed 73002503. Callers avoid a lossy relay for 10 s, and link state forgets loss as slowly if the link's trunks are idle. Until then the link that they cross is over its lowered capacity,
+though not over its real one. No call suffered. Sending them home is what was tried above, and cutting their video would harm calls for the sake of a figure that is out of date.
+
+**Tests.** `what_is_sent_to_a_caller_from_another_site_is_counted_once`, `callers_go_home_at_once_if_they_overbook_the_site_that_they_fled_to` and `backups_that_no_longer_fit_on_a_lossy_link_are_revoked`,
+in `sim/tests/found/admission.rs`. `known_issue_a_link_that_was_lossy_stays_overbooked_by_callers_who_are_away`, in `sim/tests/degraded`, is expected to fail.
