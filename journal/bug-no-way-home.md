@@ -17,7 +17,7 @@ Status: partly mended
 **What it cost.** New calls are refused for the sake of calls that are away, for as long as their home is dark and up to 20 s more. [The sweep](../docs/simulator.md#the-sweep) has the numbers.
 A claim travels as a backup for a shared risk that no directory has, so refreshes keep their format.
 
-**What is left.** A claim does not keep other admitted calls out, so two faults close together can still leave a call with no room (seed 73004414).
+**What is left.** A claim does not keep other admitted calls out, so two faults close together can still leave a call with no room (seed 73004414). Seed 73002348 comes and goes with timing, and was not traced to the end.
 Nothing is claimed for a call that began away, or whose token guessed a home wrongly. `known_issue_a_call_that_goes_home_finds_its_way_there_full`, in `sim/tests/degraded`, still fails on some seeds.
 
 **Tests.** `a_call_that_is_away_keeps_new_calls_off_its_way_home` and the three after it, and `a_call_without_a_reservation_takes_a_path_that_has_no_backup`, in `sim/tests/found/admission.rs`.

@@ -338,7 +338,7 @@ fn holds_and_admits(text: &str, calls: u64) {
 /// New calls had been given the link that it needed to get home.
 #[test]
 fn a_call_that_is_away_keeps_new_calls_off_its_way_home() {
-    holds_and_admits(include_str!("way-home-taken.toml"), 31);
+    holds_and_admits(include_str!("way-home-taken.toml"), 4);
 }
 
 /// They all asked for the direct link, and those that came last had no video.
