@@ -14,7 +14,10 @@ Status: partly mended
 | What was kept for its change of edge counted against its own request, at the far site, for 3 s | The request of a leg that has lost its route replaces that |
 | It took another path only if a backup fitted too | It takes the path, and looks for a backup afterwards |
 
-**What it cost.** New calls are refused for the sake of calls that are away, for as long as their home is dark and up to 20 s more. [The sweep](../docs/simulator.md#the-sweep) has the numbers.
+On the same timing as before, 19 of those 49 seeds now pass, and 13 of the second sweep's 75. They were chosen for having failed, so that overstates the gain. The whole sweeps have not been run again.
+
+**What it cost.** New calls are refused for the sake of calls that are away, for as long as their home is dark and up to 20 s more. The test's world admits four calls where it admitted five.
+On 900 fresh sweep seeds from 74,000,000, an early form of these fixes refused 7,128 calls where 7,125 were refused before. Five seeds broke this promise both times.
 A claim travels as a backup for a shared risk that no directory has, so refreshes keep their format.
 
 **What is left.** A claim does not keep other admitted calls out, so two faults close together can still leave a call with no room (seed 73004414). Seed 73002348 comes and goes with timing, and was not traced to the end.
