@@ -77,7 +77,7 @@ fn relays_keep_the_time_to_take_over_from_a_sibling_and_refuse_the_rest() {
 #[test]
 #[should_panic(expected = "an admitted call was degraded")]
 fn known_issue_a_relay_has_no_time_for_more_than_an_equal_share_of_a_siblings_callers() {
-    (3..=80).for_each(admits_what_two_relays_can_carry);
+    (3..=300).for_each(admits_what_two_relays_can_carry);
 }
 
 /// The hosts have under half of the time that their calls need, as if they had grown slower since admitting them.
