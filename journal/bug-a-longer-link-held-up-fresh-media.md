@@ -18,7 +18,7 @@ With six other seeds each, those four worlds failed 19 times of 24, and now fail
 **Cost.** On a path of over 300 ms, last miles counted in full, a break in video of 180 ms cuts it to the minimum for a second, both ways.
 If only the way back has grown longer, some video is dropped that had waited for the brake and would just have been in time.
 
-**What is left.** Seed 73002258, whose path takes 374 ms, still has a gap in audio. With 30% lost on a path of 330 ms, nothing can be resent in time, so a few small frames in a row can be lost just after the cut. The gap is then a little over a second, and audio can be [a trickle](bug-slow-and-lossy-taken-for-narrow.md) for as long.
+**What is left.** Seed 73002258, whose path takes 374 ms, had a gap in audio after these fixes, and passes now only by a change of timing. With 30% lost on a path of 330 ms, nothing can be resent in time, so a few small frames in a row can be lost just after the cut. The gap is then a little over a second, and audio can be [a trickle](bug-slow-and-lossy-taken-for-narrow.md) for as long.
 On a path of 250 ms through a relay that loses half, the breaker's request is itself often lost, and gaps are up to 1.9 s. That was so at `84367a9` too.
 
 **Tests,** in `crates/testing/sim/tests/recovery/swept.rs`: `video_that_waited_for_a_link_that_grew_longer_holds_up_no_fresh_frame`, `a_gateway_that_adopts_a_cut_does_not_take_a_longer_link_for_a_queue`,

@@ -10,7 +10,7 @@ Three of these 16 failed at `84367a9` too. So most of the rise was the work of o
 | seeds, less 73,000,000 | cause | new? | now |
 |---|---|---|---|
 | 839, 1323, 2836, 3121, 3884, 4462 | The only path takes 364 to 392 ms, and is [in time by less than its last miles take](bug-silent-on-a-path-just-in-time.md) | yes: it is the price of delivering nothing late | no fix is possible |
-| 90, 2258, 2308, 3399 | [A link grew longer and lossy](bug-a-longer-link-held-up-fresh-media.md) | all but 2308 | three pass; 2258, whose path takes 374 ms, still has a gap in audio |
+| 90, 2258, 2308, 3399 | [A link grew longer and lossy](bug-a-longer-link-held-up-fresh-media.md) | all but 2308 | pass; 2258, whose path takes 374 ms, only by timing |
 | 3409 | A link of a path of 289 ms narrowed, and the request for less video came too late | no | passes, with the same fixes |
 | 3976, 4651 | [A short queue was measured too low](bug-a-short-queue-was-measured-too-low.md) | the brake is new, and so is the judge of trickles | pass |
 | 1450 | [Calls gave way, and their audio starved](bug-a-call-that-gave-way-was-silent.md) | yes | audio is mended; video has a gap of about 1 s |
