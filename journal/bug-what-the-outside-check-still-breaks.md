@@ -14,6 +14,7 @@ The stories are not part of `scripts/test`, and **only those that name one have 
 | P6, P44, P104: a full fleet carries its calls through a fault | Ten video calls fill their links, and the site's leader crashes as callers surge. Over a second later, packets still took 300 ms, and some calls then lost 9% of their video or more. Two runs of two at `d330fef`; none of two at `d2e2235`, and not in one at `f16f47d`, after changes to admission, in any quiet run, or in the last three. In one of those, two calls had a gap of 200 ms as the checker stalled | not traced. Between those commits lie only changes to [how a narrow link is braked](bug-deep-queue.md) and when a queue is blamed. But [in the simulator](bug-full-links-on-late-hosts.md) it is older than those | `full_links` |
 | P5, P25, P55: messages are delivered, and a call ends | Parties with state files say 15 messages a second, and 5 to 9 are delivered. 75 s after the hang-up the call had not ended, and up to 48 acknowledged messages still waited. 2,000 small messages took two minutes from London to Paris, and longer in one of the last runs, where 800 went through the mailbox. None was repeated or out of order | It is the price of [one message for each round trip](bug-two-receivers-were-handed-the-same-messages.md). A window of *n* lets *n* come again, since a crash leaves no trace of which were handed over. Test: `known_issue_a_receiver_falls_behind_…` in the caller's stories | `stores`, `parties`, `mayhem`, `slow_readers` |
 | P5, P25: the same, at two messages a second | With a cell on three continents, the messages that were stored during 30 s of faults came at 0.4 to 0.8 a second, long after the last. In three quiet runs of four some call had not ended 75 s after its hang-up. On seed 395183 five of twelve had not, and up to 40 acknowledged messages still waited | Each takes a write of the record. [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md), and [a backlog fed itself](bug-a-backlog-fed-itself.md). With both fixes that seed still failed in one run of two. After a third, the story held in the last three runs, on other seeds | `late_or_twice` |
+| P56: a call goes on after its state's disk was full | It goes on, but in 16 calls of 16 on busy cores its backlog took longer than the 5 s that the story allows. Nothing was lost | The party says ten messages a second, and [a burst takes a write for each](bug-repeats-around-a-hang-up.md), which gave eight. Test: `known_issue_a_receiver_stays_behind_…` in the caller's stories | `state_files` |
 | P60: control goes on while the store is down | Messages are delivered, but not acknowledged until it returns. Every run | It is the price of [the check](bug-two-replaced-incarnations-talk-on.md), without which messages came out of order. The parties can't tell an outage from a partition with a replacement beyond it. Test: `known_issue_a_message_that_is_delivered_while_…` in the caller's stories | `stores_out_of_reach` |
 | P60: the same | A burst from a party with a state file is not delivered either until the store returns | It is the price of [recording each receipt of a burst](bug-repeats-around-a-hang-up.md), without which messages came again. Test: `known_issue_a_burst_…` in the caller's stories | `stores_out_of_reach` |
 | P61: a healthy call costs the store no write | Each party writes its record as it joins and as it leaves. Every run | It is the price of [acknowledging nothing after a hang-up](bug-acknowledged-after-a-hang-up.md), which was the worse bug. Only the mailbox can tell a later incarnation of a takeover or a goodbye. Test: `known_issue_a_healthy_call_writes_…` in the caller's stories | `details` |

@@ -28,6 +28,8 @@ pub struct App {
     pub media: Vec<(Instant, Vec<u8>)>,
     pub spoken: u64,
     pub disk: Option<Checkpoint>,
+    /// No save succeeds, and so the app is handed no message.
+    pub is_disk_full: bool,
     syncing: Option<(Instant, Checkpoint)>,
     must_save: bool,
     speaks_at: Instant,
@@ -51,6 +53,7 @@ impl App {
             media: Vec::new(),
             spoken: 0,
             disk: None,
+            is_disk_full: false,
             syncing: None,
             must_save: false,
             speaks_at: Instant::default(),
@@ -80,11 +83,16 @@ impl App {
     pub fn deadline(&self) -> Instant {
         let Some(caller) = &self.caller else { return Instant::NEVER };
         let synced = self.syncing.as_ref().map_or(Instant::NEVER, |(at, _)| *at);
-        let reads = if self.queue.is_empty() { Instant::NEVER } else { self.reads_at };
+        let reads = if self.queue.is_empty() || self.cannot_save() { Instant::NEVER } else { self.reads_at };
         caller.deadline().min(synced).min(reads).min(if self.talks { self.speaks_at } else { Instant::NEVER })
     }
 
+    fn cannot_save(&self) -> bool {
+        self.durable && self.is_disk_full
+    }
+
     pub fn give_input(&mut self, now: Instant) {
+        self.must_save |= self.cannot_save() && self.syncing.take().is_some();
         let Some(caller) = &mut self.caller else { return };
         if self.talks && now >= self.speaks_at {
             self.speaks_at = now + PACKET_TIME;
@@ -98,6 +106,7 @@ impl App {
     }
 
     pub fn take_output(&mut self, now: Instant) {
+        let cannot_save = self.cannot_save();
         let Some(caller) = &mut self.caller else { return };
         while let Some(event) = caller.poll_event() {
             match event {
@@ -106,8 +115,14 @@ impl App {
                 event => self.queue.push_back(event),
             }
         }
-        while let Some(event) = self.queue.pop_front_if(|_| now >= self.reads_at) {
-            if matches!(event, Event::Control { .. } | Event::PeerHungUp) {
+        let is_delivery = |event: &Event| matches!(event, Event::Control { .. } | Event::PeerHungUp);
+        while let Some(next) = self.queue.iter().position(|it| !(cannot_save && is_delivery(it)))
+            && let Some(event) = (now >= self.reads_at).then(|| self.queue.remove(next)).flatten()
+        {
+            if matches!(event, Event::Ended(_)) {
+                // What it could not take is left to the next incarnation.
+                self.queue.retain(|it| !is_delivery(it));
+            } else if is_delivery(&event) {
                 if self.pace.is_some() && caller.summary().reason == EndReason::Superseded {
                     continue;
                 }
@@ -120,7 +135,7 @@ impl App {
             }
             self.events.push((now, event));
         }
-        if self.syncing.is_none() && std::mem::take(&mut self.must_save) {
+        if self.syncing.is_none() && !cannot_save && std::mem::take(&mut self.must_save) {
             self.syncing = Some((now + DISK_TIME, caller.checkpoint()));
         }
     }

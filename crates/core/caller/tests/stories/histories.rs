@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshline_caller::{Checkpoint, ControlError, EndReason, Event};
+use meshline_caller::{Checkpoint, ControlError, EndReason, Event, MAX_MESSAGE};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -244,7 +244,7 @@ impl History {
         (self.world.store.down, self.world.store.rejects) = (false, None);
         let others = self.paused.iter_mut().flatten().map(|(_, app)| app).filter(|_| self.is_split);
         for app in self.world.apps.iter_mut().chain(others) {
-            (app.offline, app.lacks_store, app.lacks_peer) = (false, false, false);
+            (app.offline, app.lacks_store, app.lacks_peer, app.is_disk_full) = (false, false, false, false);
         }
         self.world.edges.values_mut().for_each(|edge| edge.mood = Mood::Willing);
         self.world.weather.loss = 0.0;
@@ -654,6 +654,98 @@ fn nor_is_it_if_a_full_cell_refuses_records_too() {
         acked += history.judge(A) + history.judge(B);
     }
     assert!(acked > 8 * 1_500, "{acked} acknowledged");
+}
+
+#[test]
+fn nor_is_it_if_the_parties_disks_fill() {
+    let chosen = seeds("0..1000");
+    let (count, mut acked, mut broken) = (chosen.clone().count(), 0, Vec::new());
+    for seed in chosen {
+        let mut history = History::new(seed, seed % 2 == 1, count == 1);
+        let play = || {
+            for _ in 0..history.random.random_range(5..40) {
+                let (party, is_full) = (history.random.random_range(A..=B), history.random.random_bool(0.3));
+                history.say(format_args!("{party} has a full disk: {is_full}"));
+                history.world.apps[party].is_disk_full = is_full;
+                history.step();
+            }
+            history.finish();
+            history.judge(A) + history.judge(B)
+        };
+        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(play)) {
+            Ok(more) => acked += more,
+            Err(_) => broken.push(seed),
+        }
+    }
+    assert!(broken.is_empty(), "the promise broke with {} seeds: {broken:?}", broken.len());
+    assert!(count < 1_000 || acked > 5 * count, "{acked} acknowledged");
+}
+
+/// Each message of a burst waits for a record, and no fault may leave both parties waiting for good. One may hang up.
+#[test]
+fn bursts_both_ways_go_on_after_any_fault() {
+    let mut broken = Vec::new();
+    for seed in seeds("0..300") {
+        broken.extend(std::panic::catch_unwind(|| play_bursts(seed)).err().map(|_| seed));
+    }
+    assert!(broken.is_empty(), "messages stopped with {} seeds: {broken:?}", broken.len());
+}
+
+fn play_bursts(seed: u64) {
+    let body = |id: u64| if id % 13 == 5 { vec![id as u8; MAX_MESSAGE] } else { body(id as Id) };
+    let (mut random, mut world) = (ChaCha8Rng::seed_from_u64(seed), World::new(1, true, seed));
+    world.weather = Weather { delay: ms(20), jitter: ms(seed % 100), loss: 0.05, duplication: 0.1 };
+    world.options.linger = ms(600_000);
+    for party in [A, B] {
+        let app = &mut world.apps[party];
+        (app.durable, app.pace) = (party == A || random.random_bool(0.6), Some(ms(1)));
+        app.talks = random.random_bool(0.2);
+        world.join(party);
+    }
+    world.run(ms(2_000));
+    let mut sent = [0; 2];
+    for _ in 0..random.random_range(5..20) {
+        let (party, is_on, now) = (random.random_range(A..=B), random.random_bool(0.5), world.now);
+        let app = &mut world.apps[party];
+        match random.random_range(0..14) {
+            0..5 => (0..random.random_range(1..15)).for_each(|_| {
+                let seq = app.caller.as_mut().unwrap().send_control(now, &body(sent[party]));
+                sent[party] = seq.unwrap_or(sent[party]);
+            }),
+            5..8 if app.durable => {
+                sent[party] = app.disk.as_ref().map_or(0, Checkpoint::sent);
+                world.join(party);
+            }
+            8..10 => app.is_disk_full = is_on,
+            10 => (app.lacks_store, app.lacks_peer) = (is_on, !is_on && random.random_bool(0.5)),
+            11 => world.store.rejects = is_on.then_some(Rejection::DiskFull),
+            12 => world.store_queue = ms(if is_on { 900 } else { 0 }),
+            _ => world.store.down = is_on,
+        }
+        let longest = [100, 400, 3_000][random.random_range(0..3)];
+        world.run(ms(random.random_range(20..longest)));
+    }
+    let leaver = random.random_bool(0.4).then(|| random.random_range(A..=B));
+    if let Some(party) = leaver {
+        world.hang_up(party);
+        world.run(ms(random.random_range(0..5_000)));
+    }
+    (world.store.down, world.store.rejects, world.store_queue) = (false, None, ms(0));
+    for app in &mut world.apps {
+        (app.lacks_store, app.lacks_peer, app.is_disk_full) = (false, false, false);
+    }
+    world.weather.loss = 0.0;
+    world.run(ms(20_000 + 500 * (sent[A] + sent[B])));
+    for party in [A, B] {
+        let (got, app) = (world.apps[1 - party].messages(), &world.apps[party]);
+        let count = got.len() as u64;
+        assert!(got.into_iter().eq((0..count).map(body)) && count >= app.acked(), "seed {seed}");
+        if leaver.is_some() {
+            assert!(app.ended().is_some_and(|it| it.settled), "seed {seed}: {party} {:?}", app.ended());
+        } else {
+            assert_eq!((count, app.acked()), (sent[party], sent[party]), "seed {seed}");
+        }
+    }
 }
 
 #[test]
