@@ -17,13 +17,13 @@ The history test no longer excuses any second repeat with a cell. A sender there
 - A burst, and all that is sent behind it, waits while the cell is down. Messages that are sent one by one still get through, and so does a hang-up, up to 2 s later.
 - A burst takes a write for each message, besides the round trip. In the stories that is up to 210 ms where it was 145 ms.
 - A receiver stays behind a sender of more than one message for each write. With writes of 1 s and two messages a second, 119 of 250 had come when the last was sent, where 249 had before.
-- A receiver without state can get one message again where its sender used to be refused.
+- A receiver without state can get one message again where its sender used to be refused. That sender can't tell an old copy of its state from a kill before the receipt came, so the refusal also lost the messages of one that was only killed.
 
 No cheaper rule keeps the limit. If both disks go back, only the store can say how far the receiver came, so a write must end between any two messages of one copy.
 The other way is to refuse the sender whenever both parties have restarted, which loses messages after mere kills.
 
 **Tests.** In `crates/core/caller/tests/stories/promise.rs`: `whatever_states_the_parties_are_left_with_…`, `nor_do_more_if_both_states_go_back_…` and three named `at_most_one_…`. The histories are in `histories_that_once_broke_it_hold`.
 In `clients/js/test/control.test.mjs`: three named "after a cell was down…".
-The cost is shown by `known_issue_a_burst_…` and `known_issue_a_…_stays_behind_…`, in both languages. The tests of the pace allow for the write.
+The cost is shown by `known_issue_a_burst_…`, `known_issue_a_…_stays_behind_…` and `known_issue_a_message_that_was_delivered_while_…`, in both languages. The tests of the pace allow for the write.
 
 At `ce9940c`, 100,000 plain and 100,000 split histories from 2,000,000 held, with no excuse for a second repeat.
