@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::reception::Packed;
-use crate::{BaseRtt, RelayId, SiteId, Span, VideoRate, mail};
+use crate::{BaseRtt, PublicKey, RelayId, SiteId, Span, VideoRate, mail};
 
 /// What a caller's hello carries: its token and, if that names the wrong home, a zero byte and the right one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +73,13 @@ pub enum Up {
     },
     /// To a standby: "This sibling of yours is my edge. Tell me if it fails."
     Watch(RelayId),
+    /// "An edge has told me this key." It is answered with [`Down::Rekeyed`] if that is wrong.
+    CheckKey {
+        /// The relay.
+        relay: RelayId,
+        /// Its key for handshakes.
+        key: PublicKey,
+    },
 }
 
 /// A message from an edge to a caller.
@@ -118,6 +125,13 @@ pub enum Down {
     StayAway(bool),
     /// "This site is short of capacity, so go home as soon as a relay there works." It is valid for [`STAY_AWAY_FOR`].
     GoHome,
+    /// "This relay has changed its key, so your credential may have the wrong one for it."
+    Rekeyed {
+        /// The relay.
+        relay: RelayId,
+        /// Its key for handshakes.
+        key: PublicKey,
+    },
 }
 
 /// How far a relay is cut off from the others, least first.

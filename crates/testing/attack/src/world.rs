@@ -102,10 +102,15 @@ impl World {
 
     /// Starts a relay, in place of whatever was at its address.
     pub fn start(&mut self, id: RelayId) {
+        self.start_with(id, identity(id));
+    }
+
+    /// The same, with other keys than its first.
+    pub fn start_with(&mut self, id: RelayId, identity: Identity) {
         let setup = Setup {
             lane: Lane::of(0, self.directory.lanes(id)),
             id,
-            identity: identity(id),
+            identity,
             directory: self.directory.clone(),
             fleet_secrets: vec![FLEET_SECRET],
             policy: Policy::default(),

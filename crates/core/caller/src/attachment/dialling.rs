@@ -2,7 +2,7 @@
 
 use trunk::Peer;
 use wire::access::Up;
-use wire::{EdgeHint, Instant, RelayId, Span};
+use wire::{EdgeHint, Instant, PublicKey, RelayId, Span};
 
 use super::Attachment;
 use super::edges::{Edge, Fitness, Preference, Session};
@@ -168,8 +168,9 @@ impl Attachment {
         let promise =
             |edge: &&mut Edge| (!edge.redial.is_due(now), edge.distance * by_distance, edge.redial.at);
         let Some(edge) = free.min_by_key(promise) else { return };
-        let id = self.trunks.dial(now, edge.hint.address, edge.hint.key, &self.greeting);
-        edge.session = Some(Session::new(now, id));
+        let key = edge.next_key(self.need == Need::Anything);
+        let id = self.trunks.dial(now, edge.hint.address, key, &self.greeting);
+        edge.session = Some(Session::new(now, id, key));
     }
 
     /// The relays that it may dial, at their present addresses.
@@ -184,6 +185,27 @@ impl Attachment {
         if let Some(index) = index.filter(|&index| Some(index) != self.active) {
             self.drop_session(now, index, false);
             self.candidates[index].hint.address.set_port(port);
+        }
+    }
+
+    /// Dials `relay` with another `key` from now on. A trunk that has connected is kept, in case the edge has lied.
+    pub(super) fn change_key(&mut self, now: Instant, relay: RelayId, key: PublicKey) {
+        let is_news = |it: &Edge| it.hint.id == relay && it.told_key.unwrap_or(it.hint.key) != key;
+        let Some(index) = self.candidates.iter().position(is_news) else { return };
+        if self.candidates[index].is_connecting() {
+            self.drop_session(now, index, false);
+        }
+        let edge = &mut self.candidates[index];
+        (edge.told_key, edge.redial) = (Some(key), Backoff::default());
+    }
+
+    /// Has the `edge` check the keys that edges have told us, so that a stolen one's lies end with the next move.
+    pub(super) fn check_keys(&mut self, now: Instant, edge: usize) {
+        for index in 0..self.candidates.len() {
+            if let Edge { hint: EdgeHint { id: relay, .. }, told_key: Some(key), .. } = self.candidates[index]
+            {
+                self.tell(now, edge, &Up::CheckKey { relay, key });
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use trunk::{AccessId, Health};
 use wire::access::Reason;
-use wire::{BaseRtt, EdgeHint, Instant, RelayId};
+use wire::{BaseRtt, EdgeHint, Instant, PublicKey, RelayId};
 
 use super::isolation::Report;
 use crate::backoff::Backoff;
@@ -23,6 +23,8 @@ pub type Preference = (usize, usize);
 /// A trunk to an edge.
 pub struct Session {
     pub id: AccessId,
+    /// The key with which the relay was dialled.
+    pub key: PublicKey,
     pub health: Health,
     /// When `health` last changed, or it was dialled.
     pub since: Instant,
@@ -43,9 +45,10 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(now: Instant, id: AccessId) -> Self {
+    pub fn new(now: Instant, id: AccessId, key: PublicKey) -> Self {
         Self {
             id,
+            key,
             health: Health::Down,
             since: now,
             connected: None,
@@ -61,7 +64,12 @@ impl Session {
 
 /// A relay that could be the edge.
 pub struct Edge {
+    /// Its key here is the credential's, or the last with which it answered.
     pub hint: EdgeHint,
+    /// The key that an edge last told us for it.
+    pub told_key: Option<PublicKey>,
+    /// The last dial tried that key while no relay answered.
+    has_tried_told_key: bool,
     /// 0 at the home site, 1 at the next, and so on.
     pub distance: usize,
     /// Its position in the credential, so 0 is best. A relay that the edge recommends moves to the front.
@@ -85,6 +93,8 @@ impl Edge {
     pub fn all(hints: &[EdgeHint]) -> Vec<Self> {
         let edge = |(priority, hint): (usize, &EdgeHint)| Self {
             hint: hint.clone(),
+            told_key: None,
+            has_tried_told_key: false,
             priority,
             distance: hints[..=priority].windows(2).filter(|pair| pair[0].id.site != pair[1].id.site).count(),
             session: None,
@@ -96,6 +106,13 @@ impl Edge {
             report: Report::default(),
         };
         hints.iter().enumerate().map(edge).collect()
+    }
+
+    /// The key to dial it with. A stolen edge may have lied, so a caller that `is_stranded` tries both by turns.
+    pub fn next_key(&mut self, is_stranded: bool) -> PublicKey {
+        let is_turn_of_own = is_stranded && self.has_tried_told_key;
+        self.has_tried_told_key = is_stranded && !is_turn_of_own;
+        self.told_key.filter(|_| !is_turn_of_own).unwrap_or(self.hint.key)
     }
 
     pub fn fitness(&self, now: Instant) -> Fitness {

@@ -224,6 +224,7 @@ impl Attachment {
             }
             Down::Isolated(isolation) => self.handle_isolation(now, index, isolation),
             Down::Resized { relay, port } if from_edge => self.change_port(now, relay, port),
+            Down::Rekeyed { relay, key } if from_edge => self.change_key(now, relay, key),
             Down::StayAway(stays) if from_edge => {
                 self.stays_away_until = if stays { now + STAY_AWAY_FOR } else { now };
             }
@@ -233,6 +234,7 @@ impl Attachment {
             | Down::FallbackSite(_)
             | Down::Failing(_)
             | Down::Resized { .. }
+            | Down::Rekeyed { .. }
             | Down::StayAway(_) => {}
         }
         self.review_at = now;
@@ -318,6 +320,7 @@ impl Attachment {
         (session.health, session.since) = (health, now);
         if returned {
             (session.connected, session.needed) = (session.connected.or(Some(now)), now);
+            self.candidates[index].hint.key = self.session(index).key;
             if self.active == Some(index) {
                 self.admission.hurry(now);
             } else if self.session(index).attached {

@@ -215,7 +215,7 @@ impl Edge {
             }
             Up::StandBy { .. } => client.epoch = None,
             // It is no witness, so callers must manage by their own probes.
-            Up::Watch(_) => {}
+            Up::Watch(_) | Up::CheckKey { .. } => {}
             Up::Leave => {
                 self.clients.remove(&id);
                 self.trunks.close(id);

@@ -32,6 +32,8 @@ pub(super) struct ClientSession {
     pub owes_report: bool,
     /// It has yet to be told how far this relay is cut off from the others.
     pub owes_isolation: bool,
+    /// When it may next be told of relays' new keys.
+    pub next_keys: Instant,
     /// Its token is void, and its session is about to be closed.
     is_evicted: bool,
     pass: Pass,
@@ -98,6 +100,7 @@ impl ClientSession {
             watches: None,
             owes_report: false,
             owes_isolation: false,
+            next_keys: Instant(0),
             is_evicted: false,
             pass,
             token: None,
@@ -108,6 +111,11 @@ impl ClientSession {
             told_detached: Instant(0),
             is_sent_away: false,
         }
+    }
+
+    /// Whether the caller uses the library, and so has shown a token.
+    pub fn has_token(&self) -> bool {
+        self.token.is_some()
     }
 
     /// Whether the holder of `token` is in an admitted call here.
@@ -262,6 +270,7 @@ impl ClientSession {
             Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, Ending::Moved),
             Up::Mail { attempt, request } => self.post(cx, attempt, request),
             Up::Watch(edge) => self.watch(cx, edge),
+            Up::CheckKey { relay, key } => self.check_key(cx, relay, key),
             Up::Leave => {
                 self.call_leg.iter_mut().for_each(|call_leg| call_leg.pass_on_refusal(cx));
                 return Stay::No;
@@ -325,6 +334,7 @@ impl ClientSession {
             call_leg.on_attach(cx, epoch, standby, hung_up);
             call_leg.on_video_request(cx, video);
         }
+        self.tell_keys(cx);
         if cx.edge_state.is_draining {
             self.send_away(cx);
         }

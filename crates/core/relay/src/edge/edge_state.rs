@@ -11,6 +11,7 @@ use wire::{Instant, Leg, Rate, RelayId, Secret, Span, WallClock, mix};
 
 use super::absence::Absentee;
 use super::policer::Allowance;
+use super::rekeying::FormerKeys;
 use super::request_window::RequestWindow;
 use super::shortages::Shortages;
 use super::succession::Handovers;
@@ -45,6 +46,7 @@ pub(super) struct EdgeState {
     pub seal: TicketSealer,
     pub wall_clock: WallClock,
     pub vouched: Vouched,
+    pub former_keys: FormerKeys,
     random: u64,
     pub is_draining: bool,
     pub isolation: Isolation,
@@ -70,6 +72,7 @@ impl EdgeState {
             best_paths: Default::default(),
             seal: TicketSealer::new(fleet_secrets),
             wall_clock,
+            former_keys: FormerKeys::default(),
             vouched: Vouched::default(),
             random,
             is_draining: false,

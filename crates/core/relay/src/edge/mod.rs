@@ -23,6 +23,7 @@
 //! - `history`: a leg's moves and the quality of its media, for the call's record
 //! - `ticket`: proof of admission, with which another edge resumes a call
 //! - `succession`: asking a ticket's edge whether its reservation is still there
+//! - `rekeying`: telling callers the new keys of relays
 //! - `vouching`: the tokens of admitted calls whose issuer has been removed
 
 mod absence;
@@ -42,6 +43,7 @@ mod place_at_home;
 mod policer;
 mod preemption;
 mod rate;
+mod rekeying;
 mod remote_access;
 mod request_window;
 mod route_state;
@@ -315,6 +317,7 @@ impl Edge {
         Context::new(now, parts, &mut self.edge_state).report_load();
         self.edge_state.shortages.forget(now);
         self.edge_state.vouched.forget(now);
+        self.edge_state.former_keys.forget(now);
         self.edge_state.window.follow(&parts.view.directory);
         self.edge_state.debts.retain(|_, allowance| allowance.is_in_debt(now));
         self.edge_state.states_sent.retain(|_, bucket| bucket.debt(now) > Span::ZERO);

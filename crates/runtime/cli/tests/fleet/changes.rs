@@ -190,8 +190,7 @@ fn an_edge_changes_its_key_without_loss_and_then_takes_calls_again() {
 }
 
 #[test]
-#[should_panic(expected = "a call outlives its edge")]
-fn known_issue_a_call_can_not_move_to_a_relay_whose_key_has_changed() {
+fn a_call_moves_to_a_relay_whose_key_has_changed() {
     let mut fleet = Deployment::plan(&["london"; 3], ipv4, "");
     fleet.start();
     let mut credentials = fleet.mint("london", "london");

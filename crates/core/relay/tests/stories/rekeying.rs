@@ -1,0 +1,138 @@
+//! A relay's key is changed under calls, as the runbook says. A stolen edge only says that it has been.
+
+use attack::{Handle, World, address, directory, identity, relay};
+use wire::access::Down;
+use wire::{Credential, Directory, Identity, Kind, RelayId, Secret, Span, VideoRate};
+
+use crate::ms;
+
+fn next_identity(id: RelayId) -> Identity {
+    Identity::new(&Secret([78; 32]).derive(&[id.site.0, id.index]))
+}
+
+fn stop(world: &mut World, id: RelayId) {
+    let now = world.now;
+    world.relay(id).drain(now);
+    while !world.relay(id).is_drained() {
+        world.run(ms(50));
+    }
+    world.kill(address(id));
+}
+
+/// It is stopped for long enough that callers have backed off, and then has 5 s.
+fn rekey(world: &mut World, id: RelayId) {
+    stop(world, id);
+    world.run(Span::from_secs(40));
+    let (mut next, keys) = (Directory::clone(&world.directory), next_identity(id));
+    let member = next.sites.get_mut(&id.site).unwrap().relays.get_mut(&id.index).unwrap();
+    (member.exchange_key, member.signing_key) = (keys.exchange_key(), keys.signing_key());
+    world.directory = next.clone().into();
+    world.start_with(id, keys);
+    world.reload(next);
+    world.run(Span::from_secs(5));
+}
+
+fn join(world: &mut World, credentials: &[Credential; 2]) -> [Handle; 2] {
+    let parties = credentials.each_ref().map(|it| world.join(it, VideoRate::NONE));
+    world.run(Span::from_secs(8));
+    parties
+}
+
+/// Kills `edge`, and says whether both parties are heard again within a second.
+fn outlives(world: &mut World, call: [Handle; 2], edge: RelayId) -> bool {
+    let heard = |world: &mut World| call.map(|party| world.phone(party).heard.len());
+    world.kill(address(edge));
+    world.run(ms(400));
+    let before = heard(world);
+    world.run(ms(600));
+    before.iter().zip(heard(world)).all(|(&before, after)| after > before)
+}
+
+#[test]
+fn a_call_moves_to_a_relay_whose_key_has_changed() {
+    for (changed, other) in [(relay(0, 0), relay(0, 1)), (relay(0, 1), relay(0, 0))] {
+        let mut world = World::new(directory(&[2], 100.0));
+        let call = world.call(VideoRate::NONE, [0, 0]);
+        rekey(&mut world, changed);
+        assert_eq!(world.lost(call), 0);
+        assert!(outlives(&mut world, call, other));
+    }
+}
+
+#[test]
+fn a_call_outlives_a_change_of_every_key_and_a_restart_of_every_relay() {
+    let mut world = World::new(directory(&[2], 100.0));
+    let (call, relays) = (world.call(VideoRate::NONE, [0, 0]), [relay(0, 0), relay(0, 1)]);
+    relays.into_iter().for_each(|id| rekey(&mut world, id));
+    for id in relays {
+        stop(&mut world, id);
+        world.start_with(id, next_identity(id));
+        world.run(Span::from_secs(10));
+    }
+    assert_eq!(world.lost(call), 0);
+    assert!(outlives(&mut world, call, relays[0]));
+}
+
+/// Credentials are minted, one relay's key is changed, and then the parties join at the other.
+fn joins_after_a_change(restarts: bool) -> bool {
+    let mut world = World::new(directory(&[2], 100.0));
+    let credentials = world.mint(VideoRate::NONE, [0, 0]);
+    rekey(&mut world, relay(0, 1));
+    if restarts {
+        world.start(relay(0, 0));
+        world.run(Span::from_secs(3));
+    }
+    let call = join(&mut world, &credentials);
+    assert!(call.iter().all(|&party| world.phone(party).has_heard()), "the call is admitted");
+    outlives(&mut world, call, relay(0, 0))
+}
+
+#[test]
+fn a_party_that_joins_with_an_older_credential_is_told_the_new_key() {
+    assert!(joins_after_a_change(false));
+}
+
+#[test]
+#[should_panic(expected = "a call outlives its edge")]
+fn known_issue_an_edge_that_has_restarted_does_not_know_which_keys_are_new() {
+    assert!(joins_after_a_change(true), "a call outlives its edge");
+}
+
+/// Party A attaches to a thief at its first edge, who tells it that its own key is that of all the others, and dies.
+/// Returns the call, and A's edges.
+fn deceived(world: &mut World, has_standby: bool) -> ([Handle; 2], Vec<RelayId>) {
+    let credentials = world.mint(VideoRate::NONE, [0, 1]);
+    let edges: Vec<_> = credentials[0].edges.iter().map(|it| it.id).collect();
+    let thief = world.pose(edges[0], &identity(edges[0]));
+    world.run(Span::from_secs(3));
+    let a = world.join(&credentials[0], VideoRate::NONE);
+    edges[1..].iter().for_each(|&it| world.sever(a, address(it), !has_standby));
+    world.run(Span::from_secs(1));
+    for &relay in &edges[1..] {
+        let lie = Down::Rekeyed { relay, key: identity(edges[0]).exchange_key() };
+        world.rogue(thief).say(Kind::Signal, &wire::encode(&lie));
+    }
+    world.run(ms(100));
+    world.kill(thief);
+    edges[1..].iter().for_each(|&it| world.sever(a, address(it), false));
+    let b = world.join(&credentials[1], VideoRate::NONE);
+    world.run(Span::from_secs(20));
+    assert!(world.phone(a).has_heard(), "the party found no edge");
+    ([a, b], edges)
+}
+
+#[test]
+fn the_keys_that_a_stolen_edge_tells_are_put_right_by_the_next_edge() {
+    for has_standby in [true, false] {
+        let mut world = World::new(directory(&[3, 2], 100.0));
+        let (call, edges) = deceived(&mut world, has_standby);
+        let edge = world.phone(call[0]).placement.clone().unwrap().edge;
+        let edge = world.directory.relay_named(&edge).unwrap();
+        assert!(outlives(&mut world, call, edge), "it has a standby again");
+
+        // The thief takes that relay's address, where its own key was said to be.
+        let impostor = world.pose(edge, &identity(edges[0]));
+        world.run(Span::from_secs(30));
+        assert!(world.rogue(impostor).access.is_none());
+    }
+}
