@@ -1,14 +1,26 @@
-# A WebRTC party swings between two sites after relays were removed
+# A WebRTC party swung between two sites after the directory had changed
 
-Status: open.
+Status: mended
 
-**How it shows.** Under its call, one relay of each party's site is removed, another is added, the fleet secret is rotated, and all relays restart in turn.
-The party then changes between its home's only relay and the other party's edge every 3.5 s, with no fault, and loses nothing.
-When that home relay was killed, such a party had a gap of 1.3 or 1.9 s. The others had 0.4 s.
+**How it showed.** Under its call, one relay of each party's site was removed, another was added, the fleet secret was rotated, and all relays restarted in turn.
+The party then changed between its home's only relay and the other party's edge every 3.5 s, with no fault.
+When that home relay was killed, such a party had a gap of 1.3 or 1.9 s. The others had 0.4 s. It showed in 2 calls of 24, on real processes at `2cbbbe1`.
 
-It showed in 2 calls of 24, on real processes at `2cbbbe1`. Both times the other party had been at that home relay a little earlier.
-It did not show in 30 calls whose fleets restarted in turn, with fewer of those changes or none.
+**Cause.** It was the relay that was added. A ufrag does not list the party's candidates, so they work each other out from the present directory.
+The new relay had *displaced* one of them from that list, and the party was at that one while its home relay restarted.
 
-**Cause.** Not traced, and no fix was tried.
+The home relay offered itself only to the listed ones. Nobody answered, so it took the call for a new one, and became a second edge.
+Whichever edge had been without packets for 3 s then announced itself to the other party's edge, and so drew the party. Neither was the other's successor.
 
-**Test.** None. It was found by [following the runbook](the-runbook-followed-by-hand.md).
+With an expired credential the home relay got no ticket and could not answer, so the party lost it for good. Two siblings of a site that had grown did the same to each other.
+
+**Fix** (`ice/src/election/displaced.rs`).
+
+- A candidate that knows of a displaced edge answers an offer with that edge's lead.
+- One that knows of no edge offers itself to up to 8 relays at each of the three sites, if it is displaced itself or the credential has expired.
+- A displaced edge whose party has sent nothing for a second sends them its lead, and again every 4 s. So two edges meet even with nobody between them.
+
+**What it cost.** Those signals. No format has changed. With nobody between them, there are still two edges for about a second.
+The search does not reach a relay that has fallen below the first 8 of its site, and a restarted relay still asks only listed candidates for a password whose fleet secret is gone.
+
+**Tests.** `displaced.rs` in the relay's stories. Each of the three rules has a story that fails without it.

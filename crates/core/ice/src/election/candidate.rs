@@ -49,8 +49,8 @@ impl Session {
                 return;
             }
         }
-        let mut addressees = self.candidates(shared);
-        match edge.or(addressees.first().copied()).filter(|&likeliest| likeliest != shared.me) {
+        let mut addressees = self.possible_edges(shared);
+        match edge.or(self.candidates(shared).first().copied()).filter(|&likeliest| likeliest != shared.me) {
             Some(likeliest) if tries == 0 => addressees = vec![likeliest],
             Some(likeliest) if !addressees.contains(&likeliest) => addressees.push(likeliest),
             _ => {}

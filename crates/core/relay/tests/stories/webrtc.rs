@@ -54,7 +54,7 @@ pub fn lost(world: &mut World, [a, b]: [Handle; 2]) -> [u64; 2] {
     })
 }
 
-fn edge_of(world: &mut World, party: Handle) -> RelayId {
+pub fn edge_of(world: &mut World, party: Handle) -> RelayId {
     let edge = world.browser(party).client.edge().unwrap();
     world.directory.relays().find(|&relay| address(relay) == edge).unwrap()
 }
