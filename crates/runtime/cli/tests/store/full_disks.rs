@@ -6,17 +6,24 @@ use wire::mail::{Claim, Rejection};
 
 use super::*;
 
-#[test]
-fn a_cell_on_full_file_systems_says_so_hands_out_its_mail_and_recovers() {
+fn on_small_disks() -> Rig {
     let program = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/small-disk");
     let mut rig = Rig::new(program, |config| config);
     std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_meshline"), rig.dir.path().join("meshline")).unwrap();
     (0..3).for_each(|place| rig.start(place));
     rig.settle();
-    let inside = |place, name| {
-        let data_dir = &rig.cell.config(place).data_dir;
-        data_dir.with_extension("root").join(data_dir.strip_prefix("/").unwrap()).join(name)
-    };
+    rig
+}
+
+fn inside(rig: &Rig, place: usize, name: &str) -> PathBuf {
+    let data_dir = &rig.cell.config(place).data_dir;
+    data_dir.with_extension("root").join(data_dir.strip_prefix("/").unwrap()).join(name)
+}
+
+#[test]
+fn a_cell_on_full_file_systems_says_so_hands_out_its_mail_and_recovers() {
+    let rig = on_small_disks();
+    let inside = |place, name| inside(&rig, place, name);
     let fill = |place| {
         _ = std::io::copy(&mut std::io::repeat(1), &mut File::create(inside(place, "filler")).unwrap());
         wait_until("the store to notice", || !inside(place, "reserve").exists());
@@ -36,4 +43,22 @@ fn a_cell_on_full_file_systems_says_so_hands_out_its_mail_and_recovers() {
 
     (0..3).for_each(|place| fs::remove_file(inside(place, "filler")).unwrap());
     wait_until("a put to be taken", || put() == [fragment(0, 1).stored()]);
+}
+
+#[test]
+fn a_store_whose_reserve_is_taken_too_goes_on_serving() {
+    let mut rig = on_small_disks();
+    // The store looks at its disk four times a second.
+    std::thread::sleep(Duration::from_secs(5));
+    let mut filler = File::create(inside(&rig, 0, "filler")).unwrap();
+    _ = std::io::copy(&mut std::io::repeat(1), &mut filler);
+    wait_until("the store to notice", || !inside(&rig, 0, "reserve").exists());
+    _ = std::io::copy(&mut std::io::repeat(1), &mut filler);
+    let (proxy, fragments) = (rig.proxy(0, 3), (1..500).map(|call| (call, 1)).collect());
+    store(&proxy, &fragments);
+
+    rig.crash(1, Disk::Kept);
+    let put = || ask_all(&proxy, [(sender(0), Request::put(fragment(0, 1)))]).remove(0);
+    wait_until("a put to be refused", || put() == [Reply::Rejected(1, Rejection::DiskFull)]);
+    assert_eq!(count_lost(&proxy, &fragments), 0);
 }

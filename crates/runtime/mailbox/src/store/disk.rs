@@ -2,14 +2,16 @@
 //!
 //! etcd exits when its file system is full, and a cell that is down can neither hand out its mail nor say why. So each
 //! store holds a reserve of space, which it gives up when little else is left. If the cell can't do without such a
-//! node, it refuses further mail, as it does at its quota.
+//! node, it refuses further mail, as it does at its quota. Whatever has filled the file system may take that reserve too,
+//! so the space that etcd will write next is allocated to its own files beforehand.
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use nix::fcntl::posix_fallocate;
+use nix::fcntl::{FallocateFlags, fallocate, posix_fallocate};
 use nix::sys::statvfs::statvfs;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -24,6 +26,8 @@ use crate::keys::FULL_FILE_SYSTEMS;
 
 /// Space for records, and for what is written until the cell says that it is full, if something else has filled the file system at once.
 const RESERVE: u64 = 16 << 20;
+/// How far beyond its end etcd's database has space allocated.
+const DATABASE_SLACK: u64 = 4 << 20;
 /// Less free space than this, or than a sixteenth of the file system, is too little: etcd's log grows 64 MB at a time.
 const LEAST_FREE: u64 = 256 << 20;
 const LOOK: Duration = Duration::from_millis(250);
@@ -37,7 +41,12 @@ pub async fn watch(config: Config, report: watch::Sender<Report>) {
             if !is_stale {
                 config.note_disk_held();
             }
-            is_short_of_space(&config.data_dir).unwrap_or(false)
+            let is_short = is_short_of_space(&config.data_dir).unwrap_or(false);
+            if !is_short {
+                // There may be no database yet, or the file system may be unable to.
+                _ = allocate_database(&config.data_dir);
+            }
+            is_short
         });
         let is_short = look.await.unwrap_or(false);
         if is_short && !report.borrow().is_short_of_space {
@@ -62,6 +71,17 @@ fn is_short_of_space(data_dir: &Path) -> io::Result<bool> {
     }
     posix_fallocate(File::create(reserve)?, 0, RESERVE as i64)?;
     Ok(false)
+}
+
+/// etcd allocates its log in advance, but its database is a sparse file. This changes neither its bytes nor its length.
+fn allocate_database(data_dir: &Path) -> io::Result<()> {
+    let database = File::options().write(true).open(data_dir.join("member/snap/db"))?;
+    let metadata = database.metadata()?;
+    let wanted = metadata.len() + DATABASE_SLACK;
+    if metadata.blocks() * 512 < wanted {
+        fallocate(database, FallocateFlags::FALLOC_FL_KEEP_SIZE, 0, wanted as i64)?;
+    }
+    Ok(())
 }
 
 /// Has the cell refuse mail while it needs a node that is short of space, for ever.
