@@ -20,3 +20,5 @@ A sender that would carry over the messages of more than fifteen gets `StaleStat
 
 **Tests.** `histories_that_once_broke_it_hold` in `crates/core/caller/tests/stories/histories.rs`. Every history now also judges `AlreadyDelivered`, and `news_of_an_earlier_writer_leaves_the_last_message_the_last` in `incoming.rs` shows the cause.
 In `receivers.rs`: `messages_of_as_many_incarnations_as_can_be_carried_over_do_not_come_again`, and the two after it.
+Since [a receiver records what it takes from a replaced sender](bug-repeats-around-a-hang-up.md), those and the histories pass without `passed`. `a_receiver_takes_no_message_again_that_its_senders_record_has_passed` in `incoming.rs` fails without it.
+[With one file](bug-carried-messages-came-again-with-one-file.md), such messages still came again.

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use meshline_caller::{ControlError, Event};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use wire::mail::Assurance;
 
 use crate::world::{A, B, Weather, World, ms};
 
@@ -269,11 +270,24 @@ fn state_files_and_mail_that_name_streams_by_tags_are_still_read() {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Mailbox {
+    Cell,
+    Absent,
+    File,
+    /// All goes through it, and B is cut off from it between A's last start and its own. So only A's record has receipts.
+    FileThatOnlyAReaches,
+}
+
 /// `settled` incarnations of A have a message delivered each, and then `writers` more each write one and are killed.
 /// The next sends them all, and is killed too. B works through them while yet another carries them over, and after `taken`
 /// goes back to its state from before them, or has none.
-fn go_back_among_the_messages_of(settled: u8, writers: u8, taken: u8) -> World {
-    let mut world = World::new(1, true, 1);
+fn go_back_among_the_messages_of(settled: u8, writers: u8, taken: u8, mailbox: Mailbox) -> World {
+    let mut world = World::new(1, mailbox != Mailbox::Absent, 1);
+    if mailbox != Mailbox::Cell {
+        world.store.assurance = Assurance::OneCopy;
+    }
+    world.options.always_store = mailbox == Mailbox::FileThatOnlyAReaches;
     world.weather.delay = ms(0);
     world.apps.iter_mut().for_each(|app| (app.talks, app.pace) = (false, Some(ms(0))));
     (world.apps[A].durable, world.apps[B].durable) = (true, settled > 0);
@@ -293,6 +307,7 @@ fn go_back_among_the_messages_of(settled: u8, writers: u8, taken: u8) -> World {
         if party == B {
             world.apps[B].disk.clone_from(&old);
         }
+        world.apps[B].lacks_store = party == A && mailbox == Mailbox::FileThatOnlyAReaches;
         world.join(party);
     }
     world.run(ms(20_000));
@@ -300,12 +315,13 @@ fn go_back_among_the_messages_of(settled: u8, writers: u8, taken: u8) -> World {
 }
 
 fn check_that_only_the_last_comes_again(settled: u8, writers: u8) {
-    for taken in 3..=writers {
-        let world = go_back_among_the_messages_of(settled, writers, taken);
+    let mailboxes = [Mailbox::Cell, Mailbox::Absent, Mailbox::File, Mailbox::FileThatOnlyAReaches];
+    for (mailbox, taken) in mailboxes.into_iter().flat_map(|it| (3..=writers).map(move |taken| (it, taken))) {
+        let world = go_back_among_the_messages_of(settled, writers, taken, mailbox);
         let mut had = world.apps[B].messages().concat();
         had.dedup_by(|again, last| *again == *last && *last == settled + taken);
-        assert_eq!(had, Vec::from_iter(1..=settled + writers), "B went back after {taken}");
-        assert_eq!(world.apps[A].acked(), u64::from(settled + writers));
+        assert_eq!(had, Vec::from_iter(1..=settled + writers), "{mailbox:?}: B went back after {taken}");
+        assert_eq!(world.apps[A].acked(), u64::from(settled + writers), "{mailbox:?}: {taken}");
     }
 }
 
@@ -321,7 +337,7 @@ fn nor_do_they_to_a_receiver_that_remembers_as_many_writers_as_it_can() {
 
 #[test]
 fn a_sender_that_would_carry_over_those_of_more_gets_an_error() {
-    let world = go_back_among_the_messages_of(0, 16, 3);
+    let world = go_back_among_the_messages_of(0, 16, 3, Mailbox::Cell);
     assert!(world.apps[A].saw(&Event::ControlFailed(ControlError::StaleState)));
     assert_eq!((world.apps[B].messages().len(), world.apps[A].acked()), (0, 0));
 }
