@@ -39,12 +39,13 @@ fn callers_stop_their_parity_when_it_is_what_fills_the_link() {
 }
 
 /// Displaced video queued at a thin link's scheduler until it was late, and the minimum video rate, which is always
-/// kept, queued with it.
+/// kept, queued with it. The next test asserts the promise itself. While that fails, this one keeps it from getting worse.
 #[test]
 fn the_trickle_of_video_does_not_wait_behind_the_rest() {
-    let text = include_str!("trickle-behind-the-gate.toml").replace("108843", "1000");
-    let report = run(&text);
-    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+    let report = run(include_str!("trickle-behind-the-gate.toml"));
+    let [audio, any] = ["audio_gap_ms.max", "gap_ms.max"].map(|it| report.get(it).unwrap().as_f64().unwrap());
+    assert!(audio < 1_000.0 && any < 1_400.0, "{report}");
+    assert_eq!(report.get("calls.dropped").unwrap(), 0, "{report}");
 }
 
 #[test]
