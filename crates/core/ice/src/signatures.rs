@@ -1,7 +1,7 @@
 //! The issuer's signature in a ufrag. Every relay can work out a password, so only this shows that a stolen one did not
 //! make the credential.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wire::{Instant, Leg, PublicKey, Span};
 
@@ -12,15 +12,22 @@ use crate::{Action, Agent};
 const PERIOD: Span = Span::from_secs(1);
 const FOR_A_LEG: u8 = 4;
 
-/// After so many false ones in a period, none is verified. A thief has any number of legs.
+/// After so many false ones in a period, none is verified. A thief has any number of legs. Legs that have sent a false
+/// one before are counted apart, so that a user's credentials keep others waiting only once.
 const MOST_FALSE: usize = 1_000;
+
+/// So many of those legs are remembered.
+const MOST_SUSPECTS: usize = 100_000;
 
 /// What has been verified in this period.
 #[derive(Default)]
 pub struct Ration {
     until: Instant,
     legs: BTreeMap<Leg, u8>,
-    false_ones: usize,
+    /// From other legs, and from suspects.
+    false_ones: [usize; 2],
+    /// The legs that have sent a false one, in this period or earlier.
+    suspects: BTreeSet<Leg>,
 }
 
 impl Ration {
@@ -31,13 +38,18 @@ impl Ration {
         signer: impl FnOnce() -> Option<PublicKey>,
     ) -> Option<PublicKey> {
         if now >= self.until {
-            *self = Self { until: now + PERIOD, ..Self::default() };
+            let suspects = Some(std::mem::take(&mut self.suspects)).filter(|it| it.len() < MOST_SUSPECTS);
+            *self = Self { until: now + PERIOD, suspects: suspects.unwrap_or_default(), ..Self::default() };
         }
-        let count = (self.false_ones < MOST_FALSE).then(|| self.legs.entry(leg).or_default());
+        let false_ones = &mut self.false_ones[usize::from(self.suspects.contains(&leg))];
+        let count = (*false_ones < MOST_FALSE).then(|| self.legs.entry(leg).or_default());
         let count = count.filter(|count| **count < FOR_A_LEG)?;
         let signer = signer();
         *count = if signer.is_some() { *count + 1 } else { FOR_A_LEG };
-        self.false_ones += usize::from(signer.is_none());
+        if signer.is_none() {
+            *false_ones += 1;
+            self.suspects.insert(leg);
+        }
         signer
     }
 }
@@ -91,5 +103,6 @@ mod tests {
         assert_eq!(count(now, &many, key), 5_000);
         assert_eq!(count(now + PERIOD, &many, None), 1_000);
         assert_eq!(count(now + PERIOD * 2, &[1], key), 1);
+        assert_eq!(count(now + PERIOD * 3, &many, None), 2_000);
     }
 }

@@ -99,6 +99,32 @@ fn a_webrtc_call_outlives_its_issuer_and_its_secret_and_a_restart_of_every_relay
     }
 }
 
+/// The other candidates have restarted since, and so know the signature only as a former issuer's.
+#[test]
+fn a_webrtc_call_whose_issuer_was_removed_moves_when_its_edge_dies() {
+    for (is_restarted, party) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let mut world = three_sites(100.0);
+        let (credentials, parties) = call(&mut world, VideoRate::NONE);
+        let issuers = vec![Issuer::new(&NEXT_KEY).public_key()];
+        world.reload(Directory { issuers, ..Directory::clone(&world.directory) });
+        for edge in credentials[party].edges[1..].iter().filter(|_| is_restarted) {
+            if credentials.iter().all(|it| it.edges[0].id != edge.id) {
+                world.kill(edge.address);
+                world.start(edge.id);
+            }
+        }
+        world.run(Span::from_secs(40));
+        world.kill(credentials[party].edges[0].address);
+        world.run(Span::from_secs(1));
+        let before = parties.map(|it| world.browser(it).heard[0]);
+        world.run(Span::from_secs(40));
+        for (party, before) in parties.into_iter().zip(before) {
+            let browser = world.browser(party);
+            assert!(browser.longest_gap < ms(1_000) && browser.heard[0] >= before + 1_990, "{is_restarted}");
+        }
+    }
+}
+
 #[test]
 fn edges_vouch_for_the_token_of_a_page_only_if_its_call_is_admitted() {
     let mut world = three_sites(100.0);

@@ -290,6 +290,29 @@ fn unsigned_ufrags_are_good_until_the_directory_asks_for_signatures() {
     assert_eq!((world.total(|status| status.callers), lost(&mut world, calls[0])), (2, [0, 0]));
 }
 
+/// The password does not cover the signature, so any user can send false ones: here for 1,200 legs, each second.
+#[test]
+fn a_user_with_many_credentials_keeps_nobody_from_having_a_signature_verified() {
+    let mut world = World::new(directory(&[1, 1, 1], 100.0));
+    let (key, forger) = (IceKey::of_fleet(&attack::FLEET_SECRET), Issuer::new(&Secret([66; 32])));
+    let credentials = (0..600).flat_map(|_| world.mint(VideoRate::NONE, [0, 0]));
+    let checks: Vec<_> = credentials
+        .map(|it| emulation::Signer::new(&it.with_ice(&key, &forger).ice.unwrap(), 1).check(1, false))
+        .collect();
+    let flood = |world: &mut World, seconds| {
+        for _ in 0..seconds {
+            for (check, relay) in checks.iter().flat_map(|it| [0, 1, 2].map(|site| (it, relay(site, 0)))) {
+                world.inject(([10, 200, 0, 1], 9).into(), address(relay), check);
+            }
+            world.run(Span::from_secs(1));
+        }
+    };
+    flood(&mut world, 3);
+    let call = world.mint_ice(VideoRate::NONE, [0, 0]).map(|it| world.browse(&it));
+    flood(&mut world, 4);
+    assert!(call.iter().all(|&party| world.browser(party).heard[0] > 0));
+}
+
 /// It is both parties of a call that it has carried, and sends just what they would.
 #[test]
 #[should_panic(expected = "a thief's call outlived its removal")]
