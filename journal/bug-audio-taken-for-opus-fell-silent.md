@@ -16,5 +16,9 @@ Opus in a growing queue looks like a lower rate, so packets of its usual length 
 It can't be strict again: up to the packet that it wanted delivered, its client sends just what that of `nor_is_it_with_a_codec_of_another_rate` does, whose packet is a second old.
 
 **A key hid a queue.** A key's new type and its repeated timestamp each forgave any wait, so behind a standing queue of 600 ms all that followed was delivered late. A new type now keeps the rate before it until it has a vote, and a key's repeats change nothing.
+At first that held only for one key by itself. A second key, or audio between a key's packets, still hid the queue. Now no packet counts whose timestamp is up to 2¹⁶ ticks behind the newest, or equal to it.
 
-**Tests** (TURN stories). `audio_that_was_once_taken_for_another_rate_is_still_heard`, `a_telephones_key_is_heard_after_a_silence`, `a_telephones_key_does_not_hide_a_queue` and `opus_is_not_taken_for_another_rate_because_its_queue_grows`.
+**Keys were taken for Opus.** With 8 or 16 kHz audio, keys that were 960 ms apart had timestamps like those of Opus. Once a wait counted for all such packets, four keys of six were dropped as late.
+A type that follows one of a lower rate now gets no head start.
+
+**Tests** (TURN stories). `audio_that_was_once_taken_for_another_rate_is_still_heard`, `a_telephones_key_is_heard_after_a_silence`, `a_telephones_key_does_not_hide_a_queue`, `nor_do_two_keys_or_a_key_amid_the_audio`, `every_key_of_a_number_that_is_dialled_evenly_is_heard` and `opus_is_not_taken_for_another_rate_because_its_queue_grows`.

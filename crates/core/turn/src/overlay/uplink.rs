@@ -50,6 +50,8 @@ struct Rate {
     is_telephone: bool,
     /// What counts until there is a vote: the rate that it last kept, or that of the type before it.
     guess: Option<u64>,
+    /// The type before it had a lower rate than Opus. So it may be a telephone's keys, whose steps are of any length.
+    follows_lower: bool,
     /// The ticks and the time of this period so far.
     period: (u64, Span),
     /// The shortest step of the timestamps.
@@ -77,7 +79,7 @@ impl Rate {
     }
 
     fn is_like_opus(&self) -> bool {
-        self.shortest.is_some_and(|ticks| ticks.is_multiple_of(20 * OPUS_KHZ))
+        !self.follows_lower && self.shortest.is_some_and(|ticks| ticks.is_multiple_of(20 * OPUS_KHZ))
     }
 
     /// The rate with the most votes, and in a tie the lower.
@@ -127,8 +129,9 @@ impl Uplink {
         if step <= 0 {
             return;
         }
-        // All the packets of a telephone's key have the timestamp of its first (RFC 4733).
-        if timestamp == last_timestamp && self.rate.guess.is_some() && self.rate.shortest.is_none() {
+        // All the packets of a telephone's key have the timestamp of its first (RFC 4733), and audio may go on
+        // between them. A key lasts for under 2^16 ticks.
+        if last_timestamp.wrapping_sub(timestamp) < 1 << 16 && self.rate.guess.is_some() {
             return;
         }
         self.newest = Some((ssrc, sequence, timestamp, arrived));
@@ -139,7 +142,7 @@ impl Uplink {
         if rate.kind == self.rate.kind {
             self.rate.note(ticks, interval);
         } else {
-            self.rate = Rate { guess: Some(khz), ..rate };
+            self.rate = Rate { guess: Some(khz), follows_lower: khz < OPUS_KHZ, ..rate };
         }
         let is_on_pace = interval.0.abs_diff(sending.0) < sending.0 / 4;
         self.is_followed = sending >= SHORTEST_PACKET && (self.is_followed || is_on_pace);

@@ -476,6 +476,55 @@ fn a_telephones_key_does_not_hide_a_queue() {
     }
 }
 
+/// As above, but a second key follows the first at once, or the audio goes on between a key's packets.
+#[test]
+fn nor_do_two_keys_or_a_key_amid_the_audio() {
+    for ((kind, ticks), is_amid) in
+        [(0, 160), (96, 320), (111, 960)].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+        let runs =
+            [(50, 20), (300, 22), (5, 20), (5, 20), (50, 20), (60, 10), (20, 20), (5, 20), (5, 20), (50, 20)];
+        let (mut frames, mut sequences) = (0_u16.., 0_u16..);
+        for (run, (count, interval)) in (0..).zip(runs) {
+            let (first, is_key) = (frames.start, [2, 3, 7, 8].contains(&run));
+            for frame in frames.by_ref().take(count) {
+                world.run(Span::from_millis(interval));
+                let packets = [(!is_key || is_amid).then_some((kind, frame)), is_key.then_some((101, first))];
+                for ((kind, stamped), sequence) in packets.into_iter().flatten().zip(&mut sequences) {
+                    let timestamp = (u32::from(stamped) * ticks).to_be_bytes();
+                    let parts = [&[0x80, kind][..], &sequence.to_be_bytes(), &timestamp, &[1; 60], &[run]];
+                    a.send_on_channel(&mut world, &parts.concat());
+                }
+            }
+        }
+        let heard = b.collect(&mut world);
+        let of = |run| heard.iter().filter(|it| it.payload.last() == Some(&run)).count();
+        assert_eq!([2, 3, 4].map(of), [0; 3], "type {kind} was delivered late: {is_amid}");
+        let keys = if is_amid { 10 } else { 5 };
+        assert_eq!([0, 6, 7, 8, 9].map(of), [50, 20, keys, keys, 50], "type {kind}: {is_amid}");
+    }
+}
+
+/// No audio comes between the keys, and their timestamps are a multiple of 960 apart, like those of Opus.
+#[test]
+fn every_key_of_a_number_that_is_dialled_evenly_is_heard() {
+    for (kind, ticks) in [(0, 160), (96, 320), (111, 960)] {
+        let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+        let keys = (1..=6).flat_map(|key| (0..5).map(move |repeat| (101, key * 48 + repeat, key * 48)));
+        let mut last = 0;
+        for (sequence, (kind, frame, stamped)) in (0_u16..).zip((0..48).map(|it| (kind, it, it)).chain(keys))
+        {
+            world.run(Span::from_millis(20) * (frame - std::mem::replace(&mut last, frame)));
+            let timestamp = (stamped as u32 * ticks).to_be_bytes();
+            let packet = [&[0x80, kind][..], &sequence.to_be_bytes(), &timestamp, &[1; 60]].concat();
+            a.send_on_channel(&mut world, &packet);
+        }
+        world.run(Span::from_millis(100));
+        assert_eq!(b.collect(&mut world).len(), 78, "type {kind}");
+    }
+}
+
 /// The uplink stops for a second, before any rate has a vote, or while that of Opus has its head start.
 #[test]
 fn a_client_without_ice_that_is_held_up_before_its_rate_is_known_is_not_delivered_late() {
