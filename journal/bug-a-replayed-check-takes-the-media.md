@@ -1,6 +1,6 @@
 # One recorded check took a WebRTC party's media away, and let junk into its call
 
-Status: partly mended. An observer with the party's own IP address can still hold up a failover, if their NAT gives each relay another port. For that no fix is possible.
+Status: partly mended. An observer with the party's own IP address can still hold up a failover, if their NAT gives each relay another port. No fix is possible if it also forwards the party's media. One that only echoes could be beaten, at a cost to honest parties.
 
 **How it showed.** An observer replayed one check from its own address, echoed the challenges, and sent junk. The party heard 1 of 500 packets, or half if this was done at another of its candidates.
 The junk was also carried to the other party, whose SRTP rejected it.
@@ -27,7 +27,7 @@ And a muted Firefox, whose next packet is seconds away, took up to 20 s to move.
 - While the party is silent, an observer passes for it at a new address. So it does with a check from a socket that the edge has not heard, or from before Firefox last restarted ICE, until the party's next packet.
 - Whoever can forge the party's source address can send junk in its name. The other party's SRTP rejects all such packets.
 
-**Why no fix is possible for the first.** We had a successor that got no media in its first 250 ms ask the others to bid. That beat the observer of our story, which only echoes.
+**What we tried for the first.** We had a successor that got no media in its first 250 ms ask the others to bid. That beat the observer of our story, which only echoes.
 But the same observer sees the party's media too. When it forwarded that to the successor, the gap was over a second again. Such an observer does all that an honest NAT does, until it drops what comes back.
 Only the party knows of that, and its reports are encrypted. A relay could send by both ways, but an honest party would then get each packet twice.
 The change would also have moved a muted party again after each failover, so it was not kept.

@@ -17,6 +17,9 @@ If the link disproves those, they go by the clocks as they were at the start, so
 We had first tried a new handshake at each step. That lost a round trip of datagrams on each trunk, and peers took it for a restart.
 
 **What it cost.** A relay whose clock has been stepped by 1 ms or more sends 34 more bytes a second on each busy trunk. Older relays ignore them. A right clock that is stepped a little wrong is now believed, as one that began so always was.
+Such a step did no harm before. Now it can shut new calls out of a long link, and make packets late on an uneven one. Relays read the same as if a wrong clock had been set right, on a link whose delays differ by the step.
+They could take the older of the two ages, but then no correction would end a silence. We follow the step, since a time service steps a clock towards the right time.
+An older relay tells of no step. So if its clock and a newer peer's are stepped together, the newer takes them to differ until both are upgraded.
 
 If the directory puts two sites much too far apart, and their link is also over twice as slow one way as the other, right clocks are disbelieved and packets can be late.
 Between London and a Madrid that was given Sydney's position, a way back of 230 ms counted as 193. We kept the fix, since a wrong clock is likelier than those two together.
@@ -26,5 +29,5 @@ Between London and a Madrid that was given Sydney's position, a way back of 230 
 - While a clock is wrong within what light allows, the error counts. To ignore it would deliver late packets on an uneven link.
 - Beyond that, only the sites' positions decide between those two worlds, and wrong positions decide wrongly. No exchange can check a position whose distance the round trip allows. Keep them right to about 1,000 km, which is 3 ms.
 
-**Tests.** `a_wall_clock_that_is_set_right_ends_the_silence_of_a_long_link`, `wall_clocks_that_agree_before_or_after_a_step_show_which_way_a_link_is_slower`, `a_wrong_wall_clock_makes_no_packet_older_than_light_allows`, `known_issue_wrong_positions_flatter_a_link_that_is_much_slower_one_way` and `known_issue_a_wall_clock_that_is_a_little_wrong_silences_a_long_link`, in `crates/core/trunk/tests/stories/clocks.rs`.
+**Tests.** `a_wall_clock_that_is_set_right_ends_the_silence_of_a_long_link`, `wall_clocks_that_agree_before_or_after_a_step_show_which_way_a_link_is_slower`, `no_series_of_steps_outlasts_the_last_or_makes_an_age_too_low`, `a_wrong_wall_clock_makes_no_packet_older_than_light_allows`, `known_issue_a_clock_that_is_set_a_little_wrong_flatters_an_uneven_link`, `known_issue_wrong_positions_flatter_a_link_that_is_much_slower_one_way` and `known_issue_a_wall_clock_that_is_a_little_wrong_silences_a_long_link`, in `crates/core/trunk/tests/stories/clocks.rs`.
 `it_measures_a_step_of_the_wall_clock` is in `daemon/src/clock.rs`.

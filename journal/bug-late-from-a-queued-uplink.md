@@ -21,7 +21,7 @@ A TURN client without ICE whose clock is over 0.1% slow falls silent after some 
 **What is left, and why no fix is possible.** In each case two clients send the same bytes at the same times, and only one's packets are late. TURN has no exchange that the server can begin, and a client without ICE answers nothing, so it must deliver for both or for neither.
 
 - *A TURN client without ICE whose uplink stops, and then stays that far behind.* The other's timestamps stood still while it was muted. To drop for both would silence that one for good.
-- *A client that sends no RTP.* It shows no sending time at all, so the other simply sent later. With ICE, challenges show a queue that stands, but not one that comes and goes between two of them.
+- *A client without ICE that sends no RTP.* It shows no sending time at all, so the other simply sent later. With ICE, challenges show a queue that stands, but not one that comes and goes between two of them. More challenges would narrow that gap, and were not tried.
 - *A TURN client without ICE that has a rare codec, in a queue that grows from the start.* Packets of 320 ticks that come 20 ms apart are 16 kHz on time, or 32 kHz in such a queue. A rate that is assumed too high [silences a client](bug-audio-taken-for-opus-fell-silent.md) whose packets are in time.
 
 Such a client is also not followed before its third packet, or if its rate is far from 8, 12, 16, 24, 32 and 48 kHz. A stop could be seen there in part, by assuming 8 kHz. That was not built.

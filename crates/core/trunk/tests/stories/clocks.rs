@@ -542,6 +542,45 @@ fn wall_clocks_that_agree_before_or_after_a_step_show_which_way_a_link_is_slower
     }
 }
 
+/// Either clock is stepped either way, on a link that loses a fifth. Once they agree again, even wrongly, ages are true.
+#[test]
+fn no_series_of_steps_outlasts_the_last_or_makes_an_age_too_low() {
+    for seed in seeds() {
+        let mut rig = Rig::strangers(path(500), Default::default(), seed);
+        rig.ends[FAR].lead = rig.ends[NEAR].lead;
+        rig.link(NEAR);
+        rig.run(Span::from_secs(10));
+        rig.ends.iter_mut().for_each(|end| end.wire.conditions.loss = 0.2);
+        for (round, step_ms) in [200, -200, 1_000, -120, 0, 3_600_000, -2_147_483, 30].into_iter().enumerate()
+        {
+            let first = (round + seed as usize) % 2;
+            for end in [first, 1 - first] {
+                rig.at(end).0.set_wall_step((step_ms * 1_000_i64) as u32);
+                murmur(&mut rig, 500, ms(20));
+            }
+            assert!(worst_excess(&rig, rig.now - ms(1_000)) < ms(5), "{step_ms} ms, seed {seed}");
+        }
+    }
+}
+
+/// The way out is 200 ms longer, and a right clock is stepped until the link seems even. Its relays read just what they
+/// would if the link were even, and a wrong clock were set right.
+#[test]
+#[should_panic(expected = "old, but said to be")]
+fn known_issue_a_clock_that_is_set_a_little_wrong_flatters_an_uneven_link() {
+    let run = |step_ms| {
+        let mut rig = Rig::strangers(path(72), Default::default(), 1);
+        (rig.ends[FAR].lead, rig.flattery) = (rig.ends[NEAR].lead, ms(1));
+        rig.ends[NEAR].wire.conditions.delay += ms(200);
+        rig.link(NEAR);
+        rig.run(Span::from_secs(10));
+        set_wall_clock(&mut rig, NEAR, step_ms);
+        murmur(&mut rig, 200, ms(20));
+    };
+    assert!(std::panic::catch_unwind(|| [0, 5_000].map(run)).is_ok(), "other steps flatter nothing");
+    run(100);
+}
+
 /// Between relays whose wall clocks are wrong, no measurement can tell this from a link that takes 56 ms each way.
 #[test]
 #[should_panic(expected = "old, but said to be")]
