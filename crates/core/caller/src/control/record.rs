@@ -122,7 +122,10 @@ impl Record {
 
     /// Whether an honest party could have written it.
     fn is_sane(&self) -> bool {
-        self.stream < slot::LAST && self.delivered.is_sane() && self.received.cursor.is_sane()
+        self.stream < slot::LAST
+            && slot::number(self.stream) == 0
+            && self.delivered.is_sane()
+            && self.received.cursor.is_sane()
     }
 }
 
