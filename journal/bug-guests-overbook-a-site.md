@@ -22,3 +22,4 @@ though not over its real one. No call suffered. Sending them home is what was tr
 
 **Tests.** `what_is_sent_to_a_caller_from_another_site_is_counted_once`, `callers_go_home_at_once_if_they_overbook_the_site_that_they_fled_to` and `backups_that_no_longer_fit_on_a_lossy_link_are_revoked`,
 in `sim/tests/found/admission.rs`. `known_issue_a_link_that_was_lossy_stays_overbooked_by_callers_who_are_away`, in `sim/tests/degraded`, is expected to fail.
+The relay's stories in `guests.rs` show that nobody is sent home over a lossy link or on another site's word, and that such a caller holds as much of a site's relays as one who is at home there.

@@ -21,6 +21,7 @@ On 900 fresh sweep seeds from 74,000,000, an early form of these fixes refused 7
 A claim travels as a backup for a shared risk that no directory has, so refreshes keep their format.
 
 **What is left.** A claim does not keep other admitted calls out, so two faults close together can still leave a call with no room (seed 73004414). Seed 73002348 comes and goes with timing, and was not traced to the end.
+They are `known_issue_a_second_outage_takes_the_room_that_a_call_needs_at_home` and `known_issue_a_call_lacks_video_after_its_only_relay_was_drained`, in `sim/tests/degraded`.
 Nothing is claimed for a call that began away, or whose token guessed a home wrongly. `known_issue_a_call_that_goes_home_finds_its_way_there_full`, in `sim/tests/degraded`, still fails on some seeds.
 
 **Tests.** `a_call_that_is_away_keeps_new_calls_off_its_way_home` and the three after it, and `a_call_without_a_reservation_takes_a_path_that_has_no_backup`, in `sim/tests/found/admission.rs`.

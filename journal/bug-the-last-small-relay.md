@@ -18,4 +18,5 @@ A site keeps room for the loss of one relay, not two. Cutting video at 94% of th
 
 **Tests.** `the_last_small_relay_of_a_site_cuts_none_of_its_own_calls` and `callers_do_not_leave_a_sites_last_relay_because_its_sibling_wakes` in `crates/testing/sim/tests/crowded`.
 `known_issue_the_audio_of_two_dead_siblings_callers_overfills_a_small_relay`, beside them, is expected to fail.
-It asserts what the first did, whose 38 seeds had all passed by chance: three of them, 120 among them, are overfilled after a change of timing. The first now leaves such seeds to it.
+It asserts what the first did, whose 38 seeds had all passed by chance: a few of them, 120 among them, are overfilled after a change of timing. The first leaves such seeds to it, but no more than six of its 41.
+That change made nothing worse. Of seeds 102 to 259, 14 broke the promise before it, 11 of them overfilled. After it 10 do, all overfilled.

@@ -176,14 +176,17 @@ impl Pages {
 }
 
 /// Shortens `demand` to fit one refresh without understating it: the worst of the omitted risks counts as primary load.
+/// A claim is never omitted, since as primary load it would keep out the very calls that made it.
 fn abridged(demand: &Demand) -> Demand {
     let mut short = demand.clone();
     let mut worst = Load::default();
-    while short.backups.len() >= PAGE
+    let claim = short.backups.pop_if(|(risk, _)| *risk == Risk::RETURN);
+    while short.backups.len() + usize::from(claim.is_some()) >= PAGE
         && let Some((_, load)) = short.backups.pop()
     {
         worst = worst.combine(load, i32::max);
     }
+    short.backups.extend(claim);
     short.primary.adjust(worst, 1);
     short
 }

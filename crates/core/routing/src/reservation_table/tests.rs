@@ -219,3 +219,22 @@ fn links_that_share_a_gateway_hold_no_more_together_than_it_can_send() {
     // A call takes 3.5 Mbit/s of its gateway, and as much of the six edges together: 10 fill 44 Mbit/s.
     assert_eq!([admits(1), admits(2), admits(3)], [7, 3, 7]);
 }
+
+/// An edge with backups for many primaries abridges its refreshes, and what it left out counted as primary load.
+#[test]
+fn a_claim_keeps_out_only_new_calls_however_many_risks_its_edge_names() {
+    let (mut leader, mut edge) = (Leader::new(), LocalReservations::default());
+    for far in 2..100 {
+        edge.hold(Reservation { route: route(&[0, far], &[0, 1, far]), video: VideoRate::NONE });
+    }
+    (0..9).for_each(|_| edge.claim(&[Resource::Link(HERE, SiteId(1))], VideoRate::USUAL, 1));
+    for refresh in edge.refreshes(HERE) {
+        leader.0.apply_refresh(Instant(0), HERE, EDGE, refresh, &leader.1);
+    }
+    let (home, table) = (Route { backup: None, ..route(&[0, 1], &[0, 1]) }, Table::new(100));
+    let mut grants = |requester, calls: std::ops::Range<u64>| {
+        let requests = calls.map(|call| ReservationRequest { requester, back: None, ..request(call, home) });
+        requests.filter(|it| leader.0.request(Instant(0), it, HERE, &leader.1, &table).is_ok()).count()
+    };
+    assert_eq!([grants(Requester::New, 0..9), grants(Requester::Stranded, 10..19)], [1, 9]);
+}

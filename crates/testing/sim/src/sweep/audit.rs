@@ -98,10 +98,10 @@ impl<'a> Audit<'a> {
     }
 }
 
-/// The ledgers that hold anything, with their site leaders.
+/// The ledgers that hold anything, with their site leaders. One that holds only claims has a total of zero.
 fn ledgers(world: &mut World) -> Vec<(RelayId, Ledger)> {
     let ledgers = world.running().flat_map(|(id, relay, reading)| {
         relay.status(reading).ledgers.into_iter().map(move |ledger| (id, ledger))
     });
-    ledgers.filter(|(_, ledger)| ledger.peak_mbps > 0.0).collect()
+    ledgers.collect()
 }

@@ -120,19 +120,20 @@ fn two_relays_down(seed: u64) -> check::Report {
 /// The seeds on which it is overfilled belong to the known issue below.
 #[test]
 fn the_last_small_relay_of_a_site_cuts_none_of_its_own_calls() {
-    let is_overfilled = |it: &String| it.starts_with("admission") && it.contains("was overfilled");
+    let is_cut = |it: &String| it.starts_with("admission: call") && !it.contains("was overfilled");
     let reports: Vec<_> = (102..140).chain([159, 175, 240]).map(two_relays_down).collect();
     let degraded = reports.iter().filter(|report| report.promises.admission == check::Verdict::Broken);
     for report in degraded.clone() {
-        assert!(report.broken.iter().any(is_overfilled), "an admitted call was cut: {report}");
+        assert!(!report.broken.iter().any(is_cut), "an admitted call was cut: {report}");
     }
-    assert!(degraded.count() < reports.len() / 4, "most seeds keep the promise");
+    assert!(degraded.count() <= 6, "at one seed in fifteen, about three are overfilled");
+    assert!(reports.iter().all(|report| report.all.calls.admitted >= 40), "calls that fit were refused");
 }
 
 /// They heard the sibling wake before their edge could say that it had too.
 #[test]
 fn callers_do_not_leave_a_sites_last_relay_because_its_sibling_wakes() {
-    for report in [159, 240].map(two_relays_down) {
+    for report in [159, 175, 240].map(two_relays_down) {
         assert!(report.all.calls.admitted >= 45, "{report}");
         assert_eq!(report.access.needless_edge_changes, 0, "{report}");
     }

@@ -69,3 +69,29 @@ fn known_issue_a_call_that_joins_behind_narrow_and_slow_links_is_silent() {
 fn known_issue_a_link_that_was_lossy_stays_overbooked_by_callers_who_are_away() {
     holds("ledgers", include_str!("guests-on-a-link-that-was-lossy.toml"), 40);
 }
+
+/// About one seed in thirty shows it.
+#[test]
+#[should_panic(expected = "admission did not hold")]
+fn known_issue_video_stays_low_after_a_lone_relay_was_lossy_and_a_link_narrowed() {
+    holds("admission", include_str!("low-after-loss.toml"), 300);
+}
+
+#[test]
+#[should_panic(expected = "admission did not hold")]
+fn known_issue_a_call_lacks_video_after_its_only_relay_was_drained() {
+    holds("admission", include_str!("home-after-a-drain.toml"), 40);
+}
+
+#[test]
+#[should_panic(expected = "admission did not hold")]
+fn known_issue_a_second_outage_takes_the_room_that_a_call_needs_at_home() {
+    holds("admission", include_str!("two-outages.toml"), 40);
+}
+
+/// About one seed in seven shows it.
+#[test]
+#[should_panic(expected = "recovery did not hold")]
+fn known_issue_media_stops_when_a_busy_sites_only_relay_loses_half_behind_thin_links() {
+    holds("recovery", include_str!("../found/through-the-lossy-relay.toml"), 100);
+}
