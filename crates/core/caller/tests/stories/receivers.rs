@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use meshline_caller::{ControlError, Event};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use wire::mail::Assurance;
+use wire::mail::{Assurance, Rejection};
 
 use crate::world::{A, B, Weather, World, ms};
 
@@ -340,4 +340,45 @@ fn a_sender_that_would_carry_over_those_of_more_gets_an_error() {
     let world = go_back_among_the_messages_of(0, 16, 3, Mailbox::Cell);
     assert!(world.apps[A].saw(&Event::ControlFailed(ControlError::StaleState)));
     assert_eq!((world.apps[B].messages().len(), world.apps[A].acked()), (0, 0));
+}
+
+/// A's first incarnation has a message delivered, and its second writes one that does not leave. Then A is restarted
+/// more often than a checkpoint can name, while B is away and a cell is full.
+fn restart_many_times(mailbox: Mailbox) -> (u64, Vec<u8>) {
+    let mut world = World::new(1, mailbox != Mailbox::Absent, 1);
+    if mailbox == Mailbox::File {
+        world.store.assurance = Assurance::OneCopy;
+    }
+    world.apps.iter_mut().for_each(|app| (app.talks, app.durable) = (false, true));
+    world.join(B);
+    for number in [1, 2] {
+        world.join(A);
+        world.run(ms(3_000));
+        world.apps[A].offline = number == 2;
+        world.apps[A].caller.as_mut().unwrap().send_control(world.now, &[number]).unwrap();
+        world.run(ms(3_000));
+    }
+    (world.apps[A].offline, world.apps[B].caller) = (false, None);
+    world.store.rejects = (mailbox == Mailbox::Cell).then_some(Rejection::DiskFull);
+    for _ in 0..70 {
+        world.join(A);
+        world.run(ms(1_000));
+    }
+    world.store.rejects = None;
+    world.join(B);
+    world.run(ms(20_000));
+    (world.apps[A].acked(), world.apps[B].messages().concat())
+}
+
+#[test]
+fn a_message_whose_writer_is_many_restarts_ago_is_not_taken_for_delivered() {
+    assert_eq!([Mailbox::File, Mailbox::Cell].map(restart_many_times), [(2, vec![1, 2]), (2, vec![1, 2])]);
+    let (acked, had) = restart_many_times(Mailbox::Absent);
+    assert_eq!(acked, had.len() as u64);
+}
+
+#[test]
+#[should_panic(expected = "a party that kept its state goes on")]
+fn known_issue_a_party_that_restarts_many_times_without_a_stream_is_found_old() {
+    assert_eq!(restart_many_times(Mailbox::Absent).1, [1, 2], "a party that kept its state goes on");
 }
