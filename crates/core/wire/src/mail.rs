@@ -11,6 +11,9 @@ pub const FETCH_LIMIT: usize = 32;
 /// A put with this number and a [`Claim`] replaces the party's [`Record`], if the claim's `after` is the present version.
 pub const RECORD: u64 = 0;
 
+/// The library numbers its fragments from here on. Its *former* version, which kept no record, numbered them from 1.
+pub const FIRST_NUMBER: u64 = 1 << 44;
+
 /// The largest record. Two fit in one packet.
 pub const MAX_RECORD: usize = 536;
 
@@ -50,6 +53,11 @@ impl Request {
             }
             _ => true,
         }
+    }
+
+    /// Whether a library's request is a put of the former version. See [`FIRST_NUMBER`].
+    pub fn is_former(&self) -> bool {
+        matches!(self, Self::Put(fragment, _) if (1..FIRST_NUMBER).contains(&fragment.number))
     }
 
     /// A fetch from the nearest copy.
@@ -195,7 +203,7 @@ pub struct Validity {
 }
 
 impl Validity {
-    /// The `since` of a put whose token has none. It is in the future, so the put is not acknowledged.
+    /// The `since` of a put whose token has none, or that [is former](Request::is_former). It is in the future, so the put is not acknowledged.
     pub const UNDATED: u64 = u32::MAX as u64;
 }
 

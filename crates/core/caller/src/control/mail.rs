@@ -36,6 +36,10 @@ pub struct Findings {
     pub is_theirs_foreign: bool,
     /// It holds mail of an earlier version, which may have been acknowledged.
     has_unreadable: bool,
+    /// It holds mail of the former version. That comes before all other, and may not all be found.
+    pub has_former: bool,
+    /// The other party's last note was of another version, so it could not read our mail either.
+    pub is_peer_alien: bool,
     /// A fetch has been answered.
     is_read: bool,
     /// The last try to write our record found no space.
@@ -68,7 +72,7 @@ impl Findings {
     /// Whether it is sure to hold nothing more that was, or ever will be, acknowledged.
     pub fn has_everything(&self) -> bool {
         match self.assurance {
-            Assurance::Replicated => self.is_drained && !self.has_unreadable,
+            Assurance::Replicated => self.is_drained && !self.has_unreadable && !self.has_former,
             Assurance::OneCopy => true,
             Assurance::Unknown => false,
         }
@@ -186,6 +190,7 @@ impl Control {
         events: &mut Events,
     ) {
         let number = envelope.number;
+        self.findings.has_former |= (1..mail::FIRST_NUMBER).contains(&number);
         let Some((at, fragment)) = envelopes.open(envelope.clone()) else {
             self.findings.has_unreadable |= envelopes.is_authentic(envelope);
             return self.collecting.handle_damage(number, &self.incoming, events);
@@ -269,9 +274,10 @@ impl Control {
         // Mail without a record that we can read is another call's, or a web page's.
         let is_peer_open =
             theirs.as_ref().map_or(!is_theirs_foreign && highest == 0, |it| it.goodbye.is_none());
+        let is_former = records.theirs.is_none() && highest < mail::FIRST_NUMBER;
         Snapshot {
             from,
-            highest: theirs.as_ref().map_or(0, |_| highest),
+            highest: if theirs.is_some() || is_former { highest } else { 0 },
             next: records.next,
             expired,
             theirs,
@@ -360,6 +366,7 @@ impl Control {
                 if snapshot.is_peer_open
                     && !self.findings.acknowledges_nothing()
                     && !self.findings.has_carried
+                    && !self.findings.is_peer_alien
                 {
                     self.outgoing.ack_through(number);
                 }

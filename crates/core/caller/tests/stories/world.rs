@@ -171,6 +171,11 @@ impl World {
         self.caller(party).hang_up(now);
     }
 
+    /// Sends a payload as if the other party had.
+    pub fn inject(&mut self, to: Party, payload: Vec<u8>) {
+        self.fleet.packets.push(Packet { to, sent_at: self.now.into(), payload });
+    }
+
     pub fn deny(&mut self, party: usize) {
         self.fleet.denied[party] = true;
     }

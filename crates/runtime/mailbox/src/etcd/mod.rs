@@ -425,7 +425,9 @@ fn finish(job: &mut Job, limits: Limits, since: Option<u64>, replies: Vec<Reply>
     if is_early {
         static WARNING: Once = Once::new();
         WARNING.call_once(|| {
-            warn!("a token's `since` is missing or ahead of this clock, so its mail is not acknowledged")
+            warn!(
+                "a token's `since` is missing or ahead of this clock, or its holder's library is too old, so its mail is not acknowledged"
+            )
         });
     }
     let usual = match job.validity {
