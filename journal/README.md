@@ -153,45 +153,52 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 **Open**
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
-- [A message comes again after its receiver has ended settled](bug-a-repeat-after-a-settled-end.md)
+- [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
+- [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)
 - [More than the excess leaves a congested link](bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](bug-news-too-slow-for-video.md)
-- [Two messages come again around a hang-up, after both parties have lost state](bug-repeats-around-a-hang-up.md)
-- [A link that is slow and lossy is taken for a narrow one](bug-slow-and-lossy-taken-for-narrow.md)
+- [Four rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 - [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
+- [Two pinned worlds broke when notes and records grew](bug-worlds-that-longer-notes-flipped.md)
 
 **Partly mended**
 - [A browser stayed away from home although its video had stopped](bug-a-browser-stayed-away-without-video.md)
+- [A call could not move to a relay whose key had changed](bug-a-call-does-not-learn-a-new-key.md)
+- [A call that had to give way after a failure lost its audio too](bug-a-call-that-gave-way-was-silent.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
-- [A party that had joined without a record was taken for one that never had](bug-a-first-join-was-taken-for-no-join.md)
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
+- [After a link grew longer, its gateways held up media that would have been in time](bug-a-longer-link-held-up-fresh-media.md)
 - [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
 - [A page with old storage sent its messages again to a new tab](bug-a-page-resent-to-a-new-tab.md)
-- [Messages came again because a receipt named only the last writer](bug-a-receipt-named-only-the-last-writer.md)
 - [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
 - [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
 - [Calls that a stolen relay began outlived its removal](bug-a-thiefs-calls-outlive-its-removal.md)
-- [A wall clock that is a little wrong can silence a long link](bug-a-wrong-clock-silences-a-long-link.md)
+- [After many restarts, a message was acknowledged and never sent](bug-a-writer-many-restarts-ago.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [Acknowledged messages came again when both parties lost their state](bug-both-parties-lose-their-receipts.md)
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
 - [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
 - [Behind a deep queue, audio stopped for as long as the link was narrow](bug-deep-queue.md)
+- [One gateway's loss collapsed the estimate of a whole link](bug-estimate-collapses.md)
+- [Callers from another site kept a ledger overbooked after the fault](bug-guests-overbook-a-site.md)
 - [Late hosts still kept each other late](bug-late-hosts-kept-each-other-late.md)
 - [Relays had no processor time for a dead sibling's calls](bug-no-time-for-a-dead-siblings-calls.md)
+- [A call that a fault had displaced did not get its video back](bug-no-way-home.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
+- [Messages between two versions of the library are acknowledged and lost](bug-parties-of-two-versions.md)
 - [Pinned worlds broke promises while their tests passed](bug-pinned-worlds-break-promises.md)
 - [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
 - [Refused calls made admitted calls unusable](bug-refused-calls-spoil-admitted-ones.md)
 - [A reused address got another call's packets](bug-reused-address.md)
+- [A link that is slow and lossy is taken for a narrow one](bug-slow-and-lossy-taken-for-narrow.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
+- [A site's last small relay degraded its own calls](bug-the-last-small-relay.md)
 - [The tickets of a call that had hung up took its bandwidth back](bug-tickets-outlive-a-hang-up.md)
-- [Two incarnations with one tag wrote the same stream](bug-two-incarnations-with-one-tag.md)
 - [A WebRTC party whose only relay failed went slowly to a distant site, or to the wrong one](bug-webrtc-distant-fallback-site.md)
 - [WebRTC video overfills a small relay](bug-webrtc-fills-a-small-relay.md)
 - [The edge's own shaping spoiled WebRTC video](bug-webrtc-shaper-spoils-video.md)
@@ -215,14 +222,19 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A receiver with a backlog never caught up](bug-a-backlog-fed-itself.md)
 - [A sender took an earlier stream than the one it had asked for](bug-a-bid-for-a-stream-went-back.md)
 - [A browser kept a place at home that it never took](bug-a-browser-keeps-a-place-it-never-takes.md)
+- [A browser was not heard for 2 s after a move, or heard nothing](bug-a-browser-sent-to-its-former-edge.md)
 - [A caller went back and forth between a lossy edge and one that was too far](bug-a-caller-flapped-between-two-edges.md)
 - [A call whose name had been used before was blocked, and still acknowledged](bug-a-calls-name-used-again.md)
+- [A claim on the way home could keep its own call out](bug-a-claim-kept-its-own-call-out.md)
 - [A clock that was put right was not believed](bug-a-clock-that-was-put-right-was-not-believed.md)
 - [A confirmed denial was lost, or undone by another operator](bug-a-confirmed-denial-was-lost.md)
 - [A damaged lease on the leader expired mail on all three nodes](bug-a-damaged-lease.md)
 - [A message was acknowledged for a denied page that had left](bug-a-denied-page-whose-last-record-was-missed.md)
 - [A denied party attached again and again](bug-a-denied-party-attached-for-ever.md)
 - [A `--serial` that failed overruled later changes](bug-a-failed-serial-overruled-later-changes.md)
+- [A state could be confirmed as saved after its write had failed](bug-a-failed-sync-was-told-to-another.md)
+- [What filled a store's file system took its reserve too](bug-a-filler-took-the-reserve-too.md)
+- [A party that had joined without a record was taken for one that never had](bug-a-first-join-was-taken-for-no-join.md)
 - [A forged check sent a WebRTC party's packets into another call](bug-a-forged-check-takes-an-address.md)
 - [A full cell might never expire its mail](bug-a-full-cell-may-not-expire-mail.md)
 - [Messages came again because a full cell took no record](bug-a-full-cell-took-no-record.md)
@@ -234,6 +246,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A restarted sender's messages overtook its earlier ones](bug-a-later-stream-overtook.md)
 - [A short stall of a site's only relay cost a call its video](bug-a-lone-relays-stall-cost-video.md)
 - [Two who recorded a loss at once could leave the earlier time](bug-a-loss-could-be-backdated.md)
+- [A message inside a torn record could pass for the state](bug-a-message-passed-for-a-record.md)
 - [A new tab stuck at a record that had expired](bug-a-new-tab-stuck-at-an-expired-record.md)
 - [A web page opened no socket once its issuer was removed](bug-a-page-loses-its-sockets-with-its-issuer.md)
 - [A page ran out of records for its receipts](bug-a-page-ran-out-of-records.md)
@@ -241,17 +254,21 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page repeated messages that a reload had carried over](bug-a-page-repeated-what-a-reload-carried-over.md)
 - [Without a mailbox, a party that woke after three replacements was not heard](bug-a-party-that-wakes-is-not-heard.md)
 - [A receipt was given before the app had the message](bug-a-receipt-before-the-app-had-the-message.md)
+- [Messages came again because a receipt named only the last writer](bug-a-receipt-named-only-the-last-writer.md)
 - [A receiver that found no record took itself for the first](bug-a-receiver-that-found-no-record-took-itself-for-the-first.md)
 - [A receiver that could not write its record was handed every message at once](bug-a-receiver-without-a-record-took-no-turns.md)
 - [A receiver without its latest state stuck, or started again](bug-a-receiver-without-state-stuck-or-started-again.md)
+- [A record that named the middle of a stream kept its reader fetching](bug-a-record-named-the-middle-of-a-stream.md)
 - [A recorded join could be replayed without the token](bug-a-recorded-join-is-replayed.md)
 - [A relay that woke believed what had waited through its pause](bug-a-relay-that-woke-believed-old-answers.md)
+- [A message came again after its receiver had ended settled](bug-a-repeat-after-a-settled-end.md)
 - [A sender that had resumed waited without end for a note that was lost](bug-a-resumed-sender-waited-for-a-lost-note.md)
 - [An edge that returned made sound calls give way](bug-a-returning-edge-revoked-sound-calls.md)
 - [A relay that returned with an old directory served denied users](bug-a-returning-relay-served-denied-users.md)
 - [More than one message came again when the sender was replaced too](bug-a-second-repeat-when-both-restart.md)
 - [A sender that was there could not make up for what had expired](bug-a-sender-discarded-what-was-stored.md)
 - [A setting that did not fit, or a hung disk, stopped denials](bug-a-setting-or-a-disk-stopped-denials.md)
+- [A short queue was measured far too low, and audio was dropped for it](bug-a-short-queue-was-measured-too-low.md)
 - [Running relays that are paused or cut off miss denials](bug-a-site-that-is-cut-off-misses-denials.md)
 - [The id of a removed site was used again at once](bug-a-sites-id-was-used-again.md)
 - [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
@@ -265,14 +282,18 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A successor sent a departed party's media to the address's next owner](bug-a-successor-took-an-echo-for-the-party.md)
 - [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
 - [A token that was extended by over a day found no trace of earlier mail](bug-a-token-that-outlasts-its-mail.md)
+- [A token was good for up to 2 s after it expired](bug-a-token-was-good-for-two-more-seconds.md)
 - [A queue on the way in made a trunk spin, and send a probe at every turn](bug-a-trunk-spins-behind-a-queue.md)
+- [A WebRTC party swung between two sites after the directory had changed](bug-a-webrtc-party-swings-after-a-removal.md)
 - [A WebRTC user could not be denied](bug-a-webrtc-user-can-not-be-denied.md)
+- [A wall clock that is a little wrong can silence a long link](bug-a-wrong-clock-silences-a-long-link.md)
 - [After one party was denied, the other's messages were acknowledged for nobody](bug-acknowledged-after-a-denial.md)
 - [Messages were acknowledged after the receiver had left](bug-acknowledged-after-a-hang-up.md)
 - [A stranger at the admin port made a relay allocate gigabytes](bug-admin-port-takes-gigabytes.md)
 - [A caller that missed its admission was sent away by a drain](bug-admitted-and-sent-away.md)
 - [Calls were admitted, and then every packet was dropped as late](bug-admitted-into-silence.md)
 - [`connect` printed a message twice into a file that was opened for appending](bug-an-appended-message-was-printed-twice.md)
+- [The echo of another sender let a second message come again](bug-an-echo-from-another-sender.md)
 - [One empty packet from a caller crashed a relay](bug-an-empty-packet-crashes-a-relay.md)
 - [The first packets on an idle trunk were dropped as late](bug-an-idle-trunk-lost-its-clock.md)
 - [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
@@ -281,6 +302,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Audio that was once taken for Opus fell silent](bug-audio-taken-for-opus-fell-silent.md)
 - [The bandwidth of a backup in use was lent again](bug-backups-lent-twice.md)
 - [A ledger stayed overbooked with backups that nobody revoked](bug-backups-that-nobody-revoked.md)
+- [With one file, messages that a sender had carried over came again](bug-carried-messages-came-again-with-one-file.md)
 - [Changing the keys of a fleet of two stopped new calls](bug-changing-relay-keys-left-no-voter.md)
 - [Adding or removing a site, a cell or a proxy stranded mail](bug-changing-the-fleet-stranded-mail.md)
 - [A WebRTC party turned its checks into top-priority traffic on a link](bug-checks-draw-a-flood-of-signals.md)
@@ -289,7 +311,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A leader that had been cut off spread false link state](bug-cut-off-leader-spreads-false-link-state.md)
 - [A relay that had lost the other relays took WebRTC parties from edges that worked](bug-cut-off-relay-takes-webrtc-parties.md)
 - [A WebRTC party was sent some packets twice](bug-duplicates-to-a-stock-client.md)
-- [One gateway's loss collapsed the estimate of a whole link](bug-estimate-collapses.md)
+- [One user's false signatures shut out all new WebRTC calls](bug-false-signatures-shut-out-webrtc-calls.md)
 - [Firefox could stop watching its call for good](bug-firefox-stops-watching.md)
 - [Firefox never connected again after the other page's reload](bug-firefox-waits-at-the-wrong-edge.md)
 - [Firefox stayed with a dead edge while the other party sent no audio](bug-firefox-without-audio.md)
@@ -299,6 +321,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A call that had given way got its rank back at its next edge](bug-giving-way-was-forgotten.md)
 - [A call lost its video when it went home](bug-going-home-without-a-reservation.md)
 - [Calls were granted a link that was known to be too narrow](bug-granted-a-link-known-to-be-narrow.md)
+- [The random histories seldom lost a call](bug-histories-seldom-lost-a-call.md)
 - [A long link with jitter counted twice, and its packets were dropped as late](bug-jittery-link-counted-twice.md)
 - [The simulator's judge excuses more than the promises allow](bug-judge-excuses-too-much.md)
 - [The judge blamed relays for a last mile's loss, and for a long first path](bug-judge-false-verdicts.md)
@@ -310,6 +333,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The library was acknowledged for messages that a page can't read](bug-library-calls-a-page.md)
 - [Link state fed on itself, and a short pause left a half-idle fleet collapsed](bug-link-state-storm.md)
 - [Acknowledged mail expired while its token was good](bug-mail-expired-before-its-token.md)
+- [A state file filled its own disk, and messages stopped for good](bug-messages-stop-after-a-full-disk.md)
 - [Most relays could start together without a confirmed change](bug-most-relays-start-without-a-change.md)
 - [A new call had no messages while the one-file mailbox was down](bug-new-calls-waited-for-one-file.md)
 - [A sender that carried nothing over was refused as if it had](bug-new-messages-counted-as-carried-over.md)
@@ -333,8 +357,10 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page without state never got what was acknowledged for it](bug-page-without-state.md)
 - [When a site's private network failed, its calls went silent and its mail was cut off](bug-private-network-fails.md)
 - [`quality` reported no loss for an outage](bug-quality-hid-an-outage.md)
+- [`quality` left out packets that grew late inside the library](bug-quality-left-out-late-packets.md)
 - [A relay that had lost the other relays kept its callers, in silence](bug-relay-cut-off-from-relays.md)
 - [Relays that woke together vouched for each other's old directory](bug-relays-that-woke-vouched-for-each-other.md)
+- [Several messages came again whose receipts no record had](bug-repeats-around-a-hang-up.md)
 - [One call's tokens piled up WebSockets](bug-replaced-sockets-pile-up.md)
 - [Requests that came together were all refused](bug-requests-together-all-refused.md)
 - [Rotating keys, and then restarting relays, ended calls](bug-rotating-keys-and-restarting-ended-calls.md)
@@ -346,10 +372,10 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The dashboard stayed blank after the package for pages gained a file](bug-the-dashboard-lacked-a-file.md)
 - [The `ice` fuzz target stopped on a false alarm](bug-the-ice-fuzzer-raises-a-false-alarm.md)
 - [The judge let a packet that reached a WebRTC party twice pass](bug-the-judge-let-webrtc-copies-pass.md)
-- [A site's last small relay degraded its own calls](bug-the-last-small-relay.md)
 - [The default mailbox acknowledged from one disk](bug-the-one-file-mailbox-acknowledged.md)
 - [The check from outside said "all held" while all four promises broke](bug-the-outside-check-excused-too-much.md)
 - [The simulator's short tokens hid worlds that degrade an admitted call](bug-the-simulators-tokens-are-short.md)
+- [Three checks from outside had been loosened](bug-three-checks-had-been-loosened.md)
 - [Up to twice as many calls were admitted as fit](bug-too-many-admitted.md)
 - [A burst cost a TURN call 15 s of audio](bug-turn-audio-taken-for-video.md)
 - [A TURN call dies with its own server](bug-turn-call-dies-with-its-server.md)
@@ -357,6 +383,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Honest TURN traffic crashed a relay of several lanes](bug-turn-divides-by-zero.md)
 - [One TURN user locked all new clients out of a server](bug-turn-ports-used-up.md)
 - [One TURN user could put a worker into an endless loop](bug-turn-worker-loops-for-ever.md)
+- [Two incarnations with one tag wrote the same stream](bug-two-incarnations-with-one-tag.md)
 - [Two incarnations of a party both lived on](bug-two-live-incarnations.md)
 - [Two publishers could still lose a change](bug-two-publishers-can-still-lose-a-change.md)
 - [Two processes of one party were handed the same messages](bug-two-receivers-were-handed-the-same-messages.md)
