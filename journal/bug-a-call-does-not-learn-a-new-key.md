@@ -18,6 +18,7 @@ A caller can't verify that, so it limits what a stolen edge gains by lying:
 - While no relay answers, it tries by turns that key and the last that worked.
 
 So a lie ends at the first honest edge. Until then, a thief who also has the traffic to another relay's address could answer there.
+If it does, the caller keeps that trunk even after it is put right, and the thief's key has become the last that worked.
 That gives it nothing new: as the caller's edge it can keep the caller anyway.
 
 **What it cost.** Two new messages, which older callers and relays ignore. Neither is sent unless a key has changed.

@@ -1,6 +1,6 @@
 # A WebRTC party swung between two sites after the directory had changed
 
-Status: mended
+Status: partly mended
 
 **How it showed.** Under its call, one relay of each party's site was removed, another was added, the fleet secret was rotated, and all relays restarted in turn.
 The party then changed between its home's only relay and the other party's edge every 3.5 s, with no fault.
@@ -21,6 +21,13 @@ With an expired credential the home relay got no ticket and could not answer, so
 - A displaced edge whose party has sent nothing for a second sends them its lead, and again every 4 s. So two edges meet even with nobody between them.
 
 **What it cost.** Those signals. No format has changed. With nobody between them, there are still two edges for about a second.
-The search does not reach a relay that has fallen below the first 8 of its site, and a restarted relay still asks only listed candidates for a password whose fleet secret is gone.
+The wider search also made [a flood of offers](bug-expired-credentials-drew-a-flood-of-offers.md) worse.
 
-**Tests.** `displaced.rs` in the relay's stories. Each of the three rules has a story that fails without it.
+**What is left.** In two cases a candidate that has restarted can't take over, so the party is silent if its edge then fails and it has no other.
+
+- The edge has fallen below the first 8 of its site, where the search does not reach, and the credential has expired.
+- The credential's fleet secret is gone, and only displaced relays have its password. A restarted relay asks only listed ones.
+
+Naming the candidates in the ufrag would mend both. That was not tried.
+
+**Tests.** `displaced.rs` in the relay's stories. Each of the three rules has a story that fails without it. What is left has the two `known_issue_` stories there.

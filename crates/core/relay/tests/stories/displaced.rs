@@ -129,3 +129,38 @@ fn a_party_outlives_the_crash_of_a_displaced_edge() {
         assert_eq!(settles(&mut world, parties), 0);
     }
 }
+
+/// The edge is ninth or lower for the call when the home relay restarts, and the credential has expired.
+#[test]
+#[should_panic(expected = "a gap of")]
+fn known_issue_an_edge_below_the_first_eight_of_its_site_is_not_found() {
+    let (mut world, next) = (World::new(fleet(&[1, 1, 1])), fleet(&[1, 60, 1]));
+    let parties = call(&mut world, (&[HOME, AWAY], &[AWAY]), next, true);
+    stop(&mut world, HOME);
+    world.run(Span::from_secs(6));
+    assert_eq!(edge_of(&mut world, parties[0]), AWAY);
+    world.start(HOME);
+    world.run(Span::from_secs(36));
+    let gap = world.browser(parties[0]).longest_gap;
+    assert!(gap < ms(1_000), "the call did not last until the crash");
+    let edge = edge_of(&mut world, parties[0]);
+    world.kill(address(edge));
+    world.run(Span::from_secs(3));
+    for party in parties {
+        let gap = world.browser(party).longest_gap;
+        assert!(gap < ms(1_000), "a gap of {gap:?}");
+    }
+}
+
+/// Only the displaced sibling still has the password, since its fleet secret is gone.
+#[test]
+#[should_panic(expected = "a gap of")]
+fn known_issue_a_restarted_relay_does_not_ask_a_displaced_one_for_the_password() {
+    let (mut world, pair) = (World::new(fleet(&[2, 1, 1])), [HOME, relay(0, 1)]);
+    let parties = call(&mut world, (&pair, &pair), fleet(&[8, 1, 1]), false);
+    let edge = edge_of(&mut world, parties[0]);
+    stop(&mut world, edge);
+    world.start(edge);
+    world.relay(edge).set_fleet_secrets(vec![wire::Secret([77; 32])]);
+    settles(&mut world, parties);
+}

@@ -136,3 +136,26 @@ fn the_keys_that_a_stolen_edge_tells_are_put_right_by_the_next_edge() {
         assert!(world.rogue(impostor).access.is_none());
     }
 }
+
+/// No handshake can be begun with such a key.
+#[test]
+fn a_caller_outlives_being_told_keys_that_are_unusable() {
+    let mut world = World::new(directory(&[3, 2], 100.0));
+    let credentials = world.mint(VideoRate::NONE, [0, 1]);
+    let edges: Vec<_> = credentials[0].edges.iter().map(|it| it.id).collect();
+    let thief = world.pose(edges[0], &identity(edges[0]));
+    world.run(Span::from_secs(3));
+    let a = world.join(&credentials[0], VideoRate::NONE);
+    edges[1..].iter().for_each(|&it| world.sever(a, address(it), true));
+    world.run(Span::from_secs(1));
+    for &relay in &edges {
+        let lie = Down::Rekeyed { relay, key: wire::PublicKey([0; 32]) };
+        world.rogue(thief).say(Kind::Signal, &wire::encode(&lie));
+    }
+    world.run(Span::from_secs(5));
+    world.kill(thief);
+    edges[1..].iter().for_each(|&it| world.sever(a, address(it), false));
+    world.join(&credentials[1], VideoRate::NONE);
+    world.run(Span::from_secs(20));
+    assert!(world.phone(a).has_heard(), "the party found no edge");
+}
