@@ -21,7 +21,7 @@ With an expired credential the home relay got no ticket and could not answer, so
 - A displaced edge whose party has sent nothing for a second sends them its lead, and again every 4 s. So two edges meet even with nobody between them.
 
 **What it cost.** Those signals. No format has changed. With nobody between them, there are still two edges for about a second.
-The wider search also made [a flood of offers](bug-expired-credentials-drew-a-flood-of-offers.md) worse.
+The wider search also made [a flood of offers](bug-expired-credentials-drew-a-flood-of-offers.md) worse, which is mended.
 
 **What is left.** In two cases a candidate that has restarted can't take over, so the party is silent if its edge then fails and it has no other.
 

@@ -1,15 +1,14 @@
 # Expired WebRTC credentials drew a flood of offers
 
-Status: open
+Status: mended
 
 **How it showed.** In a story, one user showed 24 expired credentials to the 8 relays of a site, twice a second. An admitted call on that site's link of 2.5 Mbit/s lost 915 packets in 10 s.
 
 **Cause.** A relay can't tell such a credential from that of a long call, so it offers itself to the other candidates for as long as the checks go on.
 Those offers went ahead of media, though no bandwidth was reserved for them. [A wider search](bug-a-webrtc-party-swings-after-a-removal.md) had just raised their number, to 8 for each site from 4 or fewer.
 
-**A fix that is not applied.** The story passes if they are best effort between sites, until the relay has heard of an edge (`Agent::is_stray`).
-That also touches a relay whose clock is a day ahead, and no sweep has been run with it.
+**Fix.** Between sites they are best effort, until the relay has heard of an edge (`Agent::is_stray`).
 
-**What it would cost.** On a full link, a relay that restarts during such a long call may need more offers before it can stand by again.
+**What it cost.** On a full link, a relay that restarts during such a long call may need more offers before it can stand by again.
 
-**Test.** `known_issue_expired_credentials_draw_a_flood_of_signals_across_a_link`, in the relay's stories.
+**Test.** `expired_credentials_draw_no_flood_of_signals_across_a_link`, in the relay's stories.
