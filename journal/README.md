@@ -178,6 +178,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
 - [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
 - [Calls that a stolen relay began outlived its removal](bug-a-thiefs-calls-outlive-its-removal.md)
+- [A WebRTC party swung between two sites after the directory had changed](bug-a-webrtc-party-swings-after-a-removal.md)
 - [After many restarts, a message was acknowledged and never sent](bug-a-writer-many-restarts-ago.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [Acknowledged messages came again when both parties lost their state](bug-both-parties-lose-their-receipts.md)
@@ -284,7 +285,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A token that was extended by over a day found no trace of earlier mail](bug-a-token-that-outlasts-its-mail.md)
 - [A token was good for up to 2 s after it expired](bug-a-token-was-good-for-two-more-seconds.md)
 - [A queue on the way in made a trunk spin, and send a probe at every turn](bug-a-trunk-spins-behind-a-queue.md)
-- [A WebRTC party swung between two sites after the directory had changed](bug-a-webrtc-party-swings-after-a-removal.md)
 - [A WebRTC user could not be denied](bug-a-webrtc-user-can-not-be-denied.md)
 - [A wall clock that is a little wrong can silence a long link](bug-a-wrong-clock-silences-a-long-link.md)
 - [After one party was denied, the other's messages were acknowledged for nobody](bug-acknowledged-after-a-denial.md)
@@ -311,6 +311,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A leader that had been cut off spread false link state](bug-cut-off-leader-spreads-false-link-state.md)
 - [A relay that had lost the other relays took WebRTC parties from edges that worked](bug-cut-off-relay-takes-webrtc-parties.md)
 - [A WebRTC party was sent some packets twice](bug-duplicates-to-a-stock-client.md)
+- [Expired WebRTC credentials drew a flood of offers](bug-expired-credentials-drew-a-flood-of-offers.md)
 - [One user's false signatures shut out all new WebRTC calls](bug-false-signatures-shut-out-webrtc-calls.md)
 - [Firefox could stop watching its call for good](bug-firefox-stops-watching.md)
 - [Firefox never connected again after the other page's reload](bug-firefox-waits-at-the-wrong-edge.md)
