@@ -22,5 +22,5 @@ If only the way back has grown longer, some video is dropped that had waited for
 On a path of 250 ms through a relay that loses half, the breaker's request is itself often lost, and gaps are up to 1.9 s. That was so at `84367a9` too.
 
 **Tests,** in `crates/testing/sim/tests/recovery/swept.rs`: `video_that_waited_for_a_link_that_grew_longer_holds_up_no_fresh_frame`, `a_gateway_that_adopts_a_cut_does_not_take_a_longer_link_for_a_queue`,
-`known_issue_video_stops_on_a_link_that_grows_longer_and_loses_a_third` and `known_issue_video_stops_when_a_relay_on_a_long_path_loses_half`.
+`known_issue_audio_is_a_trickle_on_a_link_that_grows_longer_and_loses_a_third`, `known_issue_video_stops_on_a_link_that_grows_longer_and_loses_a_third` and `known_issue_video_stops_when_a_relay_on_a_long_path_loses_half`.
 In the circuit breaker: `on_a_far_path_broken_video_is_cut_sooner_and_both_ways`.

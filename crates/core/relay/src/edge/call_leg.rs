@@ -299,7 +299,8 @@ impl CallLeg {
             return cx.out.counters.unadmitted += u64::from(kind.is_media());
         };
         let to = Address::Caller(self.pass.leg.other(), peer.location);
-        let is_assured = !self.pass.is_stray
+        let is_assured = !std::mem::take(&mut allowance.is_unreserved)
+            && !self.pass.is_stray
             && self.was_admitted()
             && (kind != Kind::Control || allowance.prioritises_control(cx.now, bytes));
         let class = if is_assured { kind.class() } else { TrafficClass::BestEffort };

@@ -32,6 +32,7 @@ impl Edge {
             self.with(now, parts, id, |client, cx| {
                 client.meter(cx, Sample::rtp(media.kind, media.sent, packet));
                 client.allowance.is_excess = media.is_excess;
+                client.allowance.is_unreserved = media.is_unreserved;
                 client.on_packet(cx, media.kind, packet)
             });
         }

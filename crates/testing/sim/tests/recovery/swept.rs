@@ -35,6 +35,17 @@ fn a_gateway_that_adopts_a_cut_does_not_take_a_longer_link_for_a_queue() {
     }
 }
 
+/// The next test stops at the first gap in video, and would hide this.
+#[test]
+#[should_panic(expected = "audio was a trickle for a second")]
+fn known_issue_audio_is_a_trickle_on_a_link_that_grows_longer_and_loses_a_third() {
+    for text in reseeded(include_str!("longer-and-lossy.toml"), 1..=40) {
+        let report = run(&text);
+        let is_trickle = report.broken.iter().any(|it| it.contains("a trickle of audio"));
+        assert!(!is_trickle, "audio was a trickle for a second: {report}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "media stopped for a second")]
 fn known_issue_video_stops_on_a_link_that_grows_longer_and_loses_a_third() {
