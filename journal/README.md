@@ -166,6 +166,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Two pinned worlds broke when notes and records grew](bug-worlds-that-longer-notes-flipped.md)
 
 **Partly mended**
+- [A browser was not heard for 2 s after a move, or heard nothing](bug-a-browser-sent-to-its-former-edge.md)
 - [A browser stayed away from home although its video had stopped](bug-a-browser-stayed-away-without-video.md)
 - [A call could not move to a relay whose key had changed](bug-a-call-does-not-learn-a-new-key.md)
 - [A call that had to give way after a failure lost its audio too](bug-a-call-that-gave-way-was-silent.md)
@@ -186,6 +187,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
 - [Behind a deep queue, audio stopped for as long as the link was narrow](bug-deep-queue.md)
 - [One gateway's loss collapsed the estimate of a whole link](bug-estimate-collapses.md)
+- [A WebRTC party's former edges carried its media as if it were reserved](bug-former-edges-carried-unreserved-media.md)
 - [Callers from another site kept a ledger overbooked after the fault](bug-guests-overbook-a-site.md)
 - [Late hosts still kept each other late](bug-late-hosts-kept-each-other-late.md)
 - [Relays had no processor time for a dead sibling's calls](bug-no-time-for-a-dead-siblings-calls.md)
@@ -223,7 +225,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A receiver with a backlog never caught up](bug-a-backlog-fed-itself.md)
 - [A sender took an earlier stream than the one it had asked for](bug-a-bid-for-a-stream-went-back.md)
 - [A browser kept a place at home that it never took](bug-a-browser-keeps-a-place-it-never-takes.md)
-- [A browser was not heard for 2 s after a move, or heard nothing](bug-a-browser-sent-to-its-former-edge.md)
 - [A caller went back and forth between a lossy edge and one that was too far](bug-a-caller-flapped-between-two-edges.md)
 - [A call whose name had been used before was blocked, and still acknowledged](bug-a-calls-name-used-again.md)
 - [A claim on the way home could keep its own call out](bug-a-claim-kept-its-own-call-out.md)
