@@ -38,6 +38,8 @@ pub struct Findings {
     has_unreadable: bool,
     /// It holds mail of the former version. That comes before all other, and may not all be found.
     pub has_former: bool,
+    /// It holds mail with such numbers that the other party did not seal: a web page's, say, in a call of the same name.
+    has_strange: bool,
     /// The other party's last note was of another version, so it could not read our mail either.
     pub is_peer_alien: bool,
     /// A fetch has been answered.
@@ -67,6 +69,11 @@ impl Findings {
     /// have lost them anyway.
     pub fn acknowledges_nothing(&self) -> bool {
         self.assurance != Assurance::Replicated
+    }
+
+    /// Whether the mail with low numbers is taken for another call's.
+    fn has_only_strange(&self) -> bool {
+        self.has_strange && !self.has_former
     }
 
     /// Whether it is sure to hold nothing more that was, or ever will be, acknowledged.
@@ -190,7 +197,13 @@ impl Control {
         events: &mut Events,
     ) {
         let number = envelope.number;
-        self.findings.has_former |= (1..mail::FIRST_NUMBER).contains(&number);
+        if (1..mail::FIRST_NUMBER).contains(&number) {
+            let (findings, is_authentic) = (&mut self.findings, envelopes.is_authentic(envelope.clone()));
+            findings.has_former |= is_authentic;
+            findings.has_strange |= !is_authentic;
+            // It may also be ours, and damaged.
+            findings.has_unreadable |= !is_authentic;
+        }
         let Some((at, fragment)) = envelopes.open(envelope.clone()) else {
             self.findings.has_unreadable |= envelopes.is_authentic(envelope);
             return self.collecting.handle_damage(number, &self.incoming, events);
@@ -274,7 +287,8 @@ impl Control {
         // Mail without a record that we can read is another call's, or a web page's.
         let is_peer_open =
             theirs.as_ref().map_or(!is_theirs_foreign && highest == 0, |it| it.goodbye.is_none());
-        let is_former = records.theirs.is_none() && highest < mail::FIRST_NUMBER;
+        let is_former =
+            records.theirs.is_none() && highest < mail::FIRST_NUMBER && !self.findings.has_only_strange();
         Snapshot {
             from,
             highest: if theirs.is_some() || is_former { highest } else { 0 },
@@ -401,7 +415,8 @@ impl Control {
                 if may_be_repeat { ControlError::MayBeRepeat { seq } } else { ControlError::Expired { seq } };
             self.collecting.handle_expiry(will_resend, error, &self.incoming, events);
         }
-        let mut is_dry = is_exhausted || is_about_wanted && next != wanted;
+        let is_strange = slot::turn(wanted) == 0 && self.findings.has_only_strange();
+        let mut is_dry = is_exhausted || is_about_wanted && (next != wanted || is_strange);
         if is_dry && reading < recorded {
             // A later incarnation has taken over, so the gap will never be filled, and nothing beyond it was acknowledged.
             let next = if is_exhausted { recorded } else { slot::stream_of(next) };

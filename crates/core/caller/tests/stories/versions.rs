@@ -207,3 +207,51 @@ fn known_issue_mail_that_a_former_sender_left_after_a_restart_is_not_delivered()
     store(&mut world, A, SECOND_BASE + 1, Fragment { mark: 8, ..message(1) });
     assert_eq!(collect(&mut world).len(), 2, "an acknowledged message is delivered");
 }
+
+/// A call between pages, or of the former version with another secret, had the same name and left mail both ways.
+fn name_used_before() -> World {
+    let mut world = World::new(1, true, 1);
+    for party in [A, B] {
+        world.store.fragments[party].extend((1..=3).map(|at| (at, vec![9; 40])));
+    }
+    world
+}
+
+#[test]
+fn another_calls_mail_with_low_numbers_holds_up_no_message() {
+    // Party B is there first, or comes after one or two incarnations of party A.
+    let had = [0, 1, 2].map(|earlier| {
+        let mut world = name_used_before();
+        if earlier == 0 {
+            world.join(B);
+            world.run(ms(2_000));
+        } else {
+            // Nothing is acknowledged for an absent party that has mail and no record.
+            world.store.fragments[B].clear();
+        }
+        for _ in 0..earlier.max(1) {
+            world.join(A);
+            world.run(ms(2_000));
+        }
+        world.send(A, b"hello");
+        world.run(ms(5_000));
+        assert_eq!(world.apps[A].acked(), 1);
+        if earlier > 0 {
+            world.apps[A].caller = None;
+            world.join(B);
+        }
+        world.run(ms(20_000));
+        world.apps[B].messages().len()
+    });
+    assert_eq!(had, [1; 3], "an acknowledged message is delivered");
+}
+
+#[test]
+fn nor_does_it_hold_up_a_hang_up() {
+    let mut world = name_used_before();
+    world.join(B);
+    world.run(ms(2_000));
+    world.hang_up(B);
+    world.run(ms(5_000));
+    assert_eq!(world.apps[B].ended().map(|it| it.settled), Some(false));
+}
