@@ -154,6 +154,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
+- [A receiver paused for 3 s in the middle of a backlog](bug-a-pause-in-a-backlog.md)
 - [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
@@ -299,6 +300,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The first packets on an idle trunk were dropped as late](bug-an-idle-trunk-lost-its-clock.md)
 - [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
 - [An old state that nobody had heard of was not found old](bug-an-unheard-state-is-not-found-old.md)
+- [Another call's mail kept acknowledged messages from being delivered](bug-another-calls-mail-held-up-messages.md)
 - [One caller turned its attaches into top-priority traffic on a link](bug-attaches-draw-a-flood-of-signals.md)
 - [Audio that was once taken for Opus fell silent](bug-audio-taken-for-opus-fell-silent.md)
 - [The bandwidth of a backup in use was lent again](bug-backups-lent-twice.md)
