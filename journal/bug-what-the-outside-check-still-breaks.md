@@ -35,6 +35,38 @@ Since messages come one at a time, the long lines of `slow_readers` wait behind 
 
 Two runs in part, at `9b6ce62` (seed 356314) and `0b31c7a` (seed 279858), lost their logs.
 
+## The last two whole runs
+
+At `4d73c35` (seed 177062) 14 stories of 135 failed, and at `a5fed30` (131837) 13 did. None was skipped.
+In each, some three million packets came, and none twice, changed, from another call or after 400 ms. No message came out of order.
+The numbers are failed claims.
+
+| story | promises | `4d73c35` | `a5fed30` | what happened |
+|---|---|---|---|---|
+| `all_goes_back` | P54, P119 | 1 | 1 | [a restore that is not noticed](bug-mail-on-disks-that-are-gone.md): `settled`, without three acknowledged messages |
+| `mixed_libraries` | P5, P95 | 4 | 1 | [two versions](bug-parties-of-two-versions.md): three acknowledged messages were not delivered, and the receiver ended unsettled. At `a5fed30` that was only a former receiver that came later |
+| `histories` | P5, P7 | 1 | | a receiver that restarted without state [got its last message again](bug-one-message-comes-again.md) |
+| `stores` | P25 | 12 | 12 | parties had not ended 40 s after the hang-up, and some not after 75 s |
+| `mayhem` | P25 | 16 | 14 | the same; after 75 s only at `a5fed30` |
+| `parties` | P25 | 8 | 8 | the same |
+| `stuck_and_orphaned` | P25 | 4 | 6 | the same, but all had ended after 75 s |
+| `late_or_twice` | P25; P5 | 11 | 1 | the same. At `4d73c35` one receiver was still being handed a message every 1.4 to 2.3 s when the story ended it, and had 101 of 107 that were acknowledged |
+| `slow_readers` | P55; P25 | 1 | 3 | 2,016 messages took too long. At `a5fed30` 1,447 had come when the story ended it, and every acknowledged one was among them |
+| `stores_out_of_reach` | P60 | 2 | 2 | as above |
+| `details` | P61 | 1 | 1 | as above |
+| `only_just` | P1, P15 | 4 | 3 | a path of 385 ms carried nothing. At `4d73c35` one of 370 ms carried 92% |
+| `own_turn_server` | P1, P13 | 2 | 2 | [a TURN call dies with its server](bug-turn-call-dies-with-its-server.md) |
+| `way_round` | P49 | | 1 | 27 calls of 40 stayed |
+| `starved` | P1, P50 | 4 | | **not traced.** A starved relay delivered 87% of audio and 46% of video, and three calls of 16 had no audio for 1.0 to 1.06 s. Alone on that seed, the story held once with that program and twice with that of `2cbbbe1` |
+
+**Calls with a backlog end later than they did.** On seed 177062 the program of `2cbbbe1` also failed `mayhem`, `parties`, `late_or_twice` and `stuck_and_orphaned`, but with 18 failed claims against 39, and all of its parties had ended after 75 s.
+That is one run of each, under different loads. The likely cause is [the write for each message of a burst](bug-repeats-around-a-hang-up.md); no commit was tried alone.
+
+`state_files`, `not_let_in`, `told_of_lateness` and `etcd_on_full_disks` held in both runs. So did the six stories whose failures at `281af36` were not traced.
+
+At `bfdc235` (660341), 22 stories were run, most of them about messages. `mixed_libraries` failed as at `a5fed30`.
+In `stopped_while_writing` one call of twelve lost 12 video packets within 60 ms, after its receiver's last pause and with no other fault (P103). That was **not traced**, and the story had held in both whole runs.
+
 ## Scenarios in the lab
 
 These ran on six cores of the same busy machine. The runs at `d2e2235` shared them with `endure.py`, at a lower priority. Promises 2 and 3 held in every run.
