@@ -22,3 +22,5 @@ No fix was tried. To wait for 500 ms would be one, but the former edge would the
 **Tests.** `a_browser_that_can_not_yet_follow_its_new_edge_is_still_heard`, `a_browsers_first_edge_that_returns_does_not_keep_its_media`
 and `a_browser_goes_home_at_once_from_a_site_where_its_call_is_late`, in `crates/testing/sim/tests/recovery/swept.rs`.
 `a_former_edge_carries_a_party_that_goes_on_sending_there` and `known_issue_a_former_edge_drops_a_party_that_pauses_before_it_can_follow`, in `crates/core/relay/tests/stories/abuse.rs`.
+
+**Not tested.** By reading, one late packet and then silence can count as late for 250 ms, and so send a party to a home that is full.

@@ -13,3 +13,5 @@ Status: partly mended
 **What is left.** Their full video starves until the receiver has asked for the minimum, which can take just over a second on a lossy path. To rank it higher would degrade the calls that it gave way to.
 
 **Tests.** `a_call_that_gives_way_keeps_its_audio` and `known_issue_a_call_that_gives_way_loses_its_video` in `crates/testing/sim/tests/recovery/swept.rs`.
+
+**Not tested.** By reading, the fix also raises the priority of audio on lapsed tickets.

@@ -25,7 +25,7 @@ The stories are not part of `scripts/test`, and **only those that name one have 
 | P1, P6, P103: media within 1 s | Gaps of 1 to 5 s, in both runs of the first story and one of the second | Overload: the checker's six cores were about 95% busy, and it stalled for 0.3 to 1.5 s in each gap. Each story held when run alone on the same seed, the first at `d2e2235`, and in every quiet run | `one_at_a_time`, `full_relays` |
 | P11, P94: a fleet starts all at once | It had not in 30 s, at `d330fef`. It did in every quiet run | Its cores were full, since `endure.py` shared them. See [a relay that falls behind](a-relay-that-falls-behind.md) | `link_state_storm` |
 | P32: a restarted party is heard within 1 s | 1.1 s, once in 2,073 restarts and pauses at `d2e2235`, and never in a quiet run. At `2cbbbe1`, 1.1 s once more, until the party was killed again | not traced. The checker stalled for 260 ms of the first, and 29 ms of the second. It did not show in 853 more restarts of that kind | `slow_readers`, `cut_lines` |
-| P69: a full store says so | At `2cbbbe1`, no sender had an error 9 s after all three file systems were filled. Nothing was lost | etcd exited on each store in spite of its reserve, and [the cell waited for all three](bug-a-cell-waits-for-all-three.md) for 12 s, until there was space | `etcd_on_full_disks` |
+| P69: a full store says so | At `2cbbbe1`, no sender had an error 9 s after all three file systems were filled. Nothing was lost | etcd exited on each store in spite of its reserve, and [the cell waited for all three](bug-a-cell-waits-for-all-three.md) for 12 s, until there was space. It is [mended](bug-a-filler-took-the-reserve-too.md) | `etcd_on_full_disks` |
 | P51: messages are acknowledged | At `2cbbbe1`, a party with its latest state could send nothing more | [The other party had lost its own](bug-both-parties-lose-their-receipts.md) | `histories` |
 | P59, P73: an expired token is refused | At `2cbbbe1`, one was admitted 1.8 s after its `exp` | A relay dropped the fraction of a second when it read the clock, and a token was good through the second of its `exp` | `not_let_in` |
 
