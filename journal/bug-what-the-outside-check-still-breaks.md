@@ -24,7 +24,7 @@ The stories are not part of `scripts/test`, and **only those that name one have 
 | P3, P15: no packet after 400 ms | At `2ff90d6`, one packet came through a lying relay after 1.5 s | The liar sends each packet four times, which is over its rate, and about 30% never come. So a late copy can be the first. This was #580 of about 600, so it seems that the lying had ended and [no later one overtook it](bug-a-stolen-relay-hides-a-packets-age.md). At `6d78640` one in mid-stream took 429 ms; the packet that overtakes may itself have 100 ms hidden | `hostile_party` |
 | P1, P6, P103: media within 1 s | Gaps of 1 to 5 s, in both runs of the first story and one of the second | Overload: the checker's six cores were about 95% busy, and it stalled for 0.3 to 1.5 s in each gap. Each story held when run alone on the same seed, the first at `d2e2235`, and in every quiet run | `one_at_a_time`, `full_relays` |
 | P11, P94: a fleet starts all at once | It had not in 30 s, at `d330fef`. It did in every quiet run | Its cores were full, since `endure.py` shared them. See [a relay that falls behind](a-relay-that-falls-behind.md) | `link_state_storm` |
-| P32: a restarted party is heard within 1 s | 1.1 s, once in 2,073 restarts and pauses at `d2e2235`, and never in a quiet run. At `2cbbbe1`, 1.1 s once more, until the party was killed again | not traced. The checker stalled for 260 ms of the first, and 29 ms of the second. It did not show in 853 more restarts of that kind | `slow_readers`, `cut_lines` |
+| P32: a restarted party is heard within 1 s | 1.1 s, once in 2,073 restarts and pauses at `d2e2235`, and never in a quiet run. At `2cbbbe1`, 1.1 s once more, until the party was killed again | not traced. The checker stalled for 260 ms of the first, and 29 ms of the second. It did not show in 853 more restarts of that kind. A restart [waits for the disk](bug-a-restart-waits-for-the-disk.md), which may be the cause | `slow_readers`, `cut_lines` |
 | P69: a full store says so | At `2cbbbe1`, no sender had an error 9 s after all three file systems were filled. Nothing was lost | etcd exited on each store in spite of its reserve, and [the cell waited for all three](bug-a-cell-waits-for-all-three.md) for 12 s, until there was space. It is [mended](bug-a-filler-took-the-reserve-too.md) | `etcd_on_full_disks` |
 | P51: messages are acknowledged | At `2cbbbe1`, a party with its latest state could send nothing more | [The other party had lost its own](bug-both-parties-lose-their-receipts.md) | `histories` |
 | P59, P73: an expired token is refused | At `2cbbbe1`, one was admitted 1.8 s after its `exp` | A relay dropped the fraction of a second when it read the clock, and a token was good through the second of its `exp` | `not_let_in` |
@@ -35,7 +35,7 @@ Since messages come one at a time, the long lines of `slow_readers` wait behind 
 
 Two runs in part, at `9b6ce62` (seed 356314) and `0b31c7a` (seed 279858), lost their logs.
 
-## The last two whole runs
+## The runs at `4d73c35` and `a5fed30`
 
 At `4d73c35` (seed 177062) 14 stories of 135 failed, and at `a5fed30` (131837) 13 did. None was skipped.
 In each, some three million packets came, and none twice, changed, from another call or after 400 ms. No message came out of order.
@@ -67,6 +67,39 @@ That is one run of each, under different loads. The likely cause is [the write f
 At `bfdc235` (660341), 22 stories were run, most of them about messages. `mixed_libraries` failed as at `a5fed30`.
 In `stopped_while_writing` one call of twelve lost 12 video packets within 60 ms, after its receiver's last pause and with no other fault (P103). That was **not traced**, and the story had held in both whole runs.
 
+## The run at `8b2e0c2`
+
+On seed 509704, 17 stories of 135 failed, and none was skipped. Of 3,057,010 packets none came twice, changed or from another call, and one came late. No message came out of order.
+
+| story | promises | failed claims | what happened |
+|---|---|---|---|
+| `all_goes_back` | P54, P119 | 1 | as above: `settled`, without three acknowledged messages |
+| `mixed_libraries` | P5, P95 | 1 | as at `a5fed30`: three acknowledged messages did not reach a former library, which ended unsettled |
+| `histories` | P5, P7 | 1 | a receiver that went back to an old state [got its last message again](bug-one-message-comes-again.md), with the same identifier |
+| `hostile_party` | P3, P15 | 1 | one packet came through [the lying relay](bug-a-stolen-relay-hides-a-packets-age.md) after 762 ms, at the end of its stream |
+| `stores`, `mayhem`, `parties`, `late_or_twice` | P25 | 12, 16, 8, 8 | parties had not ended 40 s after the hang-up, and 26 of those 44 not after 75 s. Every acknowledged message was delivered |
+| `slow_readers` | P55, P25 | 3 | 2,016 messages all came, but took too long |
+| `cut_lines`, `damaged_disks` | P32, P103 | 4, 1 | **new:** three restarted parties were not heard for 1.3 to 1.5 s, probably because [a restart waits for the disk](bug-a-restart-waits-for-the-disk.md) |
+| `deep_queues` | P1, P10, P47 | 9 | [a link narrowed](bug-deep-queue.md): four calls did not flow for up to 1.4 s behind a queue of 2 s, and one's video stopped for 1.07 s behind one of 500 ms |
+| `full_links` | P6, P42 | 6 | six calls had a gap of 200 to 217 ms at one moment. The checker itself stalled for about 160 ms of it |
+| `only_just` | P1, P15 | 3 | a path of 385 ms carried nothing |
+| `own_turn_server` | P1, P13 | 2 | as above |
+| `stores_out_of_reach`, `details` | P60; P61 | 2, 1 | as above |
+
+`starved`, `stopped_while_writing`, `stuck_and_orphaned` and `way_round` held.
+
+**What makes the endings slow.** In the first three stories, parties say 15 messages a second, and the backlog drains at a steady pace, with no pause, long after the last fault. The cell is in Europe.
+
+| parties | round trip, ms | median time for each message, ms |
+|---|---|---|
+| London to Paris, from a sender without state (`slow_readers`) | 49 | 53 |
+| both in Europe, with state | 40 to 62 | 122 to 141; in two streams of `mayhem`, under 100 |
+| both in New York, with state | 41 | 193 to 200 |
+| one on each side, with state | 117 to 142 | 116 to 209 |
+
+That fits a round trip and then [a write](bug-repeats-around-a-hang-up.md), one after the other, for most streams. A write then takes about 85 ms from Europe, and 155 ms from New York.
+No faster write can keep up with 15 a second across the ocean, while one message takes one round trip.
+
 ## Scenarios in the lab
 
 These ran on six cores of the same busy machine. The runs at `d2e2235` shared them with `endure.py`, at a lower priority. Promises 2 and 3 held in every run.
@@ -91,3 +124,10 @@ At `a55d299` six were run again, one at a time on ten cores of their own, which 
 | `last-mile` | 96.7% | 365 |
 | `steady` | 100% | 87 |
 | `control-chaos` | 98.0% | 889 |
+
+At `8b2e0c2`, `control-chaos` was run once in the lab, on nine cores that were 47% busy, and once in the simulator. Each kept all four promises and met all seven bounds.
+
+| | usable calls | longest gap, ms | messages acknowledged | median time for that, ms (at most 300) |
+|---|---|---|---|---|
+| lab | 97.7% | 661 | 92,208, or 98.6% | 229 |
+| simulator | 99.6% | 203 | 92,157, or 98.7% | 122 |
