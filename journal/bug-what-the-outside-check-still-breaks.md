@@ -61,6 +61,7 @@ The numbers are failed claims.
 
 **Calls with a backlog end later than they did.** On seed 177062 the program of `2cbbbe1` also failed `mayhem`, `parties`, `late_or_twice` and `stuck_and_orphaned`, but with 18 failed claims against 39, and all of its parties had ended after 75 s.
 That is one run of each, under different loads. The likely cause is [the write for each message of a burst](bug-repeats-around-a-hang-up.md); no commit was tried alone.
+The time of each write has since been [traced, and a part of it mended](bug-a-fetch-between-every-two-writes.md).
 
 `state_files`, `not_let_in`, `told_of_lateness` and `etcd_on_full_disks` held in both runs. So did the six stories whose failures at `281af36` were not traced.
 

@@ -34,6 +34,8 @@ pub struct Collecting {
     damaged: u8,
     /// The highest number that the other party is known to have filled in the mailbox.
     pub highest: u64,
+    /// The highest number that has come from there.
+    furthest: u64,
     /// The slot that was last found to hold nothing, and the highest number at that time.
     dry: (Slot, u64),
     /// The slot of a fragment that has expired.
@@ -80,6 +82,23 @@ impl Collecting {
     pub fn handle_news(&mut self, now: Instant) {
         self.reset();
         (self.timer, self.is_patient) = (Some(Backoff::starting(now + BATCH)), false);
+    }
+
+    /// Whether to fetch beyond the next fragment. A stream is finished only once its messages have been dealt with, and
+    /// the later ones may begin with many copies of those. So they are fetched meanwhile.
+    fn reads_ahead(&self, incoming: &Incoming) -> bool {
+        let is_ahead = (slot::stored(incoming.wanted())..self.highest).contains(&self.furthest);
+        is_ahead && incoming.stream() < incoming.latest && incoming.has_unread()
+    }
+
+    /// Notes the `number` of a fragment that came from the mailbox.
+    pub fn handle_number(&mut self, now: Instant, number: u64, incoming: &Incoming) {
+        if number > self.furthest {
+            self.furthest = number;
+            if self.reads_ahead(incoming) {
+                self.handle_news(now);
+            }
+        }
     }
 
     /// Notes that a fragment came from the mailbox. The end of its answer may have overtaken it.
@@ -146,10 +165,12 @@ impl Collecting {
         if std::mem::replace(&mut self.is_patient, !is_urgent) && is_urgent {
             self.timer.take_if(|timer| !timer.was_tried());
         }
+        let from =
+            if self.reads_ahead(incoming) { self.furthest + 1 } else { slot::stored(incoming.wanted()) };
         let timer =
             self.timer.get_or_insert(Backoff::starting(if is_urgent { now } else { now + WAIT_FOR_RESEND }));
         if timer.is_due(now) {
-            let fetch = Request::Fetch { from: slot::stored(incoming.wanted()), copy: self.copy };
+            let fetch = Request::Fetch { from, copy: self.copy };
             let pauses = post.mail(now, fetch, self.unanswered || self.damaged > 0);
             timer.tried(now, pauses);
             self.unanswered = true;

@@ -232,6 +232,7 @@ impl Control {
             self.collecting.handle_news(now);
             (self.owes_note, self.patient_until) = (true, now + WAIT_FOR_MAILBOX);
         }
+        self.collecting.handle_number(now, number, &self.incoming);
     }
 
     /// Whether an earlier incarnation may have had the stored fragment `at`, unknown to this one. No message waits for the
@@ -313,7 +314,8 @@ impl Control {
                 self.begin_stream(now, record.stream, events);
                 // Whatever was found before this incarnation was live has to be looked at again.
                 self.collecting.reset();
-            } else if record.goodbye.is_some() && !self.findings.is_drained {
+            } else if record.goodbye.is_some() && !self.findings.is_drained && !self.was_held_up {
+                // While messages wait, a fetch would settle nothing, and the next write would queue behind it at the proxy.
                 self.collecting.reset();
             }
             return;

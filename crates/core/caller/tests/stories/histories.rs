@@ -862,7 +862,6 @@ fn play_all(is_split: bool) {
 }
 
 #[test]
-#[should_panic(expected = "is not acknowledged though all is well")]
-fn known_issue_a_receiver_with_a_backlog_pauses_between_two_of_its_senders_restarts() {
+fn a_receiver_with_a_backlog_does_not_pause_between_two_of_its_senders_restarts() {
     play_with_a_long_cut(4_003_640, false, false);
 }

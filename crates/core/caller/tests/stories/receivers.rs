@@ -87,6 +87,37 @@ fn a_receiver_stays_for_a_backlog_that_takes_longer_than_it_lingers() {
     assert_eq!(world.apps[B].messages().len(), 1_000);
 }
 
+/// No incarnation of A gets to save that its messages are acknowledged, so each stores them all again.
+#[test]
+fn copies_that_a_senders_restarts_left_in_the_mailbox_hold_up_no_later_message() {
+    for restarts in 1..4 {
+        let mut world = World::new(1, true, 1);
+        (world.apps[A].durable, world.apps[B].pace) = (true, Some(ms(1)));
+        world.join(A);
+        (0..100).for_each(|number| world.send(A, &[number]));
+        for _ in 0..restarts {
+            let stored = world.store.fragments[A].len();
+            while world.store.fragments[A].len() == stored {
+                world.run(ms(1));
+            }
+            world.apps[A].is_disk_full = true;
+            world.run(ms(3_000));
+            world.apps[A].is_disk_full = false;
+            world.join(A);
+        }
+        world.send(A, &[100]);
+        world.run(ms(3_000));
+        assert_eq!(world.store.fragments[A].len(), 100 * (restarts + 1) + 1);
+        world.join(B);
+        world.run(ms(30_000));
+        assert_eq!(world.apps[B].messages().concat(), Vec::from_iter(0..=100));
+        let handed = world.apps[B].events.iter().filter(|it| matches!(it.1, Event::Control { .. }));
+        let times: Vec<_> = handed.map(|it| it.0).collect();
+        let pause = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+        assert!(pause < ms(600), "a pause of {pause:?} after {restarts} restarts");
+    }
+}
+
 /// Each party sends a message every so many `millis`. Writes take over a second.
 fn talk_on_with_a_slow_store(durable: bool, millis: u64) {
     let mut world = World::new(2, true, 1);

@@ -146,6 +146,28 @@ fn a_proxy_that_fails_is_left_within_twice_the_usual_time_of_a_write() {
     }
 }
 
+/// A proxy serves one party's requests in turn, so a fetch between two writes holds up the next message.
+#[test]
+fn a_party_that_has_hung_up_does_not_fetch_between_the_writes_for_its_backlog() {
+    let mut world = World::new(2, true, 1);
+    world.join(A);
+    (0..200).for_each(|number| world.send(A, &[number]));
+    world.run(ms(5_000));
+    (world.apps[A].caller, world.apps[B].pace) = (None, Some(ms(1)));
+    world.join(B);
+    world.run(ms(4_000));
+    let fetches = |world: &World| world.store.requests - world.store.puts;
+    let (before, left) = (fetches(&world), 200 - world.apps[B].messages().len());
+    world.hang_up(B);
+    world.run(ms(20_000));
+    assert_eq!(
+        (world.apps[B].messages().len(), world.apps[B].ended().map(|it| it.settled)),
+        (200, Some(true))
+    );
+    let fetches = fetches(&world) - before;
+    assert!(left > 150 && fetches < 20, "{fetches} fetches for {left} messages");
+}
+
 /// Each party's record is also due for the receipts of its own messages.
 #[test]
 fn a_stored_message_takes_one_write_though_messages_wait_both_ways() {

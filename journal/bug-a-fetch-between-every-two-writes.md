@@ -1,0 +1,33 @@
+# After a hang-up, each message of a backlog waited for a needless fetch
+
+Status: partly mended
+
+**How it showed.** In the outside stories `stores`, `mayhem` and `parties`, calls took over 40 s to end, and some over 75 s. Their parties keep state, and say 15 messages a second.
+Within Europe a receiver was handed one every 130 ms, where it had been 50 to 70 ms before [each message of a burst took a write](bug-repeats-around-a-hang-up.md).
+
+**It hid no stall.** In two whole runs, no call of those three stories went over 0.4 s without a message event in its last 38 s. For `stuck_and_orphaned` that is 1.1 s, and for `late_or_twice` 4.3 s.
+The receiver that lacked six acknowledged messages in `late_or_twice` was still being handed them when the story killed it, and had not said `settled`.
+
+**Cause.** The proxies were timed, with a cell in London, Paris and Frankfurt. The rest of the 130 ms is the receiver's disk and the machine's load.
+
+| step of one write | ms |
+|---|---|
+| the last mile, there and back | 20 |
+| waiting for the proxy's worker | 30 to 45 |
+| reading the ledger | 4 |
+| the write, and a second node's confirmation | 62 to 69 |
+
+A proxy serves one party's requests in turn. Once a party had hung up, it fetched after each write of its record, to see whether it had everything. So the next write waited for that fetch, which can settle nothing while messages wait.
+
+**Fix.** It does not fetch then. It still does every 1.5 s, and as soon as no message waits. With seven such calls, a message now takes about 100 ms in Europe where it took 130, and 165 in New York where it took 195.
+Parties that share one of a proxy's eight workers still take 140 ms. It has no cost.
+
+**What is left.** Those stories still fail, and so does `late_or_twice`, where one write to a cell on three continents takes 0.6 to 1.3 s.
+
+- To keep up with 15 messages a second, each may take 66 ms. A write takes 86 ms even in Europe, and the round trip from New York is 120 ms.
+- Fewer writes would bring repeats back. Say that two messages are handed over with no write ending between them, and then both parties go back to copies of their state from before. They and the store are now just as if both had been killed before the first.
+  After that kill both messages must be delivered, so here both come again. Exactly once comes before speed, so the write stays.
+- A party's checks, and a page's fetch after each summary, still hold up the next write. A queue of their own at the proxy was not tried: a fetch that overlaps a write of its call often has to be repeated, since two nodes must show the same ledgers.
+
+**Tests.** `a_party_that_has_hung_up_does_not_fetch_…` in `crates/core/caller/tests/stories/stores.rs` counted 151 fetches for 151 messages without the fix.
+`known_issue_a_receiver_stays_behind_…` and `known_issue_a_receiver_falls_behind_…` in `receivers.rs` show what is left.
