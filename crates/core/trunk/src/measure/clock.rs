@@ -7,7 +7,8 @@
 //!
 //! So may a link be, and no exchange over it can tell. But a relay's timestamps are its wall clock's. Where the bounds
 //! allow that two relays' wall clocks agree, a datagram is also taken to be as old as those say. A wall clock
-//! that is set leaves the timestamps alone, and the peer is told of the step.
+//! that is set leaves the timestamps alone, and the peer is told of the step. Nothing shows whether it was right
+//! before or after, so the higher age counts.
 
 use wire::{BaseRtt, Instant, Span, Timestamp};
 
@@ -55,9 +56,11 @@ pub struct Clock {
     /// A rise that another session has seen, until this one has measured the path.
     inherited: Option<Rise>,
     /// How far our wall clock is ahead of our timestamps, in µs and modulo 2^32.
-    pub wall_step: u32,
+    wall_step: u32,
     /// The same for the peer, and the number of the datagram that said so.
     peers_wall_step: (u32, u64),
+    /// The peer's step less ours, at the first time when the bounds allowed that both wall clocks were right.
+    first_steps: u32,
     windows: u8,
     hop: Hop,
     /// How many round trips were measured.
@@ -79,6 +82,7 @@ impl Clock {
             inherited: None,
             wall_step: 0,
             peers_wall_step: (0, 0),
+            first_steps: 0,
             windows: 0,
             hop,
             samples: 0,
@@ -100,11 +104,23 @@ impl Clock {
         (stamp, Span((newest - stamp).max(0) as u64))
     }
 
-    /// Records the step of the peer's wall clock that datagram `number` has told.
-    pub fn heard_wall_step(&mut self, step: u32, number: u64) {
-        if number >= self.peers_wall_step.1 {
+    /// Records the step of our `own` wall clock, and of the peer's if datagram `number` has told it.
+    pub fn heard_wall_steps(&mut self, now: Instant, own: u32, peers: Option<u32>, number: u64) {
+        let before = self.steps();
+        self.wall_step = own;
+        if let Some(step) = peers.filter(|_| number >= self.peers_wall_step.1) {
             self.peers_wall_step = (step, number);
         }
+        if self.steps() != before
+            && self.wall_offset(now, self.first_steps).is_none()
+            && self.wall_offset(now, before).is_some()
+        {
+            self.first_steps = before;
+        }
+    }
+
+    fn steps(&self) -> u32 {
+        self.peers_wall_step.0.wrapping_sub(self.wall_step)
     }
 
     /// The peer's latest timestamp.
@@ -224,26 +240,26 @@ impl Clock {
         Timestamp { at, error: width - likely / 2 - proven / 2 + self.skews(now)[0] }
     }
 
-    /// The offset if both wall clocks are right, unless the bounds show that they are not. Timestamps have 32 bits.
-    /// If they are wrong now, they may have been right before they were stepped.
-    ///
-    /// Clocks by which a datagram would be quicker than light in a vacuum are believed only up to that limit.
-    fn wall_offset(&self, now: Instant) -> Option<i64> {
+    /// The offset if both wall clocks were right after such `steps`, unless the bounds show that they were not.
+    /// Timestamps have 32 bits.
+    fn wall_offset(&self, now: Instant, steps: u32) -> Option<i64> {
         let (lower, upper) = self.offset.lower(now).zip(self.offset.upper(now))?;
-        let steps = [self.peers_wall_step.0.wrapping_sub(self.wall_step), 0].map(i64::from);
-        let offsets = steps.map(|step| ((upper - step) >> 32 << 32) + step);
-        let offset = offsets.into_iter().find(|&offset| self.hop == Hop::LINK && offset >= lower)?;
-        // Light in fibre has two thirds of that speed.
-        let least = Some(self.light.0 as i64).filter(|&light| light <= upper - lower).unwrap_or(0) / 3;
-        Some(offset.clamp(lower + least, upper - least))
+        let offset = ((upper - i64::from(steps)) >> 32 << 32) + i64::from(steps);
+        (self.hop == Hop::LINK && offset >= lower).then_some(offset)
+    }
+
+    /// The least and the greatest of those offsets: as the wall clocks are now, and as they were when they first agreed.
+    fn wall_offsets(&self, now: Instant) -> Option<(i64, i64)> {
+        let offsets = [self.steps(), self.first_steps].map(|steps| self.wall_offset(now, steps));
+        offsets.into_iter().flatten().min().zip(offsets.into_iter().flatten().max())
     }
 
     /// How much longer the way in and the way out take by the wall clocks, than the bounds and the base RTT allow.
     fn skews(&self, now: Instant) -> [Span; 2] {
         let skews = || {
-            let (offset, bounds) = (self.wall_offset(now)?, self.bounds());
+            let ((least, most), bounds) = (self.wall_offsets(now)?, self.bounds());
             let half = self.symmetric(bounds.width(now)?).1.0 as i64 / 2;
-            Some([bounds.lower(now)? + half - offset, offset - (bounds.upper(now)? - half)])
+            Some([bounds.lower(now)? + half - least, most - (bounds.upper(now)? - half)])
         };
         skews().unwrap_or_default().map(|skew| Span(skew.max(0) as u64))
     }
@@ -251,8 +267,9 @@ impl Clock {
     /// By how much the wall clocks say that one direction is slower than the other. A silence does not change that.
     pub fn imbalance(&self, now: Instant) -> Span {
         let imbalance = || {
+            let (least, most) = self.wall_offsets(now)?;
             let sum = self.offset.lower(now)? + self.offset.upper(now)?;
-            Some(Span(sum.abs_diff(self.wall_offset(now)? * 2)))
+            Some(Span(sum.abs_diff(least * 2).max(sum.abs_diff(most * 2))))
         };
         imbalance().unwrap_or_default()
     }

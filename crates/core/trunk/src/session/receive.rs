@@ -85,10 +85,11 @@ impl Session {
         self.has_heard_long |= size > wire::BASE_DATAGRAM;
         self.credit(size);
         let (stamp, overtaken) = self.clock.heard(now, header.stamp, number);
-        self.clock.wall_step = shared.wall_step.unwrap_or(0);
-        if let (BodyKind::Nothing, &[WALL_STEP, a, b, c, d]) = (header.body_kind, body) {
-            self.clock.heard_wall_step(u32::from_le_bytes([a, b, c, d]), number);
-        }
+        let peers_step = match (header.body_kind, body) {
+            (BodyKind::Nothing, &[WALL_STEP, a, b, c, d]) => Some(u32::from_le_bytes([a, b, c, d])),
+            _ => None,
+        };
+        self.clock.heard_wall_steps(now, shared.wall_step.unwrap_or(0), peers_step, number);
         self.receipts.note_overtaken(now, if number < newest { overtaken } else { Span::ZERO });
         let is_routine = number == newest + 1 && self.clock.held_up(now, stamp) < NOTABLE_QUEUE;
         self.note_requests(now, &header, is_routine);
