@@ -1,6 +1,6 @@
 # Call records counted calls twice, and called some usable that were not
 
-Status: partly mended.
+Status: partly mended. Across a cut no fix is possible.
 
 **How it showed.** In a fleet that had collapsed, 11,999 calls left 20,109 lines. In another run the judge found 20 unusable calls and the records 8; all were WebRTC calls at or to a dark site.
 

@@ -1,6 +1,6 @@
 # Packets were delivered late over a last mile or a link that is slower one way
 
-Status: mended for last miles, and for links between hosts whose wall clocks are right. For other links no fix is possible that keeps the first promise.
+Status: partly mended. Last miles are, and links between hosts whose wall clocks are right. For other links no fix is possible that keeps the first promise.
 
 **How it showed.** With 40 ms more on the sender's uplink and on the receiver's downlink, and a slow link between, library parties got packets of 433 ms.
 WebRTC parties had the same flaw, and for TURN clients no last mile was counted at all.
@@ -15,10 +15,10 @@ A TURN nonce is eight characters longer.
 
 **A link** that had *always* been slower one way still made ages too low by half the difference. No exchange over it can show that, but wall clocks can. A relay's timestamps now begin as its wall clock's (`daemon/src/clock.rs`).
 If the bounds on a link allow that the two clocks agree, a packet is at least as old as those say. Link state counts that, and so does the edge of a caller that is away from home.
-It never makes an age lower. A clock that is wrong by less than the link's delay makes ages too high by as much in one direction, and one that is further out is ignored. A clock that is set right later [is followed](bug-a-wrong-clock-silences-a-long-link.md) within about 2 s.
+It never makes an age lower. A clock that is wrong by less than the link's delay makes ages too high by as much in one direction, and one that is further out is ignored. After a step, [the higher age counts](bug-late-after-a-clock-was-stepped.md).
 
 **TURN without ICE** believed at most 100 ms of the nonce's round trip, since that may include a retransmission. It now believes all of it. If it is over 200 ms, the client's first request for a permission or a channel
-gets error 438, and the new nonce gives a second sample. If that fails too, and the two are over 400 ms, the allocation carries no call: it is admitted, since nobody yet knows that the client does no ICE, and is silent.
+gets error 438, and the new nonce gives a second sample. A call that would be late by those [is refused](bug-a-turn-call-was-admitted-into-silence.md).
 
 **What is left.**
 

@@ -27,6 +27,9 @@ const CHANNEL_REST: Span = Span::from_secs(300);
 /// useless a day after it expires.
 const LONGEST_LIFETIME: Span = Span::from_secs(24 * 3_600);
 
+/// A longer RTT of a nonce may include a retransmission.
+const DOUBTFUL: Span = Span::from_millis(200);
+
 /// The most permissions, and channels, for one allocation. ICE checks at most 100 pairs in all, over several.
 pub const MOST_PEERS: usize = 64;
 
@@ -40,9 +43,9 @@ pub struct Allocation {
     incarnation: u64,
     /// The RTT to its client. All of it counts in a packet's age, since one direction may be much the slower.
     pub last_mile: Span,
-    /// The same as its nonce has shown it, however long, and whether it has been given a second nonce for that.
+    /// The same as its nonce has shown it, however long, and whether it has answered a second nonce.
     pub by_nonce: Span,
-    pub is_timed_again: bool,
+    is_timed_again: bool,
     pub expires: Instant,
     /// When it was made.
     made_at: Instant,
@@ -105,6 +108,17 @@ impl Allocation {
     pub fn extend(&mut self, now: Instant, seconds: u32) -> u32 {
         self.expires = (now + Span::from_secs(seconds.into())).min(self.made_at + LONGEST_LIFETIME);
         ((self.expires - now).0 / Span::from_secs(1).0) as u32
+    }
+
+    /// Notes a request whose nonce was issued this `round_trip` ago, to the millisecond.
+    pub fn time(&mut self, now: Instant, round_trip: Span) {
+        self.by_nonce = self.by_nonce.min(round_trip);
+        self.is_timed_again |= round_trip <= now - self.made_at + Span::from_millis(1);
+    }
+
+    /// Whether the RTT to its client is known well enough to admit a call by.
+    pub fn is_timed(&self) -> bool {
+        self.by_nonce <= DOUBTFUL || self.is_timed_again
     }
 
     /// Its identity in the overlay.

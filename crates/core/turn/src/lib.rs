@@ -185,6 +185,9 @@ impl Server {
             match news {
                 News::Verdict => self.attend(now, port, sockets),
                 News::Hello(peer, hello) => self.hello(now, port, peer, &hello, sockets),
+                News::Challenge(peer, ref payload) => {
+                    self.deliver(now, port, peer, overlay::Packet { sent_at: now, payload }, sockets)
+                }
             }
         }
         self.overlay.drain_messages().for_each(|(leg, message)| sockets.send_to_edge(leg, message));

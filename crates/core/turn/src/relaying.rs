@@ -95,6 +95,8 @@ impl Server {
     ) {
         let Some(allocation) = self.allocations.at(port) else { return };
         match self.peers.way_to(peer) {
+            // A hello is repeated, and admission needs the client's last mile.
+            Way::Overlay(_) if !allocation.is_timed() => {}
             // Data from the fleet comes only by the overlay, so a forged source address gets nothing in.
             Way::Overlay(site) => {
                 let far = Far { address: peer, site };

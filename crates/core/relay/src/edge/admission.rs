@@ -180,9 +180,17 @@ impl CallLeg {
             Err(Reason::Capacity) if !is_out_of_time && self.try_in_order(cx, stream, Some(back)) => {}
             Err(Reason::Capacity) => self.refuse_for_capacity(cx),
             _ if is_out_of_time => self.refuse(cx, Reason::Unreachable),
+            Err(_) if self.is_too_slow_for_turn(cx, trip) => self.refuse(cx, Reason::Unreachable),
             Err(_) => self.requests.not_before = cx.now + NO_PATH_RETRY,
             Ok(route) => self.request_as_new(cx, route, stream, Some(back)),
         }
+    }
+
+    /// Whether a TURN call has a path, but a late one. Its last miles are not measured again while it waits, and its
+    /// client is told of success if no refusal comes soon.
+    fn is_too_slow_for_turn(&self, cx: &Context, trip: Trip) -> bool {
+        cx.out.embedded.sessions.contains_key(&self.id)
+            && cx.view.planner_for(self.video()).any_path(Trip { admitted: true, ..trip }).is_some()
     }
 
     /// Makes the last try when no route is left, or waits to. Returns false if there is none to make.

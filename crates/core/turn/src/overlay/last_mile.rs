@@ -1,7 +1,10 @@
 //! Measures a client's last mile during its call, with challenges to its ICE agent.
 //!
 //! TURN has no exchange that the server can begin. But any ICE agent rejects an unsigned Binding request from its peer,
-//! and that error comes back through this server. Only a client that has sent checks and RTP is challenged.
+//! and that error comes back through this server. Only a client that has sent checks and data is challenged.
+//!
+//! A client with a format of its own shows no sending times. But a packet that follows an echo was sent after that
+//! echo's challenge. So such a client is challenged all the time.
 
 use stun_types::message::{
     BINDING, Message, MessageClass, MessageType, MessageWrite, MessageWriteExt, MessageWriteVec,
@@ -32,6 +35,10 @@ pub struct LastMile {
     /// The latest RTTs, newest first, and the least of all.
     round_trips: [Option<Span>; 3],
     shortest: Option<Span>,
+    /// This call has had a packet that is neither STUN, DTLS nor RTP.
+    has_own_format: bool,
+    /// When the latest challenge that has been answered since then was sent.
+    answered: Option<Instant>,
     confirmed: Uplink,
     unconfirmed: uplink::Uplink,
 }
@@ -47,6 +54,8 @@ impl LastMile {
             challenges,
             round_trips,
             shortest,
+            has_own_format: false,
+            answered: None,
             confirmed,
             unconfirmed,
         }
@@ -66,6 +75,8 @@ impl LastMile {
         let shortest = self.shortest.unwrap_or(round_trip).min(round_trip);
         self.shortest = Some(shortest);
         self.confirmed.on_echo(round_trip - shortest);
+        let sent = Some(dated + self.counted - round_trip).filter(|_| self.has_own_format);
+        self.answered = self.answered.max(sent);
         true
     }
 
@@ -82,12 +93,28 @@ impl LastMile {
         let wait = self.confirmed.wait(dated, packet, kind == Kind::Video);
         let is_urgent = wait >= NOTABLE || self.round_trips.contains(&None);
         let is_due = now >= self.challenges.1 + if is_urgent { INTERVALS.0 } else { INTERVALS.1 };
-        let challenge = (is_due && self.is_willing() && matches!(packet, [128..=191, ..])).then(|| {
-            self.challenges = (self.challenges.0.saturating_add(1), now);
-            challenge([&self.prefix[..], &millis(now).to_be_bytes()].concat())
-        });
+        // Neither STUN nor a handshake of DTLS (RFC 7983).
+        let is_data = !matches!(packet, [] | [0..=3 | 20..=22, ..]);
+        self.has_own_format |= matches!(packet, [64..=127 | 192..=255, ..]);
+        let challenge = (is_due && self.is_willing() && is_data).then(|| self.challenge(now));
         let measured = |shortest: Span| self.excess().max(shortest + wait - self.counted);
-        (self.shortest.map_or(unconfirmed + self.excess(), measured) + lag, challenge)
+        let since_echo = self.answered.map_or(Span::ZERO, |sent| dated - sent);
+        ((self.shortest.map_or(unconfirmed + self.excess(), measured) + lag).max(since_echo), challenge)
+    }
+
+    /// When a challenge is next due though no packet comes.
+    pub fn deadline(&self) -> Instant {
+        self.answered.map_or(Instant::NEVER, |_| self.challenges.1 + INTERVALS.0)
+    }
+
+    pub fn challenge(&mut self, now: Instant) -> Vec<u8> {
+        self.challenges = (self.challenges.0.saturating_add(1), now);
+        challenge([&self.prefix[..], &millis(now).to_be_bytes()].concat())
+    }
+
+    /// The call has ended, and with it the challenges that need no packet.
+    pub fn end_call(&mut self) {
+        (self.has_own_format, self.answered) = (false, None);
     }
 
     /// By how much the RTT is above what is counted anyway. It is the least of three, so that one stall is not taken for it.

@@ -48,7 +48,7 @@ pub struct Near {
     pub incarnation: u64,
     /// The RTT to its client.
     pub last_mile: Span,
-    /// What counts instead, if that client answers no challenge.
+    /// What counts instead for admission, and if that client answers no challenge.
     pub by_nonce: Span,
 }
 
@@ -80,6 +80,8 @@ pub enum News {
     Verdict,
     /// A datagram to send from the relayed port to this far one.
     Hello(SocketAddr, Vec<u8>),
+    /// A challenge for its client, which must seem to come from this far one.
+    Challenge(SocketAddr, Vec<u8>),
 }
 
 /// A packet from a client to a peer.

@@ -1,9 +1,11 @@
-//! Finds how long a client's packets were held up on their way here, from the RTP timestamps of its audio.
+//! Finds how long a client's packets were held up on their way here, from their RTP timestamps.
 //!
 //! A packet that follows a silence has waited for as much of it as its timestamp does not explain. But the sender may
 //! have let its timestamps stand still, and this is for a client that answers no challenge with which to tell. So such a
 //! wait counts only while it drains, as it does when the packets that were held behind the first come in a rush. One
 //! that has grown little by little counts for as long as it stands.
+
+use std::ops::RangeInclusive;
 
 use wire::uplink::{TELEPHONE_KHZ, is_telephone};
 use wire::{Instant, Span};
@@ -11,6 +13,13 @@ use wire::{Instant, Span};
 /// Other audio than a telephone's is taken to count 48 kHz, as Opus does (RFC 7587), until it shows another rate.
 const OPUS_KHZ: u64 = 48;
 const RATES_KHZ: [u64; 6] = [8, 12, 16, 24, 32, OPUS_KHZ];
+
+/// Audio whose packets are a multiple of 441 ticks long counts 44.1 kHz, or a half or a quarter of that. Its ticks are
+/// scaled to 48 kHz.
+const COMPACT_DISC: (u64, u64) = (441, 480);
+
+/// A step of so many ticks may be a packet of audio, whatever its rate: from 10 ms at 8 kHz to 25 ms at 48.
+const AUDIO_TICKS: RangeInclusive<u64> = 80..=1_200;
 
 /// A rate gets a vote for each period in which the timestamps have kept within a tenth of it.
 const PERIOD: Span = Span::from_millis(300);
@@ -30,12 +39,38 @@ const PATIENCE: Span = Span::from_millis(100);
 /// A sender's clock may be slow by one part in this many. A wait that grows no faster is forgiven.
 const DRIFT: u64 = 1_000;
 
+/// Video always counts 90 kHz.
+const VIDEO_KHZ: i64 = 90;
+
+/// A stream that has been silent for this long gives way to another.
+const ENDED: Span = Span::from_secs(5);
+
 #[derive(Default)]
 pub struct Uplink {
+    audio: Audio,
+    video: Video,
+    /// When the last RTP packet arrived.
+    arrived: Instant,
+}
+
+/// Video also waits for its pacer, which never stops. So only a wait that began with a stop of all streams counts.
+#[derive(Default)]
+struct Video {
+    /// The SSRC and timestamp of the latest, and when it arrived.
+    latest: Option<(u32, u32, Instant)>,
+    wait: Span,
+    /// The wait when it began or last fell, and when that was.
+    mark: (Span, Instant),
+}
+
+#[derive(Default)]
+struct Audio {
     /// The SSRC, sequence number and timestamp of the newest audio, and when it arrived.
     newest: Option<(u32, u16, u32, Instant)>,
     rate: Rate,
     is_followed: bool,
+    /// The newest came long after the one before it.
+    is_sparse: bool,
     wait: Span,
     /// The wait when it began or last fell, and when that was.
     mark: (Span, Instant),
@@ -66,7 +101,7 @@ impl Rate {
 
     fn note(&mut self, ticks: u64, interval: Span) {
         self.shortest = self.shortest.into_iter().chain([ticks]).filter(|&it| it > 0).min();
-        self.period = (self.period.0 + ticks, self.period.1 + interval);
+        self.period = (self.period.0 + self.scaled(ticks), self.period.1 + interval);
         let (ticks, time) = self.period;
         let is_kept = |khz: u64| ticks > 0 && (ticks * 1_000 / khz).abs_diff(time.0) <= time.0 / 10;
         self.guess = RATES_KHZ.into_iter().find(|&khz| is_kept(khz)).or(self.guess);
@@ -76,6 +111,11 @@ impl Rate {
                 *votes += u32::from(is_kept(khz));
             }
         }
+    }
+
+    fn scaled(&self, ticks: u64) -> u64 {
+        let (from, to) = COMPACT_DISC;
+        if self.shortest.is_some_and(|it| it.is_multiple_of(from)) { ticks * to / from } else { ticks }
     }
 
     fn is_like_opus(&self) -> bool {
@@ -100,27 +140,67 @@ impl Rate {
 }
 
 impl Uplink {
-    /// How long a `packet` that `arrived` then has waited. Video has been in the same queue as the audio before it.
+    /// How long a `packet` that `arrived` then has waited. All streams have been in the same queue.
     pub fn wait(&mut self, arrived: Instant, packet: &[u8], is_audio: bool) -> Span {
         let &[128..=191, 0..192 | 224.., s0, s1, t0, t1, t2, t3, a, b, c, d, ..] = packet else {
             return Span::ZERO;
         };
-        if arrived >= self.mark.1 + PATIENCE {
-            (self.wait, self.mark) = (Span::ZERO, (Span::ZERO, arrived));
+        let Self { audio, video, .. } = self;
+        for (wait, mark) in [(&mut audio.wait, &mut audio.mark), (&mut video.wait, &mut video.mark)] {
+            if arrived >= mark.1 + PATIENCE {
+                (*wait, *mark) = (Span::ZERO, (Span::ZERO, arrived));
+            }
         }
         let [ssrc, timestamp] = [[a, b, c, d], [t0, t1, t2, t3]].map(u32::from_be_bytes);
+        let stop = arrived - std::mem::replace(&mut self.arrived, arrived);
         // The end of a long rush of audio is classified as video.
-        if is_audio || self.newest.is_some_and(|it| it.0 == ssrc) {
-            self.on_audio(arrived, ssrc, u16::from_be_bytes([s0, s1]), timestamp, Rate::of(packet));
+        let is_of_audio = audio.newest.is_some_and(|it| it.0 == ssrc);
+        let is_video = match is_of_audio {
+            true => !audio.is_followed && (!is_audio || audio.is_thin_video()),
+            false => !is_audio,
+        };
+        if is_video {
+            video.on_packet(arrived, ssrc, timestamp, stop);
         }
-        self.wait.max(self.standing)
+        if is_audio || is_of_audio {
+            audio.on_packet(arrived, ssrc, u16::from_be_bytes([s0, s1]), timestamp, Rate::of(packet));
+        }
+        audio.wait.max(audio.standing).max(video.wait)
+    }
+}
+
+impl Video {
+    /// No packet of any stream has come for the length of `stop`.
+    fn on_packet(&mut self, arrived: Instant, ssrc: u32, timestamp: u32, stop: Span) {
+        let latest = self.latest.filter(|it| it.0 == ssrc);
+        if latest.is_some() || self.latest.is_none_or(|it| arrived > it.2 + ENDED) {
+            self.latest = Some((ssrc, timestamp, arrived));
+        }
+        let Some((_, last_timestamp, last_arrived)) = latest else { return };
+        let sending = i64::from(timestamp.wrapping_sub(last_timestamp).cast_signed()) * 1_000 / VIDEO_KHZ;
+        let wait = Span((self.wait + (arrived - last_arrived)).0.saturating_add_signed(-sending));
+        if stop >= PATIENCE {
+            (self.wait, self.mark) = (wait.min(stop), (wait.min(stop), arrived));
+        } else if self.wait > Span::ZERO {
+            self.wait = wait;
+        }
+        if self.wait + JITTER <= self.mark.0 {
+            self.mark = (self.wait, arrived);
+        }
+    }
+}
+
+impl Audio {
+    /// Whether its packets come often, in steps that are too long for audio.
+    fn is_thin_video(&self) -> bool {
+        !self.is_sparse && self.rate.shortest.is_some_and(|ticks| ticks > *AUDIO_TICKS.end())
     }
 
-    fn on_audio(&mut self, arrived: Instant, ssrc: u32, sequence: u16, timestamp: u32, rate: Rate) {
+    fn on_packet(&mut self, arrived: Instant, ssrc: u32, sequence: u16, timestamp: u32, rate: Rate) {
         let Some((_, last_sequence, last_timestamp, last_arrived)) = self.newest.filter(|it| it.0 == ssrc)
         else {
             // Padding and retransmissions of video are small too, and must not displace the audio.
-            if !self.is_followed || self.newest.is_none_or(|it| arrived > it.3 + Span::from_secs(5)) {
+            if !self.is_followed || self.newest.is_none_or(|it| arrived > it.3 + ENDED) {
                 *self = Self { newest: Some((ssrc, sequence, timestamp, arrived)), rate, ..Self::default() };
             }
             return;
@@ -138,7 +218,7 @@ impl Uplink {
         let (ticks, interval) = (u64::from(timestamp.wrapping_sub(last_timestamp)), arrived - last_arrived);
         // A packet of another type, such as a telephone's key, still has the clock of the one before it.
         let khz = self.rate.khz();
-        let sending = Span(ticks * 1_000 / khz);
+        let sending = Span(self.rate.scaled(ticks) * 1_000 / khz);
         if rate.kind == self.rate.kind {
             self.rate.note(ticks, interval);
         } else {
@@ -151,8 +231,11 @@ impl Uplink {
         self.standing =
             if is_regular { self.standing + step - sending - sending / DRIFT } else { Span::ZERO };
         let was_waiting = self.mark.0 > JITTER;
+        // What always comes seldom, such as text, has not been held up.
+        let was_sparse = std::mem::replace(&mut self.is_sparse, interval >= PATIENCE);
+        let may_be_audio = AUDIO_TICKS.contains(&ticks) && !(was_sparse && self.is_sparse);
         // A rate that is too high costs little here, since a wait that does not drain is soon forgiven.
-        self.wait = if self.is_followed || self.rate.is_like_opus() {
+        self.wait = if self.is_followed || self.rate.is_like_opus() || may_be_audio {
             self.wait + interval - sending
         } else {
             Span::ZERO

@@ -363,12 +363,44 @@ fn a_long_last_mile_counts_in_full_for_a_client_without_ice() {
         b.bind(&mut world, CHANNEL, a.relayed).unwrap();
         _ = a.exchange(&mut world, &request);
         world.run(Span::from_millis(last_mile_ms));
-        a.bind(&mut world, CHANNEL, b.relayed).unwrap();
-        [&a, &b].iter().for_each(|it| it.send_on_channel(&mut world, &[0x80, 0, 0, 0]));
-        world.run(Span::from_millis(100));
-        [&a, &b].map(|it| it.collect(&mut world).len())
+        let answer = a.bind(&mut world, CHANNEL, b.relayed);
+        // The second packets have waited for 100 ms.
+        for (user, waited_ms) in [(&a, 0), (&b, 0), (&a, 100), (&b, 100)] {
+            let (now, message) = (world.now, [&CHANNEL.to_be_bytes()[..], &[0, 4, 0x80, 0, 0, 0]].concat());
+            let Host { server, wires, .. } = world.host(user.server);
+            server.handle_client(now, now - Span::from_millis(waited_ms), user.client, &message, wires);
+            world.run(Span::from_millis(200));
+        }
+        (answer, [&a, &b].map(|it| it.collect(&mut world).len()))
     });
-    assert_eq!(heard, [[1, 1], [1, 1], [0, 0]]);
+    assert_eq!(heard, [(Ok(()), [2, 2]), (Ok(()), [1, 1]), (Err(508), [0, 0])]);
+}
+
+/// The overlay takes 36 ms. Both clients answer each new nonce after their last miles' RTTs, and ask twice at once.
+#[test]
+fn a_call_over_long_last_miles_is_heard_or_else_refused() {
+    for (last_miles_ms, is_in_time) in
+        [([150, 150], true), ([20, 300], true), ([190, 190], false), ([250, 150], false), ([0, 380], false)]
+    {
+        let mut world = World::new(100.0, Rules::default());
+        let mut users = [(LONDON, 0), (NEW_YORK, 1)]
+            .map(|(server, n)| far_user(&mut world, server, n as u8 + 1, last_miles_ms[n]));
+        let answers = [0, 1].map(|n| {
+            let (peer, user) = (users[1 - n].relayed, &mut users[n]);
+            if last_miles_ms[n] > 200 {
+                let method = turn_types::message::CREATE_PERMISSION;
+                for request in [(); 2].map(|()| user.write(MessageClass::Request, method, &[], &[peer])) {
+                    assert_eq!(user.exchange(&mut world, &request), Err(438));
+                }
+                world.run(Span::from_millis(last_miles_ms[n]));
+            }
+            user.bind(&mut world, CHANNEL, peer)
+        });
+        users.iter().for_each(|it| it.send_on_channel(&mut world, &[0x80, 0, 0, 0]));
+        let heard = users.each_ref().map(|it| it.collect(&mut world).len());
+        let outcome = (answers.contains(&Err(508)), heard);
+        assert_eq!(outcome, (!is_in_time, [usize::from(is_in_time); 2]), "{last_miles_ms:?}");
+    }
 }
 
 /// How many packets are delivered of each run, which has so many packets that arrive at such an interval. Their
@@ -535,13 +567,104 @@ fn a_client_without_ice_that_is_held_up_before_its_rate_is_known_is_not_delivere
     }
 }
 
-/// Its first two packets come a second apart. They may be anything that is small and whose timestamps stood still.
+/// Its first two packets come a second apart.
+#[test]
+fn a_client_without_ice_that_is_held_up_before_it_has_kept_any_pace_is_not_delivered_late() {
+    for ticks in [160, 320, 441, 640, 882, 960, 1_024] {
+        let [before, first, late, _, after] =
+            heard_of(ticks, [(1, 20), (1, 1_020), (20, 0), (20, 20), (100, 20)]);
+        assert_eq!([before, first, late, after], [1, 0, 0, 100], "{ticks}");
+    }
+}
+
+/// No codec has these rates: 10, 14, 20, 28 and 38 kHz.
+#[test]
+fn nor_is_one_whose_rate_is_none_of_the_usual() {
+    for ticks in [200, 280, 400, 560, 760] {
+        let [before, first, late, _, after] =
+            heard_of(ticks, [(100, 20), (1, 1_020), (31, 0), (20, 20), (100, 20)]);
+        assert_eq!([before, first, late, after], [100, 0, 0, 100], "{ticks}");
+    }
+}
+
+/// Real-time text counts 1 kHz (RFC 4103), and a test's packets may come at any pace.
+#[test]
+fn a_sparse_stream_of_an_unknown_rate_loses_one_packet_at_most() {
+    for (ticks, interval_ms) in [(300, 300), (1_000, 1_000), (2_000, 2_000), (160, 500), (1, 1_000)] {
+        assert_eq!(heard_of(ticks, [(1, 20), (1, interval_ms), (20, interval_ms)])[2], 20, "{ticks}");
+    }
+}
+
+/// The queue grows to 400 ms in audio of 44.1, 22.05 and 11.025 kHz. With no queue, all of a minute is heard.
+#[test]
+fn a_standing_queue_counts_at_the_rate_of_a_compact_disc() {
+    for (ticks, pace) in [(882, 20), (441, 20), (441, 40)] {
+        let slow = pace + pace / 20;
+        assert_eq!(heard_of(ticks, [(50, pace), (400, slow), (10, pace)])[2], 0, "{ticks} in {pace} ms");
+        assert_eq!(heard_of(ticks, [(3_000, pace)]), [3_000], "{ticks} in {pace} ms");
+    }
+}
+
+/// Packets of 320 ticks come 20 ms apart. They are 16 kHz on time, or as here 32 kHz in a queue that grows by 10 ms with each.
 #[test]
 #[should_panic(expected = "a packet was delivered late")]
-fn known_issue_a_client_without_ice_is_held_up_before_it_has_kept_any_pace() {
-    let [before, first, late] = heard_of(320, [(1, 20), (1, 1_020), (20, 0)]);
-    assert_eq!(before, 1);
-    assert!(first + late == 0, "a packet was delivered late");
+fn known_issue_a_client_without_ice_has_a_rare_codec_and_a_queue_from_the_start() {
+    assert!(heard_of(320, [(50, 20), (10, 20)])[1] == 0, "a packet was delivered late");
+}
+
+/// The same for video with no audio, of 25 frames a second with `pieces` packets in each. A run counts packets.
+fn seen_of<const N: usize>(pieces: u16, runs: [(u16, u64); N]) -> [usize; N] {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    let mut sequences = 0_u16..;
+    for (run, (packets, interval_ms)) in (0..).zip(runs) {
+        for sequence in sequences.by_ref().take(packets.into()) {
+            world.run(Span::from_millis(interval_ms));
+            let timestamp = (u32::from(sequence / pieces) * 3_600).to_be_bytes();
+            let parts = [&[0x80, 96][..], &sequence.to_be_bytes(), &timestamp, &[1; 720], &[run]];
+            a.send_on_channel(&mut world, &parts.concat());
+        }
+    }
+    let heard = b.collect(&mut world);
+    std::array::from_fn(|run| heard.iter().filter(|it| it.payload.last() == Some(&(run as u8))).count())
+}
+
+/// The uplink stops for a second, between two frames or within one. It then passes on all at once, or at twice its pace.
+#[test]
+fn video_that_was_held_up_in_the_uplink_of_a_client_without_ice_is_not_delivered_late() {
+    for before in [100, 101] {
+        let [heard, first, late, _, timely] =
+            seen_of(2, [(before, 20), (1, 1_020), (29, 0), (20, 0), (50, 20)]);
+        assert_eq!([heard, first, late, timely], [before.into(), 0, 0, 50]);
+        let [_, first, late, _, timely] =
+            seen_of(2, [(before, 20), (1, 1_020), (59, 10), (10, 10), (30, 10)]);
+        assert_eq!([first, late, timely], [0, 0, 30]);
+    }
+}
+
+/// A pacer takes 600 ms over each frame, or the timestamps stand still for a second.
+#[test]
+fn video_of_such_a_client_is_not_dropped_for_its_own_pace() {
+    assert_eq!(seen_of(30, [(150, 20)]), [150]);
+    assert_eq!(seen_of(2, [(100, 20), (1, 1_020), (6, 20), (50, 20)])[3], 50);
+}
+
+/// The uplink stops for a second. Its packets are as small as those of speech, and count 90 kHz.
+#[test]
+fn nor_is_video_that_is_as_thin_as_speech() {
+    assert_eq!(
+        heard_of(1_800, [(100, 20), (1, 1_020), (30, 0), (20, 0), (50, 20)]).map(|it| it.min(1)),
+        [1, 0, 0, 1, 1]
+    );
+}
+
+/// The uplink holds a packet for a second. It shows no sending time, so it might as well have been sent then.
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_a_packet_that_is_not_rtp_is_held_up() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    world.run(Span::from_secs(1));
+    a.send_on_channel(&mut world, b"sent a second ago");
+    assert!(b.collect(&mut world).is_empty(), "a packet was delivered late");
 }
 
 #[test]
@@ -565,8 +688,8 @@ fn timestamps_that_stand_still_cost_a_client_a_tenth_of_a_second_at_most() {
     assert_eq!(heard_of(960, [(19, 20), (1, 1_020), (4, 20), (50, 20)])[3], 50);
     let [before, _, _, after] = heard_of(160, [(100, 20), (1, 1_020), (4, 20), (50, 20)]);
     assert_eq!([before, after], [100, 50]);
-    // A stream that is not followed loses nothing.
-    assert_eq!(heard_of(1_800, [(100, 20), (1, 1_020), (50, 20)]), [100, 1, 50]);
+    let [before, _, _, after] = heard_of(1_800, [(100, 20), (1, 1_020), (4, 20), (50, 20)]);
+    assert_eq!([before, after], [100, 50]);
 }
 
 /// The queue grows by a tenth of each packet's length, and holds the last ten for over 400 ms.
@@ -578,6 +701,11 @@ fn what_waited_in_a_standing_queue_on_a_clients_uplink_is_not_delivered_late() {
 /// A client of ICE sends 20 ms of audio in so many `ticks`, for so many packets in each run. A run has its queue on the
 /// uplink, in ms, and says whether the timestamps stood still for a second before it. Returns how many are heard of each.
 fn heard_from_ice<const N: usize>(ticks: u32, runs: [(u32, u64, bool); N]) -> [usize; N] {
+    heard_from_ice_as(0x80, ticks, runs)
+}
+
+/// The same for packets with any `first` byte.
+fn heard_from_ice_as<const N: usize>(first: u8, ticks: u32, runs: [(u32, u64, bool); N]) -> [usize; N] {
     let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
     a.send_on_channel(&mut world, &[&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat());
     let (mut queue, mut sequence) = (std::collections::VecDeque::new(), 0_u32);
@@ -588,7 +716,7 @@ fn heard_from_ice<const N: usize>(ticks: u32, runs: [(u32, u64, bool); N]) -> [u
             if ms >= silence && ms % 20 == 0 {
                 sequence += 1;
                 let position = [&sequence.to_be_bytes()[2..], &(sequence * ticks).to_be_bytes()].concat();
-                let parts = [&[0x80, 0][..], &position, &[1; 60], &now.0.to_be_bytes(), &[run as u8]];
+                let parts = [&[first, 0][..], &position, &[1; 60], &now.0.to_be_bytes(), &[run as u8]];
                 queue.push_back((due, parts.concat()));
             }
             for (_, challenge) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
@@ -603,7 +731,7 @@ fn heard_from_ice<const N: usize>(ticks: u32, runs: [(u32, u64, bool); N]) -> [u
     let mut heard = [0; N];
     for packet in b.collect(&mut world).into_iter().skip(1) {
         let (run, rest) = packet.payload.split_last().unwrap();
-        assert_eq!(rest[0], 0x80, "an echo was passed on");
+        assert_eq!(rest[0], first, "an echo was passed on");
         let sent_at = Instant(u64::from_be_bytes(*rest.last_chunk().unwrap()));
         assert!(packet.at - sent_at < wire::LIFETIME, "a packet was delivered late");
         heard[usize::from(*run)] += 1;
@@ -622,6 +750,60 @@ fn a_client_of_ice_is_heard_when_its_timestamps_stood_still_and_not_when_a_queue
         assert_eq!([before, queued, resumed], [50, 0, 50], "{ticks}");
         assert!(after >= 45, "{after}");
     }
+}
+
+/// It sends on a data channel, or in a format of its own. Its uplink grows slower every 8 s, and then recovers.
+#[test]
+fn a_standing_queue_counts_for_a_client_of_ice_that_sends_no_rtp() {
+    for first in [23, 200] {
+        let depths = [0, 200, 361, 500, 0, 0];
+        let [before, slow, _, queued, _, after] =
+            heard_from_ice_as(first, 960, depths.map(|depth_ms| (400, depth_ms, false)));
+        assert_eq!([before, slow, queued, after], [400, 400, 0, 400], "{first}");
+    }
+}
+
+/// Its uplink stops for half a second and stays so far behind, and then recovers. After a silence it is heard at once.
+#[test]
+fn a_sudden_queue_counts_for_a_client_of_ice_with_a_format_of_its_own() {
+    let runs =
+        [(50, 0, false), (100, 500, false), (25, 0, false), (50, 0, false), (1, 0, true), (50, 200, true)];
+    let [before, queued, _, after, alone, slow] = heard_from_ice_as(200, 960, runs);
+    assert_eq!([before, queued, after, alone, slow], [50, 0, 50, 1, 50]);
+}
+
+/// It sends nothing for so long that its call ends, and with it the challenges.
+#[test]
+fn such_a_client_is_heard_again_after_its_call_has_ended() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    a.send_on_channel(&mut world, &[&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat());
+    let mut challenges = [0; 2];
+    for tick in 0..7_500 {
+        if [0, 7_000, 7_100, 7_200].contains(&tick) {
+            a.send_on_channel(&mut world, &[200; 20]);
+        }
+        for (_, challenge) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
+            a.send_on_channel(&mut world, &[&[1, 0x11, 0, 0], &challenge[8..24]].concat());
+            challenges[usize::from((6_500..7_000).contains(&tick))] += 1;
+        }
+        world.run(Span::from_millis(10));
+    }
+    assert!(matches!(challenges, [700..900, 0]), "{challenges:?}");
+    assert_eq!(b.collect(&mut world).iter().filter(|it| it.payload[0] == 200).count(), 4);
+}
+
+/// It is challenged only every 2 s.
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_a_data_channel_meets_a_sudden_queue() {
+    heard_from_ice_as(23, 960, [(50, 0, false), (50, 500, false)]);
+}
+
+/// The queue grows to 400 ms. A pacer that falls behind its encoder would send the very same.
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_a_queue_stands_in_the_video_of_a_client_without_ice() {
+    assert!(seen_of(2, [(50, 20), (200, 22), (10, 20)])[2] == 0, "a packet was delivered late");
 }
 
 /// These are the very packets of a client whose timestamps stood still, but here they have all waited for a second.
