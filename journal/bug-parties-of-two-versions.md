@@ -11,7 +11,7 @@ The same happens to mail that was left before an upgrade, if its receiver's app 
 **Fix.** Call the library of `84367a9` the *former* one.
 
 - The mailbox acknowledges nothing that the former library sends. An edge knows its puts by their low numbers, and has them only carried. That sender could not tell that a later receiver has hung up.
-- This library reads what the former one stored, from its first fragment up to the first gap or restart. It then ends unsettled, since there may be more.
+- This library reads what the former one stored. It then ends unsettled, since there may be more.
 - A sender takes no acknowledgement from the mailbox while the other party's last note can't be read.
 - Nor does it under a token without `since`, as before. So [the backend says by that claim](../docs/runbook.md#changing-the-fleet) that both parties have this library.
 
@@ -30,14 +30,29 @@ With real processes, it and this library acknowledged and delivered three messag
 **Cost.** A former sender whose other party is away has no acknowledgement, and sends its puts again every 1.5 s until that comes or it leaves. It stores at most 32 fragments meanwhile. Before, that was so only under a token without `since`.
 There is no new request, write or format.
 
-**What is left.**
+**A second fix,** for mail that was acknowledged before the fleet's upgrade. It was still lost or repeated in three ways.
 
-- A backend may put `since` in the tokens of a party that has the former library. What is sent before that party is heard is then acknowledged, and it can't read it. A sender can't know what a party will come with, and refusing that party would deliver nothing either.
-  The mail waits, and is delivered if the party joins with this library while its token is good.
-- Relays that are not upgraded yet still acknowledge the former library's mail. This library does not find what lies beyond a gap, where messages went directly, or after a restart of the sender.
-  It can also pass over that mail if the sender has been upgraded too, and is heard before the mailbox answers.
-- A receiver that is upgraded during a call has lost its state, and the former library kept no record. So it is handed that mail again, as the former library was after any loss of state. That came with the fix: before it, none of that mail was delivered.
+- *It was passed over if its sender had been upgraded too.* That sender found no record, and so said that nothing came before its stream.
+  Now the store takes a first record over such mail only if it [names that mail](../docs/mailbox.md#the-rules). The sender then takes a later turn, so the receiver reads the mailbox first.
+  The record's version shows this for good, so a receiver that restarts beyond that mail no longer ends `settled`.
+- *It was not found after a restart of its sender.* Each of the former library's streams is now read in turn (`former.rs`), and so are a resumed sender's fragments where they are sure to begin a message.
+  Mail of that kind that has expired is reported, and no longer holds up later streams. A party now also fetches while the other's notes can't be read.
+- *A receiver that was upgraded got it again, and nothing beyond a message that had gone directly.* Its state file was refused. Now that is read, and the party goes on where it stopped.
+
+**Its cost.** An upgraded sender's first record takes one more round trip. Its cell's proxies need this version. A call that has such mail never ends `settled`, now also with one file.
+Nothing can show that a former state file is the latest. So its party sends no message, and gets `StaleState` once the record has its place. It can then join without the file. The former library can't use that file again.
+If all of a former stream has expired, later messages can wait for ten fetches, and `Expired` may name a message that was never sent. Other calls pay nothing.
+
+**What is left.** In each case two histories leave the same bytes everywhere, and need different answers. The receiver never ends `settled`.
+
+- **A receiver that is upgraded without its state** is handed the stored mail again, as the former library was after any loss of state. That kept no record, so nothing tells mail that it had from mail that came after it had gone. To withhold it would lose the latter.
+- **It also stops at a gap,** until the sender's next stream. The missing fragment may have gone directly, or have been lost on its way to the store. And what follows may be the tail of a message.
+- **A former sender that resumed after a message of several fragments** is not read on. Its next fragment may be a whole message, or the tail of one that it wrote with old state.
+- **A backend may put `since` in the tokens of a party that has the former library.** What is sent before that party is heard is then acknowledged, and it can't read it. It says so.
+  The mail waits, and is delivered if the party joins with this library while its token is good. A sender can't know what a party will come with, and refusing that party would deliver nothing either.
+
+That mail can also be passed over, as any other can, if its sender wrongly says `is_first_join`, or if the receiver goes on without a mailbox of one file that never answers it.
 
 **Tests.** `crates/core/caller/tests/stories/versions.rs`, where four that begin with `known_issue_` show what is left, and `mail_of_the_librarys_former_version_is_not_acknowledged` in the relay's stories.
-`a_receiver_that_can_not_read_an_earlier_versions_mail_does_not_end_settled` in the caller's `stores.rs`.
-The story `mixed_libraries` of [the check from outside](../tests/outside/README.md) needs the earlier program, so it is not part of `scripts/test`. Its tokens have `since`, so it still fails where a former receiver comes later.
+`a_receiver_that_can_not_read_an_earlier_versions_mail_does_not_end_settled` in the caller's `stores.rs`, `the_first_record_after_the_former_librarys_mail_must_know_of_it` in the mailbox's `rules.rs`, and `a_state_file_of_the_librarys_former_version_is_read` in the SDK.
+The stories `upgraded_parties` and `mixed_libraries` of [the check from outside](../tests/outside/README.md) need the earlier program, so they are not part of `scripts/test`. The first holds. The second's tokens have `since`, so it still fails where a former receiver comes later.

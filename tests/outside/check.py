@@ -48,7 +48,7 @@ BY_CORES = {
         partial.cut_from_relays, operators.wrong_clocks, operators.confirmed_denials, turn.turn, rates.changing_rates, ages.uneven_last_miles,
         limits.etcd_on_full_disks, strangers.roaming, networks.bad_routes, admission.asking_together, limits.etcd_at_its_quota,
         limits.etcd_at_its_quota_with_short_leases, publishing.joining, operators.publisher_missed, networks.behind_a_firewall, tls.store_with_tls, sabotage,
-        runbook.rolling_upgrade, runbook.mixed_libraries, starving.stuck_threads, replacing.replaced_unawares, hostile.hostile_party, choices.prices,
+        runbook.rolling_upgrade, runbook.mixed_libraries, runbook.upgraded_parties, starving.stuck_threads, replacing.replaced_unawares, hostile.hostile_party, choices.prices,
     ],
     0.15: [
         memory.all_goes_back, operators.secret_then_upgrade, memory.lone_mailbox, partial.cut_for_good, memory.sites_come_and_go, stock.stale_standby, partial.unstarted_relays,

@@ -221,3 +221,36 @@ async def mixed_libraries(testbed):
         versions = {"old": testbed.earlier, "new": testbed.program}
         pairs = [("old", "new"), ("new", "old"), ("new", "new")]
         await asyncio.gather(*(talk(f"{a}-to-{b}", versions[a], versions[b], is_there) for a, b in pairs for is_there in (False, True)))
+
+
+async def upgraded_parties(testbed):
+    """The earlier program's fleet acknowledges mail. Then the fleet is upgraded, and so are parties in the middle of their calls."""
+    if not testbed.earlier:
+        raise Skipped("it needs --earlier")
+    new, testbed.program = str(testbed.program), testbed.earlier
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
+        await fleet.start_all()
+        names = ["sender", "restarts", "receiver"]
+        sender, restarts, receiver = calls = [await Conversation.book(testbed, loadgen, name, "P95") for name in names]
+
+        async def leave_mail(it, state):
+            await it.talk(a := await it.join(A, state), 3)
+            await a.kill()
+
+        for it, state in [(sender, False), (restarts, True), (restarts, True), (restarts, False), (receiver, True)]:
+            await leave_mail(it, state)
+        a, b = await receiver.join_both((True, True))
+        await receiver.talk(a, 3)
+        await b.kill()
+        await receiver.talk(a, 3, size=3000)
+        await a.kill()
+        for name in fleet.stores + fleet.relays():
+            await fleet.stop(name, signal.SIGTERM)
+            fleet.program = new
+            fleet.start(name)
+            testbed.verdicts.expect("P95: an upgraded host serves beside those that are not", await fleet.serving([name]), name)
+        await asyncio.sleep(AFTERMATH_S)
+        for it in calls:
+            it.call.program = new
+        await sender.talk(await sender.join(A), 3, due=False)
+        await asyncio.gather(*[it.collect(await it.join(B, True)) for it in calls])

@@ -217,6 +217,7 @@ pub enum ControlError {
     /// sends no more, since they may be repeats, and none is acknowledged. It still receives.
     ///
     /// Without a cell, the same holds if the other party has lost its state, and with it the only proof that this one's is the latest.
+    /// So it does with [a checkpoint of the former version](crate::Checkpoint::decode_former), which should be kept until this event.
     #[error(
         "the saved state is out of date, or the other party has lost its own, so this party's messages can't be sent; join without it"
     )]

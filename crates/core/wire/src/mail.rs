@@ -14,6 +14,12 @@ pub const RECORD: u64 = 0;
 /// The library numbers its fragments from here on. Its *former* version, which kept no record, numbered them from 1.
 pub const FIRST_NUMBER: u64 = 1 << 44;
 
+/// The version that a party's first [`Record`] replaces, if the `highest` number that it has stored is this. So a party
+/// can't take over from the former version without knowing of its mail, and every later version of the record shows it.
+pub fn version_before_record(highest: u64) -> u64 {
+    if (1..FIRST_NUMBER).contains(&highest) { FIRST_NUMBER } else { 0 }
+}
+
 /// The largest record. Two fit in one packet.
 pub const MAX_RECORD: usize = 536;
 

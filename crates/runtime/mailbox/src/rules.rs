@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wire::mail::{
     Assurance, Claim, MAX_FRAGMENT, MAX_RECORD, MessageFragment, RECORD, Record, Records, Rejection, Reply,
+    version_before_record,
 };
 
 /// Most ranges in a ledger, which keeps it under 10 KiB even for a hostile sender. Beyond this the oldest gap is
@@ -85,7 +86,7 @@ impl Ledger {
     /// Compare-and-swap. A repeat of the last write is accepted too.
     fn replace_record(&mut self, body: &[u8], claim: Claim) -> Result<(), Rejection> {
         let record = Record { version: claim.after.wrapping_add(1), body: body.to_vec() };
-        let version = self.record.as_ref().map_or(0, |it| it.version);
+        let version = self.record.as_ref().map_or(version_before_record(self.highest()), |it| it.version);
         let is_repeat = self.record.as_ref() == Some(&record);
         let is_next = if record.is_summary() {
             self.highest() == if is_repeat { record.version } else { claim.after }
@@ -240,6 +241,17 @@ mod tests {
         let theirs = Some(Record { version: 2, body: "second".into() });
         let expected = Records { own: None, theirs, next: 20 };
         assert!(matches!(&answer[..], [Reply::Fetched { records, .. }] if *records == expected));
+    }
+
+    #[test]
+    fn the_first_record_after_the_former_librarys_mail_must_know_of_it() {
+        let mut account = Account::default();
+        let mut put = |number, stream, after| {
+            let fragment = MessageFragment { number, body: vec![0] };
+            account.admit(&fragment, Some(Claim { stream, after }), None, 100).is_ok()
+        };
+        assert!(put(1, 1, 0) && !put(RECORD, 2, 0) && put(2, 1, 0));
+        assert!(put(RECORD, 2, 1 << 44) && put(RECORD, 2, (1 << 44) + 1) && !put(3, 1, 0));
     }
 
     #[test]

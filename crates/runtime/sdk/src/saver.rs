@@ -22,7 +22,8 @@ impl Saver {
     pub fn open(path: &Path, credential: &Credential) -> Result<(Self, Option<Checkpoint>), Error> {
         let wrong = |what: &dyn ToString| Error::State { path: path.into(), what: what.to_string() };
         let mut file = StateFile::open(path).map_err(|error| wrong(&error))?;
-        let saved = file.last().map(wire::decode::<Checkpoint>).transpose();
+        let decode = |bytes| wire::decode(bytes).or_else(|why| Checkpoint::decode_former(bytes).ok_or(why));
+        let saved = file.last().map(decode).transpose();
         let saved = saved.map_err(|_| wrong(&"it was written by another version of Meshline"))?;
         if let Some(checkpoint) = &saved {
             if !checkpoint.belongs_to(credential) {

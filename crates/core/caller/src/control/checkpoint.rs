@@ -29,6 +29,9 @@ pub struct Checkpoint {
     /// If none of them has had a stream, the latest that is known to have begun before this state's messages were carried over.
     #[serde(default, with = "slot")]
     pub(crate) predecessor: Slot,
+    /// If it began as the former version's: the last fragment that was dealt with in each of the other party's streams.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) former: Option<Vec<(u32, u64)>>,
 }
 
 /// A checkpoint of another format does not decode.
@@ -75,6 +78,7 @@ impl Checkpoint {
             slot,
             peer_origin,
             predecessor,
+            former: None,
         }
     }
 

@@ -57,7 +57,7 @@ impl Collecting {
     }
 
     /// Whether the mailbox may hold the next fragment.
-    fn is_behind(&self, incoming: &Incoming) -> bool {
+    pub fn is_behind(&self, incoming: &Incoming) -> bool {
         self.highest >= slot::stored(incoming.wanted()) && self.dry != (incoming.wanted(), self.highest)
     }
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use wire::mail::{self, Assurance, Records, Rejection, Reply};
 use wire::{Instant, Span};
 
+use super::former;
 use super::fragment::{Cursor, MessageId};
 use super::incoming::Progress;
 use super::outgoing::Outgoing;
@@ -19,6 +20,9 @@ use crate::event::{ControlError, Event, Events};
 
 /// How long the next write of the record waits for the app to deal with the message that the last one let through.
 const WAIT_FOR_APP: Span = Span::from_millis(100);
+
+/// After this many answers without a fragment of one of the former version's ranges, all are taken to have expired.
+const BASELESS_ANSWERS: u8 = 10;
 
 /// More streams than one ledger has room for.
 const STREAMS_KEPT: usize = 1_024;
@@ -40,6 +44,12 @@ pub struct Findings {
     pub has_former: bool,
     /// It holds mail with such numbers that the other party did not seal: a web page's, say, in a call of the same name.
     has_strange: bool,
+    /// It has held mail with such numbers, whether or not this incarnation has been given any.
+    has_low_numbers: bool,
+    /// The last of the former version's ranges that a fragment has shown the base of.
+    based: Option<Slot>,
+    /// How many answers since then have shown none.
+    baseless: u8,
     /// The other party's last note was of another version, so it could not read our mail either.
     pub is_peer_alien: bool,
     /// A fetch has been answered.
@@ -79,8 +89,8 @@ impl Findings {
     /// Whether it is sure to hold nothing more that was, or ever will be, acknowledged.
     pub fn has_everything(&self) -> bool {
         match self.assurance {
-            Assurance::Replicated => self.is_drained && !self.has_unreadable && !self.has_former,
-            Assurance::OneCopy => true,
+            Assurance::Replicated => self.is_drained && !self.has_unreadable && !self.has_low_numbers,
+            Assurance::OneCopy => !self.has_low_numbers,
             Assurance::Unknown => false,
         }
     }
@@ -121,13 +131,18 @@ impl Control {
             }
             Reply::Rejected(at, why) => self.handle_rejection(now, at, why, events),
             Reply::MessageFragment(envelope) => self.handle_envelope(now, envelope, envelopes, events),
-            Reply::Fetched { from, highest, expired, own_highest, assurance, records, .. } => {
+            Reply::Fetched { from, highest, expired, own_highest, assurance, mut records, found } => {
+                if records.theirs.is_none() && (found || expired) {
+                    // The store leaves it out if there is no record.
+                    records.next = from;
+                }
                 self.handle_assurance(assurance, events);
                 self.outgoing.put_through = self.outgoing.put_through.max(own_highest);
                 if self.succession.has_forgotten(slot::among(own_highest, [self.succession.inherited])) {
                     self.report_old_state(now, events);
                 }
-                let snapshot = self.read_records(now, (from, highest, expired), records, envelopes, events);
+                let snapshot =
+                    self.read_records(now, (from, highest, own_highest, expired), records, envelopes, events);
                 if !self.is_superseded() {
                     self.handle_snapshot(now, snapshot, events);
                 }
@@ -199,10 +214,9 @@ impl Control {
         let number = envelope.number;
         if (1..mail::FIRST_NUMBER).contains(&number) {
             let (findings, is_authentic) = (&mut self.findings, envelopes.is_authentic(envelope.clone()));
+            findings.has_low_numbers = true;
             findings.has_former |= is_authentic;
             findings.has_strange |= !is_authentic;
-            // It may also be ours, and damaged.
-            findings.has_unreadable |= !is_authentic;
         }
         let Some((at, fragment)) = envelopes.open(envelope.clone()) else {
             self.findings.has_unreadable |= envelopes.is_authentic(envelope);
@@ -222,13 +236,21 @@ impl Control {
             // The receiver has come to this stream by its number, before any fragment said whose it is.
             self.incoming.begin(stream, events);
         }
+        // Only in the former version's streams is this not their slot 0.
+        let base = at.saturating_sub(fragment.number.into());
+        if former::contains(at) && stream == self.incoming.stream() {
+            (self.findings.based, self.findings.baseless) = (Some(stream), 0);
+            let name = envelopes.former_stream(envelope);
+            let had = self.former.iter().flatten().find(|it| Some(it.0) == name).map_or(0, |it| it.1);
+            self.incoming.begin(slot::at(base, had % slot::STREAM_SLOTS), events);
+        }
         if self.may_be_repeat(at) {
             return;
         }
         if at >= self.incoming.wanted() {
             self.collecting.handle_fragment(now);
         }
-        if self.incoming.handle_fragment(stream, fragment) {
+        if self.incoming.handle_fragment(if former::contains(at) { base } else { stream }, fragment) {
             self.collecting.handle_news(now);
             (self.owes_note, self.patient_until) = (true, now + WAIT_FOR_MAILBOX);
         }
@@ -248,7 +270,7 @@ impl Control {
     fn read_records(
         &mut self,
         now: Instant,
-        (from, highest, expired): (u64, u64, bool),
+        (from, highest, own_highest, expired): (u64, u64, u64, bool),
         records: Records,
         envelopes: &Envelopes,
         events: &mut Events,
@@ -280,9 +302,11 @@ impl Control {
         }
         findings.is_ours_foreign |= is_ours_foreign;
         findings.is_theirs_foreign |= is_theirs_foreign;
-        if !is_ours_foreign
-            && self.recorder.handle_read(records.own.map_or(0, |it| it.version), ours.as_ref())
-        {
+        let version = |record: &Option<mail::Record>, highest| {
+            record.as_ref().map_or(mail::version_before_record(highest), |it| it.version)
+        };
+        findings.has_low_numbers |= version(&records.theirs, highest) >= mail::FIRST_NUMBER;
+        if !is_ours_foreign && self.recorder.handle_read(version(&records.own, own_highest), ours.as_ref()) {
             self.heed_own_record(now, events);
         }
         // Mail without a record that we can read is another call's, or a web page's.
@@ -410,16 +434,36 @@ impl Control {
         let is_exhausted = highest < wanted || snapshot.highest < slot::stored(wanted);
         let is_about_wanted = !is_exhausted && snapshot.from == slot::stored(wanted);
         let may_be_repeat = self.may_be_repeat(wanted);
-        if is_about_wanted && next == wanted && (snapshot.expired || may_be_repeat) {
-            let will_resend = now < self.present_until && reading == self.incoming.latest;
+        let is_beyond = next > 0 && slot::stream_of(next) > reading;
+        let lacks_base =
+            is_about_wanted && self.lacks_base() && !is_beyond && !self.findings.has_only_strange();
+        if lacks_base {
+            // Any fragment of the range shows its base. An answer has none if they were lost, or have all expired.
+            self.findings.baseless += 1;
+            if self.findings.baseless < BASELESS_ANSWERS {
+                return;
+            }
+            (self.findings.based, self.findings.baseless) = (Some(reading), 0);
+        }
+        if lacks_base || is_about_wanted && next == wanted && (snapshot.expired || may_be_repeat) {
+            let will_resend =
+                !former::contains(wanted) && now < self.present_until && reading == self.incoming.latest;
             let seq = self.incoming.next_seq();
             let error =
                 if may_be_repeat { ControlError::MayBeRepeat { seq } } else { ControlError::Expired { seq } };
             self.collecting.handle_expiry(will_resend, error, &self.incoming, events);
         }
-        let is_strange = slot::turn(wanted) == 0 && self.findings.has_only_strange();
-        let mut is_dry = is_exhausted || is_about_wanted && (next != wanted || is_strange);
-        if is_dry && reading < recorded {
+        let is_former = former::contains(wanted);
+        // No incarnation can send the former version's fragments again, so one that has expired is not waited for.
+        let is_gone = is_former && (snapshot.expired || self.findings.has_only_strange());
+        let mut is_dry = is_exhausted || is_about_wanted && (next != wanted || is_gone);
+        let last_range = former::range_of(snapshot.highest);
+        if is_dry && is_former && recorded == 0 && reading < last_range {
+            // The store takes no more of a stream once a later one has stored anything.
+            self.incoming.begin(former::next_range(reading), events);
+            self.collecting.reset();
+            is_dry = false;
+        } else if is_dry && reading < recorded {
             // A later incarnation has taken over, so the gap will never be filled, and nothing beyond it was acknowledged.
             let next = if is_exhausted { recorded } else { slot::stream_of(next) };
             let next = if next > reading { next } else { slot::beyond(reading) };
@@ -435,6 +479,24 @@ impl Control {
             let after = if goodbye.is_denial() && is_dry { 0 } else { goodbye.after };
             self.incoming.close(after, goodbye.refusal, events);
         }
+    }
+
+    /// Whether the receiver has come to one of the former version's ranges, and has yet to learn where to begin in it.
+    fn lacks_base(&self) -> bool {
+        let at = self.incoming.wanted() - 1;
+        former::contains(at)
+            && (at > 0 || self.former.is_some())
+            && at == former::range_of(slot::stored(at))
+            && self.findings.based != Some(at)
+    }
+
+    /// Whether an incarnation without state would go on where this one is, which has come from the former version's.
+    pub(super) fn has_recorded_former(&self) -> bool {
+        let is_placed =
+            self.findings.is_read && !(self.lacks_base() && self.collecting.is_behind(&self.incoming));
+        let is_recorded =
+            self.own_record().is_some_and(|it| it.received.cursor == self.incoming.handled.cursor);
+        self.mailbox == Mailbox::Absent || is_placed && is_recorded && self.incoming.is_saved()
     }
 
     /// This party's record, if the mailbox is taken to hold one with this incarnation's stream.
@@ -513,6 +575,7 @@ impl Control {
             || passes_stored
             || passes_end
             || took_stored
+            || self.owes_verdict && record.received.cursor.slot < self.incoming.saved.cursor.slot
             || self.has_receipt_to_record()
     }
 
@@ -527,7 +590,7 @@ impl Control {
                 return until;
             }
             let stream = self.outgoing.stream.filter(|_| self.is_live());
-            let stream = stream.unwrap_or_else(|| self.succession.bid(self.recorder.stored.is_some()));
+            let stream = stream.unwrap_or_else(|| self.succession.bid(self.recorder.has_predecessor()));
             let origin = self.succession.lineage[0];
             self.recorder.write(Record {
                 stream,
@@ -595,7 +658,9 @@ impl Control {
         let is_closed = self.findings.is_ours_foreign && self.goodbye.is_some()
             || self.own_record().is_some_and(|record| record.goodbye.is_some());
         let is_done = self.findings.is_drained && self.incoming.is_closed();
-        let insists = !is_done && (!present || self.incoming.stream() < self.incoming.latest)
+        // A party whose notes can't be read can only store its messages.
+        let insists = !is_done
+            && (!present || self.findings.is_peer_alien || self.incoming.stream() < self.incoming.latest)
             || is_closed && !self.findings.is_drained;
         deadline.min(self.keep_record(now, post)).min(self.collecting.fetch(
             now,

@@ -138,7 +138,7 @@ impl Goodbye {
 
 /// Writes this party's record, one version at a time.
 pub struct Recorder {
-    /// The version that the mailbox is taken to hold, 0 for none. Without it the mailbox has to be read first.
+    /// The version that the mailbox is taken to hold, or else [`wire::mail::version_before_record`]. Without it the mailbox has to be read first.
     version: Option<u64>,
     /// That version's content.
     pub stored: Option<Record>,
@@ -159,6 +159,11 @@ impl Recorder {
     /// Whether [`Self::write`] may be called.
     pub fn is_idle(&self) -> bool {
         self.version.is_some() && self.writing.is_none()
+    }
+
+    /// Whether an earlier incarnation is known to have left anything in the mailbox.
+    pub fn has_predecessor(&self) -> bool {
+        self.version > Some(0)
     }
 
     pub fn write(&mut self, record: Record) {

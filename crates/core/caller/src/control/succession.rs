@@ -3,15 +3,14 @@
 //! An incarnation sends and takes no message until it has a stream that is later than all before it. It gets one by
 //! writing its party's record. Where the mailbox acknowledges nothing, the other party's word on the latest stream will do.
 
+use super::former;
 use super::fragment::MessageStreamId;
 use super::record::Record;
 use super::slot::{self, Slot};
 
-/// How many incarnations a checkpoint names. More restarts than this in a row, none of which got a stream, make it stale.
-const LINEAGE_KEPT: usize = 64;
-
 pub struct Succession {
-    /// The marks of the incarnations that have handed the state down: the first, and the latest up to our own.
+    /// The marks of the incarnations that have handed the state down, up to our own. None is forgotten, since the
+    /// record or the other party may name any of them as the last that they heard of.
     pub lineage: Vec<MessageStreamId>,
     mark: MessageStreamId,
     /// The latest stream that another incarnation is known to have begun.
@@ -43,7 +42,6 @@ impl Succession {
         durable: bool,
     ) -> Self {
         lineage.push(mark);
-        lineage.drain(1..lineage.len().saturating_sub(LINEAGE_KEPT).max(1));
         let rival = slot::stream_of(inherited);
         let (is_recorded, is_accepted, has_heard, is_superseded) = Default::default();
         Self {
@@ -70,7 +68,8 @@ impl Succession {
         stream.is_some_and(|stream| stream > self.rival) && !self.is_superseded
     }
 
-    /// The stream to ask for. Its turn tells the other party whether an earlier incarnation `was_recorded`.
+    /// The stream to ask for. Its turn tells the other party whether an earlier incarnation `was_recorded`,
+    /// or has left mail without a record.
     ///
     /// It never goes back: the other party may have read an earlier bid, in a record that the store has lost since.
     pub fn bid(&mut self, was_recorded: bool) -> Slot {
@@ -95,7 +94,7 @@ impl Succession {
 
     /// Whether a fragment in the slot `at` shows that the state is old. None leaves before it is saved.
     pub fn has_forgotten(&self, at: Slot) -> bool {
-        at > self.inherited && slot::stream_of(at) == slot::stream_of(self.inherited)
+        !former::contains(at) && at > self.inherited && slot::stream_of(at) == slot::stream_of(self.inherited)
     }
 
     /// Handles the other party's word that `latest` is the latest stream, while ours is `own`.
@@ -103,7 +102,7 @@ impl Succession {
         self.has_heard = true;
         // A stream that we have not asked for is not ours, even if it has our mark.
         let is_ours = slot::writer(latest) == self.mark && latest <= self.asked.max(own.unwrap_or(0));
-        if latest == 0 || is_ours {
+        if former::contains(latest) || is_ours {
             self.is_accepted |= Some(latest) == own;
         } else {
             self.meet(latest, own, self.is_accepted);

@@ -76,7 +76,8 @@ impl Store {
             return Err(why);
         } else if fragment.number == RECORD {
             let next = Some((Record { version: claim.after + 1, body: fragment.body.clone() }, claim.stream));
-            if record.as_ref().map_or(0, |(it, _)| it.version) != claim.after && *record != next {
+            let first = wire::mail::version_before_record(fragments.keys().last().copied().unwrap_or(0));
+            if record.as_ref().map_or(first, |(it, _)| it.version) != claim.after && *record != next {
                 return Err(Rejection::Overtaken(claim));
             }
             *record = next;
@@ -105,7 +106,7 @@ impl Store {
                 let found = fragments.contains_key(&from) && !expired;
                 let [own, theirs] = [party, party.other()]
                     .map(|it| self.records[it as usize].clone().map(|(record, _)| record));
-                let next = fragments.range(from..).next().map_or(0, |(&number, _)| number);
+                let next = theirs.as_ref().and(fragments.range(from..).next()).map_or(0, |(&at, _)| at);
                 let (assurance, records) = (self.assurance, Records { own, theirs, next });
                 let end = Reply::Fetched { from, highest, expired, own_highest, found, assurance, records };
                 let found = fragments

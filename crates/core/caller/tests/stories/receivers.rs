@@ -409,7 +409,6 @@ fn a_message_whose_writer_is_many_restarts_ago_is_not_taken_for_delivered() {
 }
 
 #[test]
-#[should_panic(expected = "a party that kept its state goes on")]
-fn known_issue_a_party_that_restarts_many_times_without_a_stream_is_found_old() {
+fn a_party_that_restarts_many_times_without_a_stream_is_not_found_old() {
     assert_eq!(restart_many_times(Mailbox::Absent).1, [1, 2], "a party that kept its state goes on");
 }

@@ -1,11 +1,12 @@
 //! The other party has the library's former version, of `84367a9`. These stories write what that does.
 
 use aws_lc_rs::aead::{AES_128_GCM, AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
-use meshline_caller::Event;
+use meshline_caller::{Checkpoint, ControlError, Event};
 use serde::Serialize;
-use wire::{Kind, Party, Secret};
+use wire::mail::Assurance;
+use wire::{CallId, Kind, Leg, Party, Secret};
 
-use crate::world::{A, B, World, ms};
+use crate::world::{A, B, Weather, World, ms};
 
 #[derive(Serialize)]
 struct Fragment {
@@ -23,7 +24,7 @@ enum Role {
     Goodbye,
 }
 
-#[derive(Default, Serialize)]
+#[derive(Clone, Copy, Default, Serialize)]
 struct Cursor {
     stream: u32,
     number: u64,
@@ -42,6 +43,26 @@ struct Note {
     receipt: Option<()>,
     fragments: Vec<Fragment>,
     base: Option<u64>,
+}
+
+/// One of a party that has sent nothing.
+#[derive(Serialize)]
+struct Saved {
+    leg: Leg,
+    ticket: Option<()>,
+    sent: Sent,
+    received: Vec<Cursor>,
+    refusal: Option<()>,
+    base: Option<u64>,
+    bases: Vec<()>,
+}
+
+#[derive(Default, Serialize)]
+struct Sent {
+    written: Cursor,
+    acked: Cursor,
+    delivered: Cursor,
+    fragments: Vec<Fragment>,
 }
 
 const STREAM: u32 = 0x9E37_79B9;
@@ -71,8 +92,8 @@ fn message(number: u64) -> Fragment {
 }
 
 /// Party B greets party A, which has an edge.
-fn greet(world: &mut World) {
-    let (salt, head) = (5_u64.to_be_bytes(), 1_u32 << 31);
+fn greet(world: &mut World, count: u32) {
+    let (salt, head) = (5_u64.to_be_bytes(), 1_u32 << 31 | count);
     let secret = secret(world, &[&b"life\x01"[..], &salt].concat());
     let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &secret.0[..16]).unwrap());
     let delivered = Cursor { stream: STREAM, ..Cursor::default() };
@@ -125,9 +146,86 @@ fn it_comes_once_and_before_what_its_sender_left_after_an_upgrade() {
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged message is delivered")]
-fn known_issue_it_is_passed_over_if_its_upgraded_sender_is_heard_before_the_mailbox() {
+fn it_is_not_passed_over_if_its_upgraded_sender_is_heard_before_the_mailbox() {
     assert_eq!(collect(&mut upgraded_sender()).len(), 4, "an acknowledged message is delivered");
+}
+
+#[test]
+fn nor_if_its_receiver_had_read_the_mailbox_before_it_was_left() {
+    let mut world = World::new(1, true, 1);
+    world.join(B);
+    world.run(ms(2_000));
+    world.apps[B].lacks_store = true;
+    store(&mut world, A, 0, message(1));
+    world.join(A);
+    world.send(A, b"upgraded");
+    world.run(ms(5_000));
+    world.apps[B].lacks_store = false;
+    world.run(ms(5_000));
+    assert_eq!(world.apps[B].messages(), [&[1][..], b"upgraded"]);
+}
+
+#[test]
+fn nor_by_a_slow_app_whose_mailbox_no_longer_acknowledges() {
+    for assurance in [Assurance::OneCopy, Assurance::Unknown] {
+        let mut world = World::new(1, true, 1);
+        (world.store.assurance, world.apps[B].pace) = (assurance, Some(ms(2_000)));
+        (1..=3).for_each(|number| store(&mut world, A, 0, message(number)));
+        world.join(A);
+        world.send(A, b"upgraded");
+        world.run(ms(5_000));
+        assert_eq!(collect(&mut world), [&[1][..], &[2], &[3], b"upgraded"]);
+    }
+}
+
+#[test]
+fn a_receiver_that_has_come_past_it_does_not_end_settled_after_a_restart() {
+    let mut world = World::new(1, true, 1);
+    [1, 3].into_iter().for_each(|number| store(&mut world, A, 0, message(number)));
+    world = world.joined();
+    world.send(A, b"upgraded");
+    world.run(ms(5_000));
+    world.apps[B].durable = true;
+    world.join(B);
+    world.run(ms(5_000));
+    assert_eq!(collect(&mut world), [&[1][..], b"upgraded"]);
+}
+
+#[test]
+fn if_it_has_expired_its_receiver_is_told_and_gets_what_came_after_the_upgrade() {
+    let mut world = upgraded_sender();
+    world.store.fragments[A].insert(2, Vec::new());
+    assert_eq!(collect(&mut world), [&[1][..], b"upgraded"]);
+    assert!(world.apps[B].saw(&Event::ControlFailed(ControlError::Expired { seq: 2 })));
+}
+
+#[test]
+fn an_answer_that_is_lost_does_not_end_it() {
+    let mut world = World::new(1, true, 1);
+    store(&mut world, A, 0, message(1));
+    store(&mut world, A, SECOND_BASE + 1, Fragment { mark: 8, text: vec![2], ..message(1) });
+    world.store.drops_fragments = true;
+    world.join(B);
+    world.hang_up(B);
+    world.run(ms(5_000));
+    world.store.drops_fragments = false;
+    world.run(ms(5_000));
+    assert_eq!(world.apps[B].messages(), [[1], [2]]);
+}
+
+#[test]
+fn it_is_fetched_while_its_sender_is_heard() {
+    let mut world = World::new(1, true, 1);
+    world.join(A);
+    world.run(ms(1_000));
+    for count in 1..20 {
+        greet(&mut world, count);
+        if count == 10 {
+            store(&mut world, B, 0, message(1));
+        }
+        world.run(ms(500));
+    }
+    assert_eq!(world.apps[A].messages(), [[1]]);
 }
 
 #[test]
@@ -147,7 +245,7 @@ fn the_mailbox_acknowledges_nothing_for_a_party_whose_notes_can_not_be_read() {
     let mut world = World::new(1, true, 1);
     world.join(A);
     world.run(ms(1_000));
-    greet(&mut world);
+    greet(&mut world, 0);
     world.run(ms(200));
     world.send(A, b"hello");
     world.run(ms(10_000));
@@ -168,7 +266,7 @@ fn rung_before_an_upgrade() -> World {
     world.join(A);
     world.send(A, b"ring");
     world.run(ms(5_000));
-    greet(&mut world);
+    greet(&mut world, 0);
     store(&mut world, B, 0, Fragment { seq: 0, role: Role::Goodbye, text: Vec::new(), ..message(1) });
     world.run(ms(5_000));
     world
@@ -188,10 +286,100 @@ fn known_issue_a_token_with_since_acknowledges_mail_for_a_party_that_comes_with_
     assert_eq!(rung_before_an_upgrade().apps[A].acked(), 0, "only what can be read is acknowledged");
 }
 
-/// The former version left no trace of what it had handed over, and its state file is refused.
+/// Party B has had `count` messages of `stream`, and is upgraded with its state.
+fn upgrade_receiver(world: &mut World, stream: u32, mark: u32, count: u64) {
+    let leg = Leg { call: CallId::named("story"), party: Party::B };
+    let received = vec![Cursor { stream, number: count, seq: count, mark, closed: false }];
+    let (ticket, sent, refusal, base, bases) = Default::default();
+    let saved = wire::encode(&Saved { leg, ticket, sent, received, refusal, base, bases });
+    (world.apps[B].durable, world.apps[B].disk) = (true, Checkpoint::decode_former(&saved));
+}
+
+/// The messages that are not stored went directly. The sender may be upgraded too.
+#[test]
+fn a_receiver_that_is_upgraded_with_its_state_goes_on_where_it_stopped() {
+    let all_stored = [&[1, 2, 3, 4, 5, 6][..], &[1, 2, 5, 6], &[5, 6], &[2, 4, 5, 6]];
+    for (stored, seed) in all_stored.into_iter().flat_map(|it| (0..20).map(move |seed| (it, seed))) {
+        let mut world = World::new(1, true, seed);
+        world.weather = Weather { jitter: ms(80), loss: 0.2, duplication: 0.1, ..world.weather };
+        stored.iter().for_each(|&number| store(&mut world, A, 0, message(number)));
+        upgrade_receiver(&mut world, STREAM, 7, 4);
+        let mut all = vec![5, 6];
+        if seed % 2 == 0 {
+            world.join(A);
+            world.send(A, &[7]);
+            all.push(7);
+        }
+        for _ in 0..seed % 5 {
+            world.join(B);
+            world.run(ms(100 * seed));
+        }
+        assert_eq!(collect(&mut world).concat(), all, "{stored:?}, seed {seed}");
+    }
+}
+
+#[test]
+fn it_is_handed_nothing_beyond_a_gap() {
+    for seed in 0..20 {
+        let mut world = World::new(1, true, seed);
+        store(&mut world, A, 0, Fragment { seq: 5, ..message(6) });
+        upgrade_receiver(&mut world, STREAM, 7, 4);
+        (world.weather.jitter, world.weather.loss) = (ms(80), 0.2);
+        world.join(A);
+        world.send(A, &[7]);
+        world.run(ms(3_000));
+        assert_eq!(collect(&mut world), [[7]]);
+    }
+}
+
+#[test]
+fn it_is_not_held_up_by_mail_that_it_has_had_and_that_has_expired() {
+    for (expired, seed) in [1, 2].into_iter().flat_map(|it| (0..20).map(move |seed| (it, seed))) {
+        let mut world = World::new(1, true, seed);
+        world.store.fragments[A].insert(expired, Vec::new());
+        let all = if seed < 4 { &[7][..] } else { &[5, 7] };
+        all.iter().filter(|&&it| it == 5).for_each(|_| store(&mut world, A, 0, message(5)));
+        upgrade_receiver(&mut world, STREAM, 7, 4);
+        (world.weather.jitter, world.weather.loss) = (ms(80), 0.1);
+        world.join(A);
+        world.send(A, &[7]);
+        world.run(ms(3_000));
+        assert_eq!(collect(&mut world).concat(), all, "{expired}, seed {seed}");
+    }
+}
+
+#[test]
+fn it_skips_nothing_of_another_stream_with_the_same_numbers() {
+    let mut world = World::new(1, true, 1);
+    (1..=3).for_each(|number| store(&mut world, A, 0, message(number)));
+    upgrade_receiver(&mut world, STREAM + 1, 6, 2);
+    assert_eq!(collect(&mut world), [[1], [2], [3]]);
+}
+
+#[test]
+fn it_is_told_to_give_up_that_state_once_the_record_knows_its_place_and_can_then_send() {
+    let mut world = World::new(1, true, 1);
+    store(&mut world, A, 0, Fragment { mark: 6, ..message(1) });
+    store(&mut world, A, 0, message(3));
+    upgrade_receiver(&mut world, STREAM, 7, 4);
+    world.join(B);
+    let is_told = |_| {
+        world.run(ms(5));
+        world.apps[B].saw(&Event::ControlFailed(ControlError::StaleState))
+    };
+    assert!((0..400).any(is_told));
+    world.apps[B].disk = None;
+    store(&mut world, A, 0, message(5));
+    world = world.joined();
+    world.send(B, b"upgraded");
+    world.run(ms(5_000));
+    assert_eq!([A, B].map(|it| world.apps[it].messages().concat()), [&b"upgraded"[..], &[5]]);
+}
+
+/// The mailbox holds the same if party B had answered before these came.
 #[test]
 #[should_panic(expected = "at most one message comes again")]
-fn known_issue_a_receiver_that_is_upgraded_is_handed_the_former_versions_mail_again() {
+fn known_issue_a_receiver_that_is_upgraded_without_its_state_is_handed_the_former_versions_mail_again() {
     let mut world = World::new(1, true, 1);
     (1..=3).for_each(|number| store(&mut world, A, 0, message(number)));
     // Party B had these before its upgrade, and answered.
@@ -200,12 +388,71 @@ fn known_issue_a_receiver_that_is_upgraded_is_handed_the_former_versions_mail_ag
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged message is delivered")]
-fn known_issue_mail_that_a_former_sender_left_after_a_restart_is_not_delivered() {
+fn mail_that_a_former_sender_left_after_a_restart_is_delivered() {
     let mut world = World::new(1, true, 1);
     store(&mut world, A, 0, message(1));
     store(&mut world, A, SECOND_BASE + 1, Fragment { mark: 8, ..message(1) });
     assert_eq!(collect(&mut world).len(), 2, "an acknowledged message is delivered");
+}
+
+/// Party A restarts with its state, and then twice without. Its second stream has a gap.
+#[test]
+fn the_streams_of_a_former_sender_come_once_and_in_order_whatever_is_lost_or_restarted() {
+    for seed in 0..40 {
+        let mut world = World::new(1, true, seed);
+        world.weather = Weather { jitter: ms(80), loss: 0.2, duplication: 0.1, ..world.weather };
+        let (second, third) = (SECOND_BASE + 12, 2 * SECOND_BASE + 15);
+        let first = (1..=12).map(|number| (0, 7 + u32::from(number > 5), number));
+        let later = [(second, 9, 1), (second, 9, 3), (third, 10, 1), (third, 10, 2)];
+        for (text, (base, mark, number)) in first.chain(later).enumerate() {
+            store(&mut world, A, base, Fragment { mark, text: vec![text as u8], ..message(number) });
+        }
+        let mut all: Vec<_> = (0..=12).chain([14, 15]).collect();
+        world.apps[B].durable = true;
+        world.join(B);
+        if seed % 2 == 0 {
+            world.join(A);
+            world.send(A, &[16]);
+            all.push(16);
+        }
+        for _ in 0..10 {
+            world.run(ms(300 + 30 * seed));
+            world.join(B);
+        }
+        world.run(ms(20_000));
+        assert_eq!(collect(&mut world).concat(), all, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_former_stream_waits_for_its_first_fragment() {
+    let mut world = World::new(1, true, 1);
+    store(&mut world, A, 0, message(1));
+    store(&mut world, A, SECOND_BASE + 1, Fragment { mark: 8, text: vec![3], ..message(2) });
+    world.join(B);
+    world.run(ms(5_000));
+    store(&mut world, A, SECOND_BASE + 1, Fragment { mark: 8, text: vec![2], ..message(1) });
+    assert_eq!(collect(&mut world), [[1], [2], [3]]);
+}
+
+/// The mailbox holds the same if the sender's state was old, and the last fragment is the tail of a message.
+#[test]
+#[should_panic(expected = "an acknowledged message is delivered")]
+fn known_issue_a_former_sender_that_resumes_after_a_long_message_is_not_read_on() {
+    let mut world = World::new(1, true, 1);
+    store(&mut world, A, 0, Fragment { role: Role::Continues, ..message(1) });
+    store(&mut world, A, 0, Fragment { seq: 1, ..message(2) });
+    store(&mut world, A, 0, Fragment { seq: 2, mark: 8, ..message(3) });
+    assert_eq!(collect(&mut world).len(), 2, "an acknowledged message is delivered");
+}
+
+/// The mailbox holds the same if the second message was lost on its way there, and no party has had it.
+#[test]
+#[should_panic(expected = "an acknowledged message is delivered")]
+fn known_issue_a_receiver_that_is_upgraded_without_its_state_stops_where_a_message_went_directly() {
+    let mut world = World::new(1, true, 1);
+    [1, 3].into_iter().for_each(|number| store(&mut world, A, 0, message(number)));
+    assert!(collect(&mut world).contains(&vec![3]), "an acknowledged message is delivered");
 }
 
 /// A call between pages, or of the former version with another secret, had the same name and left mail both ways.
