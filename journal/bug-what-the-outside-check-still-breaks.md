@@ -88,6 +88,7 @@ On seed 509704, 17 stories of 135 failed, and none was skipped. Of 3,057,010 pac
 | `stores_out_of_reach`, `details` | P60; P61 | 2, 1 | as above |
 
 `starved`, `stopped_while_writing`, `stuck_and_orphaned` and `way_round` held.
+So did `endure.py` for 30 minutes (seed 726684): 431 faults, 2,288 calls with none refused, 3,859,133 packets and 114,649 messages. The four relays that never restarted grew by 110 to 332 KiB.
 
 **What makes the endings slow.** In the first three stories, parties say 15 messages a second, and the backlog drains at a steady pace, with no pause, long after the last fault. The cell is in Europe.
 
