@@ -1,6 +1,6 @@
 # A WebRTC party swung between two sites after the directory had changed
 
-Status: partly mended
+Status: mended
 
 **How it showed.** Under its call, one relay of each party's site was removed, another was added, the fleet secret was rotated, and all relays restarted in turn.
 The party then changed between its home's only relay and the other party's edge every 3.5 s, with no fault.
@@ -19,15 +19,12 @@ With an expired credential the home relay got no ticket and could not answer, so
 - A candidate that knows of a displaced edge answers an offer with that edge's lead.
 - One that knows of no edge offers itself to up to 8 relays at each of the three sites, if it is displaced itself or the credential has expired.
 - A displaced edge whose party has sent nothing for a second sends them its lead, and again every 4 s. So two edges meet even with nobody between them.
+- An edge that is not listed remembers the party's other candidates. Every 2 s it sends the password and its lead to one that has stopped offering.
+  The wider search does not reach an edge below the first 8 of its site, and a candidate that restarts after the fleet secret is gone has no password to search with.
+- A candidate that lacks the password asks all listed candidates, and not only the first three, which may all be new.
 
 **What it cost.** Those signals. No format has changed. With nobody between them, there are still two edges for about a second.
+A candidate that has crashed and restarted may wait 8 s for an edge that is not listed, and 2 s for each other that is missing.
 The wider search also made [a flood of offers](bug-expired-credentials-drew-a-flood-of-offers.md) worse, which is mended.
 
-**What is left.** In two cases a candidate that has restarted can't take over, so the party is silent if its edge then fails and it has no other.
-
-- The edge has fallen below the first 8 of its site, where the search does not reach, and the credential has expired.
-- The credential's fleet secret is gone, and only displaced relays have its password. A restarted relay asks only listed ones.
-
-Naming the candidates in the ufrag would mend both. That was not tried.
-
-**Tests.** `displaced.rs` in the relay's stories. Each of the three rules has a story that fails without it. What is left has the two `known_issue_` stories there.
+**Tests.** `displaced.rs` in the relay's stories. Each rule has a story that fails without it.

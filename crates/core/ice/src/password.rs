@@ -11,12 +11,10 @@ use crate::{Agent, Message, stun};
 /// How long after its start a relay asks about parties that it does not know. Later they have forgotten it.
 const JUST_STARTED: Span = Span::from_secs(60);
 
-/// Bounds the signals that forged checks can cause, to about 2,500 questions a second.
-const QUESTION_BYTES: usize = 400;
+/// Bounds the signals that forged checks can cause, to about 1,000 questions a second. Each goes to all candidates,
+/// since the first few may be newer than the credential.
+const QUESTION_BYTES: usize = 1_000;
 const ASKING_RATE: Rate = Rate::from_kbps(8_000);
-
-/// How many candidates are asked. Any that has not just restarted too can answer.
-const ASKED: usize = 3;
 
 impl Agent {
     pub(crate) fn ask_for_password(&mut self, now: Instant, claims: IceClaims) {
@@ -31,7 +29,7 @@ impl Agent {
             && self.asking.take(now, QUESTION_BYTES, ASKING_RATE, Span::from_secs(1))
         {
             let others = shared.directory.edges_for(home, leg.call).filter(|&relay| relay != shared.me);
-            for relay in others.take(ASKED).collect::<Vec<_>>() {
+            for relay in others.collect::<Vec<_>>() {
                 shared.tell(relay, Message::UnknownPassword { leg, ufrag: claims.ufrag() });
             }
         }

@@ -83,6 +83,7 @@ impl Session {
     /// Adopts a lead that is at least as recent as any known before.
     pub(super) fn follow(&mut self, now: Instant, shared: &mut Shared, lead: Lead) {
         let (edge, is_listed) = (lead.edge, lead.successors.contains(&shared.me));
+        lead.successors.iter().chain([&edge]).for_each(|&it| self.note_candidate(it, now));
         let is_refused = lead.is_refused();
         let incarnation = lead.epoch.incarnation;
         // The other party's edge may have heard from this one last, so the real edge must know that it had a rival.

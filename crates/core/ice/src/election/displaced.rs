@@ -5,13 +5,49 @@
 
 use wire::{Instant, RelayId, Span};
 
+use super::OFFER_INTERVAL;
+use super::edge::MOST_OFFERS;
+use crate::Message;
 use crate::message::Lead;
 use crate::session::{Session, Shared};
 
 /// A displaced edge whose party has sent nothing for the first span looks for a rival, and again after each second span.
 const SEARCH: (Span, Span) = (Span::from_secs(1), Span::from_secs(4));
 
+/// An edge that is not listed reminds one missing candidate this often.
+const REMINDER_INTERVAL: Span = Span::from_secs(2);
+
 impl Session {
+    /// Notes a `candidate` of the party, which was last `heard` then.
+    pub(super) fn note_candidate(&mut self, candidate: RelayId, heard: Instant) {
+        let known = &mut self.election.known;
+        match known.iter().position(|&(it, _)| it == candidate) {
+            Some(index) => known[index].1 = known[index].1.max(heard),
+            None if known.len() < MOST_OFFERS => known.push((candidate, heard)),
+            None => {}
+        }
+    }
+
+    /// As an edge that is not listed, gives the password and its lead to the candidates that have stopped offering, by
+    /// turns. One that has restarted may have no other way to get either.
+    pub(super) fn remind_candidate(&mut self, now: Instant, shared: &mut Shared) {
+        if now < self.election.next_reminder || self.election.ticket().is_none() {
+            return;
+        }
+        self.election.next_reminder = now + REMINDER_INTERVAL;
+        let is_missing = |(relay, heard): &(RelayId, Instant)| {
+            *relay != shared.me && now > *heard + OFFER_INTERVAL && shared.directory.member(*relay).is_some()
+        };
+        let Some(index) = self.election.known.iter().position(is_missing) else { return };
+        if !self.candidates(shared).contains(&shared.me) {
+            let to = self.election.known[index].0;
+            self.election.known[index..].rotate_left(1);
+            let (leg, ufrag, password) = (self.leg(), self.claims.ufrag(), self.key.password.clone());
+            shared.tell(to, Message::Password { leg, ufrag, password });
+            self.send_lead(shared, to, false);
+        }
+    }
+
     pub(super) fn is_displaced(&self, shared: &Shared, relay: RelayId) -> bool {
         shared.directory.is_near(self.claims.homes[0], self.leg().call, relay)
             && !self.candidates(shared).contains(&relay)

@@ -132,8 +132,7 @@ fn a_party_outlives_the_crash_of_a_displaced_edge() {
 
 /// The edge is ninth or lower for the call when the home relay restarts, and the credential has expired.
 #[test]
-#[should_panic(expected = "a gap of")]
-fn known_issue_an_edge_below_the_first_eight_of_its_site_is_not_found() {
+fn an_edge_below_the_first_eight_of_its_site_finds_a_restarted_candidate() {
     let (mut world, next) = (World::new(fleet(&[1, 1, 1])), fleet(&[1, 60, 1]));
     let parties = call(&mut world, (&[HOME, AWAY], &[AWAY]), next, true);
     stop(&mut world, HOME);
@@ -154,13 +153,24 @@ fn known_issue_an_edge_below_the_first_eight_of_its_site_is_not_found() {
 
 /// Only the displaced sibling still has the password, since its fleet secret is gone.
 #[test]
-#[should_panic(expected = "a gap of")]
-fn known_issue_a_restarted_relay_does_not_ask_a_displaced_one_for_the_password() {
+fn a_displaced_edge_gives_a_restarted_relay_the_password() {
     let (mut world, pair) = (World::new(fleet(&[2, 1, 1])), [HOME, relay(0, 1)]);
     let parties = call(&mut world, (&pair, &pair), fleet(&[8, 1, 1]), false);
     let edge = edge_of(&mut world, parties[0]);
     stop(&mut world, edge);
     world.start(edge);
     world.relay(edge).set_fleet_secrets(vec![wire::Secret([77; 32])]);
+    settles(&mut world, parties);
+}
+
+/// The site has grown from one relay to four, and none of the new ones has the password.
+#[test]
+fn a_restarted_relay_asks_a_listed_edge_for_the_password_however_low_it_ranks() {
+    let (mut world, next) = (World::new(fleet(&[1, 1, 1])), fleet(&[4, 1, 1]));
+    let parties = call(&mut world, (&[HOME, AWAY], &[]), next, false);
+    stop(&mut world, HOME);
+    world.run(Span::from_secs(6));
+    world.start(HOME);
+    world.relay(HOME).set_fleet_secrets(vec![wire::Secret([77; 32])]);
     settles(&mut world, parties);
 }
