@@ -73,12 +73,19 @@ pub enum Up {
     },
     /// To a standby: "This sibling of yours is my edge. Tell me if it fails."
     Watch(RelayId),
-    /// "An edge has told me this key." It is answered with [`Down::Rekeyed`] if that is wrong.
+    /// "An edge has told me this key, or I got no answer with it." It is answered with [`Down::Rekeyed`] if that is wrong.
     CheckKey {
         /// The relay.
         relay: RelayId,
         /// Its key for handshakes.
         key: PublicKey,
+    },
+    /// "An edge has told me this port." It is answered with [`Down::Resized`] if that is wrong.
+    CheckPort {
+        /// The relay.
+        relay: RelayId,
+        /// The port of the call's lane there.
+        port: u16,
     },
 }
 

@@ -191,7 +191,7 @@ impl Attachment {
             is_failover: admission.is_failover,
         };
         self.tell(now, edge, &attach);
-        self.check_keys(now, edge);
+        self.check_hearsay(now, edge);
     }
 
     /// Handles a status from the edge, which is the candidate at `index`.

@@ -168,7 +168,7 @@ impl Attachment {
         let promise =
             |edge: &&mut Edge| (!edge.redial.is_due(now), edge.distance * by_distance, edge.redial.at);
         let Some(edge) = free.min_by_key(promise) else { return };
-        let key = edge.next_key(self.need == Need::Anything);
+        let key = edge.prepare_dial(self.need == Need::Anything);
         let id = self.trunks.dial(now, edge.hint.address, key, &self.greeting);
         edge.session = Some(Session::new(now, id, key));
     }
@@ -180,12 +180,17 @@ impl Attachment {
 
     /// Dials `relay` at another `port` from now on, unless it is the edge.
     pub(super) fn change_port(&mut self, now: Instant, relay: RelayId, port: u16) {
-        let index =
-            self.candidates.iter().position(|it| it.hint.id == relay && it.hint.address.port() != port);
-        if let Some(index) = index.filter(|&index| Some(index) != self.active) {
+        let is_news = |it: &Edge| it.hint.id == relay && it.told_port.unwrap_or(it.own_port) != port;
+        let Some(index) = self.candidates.iter().position(is_news) else { return };
+        if self.candidates[index].hint.address.port() != port {
+            if Some(index) == self.active {
+                return;
+            }
             self.drop_session(now, index, false);
-            self.candidates[index].hint.address.set_port(port);
         }
+        let edge = &mut self.candidates[index];
+        edge.hint.address.set_port(port);
+        (edge.told_port, edge.redial) = (Some(port), Backoff::default());
     }
 
     /// Dials `relay` with another `key` from now on. A trunk that has connected is kept, in case the edge has lied.
@@ -199,14 +204,20 @@ impl Attachment {
         (edge.told_key, edge.redial) = (Some(key), Backoff::default());
     }
 
-    /// Has the `edge` check the keys that edges have told us, so that a stolen one's lies end with the next move.
-    pub(super) fn check_keys(&mut self, now: Instant, edge: usize) {
+    /// Has the `edge` check the keys and ports that edges have told us, so that a stolen one's lies end with the next move.
+    pub(super) fn check_hearsay(&mut self, now: Instant, edge: usize) {
         for index in 0..self.candidates.len() {
-            if let Edge { hint: EdgeHint { id: relay, .. }, told_key: Some(key), .. } = self.candidates[index]
-            {
-                self.tell(now, edge, &Up::CheckKey { relay, key });
-            }
+            let Edge { hint: EdgeHint { id: relay, .. }, told_key, told_port, .. } = self.candidates[index];
+            told_key.into_iter().for_each(|key| self.tell(now, edge, &Up::CheckKey { relay, key }));
+            told_port.into_iter().for_each(|port| self.tell(now, edge, &Up::CheckPort { relay, port }));
         }
+    }
+
+    /// Asks the edge about a relay that has not answered. Its key may have changed since the credential was minted.
+    fn ask_about(&mut self, now: Instant, index: usize) {
+        let Some(edge) = self.active.filter(|&edge| edge != index) else { return };
+        let Edge { hint: EdgeHint { id: relay, key, .. }, told_key, .. } = self.candidates[index];
+        self.tell(now, edge, &Up::CheckKey { relay, key: told_key.unwrap_or(key) });
     }
 
     fn drop_if_useless(&mut self, now: Instant, index: usize, reach: Preference) {
@@ -230,6 +241,7 @@ impl Attachment {
                 self.drop_session(now, index, false);
             }
         } else if now - session.since >= RINGING {
+            self.ask_about(now, index);
             self.drop_session(now, index, true);
         } else if preference >= reach && !unsettled && !has_role {
             self.drop_session(now, index, false);

@@ -64,12 +64,15 @@ impl Session {
 
 /// A relay that could be the edge.
 pub struct Edge {
-    /// Its key here is the credential's, or the last with which it answered.
+    /// Its key here is the credential's, or the last with which it answered. Its port is the last that was dialled.
     pub hint: EdgeHint,
     /// The key that an edge last told us for it.
     pub told_key: Option<PublicKey>,
-    /// The last dial tried that key while no relay answered.
-    has_tried_told_key: bool,
+    /// The credential's port, or the last at which it answered, and the port that an edge last told us.
+    pub own_port: u16,
+    pub told_port: Option<u16>,
+    /// The last dial tried what we were told, while no relay answered.
+    has_tried_told: bool,
     /// 0 at the home site, 1 at the next, and so on.
     pub distance: usize,
     /// Its position in the credential, so 0 is best. A relay that the edge recommends moves to the front.
@@ -94,7 +97,9 @@ impl Edge {
         let edge = |(priority, hint): (usize, &EdgeHint)| Self {
             hint: hint.clone(),
             told_key: None,
-            has_tried_told_key: false,
+            own_port: hint.address.port(),
+            told_port: None,
+            has_tried_told: false,
             priority,
             distance: hints[..=priority].windows(2).filter(|pair| pair[0].id.site != pair[1].id.site).count(),
             session: None,
@@ -108,10 +113,12 @@ impl Edge {
         hints.iter().enumerate().map(edge).collect()
     }
 
-    /// The key to dial it with. A stolen edge may have lied, so a caller that `is_stranded` tries both by turns.
-    pub fn next_key(&mut self, is_stranded: bool) -> PublicKey {
-        let is_turn_of_own = is_stranded && self.has_tried_told_key;
-        self.has_tried_told_key = is_stranded && !is_turn_of_own;
+    /// Sets the port for the next dial, and gives the key. A stolen edge may have lied, so a caller that `is_stranded`
+    /// tries its own and those that it was told by turns.
+    pub fn prepare_dial(&mut self, is_stranded: bool) -> PublicKey {
+        let is_turn_of_own = is_stranded && self.has_tried_told;
+        self.has_tried_told = is_stranded && !is_turn_of_own;
+        self.hint.address.set_port(self.told_port.filter(|_| !is_turn_of_own).unwrap_or(self.own_port));
         self.told_key.filter(|_| !is_turn_of_own).unwrap_or(self.hint.key)
     }
 

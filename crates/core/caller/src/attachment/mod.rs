@@ -321,6 +321,7 @@ impl Attachment {
         if returned {
             (session.connected, session.needed) = (session.connected.or(Some(now)), now);
             self.candidates[index].hint.key = self.session(index).key;
+            self.candidates[index].own_port = self.candidates[index].hint.address.port();
             if self.active == Some(index) {
                 self.admission.hurry(now);
             } else if self.session(index).attached {

@@ -216,7 +216,7 @@ impl Edge {
             }
             Up::StandBy { .. } => client.epoch = None,
             // It is no witness, so callers must manage by their own probes.
-            Up::Watch(_) | Up::CheckKey { .. } => {}
+            Up::Watch(_) | Up::CheckKey { .. } | Up::CheckPort { .. } => {}
             Up::Leave => {
                 self.clients.remove(&id);
                 self.trunks.close(id);

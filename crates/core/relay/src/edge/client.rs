@@ -271,6 +271,7 @@ impl ClientSession {
             Up::Mail { attempt, request } => self.post(cx, attempt, request),
             Up::Watch(edge) => self.watch(cx, edge),
             Up::CheckKey { relay, key } => self.check_key(cx, relay, key),
+            Up::CheckPort { relay, port } => self.check_port(cx, self.pass.leg.call, relay, port),
             Up::Leave => {
                 self.call_leg.iter_mut().for_each(|call_leg| call_leg.pass_on_refusal(cx));
                 return Stay::No;

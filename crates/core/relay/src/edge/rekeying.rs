@@ -1,9 +1,10 @@
 //! Tells callers the new keys of relays, since their credentials name the old ones.
 //!
 //! A caller can't check its edge's word. So it repeats that word to each later edge, which puts it right if it is false.
+//! It does the same with ports, and asks about the key of any relay that has not answered it.
 
 use wire::access::{Down, LONGEST_CALL_S};
-use wire::{Directory, Instant, PublicKey, RelayId, Span};
+use wire::{CallId, Directory, EdgeHint, Instant, PublicKey, RelayId, Span};
 
 use super::{ClientSession, Context, Edge};
 use crate::parts::Parts;
@@ -62,7 +63,15 @@ impl ClientSession {
         }
     }
 
-    /// Corrects the `key` that the caller was told for `relay`, if the directory has another.
+    /// Corrects the `port` that the caller has for its `call` at `relay`, if the directory has another.
+    pub(super) fn check_port(&self, cx: &mut Context, call: CallId, relay: RelayId, port: u16) {
+        let listed = EdgeHint::new(&cx.view.directory, relay, call).map(|edge| edge.address.port());
+        if let Some(port) = listed.filter(|&listed| listed != port) {
+            cx.out.tell_caller(self.id, Down::Resized { relay, port });
+        }
+    }
+
+    /// Corrects the `key` that the caller has for `relay`, if the directory has another.
     pub(super) fn check_key(&self, cx: &mut Context, relay: RelayId, key: PublicKey) {
         if let Some(key) = key_of(&cx.view.directory, relay).filter(|&listed| listed != key) {
             cx.out.tell_caller(self.id, Down::Rekeyed { relay, key });

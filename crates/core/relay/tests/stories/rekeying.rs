@@ -93,14 +93,17 @@ fn a_party_that_joins_with_an_older_credential_is_told_the_new_key() {
 }
 
 #[test]
-#[should_panic(expected = "a call outlives its edge")]
-fn known_issue_an_edge_that_has_restarted_does_not_know_which_keys_are_new() {
+fn so_it_is_by_an_edge_that_has_restarted_since_the_change() {
     assert!(joins_after_a_change(true), "a call outlives its edge");
 }
 
-/// Party A attaches to a thief at its first edge, who tells it that its own key is that of all the others, and dies.
+/// Party A attaches to a thief at its first edge, who tells it a `lie` about each of the others, and dies.
 /// Returns the call, and A's edges.
-fn deceived(world: &mut World, has_standby: bool) -> ([Handle; 2], Vec<RelayId>) {
+fn deceived(
+    world: &mut World,
+    has_standby: bool,
+    lie: fn(RelayId, RelayId) -> Down,
+) -> ([Handle; 2], Vec<RelayId>) {
     let credentials = world.mint(VideoRate::NONE, [0, 1]);
     let edges: Vec<_> = credentials[0].edges.iter().map(|it| it.id).collect();
     let thief = world.pose(edges[0], &identity(edges[0]));
@@ -109,8 +112,7 @@ fn deceived(world: &mut World, has_standby: bool) -> ([Handle; 2], Vec<RelayId>)
     edges[1..].iter().for_each(|&it| world.sever(a, address(it), !has_standby));
     world.run(Span::from_secs(1));
     for &relay in &edges[1..] {
-        let lie = Down::Rekeyed { relay, key: identity(edges[0]).exchange_key() };
-        world.rogue(thief).say(Kind::Signal, &wire::encode(&lie));
+        world.rogue(thief).say(Kind::Signal, &wire::encode(&lie(edges[0], relay)));
     }
     world.run(ms(100));
     world.kill(thief);
@@ -125,7 +127,8 @@ fn deceived(world: &mut World, has_standby: bool) -> ([Handle; 2], Vec<RelayId>)
 fn the_keys_that_a_stolen_edge_tells_are_put_right_by_the_next_edge() {
     for has_standby in [true, false] {
         let mut world = World::new(directory(&[3, 2], 100.0));
-        let (call, edges) = deceived(&mut world, has_standby);
+        let own_key = |thief, relay| Down::Rekeyed { relay, key: identity(thief).exchange_key() };
+        let (call, edges) = deceived(&mut world, has_standby, own_key);
         let edge = world.phone(call[0]).placement.clone().unwrap().edge;
         let edge = world.directory.relay_named(&edge).unwrap();
         assert!(outlives(&mut world, call, edge), "it has a standby again");
@@ -158,4 +161,26 @@ fn a_caller_outlives_being_told_keys_that_are_unusable() {
     world.join(&credentials[1], VideoRate::NONE);
     world.run(Span::from_secs(20));
     assert!(world.phone(a).has_heard(), "the party found no edge");
+}
+
+#[test]
+fn the_ports_that_a_stolen_edge_tells_are_put_right_by_the_next_edge() {
+    for has_standby in [true, false] {
+        let mut world = World::new(directory(&[3, 2], 100.0));
+        let (call, _) = deceived(&mut world, has_standby, |_, relay| Down::Resized { relay, port: 9 });
+        let edge = world.phone(call[0]).placement.clone().unwrap().edge;
+        let edge = world.directory.relay_named(&edge).unwrap();
+        assert!(outlives(&mut world, call, edge), "it has a standby again");
+    }
+}
+
+/// No edge answers, so nobody can tell it.
+#[test]
+#[should_panic(expected = "the party is admitted")]
+fn known_issue_a_credential_whose_keys_have_all_changed_is_useless() {
+    let mut world = World::new(directory(&[2], 100.0));
+    let credentials = world.mint(VideoRate::NONE, [0, 0]);
+    [relay(0, 0), relay(0, 1)].into_iter().for_each(|id| rekey(&mut world, id));
+    let call = join(&mut world, &credentials);
+    assert!(world.phone(call[0]).has_heard(), "the party is admitted");
 }
