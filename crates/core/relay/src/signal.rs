@@ -123,6 +123,10 @@ pub(crate) enum Audit {
     Resumed { leg: Leg, video: VideoRate, written: u64 },
     /// The answer, if it is so: "only this much is still kept for it, or nothing."
     Released(Leg, Option<VideoRate>),
+    /// Edge to siblings: "since this date I keep only this much for this leg, or nothing."
+    Lowered { leg: Leg, kept: Option<VideoRate>, date: u64 },
+    /// Edge to siblings: "this leg has come with a ticket that I wrote before I restarted." The answer is `Released`.
+    Forgotten { leg: Leg, video: VideoRate, written: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -180,6 +184,7 @@ impl Envelope {
             | Signal::Ice(ice::Message::Absent { leg } | ice::Message::Floor { leg, .. })
             | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
             | Signal::Audit(Audit::Resumed { leg, .. } | Audit::Released(leg, _))
+            | Signal::Audit(Audit::Lowered { leg, .. } | Audit::Forgotten { leg, .. })
             | Signal::Ice(ice::Message::Offer { leg, .. } | ice::Message::Lead { leg, .. }) => {
                 only(leg.call.lane_key())
             }
@@ -241,6 +246,7 @@ impl Signal {
             | Self::Audit(
                 Audit::Missing(_) | Audit::Found(_) | Audit::Resumed { .. } | Audit::Released(..),
             )
+            | Self::Audit(Audit::Lowered { .. } | Audit::Forgotten { .. })
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {

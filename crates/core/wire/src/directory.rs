@@ -212,14 +212,15 @@ impl Directory {
         [home].into_iter().chain(self.fallback_sites(home, call)).take(EDGES_BY_SITE.len())
     }
 
+    /// Twice the most relays that a credential names at one site.
+    pub const NEAREST: usize = 8;
+
     /// Whether a credential for `call` from `home` could name `relay`, allowing for sites to have doubled in size since
     /// it was minted.
     pub fn is_near(&self, home: SiteId, call: CallId, relay: RelayId) -> bool {
-        /// Twice the most that a credential names at one site.
-        const NEAREST: usize = 8;
         let is_neighbour = self.sites.get(&home).is_some_and(|home| home.neighbours.contains(&relay.site));
         let heavier = self.relays_at(relay.site).filter(|other| other.weight(call.0) > relay.weight(call.0));
-        (relay.site == home || is_neighbour) && heavier.count() < NEAREST
+        (relay.site == home || is_neighbour) && heavier.count() < Self::NEAREST
     }
 
     /// Whether there is a link between two sites, and relays at both of its ends.

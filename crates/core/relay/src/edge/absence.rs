@@ -37,6 +37,7 @@ impl Edge {
     /// Releases the reservations of parties that can no longer come back.
     pub(super) fn expire_absentees(&mut self, now: Instant, parts: &Parts) {
         self.edge_state.handovers.retain(|_, handover| handover.is_kept(now));
+        self.edge_state.releases.retain(|_, release| now < release.until);
         let is_over = |_: &Leg, Absentee { pass, until, .. }: &mut Absentee| {
             now >= *until || parts.view.directory.denied.lists(pass.leg.call, pass.user)
         };

@@ -164,6 +164,7 @@ impl CallLeg {
         }
         if hung_up && self.stage != Stage::HungUp {
             self.pass_on_refusal(cx);
+            self.route_state.inspect(|_| self.announce_lowered(cx, None));
             self.end(cx, Ending::HungUp);
             self.enter(cx, Stage::HungUp);
         }

@@ -31,6 +31,7 @@ pub(super) struct EdgeState {
     pub local_reservations: LocalReservations,
     pub absentees: BTreeMap<Leg, Absentee>,
     pub handovers: Handovers,
+    pub releases: super::succession::Releases,
     pub load: EdgeLoad,
     pub shortages: Shortages,
     /// Until when the site is known to lack capacity for admitted calls.
@@ -63,6 +64,7 @@ impl EdgeState {
             local_reservations: LocalReservations::default(),
             absentees: BTreeMap::new(),
             handovers: Handovers::new(),
+            releases: Default::default(),
             load: EdgeLoad::default(),
             shortages: Shortages::default(),
             crowded_until: now,

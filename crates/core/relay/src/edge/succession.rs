@@ -1,16 +1,18 @@
 //! Whether a ticket's reservation is still there. A ticket can't know that its call has since hung up, left or lowered
 //! its rate, and that the bandwidth is another call's by now. The edge that wrote it does, so the next edge asks.
 //!
-//! The call is resumed meanwhile. An edge that has died or restarted gives no answer, and the ticket is then believed.
+//! The call is resumed meanwhile. An edge that has died or restarted can't answer, so each edge also tells its siblings
+//! when a leg hangs up or lowers its rate. A ticket of which nobody knows anything is believed.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use routing::GRANT_LIFETIME;
 use trunk::Peer;
-use wire::{Instant, Leg, RelayId, Span, VideoRate};
+use wire::{Directory, Instant, Leg, RelayId, Span, VideoRate};
 
 use super::route_state::RouteState;
-use super::ticket::TicketContents;
+use super::ticket::{RESERVED_FOR_S, TicketContents};
 use super::{CallLeg, Context, Edge};
 use crate::parts::Parts;
 use crate::signal::{Audit, Signal};
@@ -36,7 +38,43 @@ impl Handover {
     }
 }
 
+/// Bounds what a stolen relay can make a lane remember. It is 3,600 hang-ups a second.
+const MOST_RELEASES: usize = 1 << 18;
+
+/// What siblings have released, by leg and sibling, for as long as their earlier tickets are good.
+pub(super) type Releases = BTreeMap<(Leg, RelayId), Release>;
+
+pub(super) struct Release {
+    kept: Option<VideoRate>,
+    /// By that sibling's clock, like its tickets.
+    date: u64,
+    pub until: Instant,
+}
+
 impl Edge {
+    /// Notes that a sibling has `kept` only so much for `leg` since a `date`.
+    pub fn on_lowered(&mut self, now: Instant, key: (Leg, RelayId), kept: Option<VideoRate>, date: u64) {
+        let (releases, until) = (&mut self.edge_state.releases, now + Span::from_secs(RESERVED_FOR_S + 2));
+        if releases.len() < MOST_RELEASES && releases.get(&key).is_none_or(|it| it.date <= date) {
+            releases.insert(key, Release { kept, date, until });
+        }
+    }
+
+    /// Tells `edge` if it had released some of the `video` in a ticket that it had `written` before it restarted.
+    pub fn on_forgotten(
+        &mut self,
+        now: Instant,
+        parts: &mut Parts,
+        edge: RelayId,
+        (leg, video): (Leg, VideoRate),
+        written: u64,
+    ) {
+        let cx = Context::new(now, parts, &mut self.edge_state);
+        if let Some(kept) = released_since(&cx, (leg, edge), video, written) {
+            cx.out.tell(edge, Signal::Audit(Audit::Released(leg, kept)));
+        }
+    }
+
     /// Tells `edge` if a ticket that was `written` here claims more `video` than is still kept for `leg`.
     pub fn on_resumed(
         &mut self,
@@ -71,19 +109,38 @@ impl Edge {
 impl CallLeg {
     /// Finds out whether the reservation in the leg's `ticket` is still there. Only a library caller holds its own.
     ///
-    /// A caller that only changes edge has its latest ticket. It may lie, so another relay is asked about it too, but
-    /// only where that matters.
+    /// A caller that only changes edge has its latest ticket. It may lie, so a sibling is always asked. A ticket from
+    /// another site keeps no path here, so that site is asked only where it matters.
     pub fn check_ticket(&mut self, cx: &mut Context, ticket: &TicketContents) {
         let (leg, video, written) = (self.pass.leg, ticket.route_state.video, ticket.written);
-        let is_held_by_caller = cx.neighbours.endpoint.quality(Peer::Access(self.id)).is_some();
-        let Some(edge) = ticket.edge.filter(|_| is_held_by_caller && !self.has_given_way) else { return };
-        if edge == cx.view.me {
-            self.has_given_way = is_of_this_run(cx, written) && kept_for(cx, leg) < Some(video);
-        } else if (self.epoch.moves <= 1 || would_overfill(cx, ticket.route_state))
-            && (edge.site != cx.view.me.site || cx.neighbours.tier(cx.now, edge).answers())
-        {
+        let Some(edge) = ticket.edge.filter(|_| self.holds_own_ticket(cx) && !self.has_given_way) else {
+            return;
+        };
+        let is_worth_asking = || match edge.site == cx.view.me.site {
+            true => cx.neighbours.tier(cx.now, edge).answers(),
+            false => self.epoch.moves <= 1 || would_overfill(cx, ticket.route_state),
+        };
+        if edge == cx.view.me && is_of_this_run(cx, written) {
+            self.has_given_way = kept_for(cx, leg) < Some(video);
+        } else if edge == cx.view.me {
+            tell_siblings(cx, leg, Audit::Forgotten { leg, video, written });
+        } else if released_since(cx, (leg, edge), video, written).is_some() {
+            self.has_given_way = true;
+        } else if is_worth_asking() {
             cx.out.tell(edge, Signal::Audit(Audit::Resumed { leg, video, written }));
         }
+    }
+
+    /// Tells the siblings that only so much is `kept` of what the leg's tickets say, in case this relay dies.
+    pub fn announce_lowered(&self, cx: &mut Context, kept: Option<VideoRate>) {
+        if self.holds_own_ticket(cx) && !self.pass.is_stray {
+            let (leg, date) = (self.pass.leg, cx.unix_time());
+            tell_siblings(cx, leg, Audit::Lowered { leg, kept, date });
+        }
+    }
+
+    fn holds_own_ticket(&self, cx: &Context) -> bool {
+        cx.neighbours.endpoint.quality(Peer::Access(self.id)).is_some()
     }
 
     /// Notes that the site leaders keep the leg's reservation for its next edge.
@@ -107,6 +164,32 @@ impl CallLeg {
 fn kept_for(cx: &Context, leg: Leg) -> Option<VideoRate> {
     let moving = cx.edge_state.handovers.get(&leg).filter(|it| it.is_kept(cx.now));
     moving.map(|it| it.video).max(cx.edge_state.absentees.get(&leg).map(|it| it.held.video))
+}
+
+/// What a sibling has kept for a leg, if it has released some of the `video` in a ticket since that was `written`.
+fn released_since(
+    cx: &Context,
+    key: (Leg, RelayId),
+    video: VideoRate,
+    written: u64,
+) -> Option<Option<VideoRate>> {
+    cx.edge_state
+        .releases
+        .get(&key)
+        .filter(|it| written <= it.date && it.kept < Some(video))
+        .map(|it| it.kept)
+}
+
+/// Sends `audit` to the siblings that would reserve bandwidth for `leg`.
+fn tell_siblings(cx: &mut Context, leg: Leg, audit: Audit) {
+    let me = cx.view.me;
+    let mut relays: Vec<_> = cx.view.directory.relays_at(me.site).collect();
+    relays.sort_by_cached_key(|relay| Reverse(relay.weight(leg.call.0)));
+    for sibling in relays.into_iter().take(Directory::NEAREST) {
+        if sibling != me && cx.neighbours.tier(cx.now, sibling).answers() {
+            cx.out.tell(sibling, Signal::Audit(audit.clone()));
+        }
+    }
 }
 
 /// Whether this relay was already running when a ticket was `written`.

@@ -355,14 +355,14 @@ fn the_tickets_of_a_call_that_has_hung_up_take_nothing_from_its_successor() {
     old_tickets_take_nothing(hang_up, |_, _| {});
 }
 
+fn turn_video_off(world: &mut World, call: Call) {
+    let now = world.now;
+    call.into_iter().for_each(|party| world.phone(party).caller.request_video(now, VideoRate::NONE).unwrap());
+}
+
 #[test]
 fn nor_do_those_from_before_it_turned_its_video_off() {
-    let turn_off = |world: &mut World, call: Call| {
-        let now = world.now;
-        call.into_iter()
-            .for_each(|party| world.phone(party).caller.request_video(now, VideoRate::NONE).unwrap());
-    };
-    old_tickets_take_nothing(turn_off, |_, _| {});
+    old_tickets_take_nothing(turn_video_off, |_, _| {});
 }
 
 #[test]
@@ -386,20 +386,18 @@ fn nor_does_that_of_a_party_that_lies() {
     assert_eq!(are_whole(&mut world, &[new]), [true]);
 }
 
-/// No relay remembers that the call has ended, and its ticket says that it came first.
+/// Only their siblings remember that the call has ended, and its ticket says that it came first.
 #[test]
-#[should_panic(expected = "an admitted call was degraded")]
-fn known_issue_nor_do_they_if_the_edges_that_wrote_them_have_restarted() {
+fn nor_do_they_if_the_edges_that_wrote_them_have_restarted() {
     old_tickets_take_nothing(hang_up, |world, credential| {
         world.start(credential.edges[0].id);
         world.run(Span::from_secs(5));
     });
 }
 
-/// It says that it is only changing edge, and comes while its successor's load is yet to show, so nobody is asked.
+/// It says that it is only changing edge, and comes while its successor's load is yet to show.
 #[test]
-#[should_panic(expected = "an admitted call was degraded")]
-fn known_issue_nor_does_that_of_a_liar_that_comes_just_after_its_successor() {
+fn nor_does_that_of_a_liar_that_comes_just_after_its_successor() {
     let mut world = World::new(directory(&[2, 2], 3.0));
     let plot = Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
     plot.parties.into_iter().for_each(|party| world.rogue(party).stand_by());
@@ -414,4 +412,48 @@ fn known_issue_nor_does_that_of_a_liar_that_comes_just_after_its_successor() {
     world.rogue(back).attach(Some(plot.tickets[0].clone()), None);
     world.run(Span::from_secs(4));
     assert_eq!(are_whole(&mut world, &[new]), [true], "an admitted call was degraded");
+}
+
+/// A call `ends`, and its edges are killed just before its parties come back.
+fn old_tickets_of_dead_edges_take_nothing(ends: fn(&mut World, Call)) {
+    let mut world = World::new(directory(&[3, 3], 3.0));
+    let credentials = world.mint(VideoRate::USUAL, [0, 1]);
+    let old = credentials.each_ref().map(|it| world.join(it, VideoRate::USUAL));
+    world.run(Span::from_secs(1));
+    let saved = old.map(|party| world.phone(party).caller.checkpoint());
+    ends(&mut world, old);
+    world.run(Span::from_secs(5));
+    old.into_iter().for_each(|party| world.kill(party));
+    let dead = credentials.each_ref().map(|it| it.edges[0].id);
+    let mut next = world.mint(VideoRate::USUAL, [0, 1]);
+    next.iter_mut().for_each(|it| it.edges.retain(|edge| !dead.contains(&edge.id)));
+    let new = next.map(|it| world.join(&it, VideoRate::USUAL));
+    world.run(Span::from_secs(3));
+    assert_eq!(are_whole(&mut world, &[new]), [true]);
+    dead.into_iter().for_each(|edge| world.kill(address(edge)));
+    world.run(Span::from_secs(1));
+    let back: Vec<_> =
+        credentials.iter().zip(saved).map(|(it, saved)| world.resume(it, VideoRate::USUAL, saved)).collect();
+    world.run(Span::from_secs(2));
+    for _ in 0..3 {
+        assert_eq!(are_whole(&mut world, &[new]), [true], "an admitted call was degraded");
+    }
+    assert!(back.into_iter().all(|party| world.phone(party).has_heard()));
+}
+
+#[test]
+fn nor_do_the_tickets_of_edges_that_have_died() {
+    old_tickets_of_dead_edges_take_nothing(hang_up);
+    old_tickets_of_dead_edges_take_nothing(turn_video_off);
+}
+
+/// The siblings were told of the hang-up, but have forgotten it too.
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_nor_do_they_if_their_whole_sites_have_restarted() {
+    old_tickets_take_nothing(hang_up, |world, credential| {
+        let relays: Vec<_> = world.directory.relays_at(credential.edges[0].id.site).collect();
+        relays.into_iter().for_each(|relay| world.start(relay));
+        world.run(Span::from_secs(8));
+    });
 }
