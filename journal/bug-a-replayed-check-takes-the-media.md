@@ -1,6 +1,6 @@
 # One recorded check took a WebRTC party's media away, and let junk into its call
 
-Status: partly mended. An observer with the party's own IP address can still hold up a failover, if their NAT gives each relay another port. No fix is possible if it also forwards the party's media. One that only echoes could be beaten, at a cost to honest parties.
+Status: partly mended. No fix is possible for the junk that is left, nor for an observer that holds up a failover and forwards the party's media. A fix for one that only echoes was tried, and not kept.
 
 **How it showed.** An observer replayed one check from its own address, echoed the challenges, and sent junk. The party heard 1 of 500 packets, or half if this was done at another of its candidates.
 The junk was also carried to the other party, whose SRTP rejected it.
@@ -26,6 +26,9 @@ And a muted Firefox, whose next packet is seconds away, took up to 20 s to move.
   So does a successor that has heard the observer first and the party later.
 - While the party is silent, an observer passes for it at a new address. So it does with a check from a socket that the edge has not heard, or from before Firefox last restarted ICE, until the party's next packet.
 - Whoever can forge the party's source address can send junk in its name. The other party's SRTP rejects all such packets.
+
+The last two can't be mended in a relay. A party whose address changes sends a check and then SRTP from a new address, and the observer sends the same check and bytes that only the SRTP key could tell from those.
+To refuse one is to refuse the other, and no party could then change its address. A forger of the source address needs no check at all.
 
 **What we tried for the first.** We had a successor that got no media in its first 250 ms ask the others to bid. That beat the observer of our story, which only echoes.
 But the same observer sees the party's media too. When it forwarded that to the successor, the gap was over a second again. Such an observer does all that an honest NAT does, until it drops what comes back.
