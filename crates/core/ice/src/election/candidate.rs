@@ -100,6 +100,7 @@ impl Session {
             return self.bid(now, shared);
         }
         if was_edge {
+            self.election.was_relieved = self.election.is_leaving || self.election.preferred.is_some();
             self.election.has_settled |= now >= self.election.edge_since + SETTLED;
             shared.actions.push_back(Action::Superseded(self.leg()));
             self.election.set(Timer::Ticket, None);
