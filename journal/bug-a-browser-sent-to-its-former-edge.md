@@ -8,7 +8,7 @@ Status: partly mended
 
 | cause | fix |
 |---|---|
-| A party follows only a candidate that has answered its check. If that answer was lost, it sends to its former edge until it checks again. That edge carried its media for only 0.3 s, and did not take it back, since the new edge [claimed the party](bug-a-replayed-check-takes-the-media.md) | a former edge carries the media for as long as it keeps coming, up to 8 s. That is [best effort](bug-former-edges-carried-unreserved-media.md) |
+| A party follows only a candidate that has answered its check. If that answer was lost, it sends to its former edge until it checks again. That edge carried its media for only 0.3 s, and did not take it back, since the new edge [claimed the party](bug-a-replayed-check-takes-the-media.md) | a former edge carries the media for as long as it keeps coming, up to 8 s. Nearly all of that is [best effort](bug-former-edges-carried-unreserved-media.md) |
 | A call's first edge was cut off before the others knew of it, and another took its place. When it came back it drew the far edge to itself, and told no candidate | an edge that gets media again, for a party whose address is in doubt, sends its lead to all candidates |
 | That edge then claimed the party, which still answered its challenges, though it might not send it anything | it claims no party whose address is in doubt |
 | A distant site took a party whose home seemed dead. Every packet was late from there, but it waited a second before it believed in the home again | if the call is late, or all packets for the party have been for 250 ms, it hands it home at once |

@@ -9,8 +9,9 @@ With eight relays and a full link of 14 Mbit/s, five admitted calls lost 2,412 p
 until [another fix](bug-a-browser-sent-to-its-former-edge.md) made it 8 s. One party could then send eight streams on one reservation.
 
 **Fix.** A former edge carries the party's media as best effort, from the moment that it hears of the new one.
+Only one that has sent the party away itself, to drain or to even out the load, keeps the priority for a round trip and 0.3 s.
 
-We first let it keep its priority for that round trip and 0.3 s. But while a party keeps moving, some former edges are always within that time.
+We first let every former edge keep its priority for that round trip and 0.3 s. But while a party keeps moving, some former edges are always within that time.
 With eight relays and a full link of 9 to 11 Mbit/s, admitted calls still lost 20 to 180 packets in 10 s.
 
 **Cost.** On a link that is overfull, a party that moves loses first what it still sends to its former edge: a round trip's worth, or more if it can't yet follow.

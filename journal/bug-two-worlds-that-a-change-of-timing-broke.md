@@ -16,6 +16,6 @@ Instead `late-for-waiting-in-a-bundle`, whose path is only just in time, has a g
 It fails on its own seed and on 5 of 12 others. We moved the last miles' delay to the link, so that packets take as long and no margin is needed: all 13 pass, with gaps of 860 ms at most.
 We then added the margin to the link too, so that the receivers count the same ages as before and the packets really are that old: 8 of the 13 have such a gap. To close it, a receiver would have to deliver packets that may be late.
 
-Its own seed has passed since [notes grew by a few bytes](bug-two-incarnations-with-one-tag.md). That is luck, and other seeds still fail.
+Its own seed passed by luck after [notes grew by a few bytes](bug-two-incarnations-with-one-tag.md), and [fails again](bug-worlds-that-more-signals-flipped.md).
 
-**Tests.** `video_flows_in_that_world_on_its_own_seed` and `known_issue_media_flows_on_a_path_that_is_only_just_in_time` in `crates/testing/sim/tests/found`.
+**Tests.** `known_issue_video_flows_in_that_world_on_its_own_seed` and `known_issue_media_flows_on_a_path_that_is_only_just_in_time` in `crates/testing/sim/tests/found`.

@@ -10,4 +10,6 @@ Of seeds 1 to 24, four lose as much at the cut as its own does. Two of those hav
 
 **Tried.** Nothing. The changes that exposed them mend lost and repeated messages, which is worse. Both are still checked on their own seeds: the first for its audio and for a gap of under 1.4 s in its video, and the second for how much it admits and for promise 1.
 
-**Tests.** `known_issue_video_flows_behind_that_gate_on_the_worlds_own_seed` in `crates/testing/sim/tests/found`, and `known_issue_far_apart_degrades_no_call_on_its_own_seed` in `bound` beside it.
+The first has passed on its own seed again since [the timing shifted once more](bug-worlds-that-more-signals-flipped.md).
+
+**Tests.** `video_flows_behind_that_gate_on_the_worlds_own_seed` in `crates/testing/sim/tests/found`, and `known_issue_far_apart_degrades_no_call_on_its_own_seed` in `bound` beside it.

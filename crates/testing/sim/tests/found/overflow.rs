@@ -39,7 +39,7 @@ fn callers_stop_their_parity_when_it_is_what_fills_the_link() {
 }
 
 /// Displaced video queued at a thin link's scheduler until it was late, and the minimum video rate, which is always
-/// kept, queued with it. The next test asserts the promise itself. While that fails, this one keeps it from getting worse.
+/// kept, queued with it. The next test asserts the promise itself. Should that fail, this one keeps it from getting worse.
 #[test]
 fn the_trickle_of_video_does_not_wait_behind_the_rest() {
     let report = run(include_str!("trickle-behind-the-gate.toml"));
@@ -48,9 +48,9 @@ fn the_trickle_of_video_does_not_wait_behind_the_rest() {
     assert_eq!(report.get("calls.dropped").unwrap(), 0, "{report}");
 }
 
+/// It passes by luck of timing: other seeds fail.
 #[test]
-#[should_panic(expected = "media flows again within a second")]
-fn known_issue_video_flows_behind_that_gate_on_the_worlds_own_seed() {
+fn video_flows_behind_that_gate_on_the_worlds_own_seed() {
     let report = run(include_str!("trickle-behind-the-gate.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second: {report}");
 }
