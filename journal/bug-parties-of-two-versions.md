@@ -51,8 +51,13 @@ If all of a former stream has expired, later messages can wait for ten fetches, 
 - **A backend may put `since` in the tokens of a party that has the former library.** What is sent before that party is heard is then acknowledged, and it can't read it. It says so.
   The mail waits, and is delivered if the party joins with this library while its token is good. A sender can't know what a party will come with, and refusing that party would deliver nothing either.
 
-That mail can also be passed over, as any other can, if its sender wrongly says `is_first_join`, or if the receiver goes on without a mailbox of one file that never answers it.
+**An attempt that failed,** for the last of these. A stored fragment was given the former library's order of fields, with the rest of its writer's mark as the name of its stream.
+With real processes, `mixed_libraries` then held against `84367a9`: that library read three messages of three, whether it was there or came later.
+But against the library of `8b2e0c2` it now failed in just the same way: three were acknowledged, and none was delivered. So the bug had moved to the versions in between, for which the runbook allows `since`.
+It was left out. Storing each fragment in both forms was not built: it would double the writes of every call that rings.
+
+The former library's mail can also be passed over, as any other can, if its sender wrongly says `is_first_join`, or if the receiver goes on without a mailbox of one file that never answers it.
 
 **Tests.** `crates/core/caller/tests/stories/versions.rs`, where four that begin with `known_issue_` show what is left, and `mail_of_the_librarys_former_version_is_not_acknowledged` in the relay's stories.
 `a_receiver_that_can_not_read_an_earlier_versions_mail_does_not_end_settled` in the caller's `stores.rs`, `the_first_record_after_the_former_librarys_mail_must_know_of_it` in the mailbox's `rules.rs`, and `a_state_file_of_the_librarys_former_version_is_read` in the SDK.
-The stories `upgraded_parties` and `mixed_libraries` of [the check from outside](../tests/outside/README.md) need the earlier program, so they are not part of `scripts/test`. The first holds. The second's tokens have `since`, so it still fails where a former receiver comes later.
+The stories `upgraded_parties` and `mixed_libraries` of [the check from outside](../tests/outside/README.md) need the earlier program, so they are not part of `scripts/test`. The first holds, and lost 12 of 24 acknowledged messages before the second fix. The second's tokens have `since`, so it still fails where a former receiver comes later.
