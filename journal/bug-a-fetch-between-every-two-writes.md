@@ -22,11 +22,14 @@ A proxy serves one party's requests in turn. Once a party had hung up, it fetche
 **Fix.** It does not fetch then. It still does every 1.5 s, and as soon as no message waits. With seven such calls, a message now takes about 100 ms in Europe where it took 130, and 165 in New York where it took 195.
 Parties that share one of a proxy's eight workers still take 140 ms. It has no cost.
 
-**What is left.** Those stories still fail, and so does `late_or_twice`, where one write to a cell on three continents takes 0.6 to 1.3 s.
+**What is left.** Those stories still fail: with the fix, on seed 177062, no call of four with a backlog in `parties` had ended after 40 s. Nor had two of twelve in `late_or_twice`, where one write to a cell on three continents takes 0.6 to 1.3 s.
+In `stores`, on cores that were 80% to 90% busy, the fix gave only a tenth: about 133 ms for 148 within Europe, and 210 for 235 to New York. No call had ended after 75 s, with the fix or without.
+In both of its runs with the fix, one or two receivers were killed while they were still working through acknowledged messages, up to 111 of them. None had said `settled`. In the one run without the fix, no acknowledged message was left.
 
 - To keep up with 15 messages a second, each may take 66 ms. A write takes 86 ms even in Europe, and the round trip from New York is 120 ms.
 - Fewer writes would bring repeats back. Say that two messages are handed over with no write ending between them, and then both parties go back to copies of their state from before. They and the store are now just as if both had been killed before the first.
   After that kill both messages must be delivered, so here both come again. Exactly once comes before speed, so the write stays.
+- A receiver that has not hung up writes its record only for stored messages and for its own receipts. Otherwise it waits for a round trip and its sender's write. To write for every message would help the party nearer the cell, but not the other, and was not tried.
 - A party's checks, and a page's fetch after each summary, still hold up the next write. A queue of their own at the proxy was not tried: a fetch that overlaps a write of its call often has to be repeated, since two nodes must show the same ledgers.
 
 **Tests.** `a_party_that_has_hung_up_does_not_fetch_…` in `crates/core/caller/tests/stories/stores.rs` counted 151 fetches for 151 messages without the fix.

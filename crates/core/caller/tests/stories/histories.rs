@@ -74,6 +74,10 @@ impl Life {
         self.events.iter().filter_map(read).collect()
     }
 
+    fn is_stale(&self) -> bool {
+        self.events.iter().any(|it| it.1 == Event::ControlFailed(ControlError::StaleState))
+    }
+
     fn settled_at(&self) -> Option<Instant> {
         self.events
             .iter()
@@ -111,20 +115,31 @@ impl History {
     }
 
     fn with_seeds(seed: u64, is_split: bool, is_loud: bool, seeds: Vec<[u8; 32]>) -> Self {
+        Self::with_stores(seed, is_split, is_loud, seeds, None)
+    }
+
+    /// If it is given stores, every message goes to them.
+    fn with_stores(
+        seed: u64,
+        is_split: bool,
+        is_loud: bool,
+        seeds: Vec<[u8; 32]>,
+        only: Option<Stores>,
+    ) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let stores = match random.random_range(0..10) {
+        let stores = only.unwrap_or(match random.random_range(0..10) {
             0 => Stores::Absent,
             1 => Stores::OneCopy,
             2 => Stores::Doomed,
             _ => Stores::Replicated,
-        };
+        });
         let mut world = World::new(1, stores != Stores::Absent, seed);
         world.seeds = seeds;
         let loss = [0.0, 0.03, 0.25][random.random_range(0..3)];
         world.weather =
             Weather { delay: ms(20), jitter: ms(random.random_range(0..200)), loss, duplication: 0.1 };
         (world.options.linger, world.options.is_first_join) = (ms(12_000), random.random_bool(0.2));
-        world.options.always_store = random.random_bool(0.05);
+        world.options.always_store = random.random_bool(0.05) || only.is_some();
         if stores == Stores::OneCopy {
             world.store.assurance = Assurance::OneCopy;
         }
@@ -251,9 +266,13 @@ impl History {
     }
 
     fn step(&mut self) {
+        self.step_of(|kind| kind);
+    }
+
+    fn step_of(&mut self, choose: impl Fn(usize) -> usize) {
         let (party, kind, is_on) = (
             self.random.random_range(A..=B),
-            self.random.random_range(0..if self.is_split { 260 } else { 200 }),
+            choose(self.random.random_range(0..if self.is_split { 260 } else { 200 })),
             self.random.random_bool(0.45),
         );
         match kind {
@@ -388,10 +407,9 @@ impl History {
             let is_busy =
                 |it: &Life| it.events.last().is_some_and(|(at, _)| self.world.now - *at < ms(1_000));
             let is_over = [A, B].iter().any(|&it| !self.is_up(it)) || self.is_denied;
-            let is_stale =
-                life.events.iter().any(|it| it.1 == Event::ControlFailed(ControlError::StaleState));
             let is_acked = life.acked().iter().any(|it| it.1 == id as Id);
-            let is_excused = is_over || is_stale || is_busy(life) || is_busy(&self.lives[self.running[peer]]);
+            let is_excused =
+                is_over || life.is_stale() || is_busy(life) || is_busy(&self.lives[self.running[peer]]);
             assert!(is_acked || is_excused, "message {id} is not acknowledged though all is well");
         }
     }
@@ -679,6 +697,58 @@ fn nor_is_it_if_the_parties_disks_fill() {
     }
     assert!(broken.is_empty(), "the promise broke with {} seeds: {broken:?}", broken.len());
     assert!(count < 1_000 || acked > 5 * count, "{acked} acknowledged");
+}
+
+/// With `always_store` no message leaves until the file has it, so a file that goes back could stop them for good.
+#[test]
+fn messages_that_are_always_stored_flow_after_one_file_has_gone_back_again_and_again() {
+    let (marks, chosen) = (seeds_with_one_tag(), seeds("0..200"));
+    let (count, mut broken) = (chosen.clone().count(), Vec::new());
+    for seed in chosen {
+        let mut marks = if seed % 4 >= 2 { marks.clone() } else { Vec::new() };
+        marks.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        let play = || play_with_a_file_that_goes_back(seed, marks, count == 1);
+        broken.extend(std::panic::catch_unwind(play).err().map(|_| seed));
+    }
+    assert!(broken.is_empty(), "messages stopped with {} seeds: {broken:?}", broken.len());
+}
+
+fn play_with_a_file_that_goes_back(seed: u64, marks: Vec<[u8; 32]>, is_loud: bool) {
+    let mut history =
+        History::with_stores(seed, !seed.is_multiple_of(8), is_loud, marks, Some(Stores::OneCopy));
+    let mut files = vec![history.world.store.clone()];
+    let mut go_back = |history: &mut History| {
+        let pause = history.random.random_range(0..250);
+        history.run(pause);
+        files.push(history.world.store.clone());
+        let oldest = if seed % 7 < 3 { files.len().saturating_sub(5) } else { 0 };
+        let copy = history.random.random_range(oldest..files.len());
+        history.say(format_args!("the file goes back to copy {copy}"));
+        history.world.store = files[copy].clone();
+    };
+    for _ in 0..history.random.random_range(3..30) {
+        // A call that is over shows no stall, so most have no hang-up, denial or refusal.
+        history.step_of(|kind| if !seed.is_multiple_of(3) && (174..182).contains(&kind) { 0 } else { kind });
+        (0..[0, 0, 1, 4][history.random.random_range(0..4)]).for_each(|_| go_back(&mut history));
+    }
+    history.is_split = false;
+    for _ in 0..2 {
+        for _ in 0..[0, 3][history.random.random_range(0..2)] {
+            [A, B].into_iter().for_each(|party| history.send(party));
+            go_back(&mut history);
+        }
+        history.heal();
+        history.check_that_messages_flow();
+        for party in [A, B] {
+            let is_stale = history.lives[history.running[party]].is_stale();
+            if is_stale || !history.is_up(party) {
+                history.start(party, if is_stale { State::Missing } else { State::Kept });
+            }
+        }
+    }
+    history.finish();
+    history.judge(A);
+    history.judge(B);
 }
 
 /// Each message of a burst waits for a record, and no fault may leave both parties waiting for good. One may hang up.
