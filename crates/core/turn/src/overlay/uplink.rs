@@ -30,6 +30,9 @@ const HEAD_START: u32 = 8;
 /// Packets of audio are this long, or a multiple.
 const SHORTEST_PACKET: Span = Span::from_millis(10);
 
+/// Packets of audio are seldom longer, and a telephone's keys are further apart.
+const USUAL_PACKETS: Span = Span::from_millis(60);
+
 /// A smaller change of the wait is jitter.
 const JITTER: Span = Span::from_millis(10);
 
@@ -116,6 +119,10 @@ impl Rate {
     fn scaled(&self, ticks: u64) -> u64 {
         let (from, to) = COMPACT_DISC;
         if self.shortest.is_some_and(|it| it.is_multiple_of(from)) { ticks * to / from } else { ticks }
+    }
+
+    fn is_like_audio(&self) -> bool {
+        self.shortest.is_some_and(|ticks| ticks * 1_000 / self.khz() <= USUAL_PACKETS.0)
     }
 
     fn is_like_opus(&self) -> bool {
@@ -212,6 +219,10 @@ impl Audio {
         // All the packets of a telephone's key have the timestamp of its first (RFC 4733), and audio may go on
         // between them. A key lasts for under 2^16 ticks.
         if last_timestamp.wrapping_sub(timestamp) < 1 << 16 && self.rate.guess.is_some() {
+            // If the audio's own timestamps have gone back, it is timed from there on.
+            if timestamp != last_timestamp && rate.kind == self.rate.kind && self.rate.is_like_audio() {
+                self.newest = Some((ssrc, sequence, timestamp, arrived));
+            }
             return;
         }
         self.newest = Some((ssrc, sequence, timestamp, arrived));

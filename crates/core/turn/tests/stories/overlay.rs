@@ -538,6 +538,34 @@ fn nor_do_two_keys_or_a_key_amid_the_audio() {
     }
 }
 
+/// A gateway that changes its source can set its timestamps back. After that the queue stays empty, grows, or drains.
+#[test]
+fn timestamps_that_go_back_neither_hide_a_queue_nor_cost_a_packet() {
+    let heard = |(kind, ticks): (u8, u32), runs: [(u16, u64); 4]| {
+        let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+        let mut sequences = 0_u16..;
+        for (run, (count, interval)) in (0..).zip(runs) {
+            for sequence in sequences.by_ref().take(count.into()) {
+                world.run(Span::from_millis(interval));
+                let timestamp =
+                    (u32::from(sequence) * ticks + if run < 2 { 48_000 } else { 0 }).to_be_bytes();
+                let parts = [&[0x80, kind][..], &sequence.to_be_bytes(), &timestamp, &[1; 60], &[run]];
+                a.send_on_channel(&mut world, &parts.concat());
+            }
+        }
+        world.run(Span::from_millis(100));
+        b.collect(&mut world).iter().filter(|it| it.payload.last() == Some(&3)).count()
+    };
+    let [empty, grows, drains] = [
+        [(50, 20), (1, 20), (1, 20), (350, 20)],
+        [(150, 20), (1, 20), (30, 40), (15, 20)],
+        [(50, 20), (300, 22), (60, 10), (50, 20)],
+    ];
+    let counts =
+        [(0, 160), (96, 320), (111, 960)].map(|it| [empty, grows, drains].map(|runs| heard(it, runs)));
+    assert_eq!(counts, [[350, 0, 50]; 3]);
+}
+
 /// No audio comes between the keys, and their timestamps are a multiple of 960 apart, like those of Opus.
 #[test]
 fn every_key_of_a_number_that_is_dialled_evenly_is_heard() {
