@@ -42,8 +42,8 @@ pub struct Findings {
     has_unreadable: bool,
     /// It holds mail of the former version. That comes before all other, and may not all be found.
     pub has_former: bool,
-    /// It holds mail with such numbers that the other party did not seal: a web page's, say, in a call of the same name.
-    has_strange: bool,
+    /// How often a wanted fragment had such a number, and did not open: a web page's, say, in a call of the same name.
+    strange: u8,
     /// It has held mail with such numbers, whether or not this incarnation has been given any.
     has_low_numbers: bool,
     /// The last of the former version's ranges that a fragment has shown the base of.
@@ -81,9 +81,9 @@ impl Findings {
         self.assurance != Assurance::Replicated
     }
 
-    /// Whether the mail with low numbers is taken for another call's.
+    /// Whether the mail with low numbers is taken for another call's. One copy of it could be damaged.
     fn has_only_strange(&self) -> bool {
-        self.has_strange && !self.has_former
+        self.strange > 1 && !self.has_former
     }
 
     /// Whether it is sure to hold nothing more that was, or ever will be, acknowledged.
@@ -211,12 +211,16 @@ impl Control {
         envelopes: &Envelopes,
         events: &mut Events,
     ) {
-        let number = envelope.number;
+        let (mut number, wanted) = (envelope.number, slot::stored(self.incoming.wanted()));
         if (1..mail::FIRST_NUMBER).contains(&number) {
+            // Any fragment of a range may be the only one that can show its base.
+            let is_wanted = number == wanted || self.lacks_base() && !self.findings.has_only_strange();
             let (findings, is_authentic) = (&mut self.findings, envelopes.is_authentic(envelope.clone()));
             findings.has_low_numbers = true;
             findings.has_former |= is_authentic;
-            findings.has_strange |= !is_authentic;
+            if is_wanted && !is_authentic {
+                (findings.strange, number) = (findings.strange.saturating_add(1), wanted);
+            }
         }
         let Some((at, fragment)) = envelopes.open(envelope.clone()) else {
             self.findings.has_unreadable |= envelopes.is_authentic(envelope);

@@ -502,3 +502,53 @@ fn nor_does_it_hold_up_a_hang_up() {
     world.run(ms(5_000));
     assert_eq!(world.apps[B].ended().map(|it| it.settled), Some(false));
 }
+
+/// The ledger outlasts its fragments, and then nothing shows whose they were.
+#[test]
+fn another_calls_mail_that_has_expired_holds_up_no_message() {
+    let mut world = World::new(1, true, 1);
+    world.store.fragments[A].extend((1..=3).map(|at| (at, Vec::new())));
+    for _ in 0..2 {
+        world.join(A);
+        world.run(ms(2_000));
+    }
+    world.send(A, b"hello");
+    world.run(ms(5_000));
+    assert_eq!(world.apps[A].acked(), 1);
+    world.apps[A].caller = None;
+    assert_eq!(collect(&mut world), [b"hello"]);
+}
+
+#[test]
+fn one_damaged_copy_does_not_make_the_former_versions_mail_another_calls() {
+    for (incarnations, base) in [(1, 0), (2, 0), (1, SECOND_BASE + 1)] {
+        let mut world = World::new(1, true, 1);
+        store(&mut world, A, base, message(1));
+        world.store.damaged.push((0, base % SECOND_BASE + 1));
+        for _ in 0..incarnations {
+            world.join(A);
+            world.run(ms(2_000));
+        }
+        world.send(A, b"upgraded");
+        world.run(ms(5_000));
+        world.apps[A].caller = None;
+        assert_eq!(collect(&mut world), [&[1][..], b"upgraded"]);
+    }
+}
+
+/// It is killed before it has a stream. The mail under its name is its own from before an upgrade, or another call's.
+#[test]
+fn mail_with_low_numbers_does_not_make_a_new_state_look_old() {
+    let mut world = World::new(1, true, 1);
+    store(&mut world, A, 0, message(1));
+    (world.apps[A].durable, world.apps[A].offline) = (true, true);
+    world.join(A);
+    world.send(A, b"upgraded");
+    world.run(ms(100));
+    world.apps[A].offline = false;
+    world.join(A);
+    world.run(ms(5_000));
+    assert_eq!(world.apps[A].acked(), 1);
+    world.apps[A].caller = None;
+    assert_eq!(collect(&mut world), [&[1][..], b"upgraded"]);
+}
