@@ -59,6 +59,8 @@ pub struct Uplink {
 /// Video also waits for its pacer, which never stops. So only a wait that began with a stop of all streams counts.
 #[derive(Default)]
 struct Video {
+    /// Its timestamps have moved. Until then they tell nothing of a wait.
+    has_clock: bool,
     /// The SSRC and timestamp of the latest, and when it arrived.
     latest: Option<(u32, u32, Instant)>,
     wait: Span,
@@ -186,7 +188,8 @@ impl Video {
         let Some((_, last_timestamp, last_arrived)) = latest else { return };
         let sending = i64::from(timestamp.wrapping_sub(last_timestamp).cast_signed()) * 1_000 / VIDEO_KHZ;
         let wait = Span((self.wait + (arrived - last_arrived)).0.saturating_add_signed(-sending));
-        if stop >= PATIENCE {
+        self.has_clock |= timestamp != last_timestamp;
+        if stop >= PATIENCE && self.has_clock {
             (self.wait, self.mark) = (wait.min(stop), (wait.min(stop), arrived));
         } else if self.wait > Span::ZERO {
             self.wait = wait;
