@@ -14,4 +14,7 @@ At a hundredth of the size the promise holds. The full size has not been run sin
 **Tried.** [Keeping processor time for a sibling's calls](bug-no-time-for-a-dead-siblings-calls.md) covers their media, and not this burst. The gaps of the calls that were not hit begin 0.35 to 0.4 s after the crash, when standbys are dialled again.
 But the model's own handshakes are not the cause: with those made free, over a hundred calls were still degraded. An edge could answer its own callers before it resumes others.
 
+Survivors were also made to warn their callers of a sibling's death, and those then bore a silence of 300 ms and did not move. That was far worse: none of the calls that were not hit stayed usable, against 65%,
+and 352 calls broke promise 1, against one. So the moves are no false alarm. The modelled core stays overloaded for seconds, and callers who leave are what relieves it. The change was left out.
+
 **Tests.** `one_big_edge_dies_unnoticed_by_the_calls_of_siblings_that_use_all_their_cores`, and `known_issue_the_loss_of_a_big_edge_degrades_its_siblings_own_calls` in `crates/testing/sim/tests/runs.rs`.

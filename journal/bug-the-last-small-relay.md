@@ -14,7 +14,8 @@ One that went back seconds later had lost its place. Now a sibling that was sile
 **What it cost.** If the edge gave that place to another caller meanwhile, neither is throttled. A caller whose edge is really cut off waits 200 ms more for a sibling that has only just come back.
 
 **What is left.** In six of the other seven, the last relay is overfilled. Where that was traced, it had cut the video of every caller that fled to it, and their audio still made 22 Mbit/s of its 19.
-A site keeps room for the loss of one relay, not two. Cutting video at 94% of the rate mended three of the six and was not kept, since the cause stays. Sending those callers to another site was not tried.
+A site keeps room for the loss of one relay, not two. Cutting video at 94% of the rate mended three of the six and was not kept, since the cause stays.
+Sending the excess callers to another site was tried too, and left out. Of 60 seeds 5 failed without it, 7 with it, and 9 if they left without first waiting a second for a sibling.
 
 **Tests.** `the_last_small_relay_of_a_site_cuts_none_of_its_own_calls` and `callers_do_not_leave_a_sites_last_relay_because_its_sibling_wakes` in `crates/testing/sim/tests/crowded`.
 `known_issue_the_audio_of_two_dead_siblings_callers_overfills_a_small_relay`, beside them, is expected to fail.
