@@ -135,6 +135,8 @@ pub struct Estimator {
     test: Option<Test>,
     /// When the queue drained from which the rate was last [measured](Self::set_measured).
     measured: Instant,
+    /// The same, but kept when the limit is lifted.
+    announced: Instant,
     random_loss: (f32, Instant),
     round_trip: Span,
     /// The extra delay before the link was first limited.
@@ -220,14 +222,14 @@ impl Estimator {
     }
 
     /// Sets the estimate to the `rate` at which the link emptied a queue, which it had done by the time `drained`.
-    /// Returns whether that is news, and not a correction.
+    /// Returns whether that is news, and not a correction. Each queue is news once, so a limit that is lifted stays so.
     pub fn set_measured(&mut self, drained: Instant, rate: Rate) -> bool {
-        let (rate, is_news) = (rate.max(LEAST_RATE), self.limit.is_none() || self.measured < drained);
+        let (rate, is_news) = (rate.max(LEAST_RATE), self.announced < drained);
         if rate >= self.capacity.scaled(FULL_RATE) {
             return false;
         }
         if is_news {
-            self.measured = drained;
+            (self.measured, self.announced) = (drained, drained);
             self.change(
                 drained,
                 Some(Limit { rate, found: drained - MEASURED_START, drain: Span::ZERO, is_tested: true }),

@@ -1,5 +1,6 @@
 //! The estimator finds a link's rate behind any kind of queue. Loss, jitter and longer paths don't lower it.
 
+use meshline_trunk::Estimator;
 use wire::{Rate, VideoRate};
 
 use crate::rig::*;
@@ -232,5 +233,27 @@ fn a_starved_sender_does_not_take_its_own_lateness_for_congestion() {
         rig.run(ms(1_000));
         rig.ends[NEAR].wire.conditions.rate = Some(Rate::from_kbps(20_000));
         assert!(rig.run_until(Rig::is_limited) < ms(200));
+    }
+}
+
+/// Each passes on news at once, so two lanes that keep making news do nothing else.
+#[test]
+fn two_senders_do_not_set_and_lift_one_limit_for_ever() {
+    let (capacity, measured) = (Rate::from_kbps(100), Rate::from_kbps(80));
+    let (mut measurer, mut prober) = (Estimator::default(), Estimator::default());
+    measurer.set_capacity(capacity);
+    prober.set_capacity(capacity);
+    // A later queue's measurement counts as much as the first.
+    for drained in [10_000, 20_000].map(|at| wire::Instant(0) + ms(at)) {
+        let (now, mut rounds) = (drained + ms(150), 0);
+        while measurer.set_measured(drained, measured) {
+            rounds += 1;
+            assert!(rounds < 100, "the news never ends");
+            assert!(prober.adopt(now, measurer.share(now)) && prober.available(now) == measured);
+            prober.hurry_probing(now, 0.5);
+            assert!(prober.lift_limit(now, capacity) && measurer.adopt(now, prober.share(now)));
+        }
+        assert_eq!(rounds, 1);
+        assert_eq!(measurer.share(now), prober.share(now));
     }
 }
