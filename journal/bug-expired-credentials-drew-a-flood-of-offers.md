@@ -7,7 +7,7 @@ Status: mended
 **Cause.** A relay can't tell such a credential from that of a long call, so it offers itself to the other candidates for as long as the checks go on.
 Those offers went ahead of media, though no bandwidth was reserved for them. [A wider search](bug-a-webrtc-party-swings-after-a-removal.md) had just raised their number, to 8 for each site from 4 or fewer.
 
-**Fix.** Between sites they are best effort, until the relay has heard of an edge (`Agent::is_stray`).
+**Fix.** Between sites they are best effort, until the relay has heard that the call is admitted (`Agent::is_stray`). [A later fix](bug-unanswered-offers-went-ahead-of-media.md) covers other offers that nobody answers.
 
 **What it cost.** On a full link, a relay that restarts during such a long call may need more offers before it can stand by again.
 

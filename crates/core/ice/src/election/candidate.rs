@@ -60,6 +60,7 @@ impl Session {
         let offer = Message::Offer { leg: self.leg(), is_able: self.is_able(now), heard_at, ports };
         addressees.into_iter().filter(|&to| to != me).for_each(|to| shared.tell(to, offer.clone()));
         self.election.unanswered_offers = tries.saturating_add(1);
+        self.election.vain_offers = self.election.vain_offers.saturating_add(1);
         self.election.set(Timer::Offer, Some(now + TURN));
     }
 
@@ -85,6 +86,7 @@ impl Session {
         let (edge, is_listed) = (lead.edge, lead.successors.contains(&shared.me));
         lead.successors.iter().chain([&edge]).for_each(|&it| self.note_candidate(it, now));
         let is_refused = lead.is_refused();
+        self.election.vain_offers = 0;
         let incarnation = lead.epoch.incarnation;
         // The other party's edge may have heard from this one last, so the real edge must know that it had a rival.
         if self.own_lead().is_some_and(|own| own.epoch.incarnation != incarnation) && edge != shared.me {
