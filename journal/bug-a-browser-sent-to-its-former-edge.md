@@ -1,6 +1,6 @@
 # A browser was not heard for 2 s after a move, or heard nothing
 
-Status: partly mended
+Status: mended
 
 **How it showed.** Eleven worlds of 5,000 in the WebRTC sweep had a gap in audio with no failure in force. Most began soon after a call did, on a lossy last mile. In two more, it began as a relay came back from being cut off. In four, a party had been taken to a distant site.
 
@@ -16,11 +16,13 @@ Status: partly mended
 **Cost.** An observer that has been a party's edge for a moment can have its junk carried for 8 s instead of 0.3. The other party's SRTP rejects it.
 A party whose call is late may go to a home that is full, or has only just started.
 
-**What is left.** The former edge lets go at the first pause of 300 ms, and a silent Opus sender may send only every 400 ms. If such a party then speaks, it is not heard until it has checked its new edge again.
-No fix was tried. To wait for 500 ms would be one, but the former edge would then count every party that leaves it for 200 ms longer.
+**Two faults in those fixes,** both mended since.
+
+- The former edge let go at the first pause of 300 ms, and a silent Opus sender may send only every 400 ms. If it then spoke, it was not heard until its next check. The edge now waits for 900 ms, which allows for one lost packet.
+  It therefore counts each party that leaves it for up to 0.6 s longer, and a drain takes that much longer.
+- One late packet and then silence counted as late for 250 ms, and sent a party to a home that was full. Now the late packets themselves must span 250 ms.
 
 **Tests.** `a_browser_that_can_not_yet_follow_its_new_edge_is_still_heard`, `a_browsers_first_edge_that_returns_does_not_keep_its_media`
 and `a_browser_goes_home_at_once_from_a_site_where_its_call_is_late`, in `crates/testing/sim/tests/recovery/swept.rs`.
-`a_former_edge_carries_a_party_that_goes_on_sending_there` and `known_issue_a_former_edge_drops_a_party_that_pauses_before_it_can_follow`, in `crates/core/relay/tests/stories/abuse.rs`.
-
-**Not tested.** By reading, one late packet and then silence can count as late for 250 ms, and so send a party to a home that is full.
+`a_former_edge_carries_a_party_that_goes_on_sending_there` and `a_former_edge_carries_a_party_that_pauses_before_it_can_follow`, in `crates/core/relay/tests/stories/abuse.rs`.
+`one_late_packet_does_not_send_a_party_to_a_home_that_is_full`, in `webrtc.rs` beside it.

@@ -14,4 +14,8 @@ Status: partly mended
 
 **Tests.** `a_call_that_gives_way_keeps_its_audio` and `known_issue_a_call_that_gives_way_loses_its_video` in `crates/testing/sim/tests/recovery/swept.rs`.
 
-**Not tested.** By reading, the fix also raises the priority of audio on lapsed tickets.
+**A fault in that fix.** It also raised the audio of calls whose tickets had lapsed. When twelve of those came back to a full link of 3 Mbit/s, an admitted call lost 10 packets.
+Now only a leg that a site leader has made to give way has that rank, and only at that edge. The test is `nor_does_the_audio_of_a_dozen_such_calls`, in `crates/core/relay/tests/stories/overbooking.rs`.
+So a call that has given way, and then changes its edge, loses that rank.
+
+When 24 come back at once, the admitted call loses some 340 packets in 2.5 s, with either rank. That was not traced, and is the expected failure after that test.

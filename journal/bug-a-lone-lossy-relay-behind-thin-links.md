@@ -7,7 +7,7 @@ Calls have gaps of 1 to 2 s, or a trickle of audio. On some seeds most of the ca
 
 **Cause.** Not traced to the end. The callers flee to the next site, across a link that their home's loss makes seem congested. In the seed that was looked at, that link was shedding all calls when the gaps began.
 
-**The fixes for the way home may have made it commoner.** These are seeds 8 to 157, with some of their rules switched off.
+**The fixes for the way home seemed to have made it commoner.** These are seeds 8 to 157, with some of their rules switched off.
 
 | switched off | break promise 1 | of those, for over ten calls | break promise 4 |
 |---|---|---|---|
@@ -18,6 +18,9 @@ Calls have gaps of 1 to 2 s, or a trickle of audio. On some seeds most of the ca
 
 The first 60 seeds raised the doubt. On the other 90 alone, the first and last rows have 13 and 6, which could still be chance. `GoHome` is not the cause: without it 7 of those 60 fail, and with it 8.
 
-**Tried.** Only that. The rules were kept, since they mend promise 4 here and elsewhere, and no way was found in which one of them stops media. The middle rows are where to look.
+**That did not hold on fresh seeds.** Of seeds 1,000 to 1,149, 23 break promise 1 as the code is, and 25 with the rules of both middle rows switched off. Promise 4 breaks in 2 and in 9.
+So those rules are not the cause, and they stay. The last row was not run again.
+
+The earlier faults of that world play no part: with the last alone, 4 seeds of 40 fail. In two of those the link was hardly shed, if at all, and most gaps began within 0.7 s of the fault. No fix was tried.
 
 **Test.** `known_issue_media_stops_when_a_busy_sites_only_relay_loses_half_behind_thin_links`, in `crates/testing/sim/tests/degraded`, is expected to fail.

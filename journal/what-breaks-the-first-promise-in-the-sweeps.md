@@ -26,7 +26,7 @@ Three of these 16 failed at `84367a9` too. So most of the rise was the work of o
 | A site's only relay fails, or returns | 1 | 27 | [partly mended](bug-webrtc-distant-fallback-site.md) |
 | No failure is in force | 0 | 20 | [mended](bug-a-browser-sent-to-its-former-edge.md) where a party had moved; [the rest are open](bug-webrtc-gaps-that-are-left.md) |
 | A relay loses 28 to 59% | 2 | 12 | [open](bug-webrtc-gaps-that-are-left.md) |
-| A link's MTU falls | 1 | 6 | [open](bug-webrtc-gaps-that-are-left.md) |
+| A link's MTU falls | 1 | 6 | [partly mended](bug-a-fall-in-mtu-was-taken-for-congestion.md) |
 | Other | 0 | 13 | two are [mended](bug-a-browser-sent-to-its-former-edge.md) |
 | **all** | **34** | **525** | |
 

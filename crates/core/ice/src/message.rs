@@ -1,6 +1,6 @@
 //! The messages between a party's candidates. Any may be lost, duplicated or reordered.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use wire::access::{Epoch, Refusal, Ticket};
@@ -86,6 +86,13 @@ pub enum Message {
         /// How long ago it was last heard.
         silence: Span,
     },
+    /// From the edge to its first successors: "The party now sends from here."
+    Moved {
+        /// The party.
+        leg: Leg,
+        /// Its new address.
+        address: SocketAddr,
+    },
 }
 
 /// What an edge knows of where its party is.
@@ -119,6 +126,12 @@ impl Lead {
     /// Orders all announcements for one party, so that its candidates agree on the latest.
     pub(crate) fn order(&self) -> impl Ord + use<> {
         (self.epoch.moves, self.epoch.incarnation, self.edge, self.revision)
+    }
+
+    /// The first successor at the edge's site, and the first elsewhere.
+    pub(crate) fn first_successors(&self) -> impl Iterator<Item = RelayId> {
+        let first = |is_here| self.successors.iter().find(|it| (it.site == self.edge.site) == is_here);
+        [true, false].map(first).into_iter().flatten().copied()
     }
 
     pub(crate) fn is_refused(&self) -> bool {

@@ -170,6 +170,8 @@ pub enum Event {
     Feedback(Peer, Feedback),
     /// [`Quality::overflow`] has begun, or has proved deep.
     Overflow(Peer),
+    /// Long datagrams to a relay have been lost for their length, and are now split.
+    BlackHole(Peer),
     /// [`Endpoint::video_limit`] has changed.
     VideoLimit(AccessId),
 }

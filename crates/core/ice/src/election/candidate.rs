@@ -27,6 +27,9 @@ const SHORTEST_SUSPICION: Span = Span(PING_INTERVAL.0 * 2);
 /// A former edge keeps carrying the party's media for an RTT plus this long, by when the party has moved.
 const LINGER: Span = Span::from_millis(300);
 
+/// After that it lets go at a pause this long. A silent Opus sender sends a packet every 400 ms, and one may be lost.
+const LONGEST_PAUSE: Span = Span::from_millis(900);
+
 impl Session {
     /// Offers itself to the likeliest edge, then to all candidates, and at last concludes that there is no edge.
     pub fn offer(&mut self, now: Instant, shared: &mut Shared) {
@@ -250,8 +253,9 @@ impl Session {
 
     /// A party can't follow an edge whose answer to its check was lost, until it has checked that edge again.
     pub(super) fn detach(&mut self, now: Instant, shared: &mut Shared) {
-        if now < self.election.carries_until.min(self.paths.last_media() + LINGER) {
-            self.election.set(Timer::Detach, Some(self.paths.last_media() + LINGER));
+        let until = self.election.carries_until.min(self.paths.last_media() + LONGEST_PAUSE);
+        if now < until {
+            self.election.set(Timer::Detach, Some(until));
         } else if let Some(Lead { epoch, .. }) = self.election.lead {
             shared.actions.push_back(Action::Signal(self.leg(), Up::StandBy { epoch }));
         }

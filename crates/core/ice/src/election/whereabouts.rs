@@ -9,10 +9,10 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use wire::{Instant, RelayId, Span};
+use wire::{Bucket, Instant, Rate, RelayId, Span};
 
 use super::{Offer, TURN, Timer, may_repeat};
-use crate::message::Sighting;
+use crate::message::{Message, Sighting};
 use crate::path::Path;
 use crate::session::{Session, Shared};
 
@@ -25,6 +25,12 @@ const PATIENCE: Span = Span(TURN.0 * 2);
 /// An answer that it has lost the party stands for this long, unless it claims the party again. A handshake, or a muted
 /// party, may send its next packet only seconds after the one that raised the question.
 const NEXT_PACKET: Span = Span::from_secs(10);
+
+/// An edge announces a party's new address this many times, since a message or its challenge may be lost.
+const ANNOUNCEMENTS: u8 = 3;
+
+/// It makes one announcement a second, after a burst for two moves. Each is charged as one byte.
+const ANNOUNCING: (Rate, Span) = (Rate(8), Span::from_secs(5));
 
 #[derive(Default)]
 pub(super) struct Whereabouts {
@@ -43,6 +49,9 @@ pub(super) struct Whereabouts {
     next_question: Instant,
     /// The edge has lately said that the party is silent.
     absent_until: Instant,
+    /// As the edge: where the party last sent from, and how often it has yet to announce that.
+    source: Option<(SocketAddr, u8)>,
+    announced: Bucket,
 }
 
 impl Session {
@@ -59,6 +68,39 @@ impl Session {
             ports.dedup();
             whereabouts.vouched = Sighting { addresses, generation: origin.generation, ports };
         }
+    }
+
+    /// Tells the first successors when the party sends from a new address. Its next check there may be seconds away.
+    pub(super) fn announce_move(&mut self, now: Instant, shared: &mut Shared) {
+        // An address with a flow label stands for a TCP connection, which no other relay can use.
+        let is_udp = |it: &SocketAddr| !matches!(it, SocketAddr::V6(it) if it.flowinfo() != 0);
+        let Some(address) = self.paths.sends_from(now).filter(|it| self.follows_media && is_udp(it)) else {
+            return;
+        };
+        let (leg, Whereabouts { source, announced, .. }) = (self.leg(), &mut self.election.whereabouts);
+        let (known, left) = source.get_or_insert((address, 0));
+        if std::mem::replace(known, address) != address {
+            *left = ANNOUNCEMENTS;
+        }
+        if *left > 0 && announced.take(now, 1, ANNOUNCING.0, ANNOUNCING.1) {
+            *left -= 1;
+            let firsts = self.election.lead.iter().flat_map(|lead| lead.first_successors());
+            firsts.for_each(|to| shared.tell(to, Message::Moved { leg, address }));
+        }
+    }
+
+    /// Challenges the party's new `address`, so as to bid there. Gives the address that this has pushed out, if any.
+    pub fn on_moved(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        from: RelayId,
+        address: SocketAddr,
+    ) -> Option<SocketAddr> {
+        self.election.lead.as_ref().filter(|lead| lead.edge == from && !self.election.is_edge)?;
+        let (path, evicted) = self.paths.note_hearsay(now, address)?;
+        shared.challenge(now, self.slot, path);
+        evicted
     }
 
     /// What its leads say of that.

@@ -57,6 +57,8 @@ pub(super) struct CallLeg {
     pub refresh_from: Instant,
     /// Its reservation is another call's, so all its media ranks below theirs until it is granted one again.
     pub has_given_way: bool,
+    /// It did so because a site leader chose it, and not because its ticket claimed what it no longer had.
+    pub was_preempted: bool,
     /// A party has just gone home, which frees what it had of the link to its fallback site. So until this leg has an
     /// answer of its own, it does not give up its video because others were denied.
     pub is_homecoming: bool,
@@ -120,6 +122,7 @@ impl CallLeg {
             refreshed: None,
             refresh_from: cx.now,
             has_given_way: admission.as_ref().is_some_and(|it| it.has_lapsed(cx.unix_time())),
+            was_preempted: false,
             is_homecoming: false,
             is_path_denied: false,
             next_inquiry: cx.now,
@@ -332,7 +335,7 @@ impl CallLeg {
                         class
                     };
                 // Like a detour, its audio then shares the class of admitted video while a link's queue is short.
-                header.detours = u8::from(self.has_given_way && class == TrafficClass::Audio);
+                header.detours = u8::from(self.was_preempted && class == TrafficClass::Audio);
             }
             cx.out.census.saw(&header, true, None);
         }

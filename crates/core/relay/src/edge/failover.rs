@@ -93,7 +93,7 @@ impl CallLeg {
     pub fn take_granted(&mut self, cx: &mut Context, Reservation { route, video }: Reservation) {
         let Some(route_state) = self.route_state else { return };
         // Grants are settled oldest first, and a handover may have left one.
-        (self.refresh_from, self.has_given_way) = (cx.now, false);
+        (self.refresh_from, self.has_given_way, self.was_preempted) = (cx.now, false, false);
         self.update_refresh(cx);
         cx.edge_state.local_reservations.settle(self.pass.leg, Reservation { route, video });
         // A call that is away remembers its way home, and one that is home has no use for a path from elsewhere.

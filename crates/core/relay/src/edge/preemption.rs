@@ -60,6 +60,7 @@ impl CallLeg {
         self.requests.abandon(cx);
         cx.edge_state.shortages.note(cx.now, route_state.reservation(), &[Shortage { resource, role }]);
         self.has_given_way = role == Role::Primary;
+        self.was_preempted = self.has_given_way;
         self.set_route_state(
             cx,
             Some(RouteState { route, is_reserved: role == Role::Backup, ..route_state }),

@@ -171,6 +171,14 @@ impl Bandwidth {
         self.has_news |= self.estimator.share(now) != before;
     }
 
+    /// One of the link's trunks has lost datagrams for their length.
+    pub fn note_black_hole(&mut self, now: Instant) -> bool {
+        let before = self.estimator.share(now);
+        self.estimator.note_black_hole(now);
+        self.has_news |= self.estimator.share(now) != before;
+        self.has_news
+    }
+
     /// One of the link's trunks has fallen silent.
     pub fn note_silence(&mut self) {
         self.estimator.note_silence();

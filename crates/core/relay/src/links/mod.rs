@@ -167,6 +167,11 @@ impl Links {
             || neighbours.quality(gateway).is_some_and(|trunk| trunk.overflow.is_some())
     }
 
+    /// Takes the news of a black hole on the link to `far`, and says whether that needs a review.
+    pub fn on_black_hole(&mut self, now: Instant, far: SiteId) -> bool {
+        self.get_mut(far).and_then(|link| link.bandwidth.as_mut()).is_some_and(|it| it.note_black_hole(now))
+    }
+
     /// Whether the link to `far`, which is about to be sent video, has fallen behind and needs a review first.
     pub fn is_behind(&mut self, now: Instant, far: SiteId, view: &View, neighbours: &Neighbours) -> bool {
         if now < self[far].next_check {

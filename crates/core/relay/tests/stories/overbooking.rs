@@ -180,6 +180,34 @@ fn a_party_that_comes_back_after_its_reservation_has_lapsed_takes_nothing_from_o
     assert!(back.into_iter().all(|party| world.phone(party).has_heard()));
 }
 
+/// What an admitted call loses when so many `calls` of audio come back to its link with lapsed tickets.
+fn lost_beside_lapsed_audio(calls: usize) -> usize {
+    let mut world = World::new(directory(&[2, 2], 3.0));
+    let credentials: Vec<_> = (0..calls).flat_map(|_| world.mint(VideoRate::NONE, [0, 1])).collect();
+    let old: Vec<_> = credentials.iter().map(|it| world.join(it, VideoRate::NONE)).collect();
+    world.run(Span::from_secs(2));
+    let saved: Vec<_> = old.iter().map(|&party| world.phone(party).caller.checkpoint()).collect();
+    old.into_iter().for_each(|party| world.kill(party));
+    world.run(Span::from_secs(100));
+    let new = world.call(VideoRate::USUAL, [0, 1]);
+    let back: Vec<_> =
+        credentials.iter().zip(saved).map(|(it, saved)| world.resume(it, VideoRate::NONE, saved)).collect();
+    world.run(Span::from_secs(5));
+    assert!(back.into_iter().any(|party| world.phone(party).has_heard()));
+    world.lost(new)
+}
+
+#[test]
+fn nor_does_the_audio_of_a_dozen_such_calls() {
+    assert_eq!(lost_beside_lapsed_audio(12), 0);
+}
+
+#[test]
+#[should_panic(expected = "admitted calls are not degraded")]
+fn known_issue_the_audio_of_many_calls_with_lapsed_tickets_degrades_an_admitted_one() {
+    assert_eq!(lost_beside_lapsed_audio(24), 0, "admitted calls are not degraded");
+}
+
 /// Its callers could not tell it that they had left.
 #[test]
 fn an_edge_that_was_paused_soon_gives_back_the_bandwidth_of_the_callers_that_left_it() {

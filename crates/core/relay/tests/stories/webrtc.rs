@@ -391,6 +391,83 @@ fn no_successor_sends_media_to_an_address_that_its_party_has_left() {
     assert_eq!(sent, [[0; 2]; 5], "packets went to another call's party");
 }
 
+/// A NAT gives a party a new port, from which it goes on sending but makes no check. Half a second later its edge dies.
+/// If it `leaves` then, another call's party gets that port. Gives the packets of media that come there in the next second.
+/// A NAT that `filters` lets in nothing from a relay to which that port has not sent.
+fn media_after_a_move_and_a_failure(leaves: bool, filters: bool) -> usize {
+    let mut world = three_sites(100.0);
+    let (_, parties) = call(&mut world, VideoRate::NONE);
+    let (edge, mut audio) = (address(edge_of(&mut world, parties[0])), next_audio(&mut world, parties[0]));
+    let (moved, mut to, mut count) = (SocketAddr::new(parties[0].ip(), 6_000), edge, 0);
+    let first = u16::from_be_bytes([audio[2] ^ 0x40, audio[3]]);
+    world.kill(parties[0]);
+    for tick in 1..75 {
+        world.tap = Some(Vec::new());
+        if tick == 25 {
+            assert!(std::mem::take(&mut count) > 0, "the edge did not follow");
+            world.kill(edge);
+        }
+        audio[2..4].copy_from_slice(&first.wrapping_add(tick).to_be_bytes());
+        if tick < 25 || !leaves {
+            world.inject(moved, to, &audio);
+        }
+        world.run(ms(20));
+        let arrives = |it: &(Handle, Handle, _)| it.1 == moved && (it.0 == edge || !filters);
+        for (from, _, datagram) in world.tap.take().unwrap().into_iter().filter(arrives) {
+            count += usize::from(datagram[0] >> 6 == 2);
+            match datagram[..2] {
+                [0, 1] => world.inject(moved, from, &[&[1, 0x11, 0, 0], &datagram[4..20]].concat()),
+                _ => to = from,
+            }
+        }
+    }
+    count
+}
+
+#[test]
+fn a_standby_finds_a_party_that_has_not_checked_it_since_its_address_changed() {
+    let heard = media_after_a_move_and_a_failure(false, false);
+    assert!(heard > 25, "{heard}");
+    assert_eq!(media_after_a_move_and_a_failure(true, false), 0, "packets went to another call's party");
+}
+
+#[test]
+#[should_panic(expected = "media flows again within a second")]
+fn known_issue_no_standby_reaches_a_new_address_behind_a_nat_that_filters() {
+    assert!(media_after_a_move_and_a_failure(false, true) > 0, "media flows again within a second");
+}
+
+/// Its call began in London, and Paris has filled up since. The other party is silent, but for one packet that has waited.
+#[test]
+fn one_late_packet_does_not_send_a_party_to_a_home_that_is_full() {
+    let (mut fleet, home) = (directory(&[1, 1, 1], 100.0), attack::relay(1, 0));
+    fleet.sites.get_mut(&home.site).unwrap().relays.get_mut(&0).unwrap().rate = wire::Rate::from_mbps(2.0);
+    let mut world = World::new(fleet);
+    let parties = world.mint_ice(VideoRate::NONE, [1, 0]).map(|it| world.browse(&it));
+    world.sever(parties[0], address(home), true);
+    world.run(Span::from_secs(3));
+    while {
+        let [caller, _] = world.call(VideoRate::NONE, [1, 1]);
+        world.phone(caller).placement.is_some()
+    } {}
+    world.sever(parties[0], address(home), false);
+    world.run(Span::from_secs(6));
+    let (away, far_edge) = (edge_of(&mut world, parties[0]), edge_of(&mut world, parties[1]));
+    assert_ne!(away, home);
+    let mut packet = next_audio(&mut world, parties[1]);
+    for waited in (300..400).step_by(10) {
+        world.run(ms(100));
+        let now = world.now;
+        packet[3] = packet[3].wrapping_add(1);
+        world.relay(far_edge).handle_waited(now, now - ms(waited), parties[1], &mut packet.clone());
+        world.run(ms(400));
+        assert_eq!(edge_of(&mut world, parties[0]), away, "after a wait of {waited} ms");
+        world.browser(parties[1]).is_muted = false;
+        world.run(ms(200));
+        world.browser(parties[1]).is_muted = true;
+    }
+}
+
 /// The address never falls silent, so only the want of checks shows that the party has gone.
 #[test]
 fn echoes_alone_do_not_keep_media_going_to_an_address() {

@@ -122,6 +122,9 @@ impl Trunk {
             self.set_idle_probe(self.idle_probe);
             events.push_back(Event::Health(self.peer, health));
         }
+        if self.session.as_mut().is_some_and(|it| it.poll_black_hole(now)) {
+            events.push_back(Event::BlackHole(self.peer));
+        }
     }
 
     /// Whether a handshake is needed. A relay keeps its old session meanwhile, in case that recovers.

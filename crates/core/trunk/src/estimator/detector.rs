@@ -147,6 +147,11 @@ impl Detector {
         self.rise.onset.delay
     }
 
+    /// Whether delay has risen by more than jitter does.
+    pub fn has_risen(&self) -> bool {
+        self.rise.sum >= 0.9 / STEPS
+    }
+
     /// Whether most of the evidence is loss.
     pub fn is_losing(&self) -> bool {
         self.loss.sum >= self.rise.sum

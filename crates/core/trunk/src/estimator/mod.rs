@@ -84,6 +84,10 @@ const LEAST_PROBE_FOR_ONE_CALL: Rate = Rate::from_kbps(500);
 /// A rate is proven once it has been sent without overuse for one RTT plus this long.
 const PROOF_TIME: Span = Span::from_millis(400);
 
+/// A link's trunks all find a black hole within the first span. No other excuses loss for the second, since a policer
+/// or a full queue also drops long datagrams first.
+const BLACK_HOLES: (Span, Span) = (Span::from_millis(150), Span::from_secs(10));
+
 /// What has lately been sent over a link.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
@@ -141,6 +145,8 @@ pub struct Estimator {
     round_trip: Span,
     /// The extra delay before the link was first limited.
     baseline_delay: Span,
+    /// When black holes last began to excuse loss.
+    black_hole: Option<Instant>,
 }
 
 impl Estimator {
@@ -196,6 +202,19 @@ impl Estimator {
         self.detector.forget_loss();
         if let Some(test) = self.test.filter(|test| test.risen_to.is_none()) {
             self.change(now, test.before);
+        }
+    }
+
+    /// Notes that a trunk has lost datagrams for their length. A first cut for loss is undone, since its test would
+    /// confirm it: the loss ends when they are split.
+    pub fn note_black_hole(&mut self, now: Instant) {
+        self.black_hole.take_if(|since| now >= *since + BLACK_HOLES.1);
+        let was_limited = self.test.map_or(self.limit, |test| test.before).is_some();
+        if now < *self.black_hole.get_or_insert(now) + BLACK_HOLES.0
+            && !was_limited
+            && !self.detector.has_risen()
+        {
+            self.excuse_loss(now, self.random_loss(now));
         }
     }
 

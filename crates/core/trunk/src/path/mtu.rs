@@ -121,6 +121,11 @@ impl Mtu {
         found.is_some()
     }
 
+    /// Whether nothing as long has arrived since it found a black hole.
+    pub fn has_black_hole(&self) -> bool {
+        self.black_hole.is_some()
+    }
+
     /// Whether it has neither probed nor had a long datagram arrive, since it began or found a black hole.
     pub fn is_untried(&self) -> bool {
         self.size == BASE && self.last_probe.is_none()

@@ -170,6 +170,8 @@ pub struct Session {
     has_missed: bool,
     flight: Flight,
     mtu: Mtu,
+    /// When it found a black hole that it has not yet reported.
+    black_hole: Option<Instant>,
     /// A datagram longer than the base MTU has arrived.
     has_heard_long: bool,
     ports: Ports,
@@ -236,6 +238,7 @@ impl Session {
             flight: Flight::new(side.ack_delay()),
             // Tunnels are common on a last mile, and rare between data centres.
             mtu: if side.is_relay() { Mtu::assume_full() } else { Mtu::assume_base() },
+            black_hole: None,
             has_heard_long: false,
             ports: Ports::default(),
             reassembly: Reassembly::default(),

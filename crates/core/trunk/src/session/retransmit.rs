@@ -30,7 +30,16 @@ impl Session {
                 outflow.lost.push_back(index);
             }
         }
-        counters.mtu_black_holes += u64::from(self.mtu.detect_black_hole(self.flight.next_number()));
+        if self.mtu.detect_black_hole(self.flight.next_number()) {
+            counters.mtu_black_holes += 1;
+            self.black_hole = self.side.is_relay().then_some(now);
+        }
+    }
+
+    /// Says once that a black hole has stood for two frames of video. Behind a policer, some long datagram arrives.
+    pub fn poll_black_hole(&mut self, now: Instant) -> bool {
+        const STANDING: Span = Span::from_millis(70);
+        self.black_hole.take_if(|found| now >= *found + STANDING).is_some() && self.mtu.has_black_hole()
     }
 
     /// Retransmits the lost bundles that can still arrive in time, as far as the budget and the scheduler allow.
