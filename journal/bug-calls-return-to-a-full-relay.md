@@ -16,11 +16,11 @@ Now such a call's edge asks the home's leader for a place, as for a new call, an
 So it goes home a few seconds later, or stays away for good. It goes without a place if its edge fails or its media is late, or if its video has been cut, or its access is queueing, and the leader has not yet said no.
 
 **What is left.** [The way home](bug-no-way-home.md) is kept from new calls only, and not for a call that began away.
-A place grows without a grant if its call's video does while it is away. The pinned world `away-from-a-full-home` still fails: one call now loses 30 packets where it lost 96, and that has not been traced.
+A place grows without a grant if its call's video does while it is away. The pinned world `away-from-a-full-home` passes now, probably only by timing. Its last failure was not traced.
 
 **A pinned world that the change of timing broke.** In `joined-behind-a-full-link`, calls are admitted while all of a site's links are narrow and very slow, and some are silent, as they were before.
 The judge now finds a link overfilled then, and so no longer excuses them. That is chance: of 100 other seeds of that world, 28 failed before and 24 do now. Of 80 more, 18 fail without the request for a place and 24 with it.
 On its own seed the two runs part by a tenth of a millisecond. That seed passes again since a later change of timing, so the expected failure now tries up to 60 others.
 
 **Tests.** `a_caller_that_is_away_keeps_its_place_at_home_and_no_more` and `calls_that_began_away_from_home_go_there_only_if_they_fit`, in `sim/tests/found/admission.rs`.
-`known_issue_a_call_that_goes_home_finds_its_way_there_full`, in `sim/tests/degraded`, is expected to fail. So are `known_issue_a_call_that_joins_behind_narrow_and_slow_links_is_silent`, beside it, and `away-from-a-full-home`, in `sim/tests/promises`.
+`known_issue_a_call_that_goes_home_finds_its_way_there_full`, in `sim/tests/degraded`, is expected to fail. So is `known_issue_a_call_that_joins_behind_narrow_and_slow_links_is_silent`, beside it.
