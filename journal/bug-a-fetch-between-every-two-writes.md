@@ -26,6 +26,18 @@ Parties that share one of a proxy's eight workers still take 140 ms. It has no c
 In `stores`, on cores that were 80% to 90% busy, the fix gave only a tenth: about 133 ms for 148 within Europe, and 210 for 235 to New York. No call had ended after 75 s, with the fix or without.
 In both of its runs with the fix, one or two receivers were killed while they were still working through acknowledged messages, up to 111 of them. None had said `settled`. In the one run without the fix, no acknowledged message was left.
 
+The fix does not seem to be why. In 75 s a receiver in New York takes about 300 messages, so the story fails when more than that are acknowledged and waiting at the hang-up. That depends on when the kills fall.
+In the run without the fix one receiver was 429 behind, but it was in Paris. With the fix one in New York was 466 behind. Receivers were also slower before the hang-up in the runs with the fix, but those runs are not alike.
+So the story was imitated in simulated time, on 40 seeds, with proxies that serve each party in turn. That imitation was not kept. The table counts receivers, of 80, that still lacked acknowledged messages after 75 s.
+
+| One way to the cell | With neither fix | With this one | Also [reading ahead](bug-a-pause-in-a-backlog.md) |
+|---|---|---|---|
+| 8 ms | 5 | 2 | 2 |
+| 55 ms | 16 | 16 | 16 |
+| 55 ms, and 5% loss | 18 | 16 | 11 |
+
+Before the hang-up, all three were handed the same number of messages, within 1%.
+
 - To keep up with 15 messages a second, each may take 66 ms. A write takes 86 ms even in Europe, and the round trip from New York is 120 ms.
 - Fewer writes would bring repeats back. Say that two messages are handed over with no write ending between them, and then both parties go back to copies of their state from before. They and the store are now just as if both had been killed before the first.
   After that kill both messages must be delivered, so here both come again. Exactly once comes before speed, so the write stays.
