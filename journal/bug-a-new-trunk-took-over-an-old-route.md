@@ -1,6 +1,6 @@
 # A new trunk corrected its clock for a route that had ended
 
-Status: partly mended. If the new route has the old one's round trip, no fix is possible that keeps the first promise.
+Status: partly mended. If the new route has the old one's round trip, no full fix is possible that keeps the first promise, and one idea for a part is untried.
 
 **How it showed.** In random stories of a link's route changing while its relays restart, ages were too low by up to 139 ms: in 82 of 600 with wrong wall clocks, and in none of 600 with right ones.
 For example, one direction was 140 ms longer. A relay restarted, and then only the other direction was longer, by 30 ms.
@@ -16,5 +16,8 @@ Now the trunk that was heard last says which route is meant (`trunk/src/endpoint
 
 **What is left.** 9 of those stories still fail. In each, one direction shrank by just what the other grew, while no trunk watched. The new trunk then sees exactly what it would if nothing had changed, since it knows nothing of the other relay's clock.
 We tried taking over no rise at all. That mends them, but after any restart it made ages 190 ms too high on a route that had grown by that much, which silences it. The late packets need a wrong clock, such a change, a new trunk and a path near the limit together.
+
+One idea was not built, and is untested. A relay's timestamps begin as its wall clock's, so a clock that stays wrong by the same amount keeps its offset across a restart. A new trunk could compare its bounds with the old trunk's, and take a shift for a changed route.
+It would only help in part, since a clock that was set meanwhile shifts them in just the same way.
 
 **Tests** (trunk stories). `a_new_session_takes_over_no_rise_of_a_route_that_has_ended`, `a_new_session_takes_over_a_rise_that_was_measured_late`, `a_new_session_takes_over_the_rise_of_a_live_trunk_and_not_of_a_dead_one`, and `known_issue_a_route_that_changes_between_two_sessions_and_keeps_its_rtt_flatters_ages`.

@@ -15,7 +15,9 @@ A clock that drifts, with no time service, passes through this range too.
 - Clocks were believed only as far as they left each direction the time that light takes. But a link of 125 ms each way with one clock 105 ms out reads just like one of 20 ms and 230 with right clocks.
   Only the sites' positions decide between those, and no exchange can check a position whose distance the round trip allows.
 
-**What to do.** Set the clock right, and then restart its relay. A clock that is slewed needs no restart, and nor does one that was stepped wrong and is stepped back.
+To forget the earlier reading after some time would only put those late packets off, so that was not built.
+
+**What to do.** Set the clock right, and then restart its relay. [The runbook](../docs/runbook.md#a-clock-was-wrong) says when no restart is needed.
 
 **Tests** (`crates/core/trunk/tests/stories/clocks.rs`). `a_wall_clock_that_is_set_right_and_a_restart_end_the_silence_of_a_long_link`, `known_issue_a_wall_clock_that_is_a_little_wrong_silences_a_long_link`,
 `known_issue_a_wall_clock_that_is_set_right_does_not_end_the_silence_of_a_long_link` and `known_issue_a_wrong_wall_clock_makes_packets_older_than_light_allows`.

@@ -19,6 +19,9 @@ A relay whose clock has been stepped by 1 ms or more sends 34 more bytes a secon
 A clock that is wrong now, and was wrong at first too, is [the case that has no fix](bug-late-on-an-uneven-last-mile.md). We count it so even if it was right for a while in between, or only before the trunk began.
 To go by every reading that the clocks have ever had would mend that. But two clocks are never stepped at the same instant, so each correction of a fleet's time would then silence long links until its relays were restarted.
 
+One idea was not built, and is untested. A new trunk could compare its bounds with those of the old trunk to the same relay, and take over when the clocks first agreed.
+That might mend the case of a clock that was right only before the trunk began. But a restart would then have to be told from a new trunk, or it would no longer end a silence.
+
 **Tests** (`crates/core/trunk/tests/stories/clocks.rs`). `a_clock_that_is_set_a_little_wrong_does_not_flatter_an_uneven_link`, `wrong_positions_do_not_flatter_a_link_that_is_much_slower_one_way`,
 `wall_clocks_that_agree_before_or_after_a_step_show_which_way_a_link_is_slower`, `no_series_of_steps_outlasts_the_last_or_makes_an_age_too_low` and `known_issue_a_new_session_does_not_know_that_a_clock_was_once_right`.
 `it_measures_a_step_of_the_wall_clock` is in `daemon/src/clock.rs`.

@@ -60,7 +60,7 @@ pub struct Clock {
     /// The same for the peer, and the number of the datagram that said so.
     peers_wall_step: (u32, u64),
     /// The peer's step less ours, at the first time when the bounds allowed that both wall clocks were right.
-    first_steps: u32,
+    first_steps: Option<u32>,
     windows: u8,
     hop: Hop,
     /// How many round trips were measured.
@@ -82,7 +82,7 @@ impl Clock {
             inherited: None,
             wall_step: 0,
             peers_wall_step: (0, 0),
-            first_steps: 0,
+            first_steps: None,
             windows: 0,
             hop,
             samples: 0,
@@ -111,11 +111,9 @@ impl Clock {
         if let Some(step) = peers.filter(|_| number >= self.peers_wall_step.1) {
             self.peers_wall_step = (step, number);
         }
-        if self.steps() != before
-            && self.wall_offset(now, self.first_steps).is_none()
-            && self.wall_offset(now, before).is_some()
-        {
-            self.first_steps = before;
+        // It is chosen once. Timestamps that drift would make each new choice as wrong as the last.
+        if self.steps() != before && self.first_steps.is_none() {
+            self.first_steps = [0, before].into_iter().find(|&steps| self.wall_offset(now, steps).is_some());
         }
     }
 
@@ -250,7 +248,7 @@ impl Clock {
 
     /// The least and the greatest of those offsets: as the wall clocks are now, and as they were when they first agreed.
     fn wall_offsets(&self, now: Instant) -> Option<(i64, i64)> {
-        let offsets = [self.steps(), self.first_steps].map(|steps| self.wall_offset(now, steps));
+        let offsets = [self.steps(), self.first_steps.unwrap_or(0)].map(|steps| self.wall_offset(now, steps));
         offsets.into_iter().flatten().min().zip(offsets.into_iter().flatten().max())
     }
 

@@ -612,7 +612,24 @@ fn a_clock_that_is_set_a_little_wrong_does_not_flatter_an_uneven_link() {
     }
 }
 
-/// The same link, but the clock was right only between two steps, before this session began.
+/// A clock gains 5 ms a minute, and is stepped right each minute. After 11 minutes it has gained more than the link takes.
+#[test]
+fn a_clock_that_is_kept_right_by_steps_does_not_overstate_ages_again_and_again() {
+    for fast in [NEAR, FAR] {
+        let mut rig = Rig::strangers(path(100), Default::default(), 1);
+        (rig.ends[fast].lead, rig.ends[fast].drift) = (rig.ends[1 - fast].lead, 80);
+        rig.link(NEAR);
+        for minute in 0..40 {
+            murmur(&mut rig, 60, ms(1_000));
+            let excess = worst_excess(&rig, rig.now - ms(10_000));
+            assert!(minute < 12 || excess < ms(10), "{excess:?} in minute {minute}");
+            let gained = (rig.now.0 * 80 / 1_000_000) as u32;
+            rig.at(fast).0.set_wall_step(gained.wrapping_neg());
+        }
+    }
+}
+
+/// One way is 200 ms longer, and the clock was right only between two steps, before this session began.
 #[test]
 #[should_panic(expected = "old, but said to be")]
 fn known_issue_a_new_session_does_not_know_that_a_clock_was_once_right() {
