@@ -24,7 +24,7 @@ Four more cases were delivered late, and are mended:
 
 **What it cost.** A sender whose timestamps stood still while it was muted loses a round trip of media when it resumes, or 100 ms without ICE. In a call without audio, up to about 100 ms in the sender's encoder and pacer count as a wait.
 A TURN client without ICE whose clock is over 0.1% slow falls silent after some minutes. In its first 0.3 s a rare codec can seem up to 250 ms too old, until an echo comes. Without ICE, one whose packets are like those of Opus can seem about 120 ms too old in its first 3 s.
-Audio of an unusual rate can always seem about 100 ms too old, and a sparse stream can lose its second packet. Video whose encoder stalls is dropped as if it had been held up.
+Audio of an unusual rate can always seem about 100 ms too old, and a sparse stream can lose its second packet. Video whose encoder stalls is dropped as if it had been held up. Thin video whose timestamps stood still used to lose nothing, and now loses 100 ms, as `known_issue_thin_video_whose_timestamps_stood_still_loses_packets` shows.
 A client with a format of its own answers 12 challenges a second. Its packets seem up to 80 ms too old, and 80 more for each challenge that is lost. Admission does not count that.
 
 **What is left, and why no fix is possible.** In each case two clients send the same bytes at the same times, and only one's packets are late. TURN has no exchange that the server can begin, and a client without ICE answers nothing, so it must deliver for both or for neither.

@@ -22,6 +22,10 @@ const INTERVALS: (Span, Span) = (Span::from_millis(80), Span::from_secs(2));
 /// A client that has answered none of so many is left alone.
 const MOST_UNANSWERED: u8 = 12;
 
+/// A queue holds echoes and packets in order. So if packets follow so many challenges and no echo does, the client has
+/// stopped answering.
+const MOST_IGNORED: u8 = 25;
+
 pub struct LastMile {
     /// The RTT that is counted in every age anyway.
     counted: Span,
@@ -39,6 +43,8 @@ pub struct LastMile {
     has_own_format: bool,
     /// When the latest challenge that has been answered since then was sent.
     answered: Option<Instant>,
+    /// How many challenges a packet has followed since the last echo, and when the last of them was sent.
+    ignored: (u8, Instant),
     confirmed: Uplink,
     unconfirmed: uplink::Uplink,
 }
@@ -56,6 +62,7 @@ impl LastMile {
             shortest,
             has_own_format: false,
             answered: None,
+            ignored: Default::default(),
             confirmed,
             unconfirmed,
         }
@@ -77,6 +84,7 @@ impl LastMile {
         self.confirmed.on_echo(round_trip - shortest);
         let sent = Some(dated + self.counted - round_trip).filter(|_| self.has_own_format);
         self.answered = self.answered.max(sent);
+        self.ignored.0 = 0;
         true
     }
 
@@ -97,6 +105,10 @@ impl LastMile {
         let is_data = !matches!(packet, [] | [0..=3 | 20..=22, ..]);
         self.has_own_format |= matches!(packet, [64..=127 | 192..=255, ..]);
         let challenge = (is_due && self.is_willing() && is_data).then(|| self.challenge(now));
+        if self.ignored.1 != self.challenges.1 {
+            self.ignored = (self.ignored.0.saturating_add(1), self.challenges.1);
+        }
+        self.answered.take_if(|_| self.ignored.0 >= MOST_IGNORED);
         let measured = |shortest: Span| self.excess().max(shortest + wait - self.counted);
         let since_echo = self.answered.map_or(Span::ZERO, |sent| dated - sent);
         ((self.shortest.map_or(unconfirmed + self.excess(), measured) + lag).max(since_echo), challenge)

@@ -45,6 +45,9 @@ const DRIFT: u64 = 1_000;
 /// Video always counts 90 kHz.
 const VIDEO_KHZ: i64 = 90;
 
+/// Video whose timestamps have fallen this far behind does not keep time. No more than a second beyond it is remembered.
+const MOST_LAG: Span = Span::from_secs(5);
+
 /// A stream that has been silent for this long gives way to another.
 const ENDED: Span = Span::from_secs(5);
 
@@ -61,6 +64,8 @@ pub struct Uplink {
 struct Video {
     /// Its timestamps have moved. Until then they tell nothing of a wait.
     has_clock: bool,
+    /// How far they have fallen behind three quarters of their pace.
+    lag: Span,
     /// The SSRC and timestamp of the latest, and when it arrived.
     latest: Option<(u32, u32, Instant)>,
     wait: Span,
@@ -189,7 +194,10 @@ impl Video {
         let sending = i64::from(timestamp.wrapping_sub(last_timestamp).cast_signed()) * 1_000 / VIDEO_KHZ;
         let wait = Span((self.wait + (arrived - last_arrived)).0.saturating_add_signed(-sending));
         self.has_clock |= timestamp != last_timestamp;
-        if stop >= PATIENCE && self.has_clock {
+        let keeps_time = self.has_clock && self.lag < MOST_LAG;
+        self.lag = (self.lag + (arrived - last_arrived) - Span(sending.max(0) as u64) * 4 / 3)
+            .min(MOST_LAG + Span::from_secs(1));
+        if stop >= PATIENCE && keeps_time {
             (self.wait, self.mark) = (wait.min(stop), (wait.min(stop), arrived));
         } else if self.wait > Span::ZERO {
             self.wait = wait;

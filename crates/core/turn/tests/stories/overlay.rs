@@ -720,6 +720,76 @@ fn timestamps_that_stand_still_cost_a_client_a_tenth_of_a_second_at_most() {
     assert_eq!([before, after], [100, 50]);
 }
 
+/// Up to the pause's end these are the very packets of `nor_is_video_that_is_as_thin_as_speech`, but here none has waited.
+#[test]
+#[should_panic(expected = "a packet that was in time was dropped")]
+fn known_issue_thin_video_whose_timestamps_stood_still_loses_packets() {
+    let heard = heard_of(1_800, [(100, 20), (1, 1_020), (50, 20)]);
+    assert!(heard == [100, 1, 50], "a packet that was in time was dropped");
+}
+
+/// A shared screen counts each frame as 40 ms, but comes to send only one a second. Or it always has.
+#[test]
+fn video_whose_timestamps_always_lag_is_not_dropped_for_good() {
+    assert_eq!(seen_of(1, [(100, 40), (6, 1_000), (20, 1_000)])[2], 20);
+    assert_eq!(seen_of(1, [(7, 1_000), (20, 1_000)])[1], 20);
+}
+
+/// The timestamps stand still for half a minute, and then keep their pace. Or the uplink stops for 8 s, or twice running.
+#[test]
+fn a_stop_still_counts_in_video_that_has_lagged() {
+    let [_, _, heard, first, late] = seen_of(1, [(50, 40), (1, 30_000), (500, 40), (1, 1_040), (14, 0)]);
+    assert_eq!([heard > 490, first + late == 0], [true; 2]);
+    assert_eq!(seen_of(1, [(50, 40), (1, 8_040), (185, 0)]), [50, 0, 0]);
+    assert_eq!(seen_of(1, [(50, 40), (1, 1_040), (1, 1_040), (14, 0)]), [50, 0, 0, 0]);
+}
+
+/// Its ICE agent answers for two seconds, and is then shut down. Its packets still come at once.
+#[test]
+fn a_client_with_a_format_of_its_own_is_heard_after_it_has_stopped_answering() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    a.send_on_channel(&mut world, &[&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat());
+    for tick in 0..500_u16 {
+        a.send_on_channel(&mut world, &[200, (tick / 100) as u8]);
+        for (_, challenge) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
+            if tick < 100 {
+                a.send_on_channel(&mut world, &[&[1, 0x11, 0, 0], &challenge[8..24]].concat());
+            }
+        }
+        world.run(Span::from_millis(20));
+    }
+    let heard = b.collect(&mut world);
+    assert_eq!([0, 3, 4].map(|run| heard.iter().filter(|it| it.payload == [200, run]).count()), [100; 3]);
+}
+
+/// Timestamps and sequence numbers wrap, in speech with silences, and in video that pauses with its clock running.
+#[test]
+fn silences_and_wraps_cost_nothing() {
+    let streams = [
+        (0, 8_000, 60),
+        (96, 16_000, 60),
+        (97, 44_100, 60),
+        (111, 48_000, 60),
+        (98, 90_000, 60),
+        (98, 90_000, 900),
+    ];
+    for (kind, hz, size) in streams {
+        let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+        let mut timestamp = u32::MAX - hz * 3;
+        let gaps = [400, 20, 400, 400, 3_000, 20, 120, 20_000]
+            .into_iter()
+            .flat_map(|it| [it].into_iter().chain([20; 30]));
+        for (n, gap_ms) in (0_u16..).zip(gaps) {
+            world.run(Span::from_millis(gap_ms));
+            timestamp = timestamp.wrapping_add(hz / 100 * gap_ms as u32 / 10);
+            let sequence = n.wrapping_sub(100).to_be_bytes();
+            let parts = [&[0x80, kind][..], &sequence, &timestamp.to_be_bytes(), &vec![1; size]];
+            a.send_on_channel(&mut world, &parts.concat());
+        }
+        assert_eq!(b.collect(&mut world).len(), 248, "{hz} Hz, {size} bytes");
+    }
+}
+
 /// The queue grows by a tenth of each packet's length, and holds the last ten for over 400 ms.
 #[test]
 fn what_waited_in_a_standing_queue_on_a_clients_uplink_is_not_delivered_late() {
@@ -798,6 +868,12 @@ fn a_sudden_queue_counts_for_a_client_of_ice_with_a_format_of_its_own() {
         [(50, 0, false), (100, 500, false), (25, 0, false), (50, 0, false), (1, 0, true), (50, 200, true)];
     let [before, queued, _, after, alone, slow] = heard_from_ice_as(200, 960, runs);
     assert_eq!([before, queued, after, alone, slow], [50, 0, 50, 1, 50]);
+}
+
+/// Its uplink falls 4 s behind at once, so no echo comes for that long.
+#[test]
+fn a_deep_queue_is_not_taken_for_a_client_that_has_stopped_answering() {
+    assert_eq!(heard_from_ice_as(200, 960, [(50, 0, false), (500, 4_000, false)]), [50, 0]);
 }
 
 /// It sends nothing for so long that its call ends, and with it the challenges.

@@ -1,0 +1,13 @@
+# A TURN client fell silent when its ICE agent stopped answering
+
+Status: mended. It came with [challenging clients that send no RTP](bug-late-from-a-queued-uplink.md).
+
+**How it showed.** In a story, a client with a format of its own shut its ICE agent down during a call, and went on sending. None of its packets arrived after that.
+
+**Cause.** Each packet was as old as the last challenge that had been answered.
+
+**Fix** (`turn/src/overlay/last_mile.rs`). A queue holds echoes and packets in order. So if packets have followed 25 challenges and no echo has, the client has stopped answering. That rule then rests until its next echo.
+
+**What it cost.** Such a client still loses about 2 s, or 25 packets if it sends seldom. An uplink that passes packets for 2 s and not one echo can deliver them late.
+
+**Tests** (TURN stories). `a_client_with_a_format_of_its_own_is_heard_after_it_has_stopped_answering` and `a_deep_queue_is_not_taken_for_a_client_that_has_stopped_answering`.

@@ -1,0 +1,13 @@
+# Video whose timestamps lagged was dropped for good
+
+Status: mended. It came with [counting a stop of the uplink in video](bug-late-from-a-queued-uplink.md).
+
+**How it showed.** In a story, a TURN client without ICE shared its screen. It sent a frame each second, and added 40 ms to its timestamps for each. None arrived.
+
+**Cause.** Each pause was longer than the timestamps explained, so each frame seemed to have been held up.
+
+**Fix** (`turn/src/overlay/uplink.rs`). A pause does not count while the timestamps are already 5 s behind three quarters of their pace. It counts again after 3 s at their full pace, at most.
+
+**What it cost.** Such a client still loses its frames until they are that far behind. An uplink that really is so far behind, and stops again, delivers late packets. The two send the same packets at the same times, as in the case of an uplink that stays behind after a stop.
+
+**Tests** (TURN stories). `video_whose_timestamps_always_lag_is_not_dropped_for_good` and `a_stop_still_counts_in_video_that_has_lagged`.
