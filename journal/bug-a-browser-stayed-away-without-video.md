@@ -13,4 +13,4 @@ Its video stopped for 2.7 s, or for the 8 s until the run ended, though it could
 
 **What is left.** Those three lose 40% of packets. The party is taken over after up to 2.5 s, and its video stops for up to 1.4 s. That has not been traced; the handover's own messages cross the same loss.
 
-**Tests.** `a_call_that_has_no_place_at_home_goes_there_if_the_link_to_its_edge_narrows` in `sim/tests/found/admission.rs`. The test after it is expected to fail.
+**Tests.** `a_call_that_has_no_place_at_home_goes_there_if_the_link_to_its_edge_narrows` in `sim/tests/found/admission.rs`. `known_issue_a_browser_that_is_away_leaves_a_lossy_edge_within_a_second` is expected to fail.

@@ -18,4 +18,5 @@ With the wait, the three stay mended, and four of the six pass again.
 **What is left.** In one world, 1 seed of 12 still has a gap where 6 had. In two worlds of large sites, the first form left 3 seeds of 24, as before, and in one of those the link shed its calls all the same. They were not traced.
 
 **Test.** `a_long_link_whose_mtu_falls_is_not_taken_for_a_narrow_one`, in `crates/testing/sim/tests/recovery/swept.rs`.
-The first world has a later fault too, a short queue, in which video still stops as [in other narrow links](bug-webrtc-shaper-spoils-video.md). Two expected failures after that test show this, and what is left.
+The first world has a later fault too, a short queue, in which video still stops as [in other narrow links](bug-webrtc-shaper-spoils-video.md). `known_issue_a_browsers_video_stops_when_a_long_link_narrows_behind_a_short_queue` shows this,
+and `known_issue_a_browsers_video_stops_when_a_long_links_mtu_falls` shows what is left.

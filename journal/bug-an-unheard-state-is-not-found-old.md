@@ -1,6 +1,6 @@
 # An old state that nobody had heard of was not found old
 
-Status: mended
+Status: mended. Its cost is a known issue.
 
 **How it showed.** In the outside story `histories`, at `ecd3d45` on seed 854298, a message was delivered and acknowledged after 32 later ones. Nothing was lost or repeated. It is as old as `84367a9`.
 

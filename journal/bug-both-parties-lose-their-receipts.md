@@ -30,3 +30,5 @@ What an app itself sends again is a new message, and only acknowledged ones are 
 
 **Tests.** In `crates/core/caller/tests/stories/promise.rs`: `acknowledged_messages_do_not_come_again_…`, `what_is_sent_again_…_that_has_lost_its_own`, `a_sender_that_is_killed_as_it_saves_a_receipt_…`, `…_do_not_come_again_to_a_party_without_state` and `messages_go_on_after_both_parties_were_killed_…`.
 In `clients/js/test/control.test.mjs`: "acknowledged messages do not come again…", "a long call leaves all…" and those of [the pages' own entry](bug-a-page-resent-to-a-new-tab.md).
+Expected to fail, in `promise.rs`: `known_issue_without_a_mailbox_acknowledged_messages_come_again_if_both_states_go_back` and the test before it,
+and `known_issue_without_a_cell_a_sender_that_was_only_killed_is_refused_if_its_receiver_lost_its_state`.

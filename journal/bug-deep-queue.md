@@ -35,7 +35,8 @@ For k = 8 and a round trip of 180 ms that is over a second, whatever a relay doe
 A key frame that leaves within T adds its own length, which is about 0.8 s at 0.3 Mbit/s. Only pacing every key frame could avoid that, and it would delay them on healthy links too; it was not tried.
 The brake does not quite reach the bound. It acts 30 to 70 ms after T, which adds k times that, and it can learn a round trip late that the queue has drained.
 
-**What is left.** Each has a test there that is expected to fail.
+**What is left.** Each has a test there that is expected to fail: `known_issue_a_sixfold_fall_stops_a_call_for_over_a_second` and `known_issue_a_long_link_queues_over_a_second_before_its_gateways_know`,
+`known_issue_the_trunks_of_large_sites_fill_a_trickle_by_themselves`, and `known_issue_a_buffer_of_one_packet_starves_some_streams`.
 
 | when | gap | why |
 |---|---|---|

@@ -26,4 +26,5 @@ In a large fleet, the first calls over an idle link can choose a busy gateway fo
 
 **Tests.** `link_state_backs_off_while_late_hosts_make_news_without_end` in `sim/tests/recovery`: 1,318 probes and 3,605 datagrams of link state a second before, and 630 and 2,494 after.
 In the relay's stories, `a_relay_with_a_hundred_neighbours_announces_to_each_in_turn` and `a_busy_relay_reports_its_load_across_the_links_that_are_in_use_and_not_to_the_whole_fleet`.
-The collapse itself shows only on real processes.
+The collapse itself shows only on real processes, and so does the load that stays raised: no test shows that.
+`known_issue_an_overloaded_host_stays_overloaded`, in `sim/tests/starved`, shows [hosts that lack the time for their calls](a-relay-that-falls-behind.md).

@@ -13,3 +13,4 @@ A packet of an earlier handshake may have come late, since edges gave DTLS no ex
 **Cost.** Such a call has no audio for up to 6 s more. An app that gives no `newConnection` only gets an error. A browser without `clients/js` has no remedy.
 
 **Test.** "a DTLS handshake that fails is made again…" in `clients/js/test/calls.test.mjs`, which puts a fatal alert in the place of a handshake's packet.
+No test shows the failure itself, which we could not reproduce.

@@ -1,6 +1,6 @@
 # Several messages came again whose receipts no record had
 
-Status: mended
+Status: mended. Its cost is a known issue.
 
 **How it showed.** In histories 504983, 516178, 1014414 and 1103906, and split history 56123, a sender went back to an old copy of its state, and its receiver lost its own or went back too.
 Two or more messages then came again, where the limit is one. They were acknowledged afterwards. The first two were found around a hang-up, but that was not the cause. Pages did the same.

@@ -18,3 +18,4 @@ A party whose own messages were being delivered too began a write for their rece
 While messages wait, the next write now waits up to 100 ms for the app. The outside story has since held in two runs of two, on other seeds. That seed was not run again, and one write for each message may still be too slow for it.
 
 **Tests.** `a_write_that_is_only_slow_…` and `a_stored_message_takes_one_write_…` in `crates/core/caller/tests/stories/stores.rs`. `a_proxy_that_fails_is_left_…` holds failover to its limit.
+What is left is the pace of [one write for each message](bug-a-fetch-between-every-two-writes.md). `known_issue_a_receiver_stays_behind_…` shows that for a burst. Only the outside story shows it for stored messages.

@@ -29,4 +29,5 @@ But it also took the bandwidth from honest calls that were away while the fleet 
 A party that lies also gets by with the ticket of an edge that it left under 3 s ago.
 
 **Tests.** `the_tickets_of_a_call_that_has_hung_up_take_nothing_from_its_successor` and those after it, in `relay/tests/stories/overbooking.rs`.
-`known_issue_nor_do_they_if_their_whole_sites_have_restarted` is expected to fail.
+`known_issue_nor_do_they_if_their_whole_sites_have_restarted` and `known_issue_nor_do_those_of_dead_edges_that_the_call_had_left_without_hanging_up` are expected to fail.
+No test shows a lost signal, or that lie.

@@ -25,3 +25,6 @@ In 73003270 a caller was moved twice, as in `moved-twice`. In 73004727 a call ha
 In seed 73000546 of the first sweep, video stays at the minimum for over 10 s after its lone relay has stopped losing packets. That loss was probably taken for a narrow last mile.
 It is `low-after-loss`, in the same folder, and now shows on about one of that world's seeds in thirty.
 Ledgers that stay over [after a fault](bug-guests-overbook-a-site.md), and [a site's last small relay](bug-the-last-small-relay.md), have their own entries.
+
+**Tests,** in the order above: `known_issue_a_failover_holds_up_the_video_…`, `known_issue_a_relay_that_is_losing_packets_admits_calls`, `known_issue_video_stutters_between_two_distant_…`,
+`known_issue_a_ledger_is_over_for_a_moment_…`, `known_issue_webrtc_calls_on_mobile_networks_…` and `known_issue_video_stays_low_after_…`.

@@ -475,6 +475,21 @@ fn nor_do_the_tickets_of_edges_that_have_died() {
     old_tickets_of_dead_edges_take_nothing(turn_video_off);
 }
 
+/// Its parties hang up at their next edges, so nobody tells the siblings that the first ones keep nothing.
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_nor_do_those_of_dead_edges_that_the_call_had_left_without_hanging_up() {
+    old_tickets_of_dead_edges_take_nothing(|world, call| {
+        for party in call {
+            let name = world.phone(party).placement.clone().unwrap().edge;
+            let edge = world.directory.relay_named(&name).unwrap();
+            world.sever(party, address(edge), true);
+        }
+        world.run(Span::from_secs(5));
+        hang_up(world, call);
+    });
+}
+
 /// The siblings were told of the hang-up, but have forgotten it too.
 #[test]
 #[should_panic(expected = "an admitted call was degraded")]

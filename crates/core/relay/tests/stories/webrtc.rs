@@ -519,6 +519,18 @@ fn known_issue_media_goes_on_for_a_moment_to_an_address_that_its_party_has_left(
     assert!(sent == 0, "{sent} packets went to an address that may be another call's");
 }
 
+/// The newcomer has the address at once, and echoes challenges, but never checks this relay.
+#[test]
+#[should_panic(expected = "packets went to another call's party")]
+fn known_issue_media_goes_on_for_seconds_to_a_newcomer_that_only_echoes() {
+    let mut world = three_sites(100.0);
+    let (_, parties) = call(&mut world, VideoRate::NONE);
+    world.kill(parties[0]);
+    media_for_a_newcomer(&mut world, parties[0], Span::from_secs(2));
+    let sent = media_for_a_newcomer(&mut world, parties[0], Span::from_secs(5));
+    assert!(sent == 0, "{sent} packets went to another call's party");
+}
+
 /// The longest gap that either party hears in the next three seconds, by the end of which nothing is being lost.
 fn gap(world: &mut World, parties: [Handle; 2]) -> Span {
     parties.into_iter().for_each(|party| world.browser(party).longest_gap = Span::ZERO);

@@ -711,6 +711,25 @@ fn a_packet_that_was_overtaken_in_a_clients_uplink_is_not_delivered_late() {
     assert_eq!((heard.len(), heard.contains(&20)), (58, false));
 }
 
+/// The sender's uplink makes a copy of its last packet.
+#[test]
+#[should_panic(expected = "each packet comes once")]
+fn known_issue_a_copy_from_a_clients_uplink_is_passed_on() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    for sequence in (1..=20).chain([20_u16]) {
+        world.run(Span::from_millis(20));
+        let timestamp = (u32::from(sequence) * 960).to_be_bytes();
+        a.send_on_channel(
+            &mut world,
+            &[&[0x80, 111][..], &sequence.to_be_bytes(), &timestamp, &[1; 60]].concat(),
+        );
+    }
+    world.run(Span::from_millis(100));
+    let heard: Vec<_> = b.collect(&mut world).iter().map(|it| it.payload[3]).collect();
+    assert!((1..=20).all(|sequence| heard.contains(&sequence)));
+    assert_eq!(heard.len(), 20, "each packet comes once");
+}
+
 #[test]
 fn timestamps_that_stand_still_cost_a_client_a_tenth_of_a_second_at_most() {
     assert_eq!(heard_of(960, [(19, 20), (1, 1_020), (4, 20), (50, 20)])[3], 50);
