@@ -18,3 +18,4 @@ With eight relays and a full link of 9 to 11 Mbit/s, admitted calls still lost 2
 
 **Tests,** in `crates/core/relay/tests/stories/abuse.rs`: `former_edges_carry_nothing_ahead_of_admitted_calls_once_the_party_has_had_time_to_move`
 and `a_party_that_keeps_changing_its_edge_does_not_overfill_a_thin_link`.
+The exception has `a_former_edge_keeps_a_partys_priority_only_briefly_and_only_if_it_asked_for_the_move`.

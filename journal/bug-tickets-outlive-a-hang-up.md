@@ -13,6 +13,7 @@ If less is kept than the ticket says, the leg gives way as if its ticket had lap
 Another site is asked when the party has just been started, or when a link of its path has no room for it.
 
 An edge that has died or restarted knows nothing. So each edge tells its siblings when a leg hangs up or lowers its rate (`Lowered`), and they remember that for 74 s.
+There, a ticket from before a lowering is good for the lower rate.
 One that has restarted asks them about its own earlier tickets (`Forgotten`).
 
 **What it cost.** Four new signals: those two, `Resumed` and `Released`. A hang-up sends one to each of up to eight siblings. They are best effort, or a caller that attached at every relay would fill a link with them. A party that returns with a ticket of an edge that it left long ago has to be granted its bandwidth again.
@@ -25,6 +26,7 @@ But it also took the bandwidth from honest calls that were away while the fleet 
 - The edge and its siblings have all restarted since, or the edge has and it has no sibling. Only a disk could remember that.
 - The party left without hanging up, and its edge has died since. Siblings are not told of that, since every move would then cost eight signals.
 - No signal is repeated, and one may be lost.
+- A relay has been removed or given a new key since, and the edge has died. Its siblings [then forget what they were told](bug-word-of-a-lowered-rate-cut-honest-calls.md).
 
 A party that lies also gets by with the ticket of an edge that it left under 3 s ago.
 

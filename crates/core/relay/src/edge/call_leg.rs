@@ -138,7 +138,7 @@ impl CallLeg {
             is_odd_audio: false,
             policed: 0,
         };
-        admission.iter().for_each(|ticket| call_leg.check_ticket(cx, ticket));
+        admission.iter_mut().for_each(|ticket| call_leg.check_ticket(cx, ticket));
         if let Some(TicketContents { route_state, edge, history, .. }) = admission {
             call_leg.inherit_history(cx, history, edge.unwrap_or(cx.view.me), route_state.route.primary);
             if let Some(edge) = edge.filter(|edge| edge.site == cx.view.me.site) {
@@ -149,7 +149,7 @@ impl CallLeg {
             call_leg.load.keeps_place = call_leg.is_back_at_once(cx);
             call_leg.stage = Stage::Admitted(route_state.route);
             call_leg.take_over(cx);
-            call_leg.resume(cx, route_state.at(video.min(pass.video_limit)));
+            call_leg.resume(cx, route_state.at(route_state.video.min(pass.video_limit)));
         } else {
             call_leg.want_video(cx, video, false);
         }

@@ -397,6 +397,7 @@ impl ClientSession {
             self.alarm = next;
         }
         if let Some(state) = call_leg.news(cx) {
+            call_leg.correct_lowered(cx);
             self.tell(cx, state);
         }
     }

@@ -122,9 +122,8 @@ impl CallLeg {
         }
         let before = std::mem::replace(&mut self.route_state, route_state);
         self.update_refresh(cx);
-        if let Some((_, after)) = before.zip(route_state).filter(|(before, after)| after.video < before.video)
-        {
-            self.announce_lowered(cx, Some(after.video));
+        if before.zip(route_state).is_some_and(|(before, after)| after.video < before.video) {
+            self.announce_lowered(cx, self.kept());
         }
         route_state.into_iter().for_each(|after| self.record_route(cx, before, after));
         if before.zip(route_state).is_some_and(|(before, after)| before.route.primary != after.route.primary)

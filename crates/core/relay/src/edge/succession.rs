@@ -41,7 +41,7 @@ impl Handover {
 /// Bounds what a stolen relay can make a lane remember. It is 3,600 hang-ups a second.
 const MOST_RELEASES: usize = 1 << 18;
 
-/// What siblings have released, by leg and sibling, for as long as their earlier tickets are good.
+/// What this relay and its siblings have released, by leg and relay, for as long as their earlier tickets are good.
 pub(super) type Releases = BTreeMap<(Leg, RelayId), Release>;
 
 pub(super) struct Release {
@@ -54,10 +54,12 @@ pub(super) struct Release {
 impl Edge {
     /// Notes that a sibling has `kept` only so much for `leg` since a `date`.
     pub fn on_lowered(&mut self, now: Instant, key: (Leg, RelayId), kept: Option<VideoRate>, date: u64) {
-        let (releases, until) = (&mut self.edge_state.releases, now + Span::from_secs(RESERVED_FOR_S + 2));
-        if releases.len() < MOST_RELEASES && releases.get(&key).is_none_or(|it| it.date <= date) {
-            releases.insert(key, Release { kept, date, until });
-        }
+        note_release(&mut self.edge_state.releases, now, key, kept, date);
+    }
+
+    /// Forgets what others have said that they released. A stolen relay may have said it, in any name.
+    pub fn forget_releases(&mut self, me: RelayId) {
+        self.edge_state.releases.retain(|&(_, relay), _| relay == me);
     }
 
     /// Tells `edge` if it had released some of the `video` in a ticket that it had `written` before it restarted.
@@ -111,11 +113,18 @@ impl CallLeg {
     ///
     /// A caller that only changes edge has its latest ticket. It may lie, so a sibling is always asked. A ticket from
     /// another site keeps no path here, so that site is asked only where it matters.
-    pub fn check_ticket(&mut self, cx: &mut Context, ticket: &TicketContents) {
-        let (leg, video, written) = (self.pass.leg, ticket.route_state.video, ticket.written);
+    pub fn check_ticket(&mut self, cx: &mut Context, ticket: &mut TicketContents) {
+        let (leg, written) = (self.pass.leg, ticket.written);
         let Some(edge) = ticket.edge.filter(|_| self.holds_own_ticket(cx) && !self.has_given_way) else {
             return;
         };
+        // Its edge may have died before it could send the ticket for a lower rate.
+        if edge != cx.view.me
+            && let Some(Some(kept)) = released_since(cx, (leg, edge), ticket.route_state.video, written)
+        {
+            ticket.route_state.video = kept;
+        }
+        let video = ticket.route_state.video;
         let is_worth_asking = || match edge.site == cx.view.me.site {
             true => cx.neighbours.tier(cx.now, edge).answers(),
             false => self.epoch.moves <= 1 || would_overfill(cx, ticket.route_state),
@@ -134,8 +143,18 @@ impl CallLeg {
     /// Tells the siblings that only so much is `kept` of what the leg's tickets say, in case this relay dies.
     pub fn announce_lowered(&self, cx: &mut Context, kept: Option<VideoRate>) {
         if self.holds_own_ticket(cx) && !self.pass.is_stray {
-            let (leg, date) = (self.pass.leg, cx.unix_time());
+            let (leg, me) = (self.pass.leg, cx.view.me);
+            let date = cx.edge_state.releases.get(&(leg, me)).map_or(0, |it| it.date).max(cx.unix_time());
+            note_release(&mut cx.edge_state.releases, cx.now, (leg, me), kept, date);
             tell_siblings(cx, leg, Audit::Lowered { leg, kept, date });
+        }
+    }
+
+    /// Corrects that if it would count against a ticket written now. Dates are whole seconds, and clocks are put back.
+    pub fn correct_lowered(&self, cx: &mut Context) {
+        let key = (self.pass.leg, cx.view.me);
+        if self.kept().is_some_and(|video| released_since(cx, key, video, cx.unix_time()).is_some()) {
+            self.announce_lowered(cx, self.kept());
         }
     }
 
@@ -155,7 +174,7 @@ impl CallLeg {
         handover.is_some_and(|it| it.had_place && cx.now < it.left + BACK_AT_ONCE)
     }
 
-    fn kept(&self) -> Option<VideoRate> {
+    pub fn kept(&self) -> Option<VideoRate> {
         self.route_state.filter(|_| !self.has_given_way).map(|route_state| route_state.video)
     }
 }
@@ -166,7 +185,19 @@ fn kept_for(cx: &Context, leg: Leg) -> Option<VideoRate> {
     moving.map(|it| it.video).max(cx.edge_state.absentees.get(&leg).map(|it| it.held.video))
 }
 
-/// What a sibling has kept for a leg, if it has released some of the `video` in a ticket since that was `written`.
+fn note_release(
+    releases: &mut Releases,
+    now: Instant,
+    key: (Leg, RelayId),
+    kept: Option<VideoRate>,
+    date: u64,
+) {
+    if releases.get(&key).map_or(releases.len() < MOST_RELEASES, |it| it.date <= date) {
+        releases.insert(key, Release { kept, date, until: now + Span::from_secs(RESERVED_FOR_S + 2) });
+    }
+}
+
+/// What a relay has kept for a leg, if it has released some of the `video` in a ticket since that was `written`.
 fn released_since(
     cx: &Context,
     key: (Leg, RelayId),

@@ -39,7 +39,7 @@ fn fill(world: &mut World) -> Vec<Call> {
 }
 
 /// For each call, whether both parties may send their full video, and get all of the other's, for the next two seconds.
-fn are_whole(world: &mut World, calls: &[Call]) -> Vec<bool> {
+pub fn are_whole(world: &mut World, calls: &[Call]) -> Vec<bool> {
     let received = |world: &mut World, party| world.phone(party).caller.summary().received;
     let before: Vec<_> = calls.iter().map(|call| call.map(|party| received(world, party))).collect();
     world.run(Span::from_secs(2));

@@ -57,6 +57,7 @@ fn costs_some_video_and_no_audio(seed: u64) {
     let report = lose_an_edge_with(0.068, "", seed);
     assert!(figure(&report, "groups.video.media.lost") > 0.0, "they had time enough: {report}");
     assert!(figure(&report, "gap_ms.max") < 300.0, "{report}");
+    assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
     assert_eq!(figure(&report, "groups.audio.calls.usable_share"), 1.0, "audio is not degraded: {report}");
 }
 

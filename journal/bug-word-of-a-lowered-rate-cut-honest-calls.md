@@ -1,0 +1,26 @@
+# An edge's word that a rate was lowered cut the video of honest calls
+
+Status: mended
+
+**How it showed.** In stories, an admitted call has a full link to itself, and its edge dies. At the sibling it gave way as if its ticket were old, and its video fell from 1,500 to 50 kbit/s. That happened if:
+
+1. it had lowered its rate and raised it again in one second, or had the name of a call that hung up in that second, or the clocks had been put back since the lowering;
+2. it had just lowered its rate, and the new ticket had not reached it;
+3. a stolen relay had said, in the edge's name, that it had hung up. That relay had been removed 20 s before.
+
+**Cause.** Edges [tell their siblings](bug-tickets-outlive-a-hang-up.md) of hang-ups and lowered rates (`Lowered`).
+
+1. That counts against all tickets up to its date. Dates are whole seconds of the wall clock, so a later ticket may not have a later date.
+2. A ticket for more than was kept lost everything, and not only the difference.
+3. Any relay can write that signal in any name and with any date, and it was kept for 74 s.
+
+**Fix.**
+
+1. An edge remembers what it has said. When it writes a ticket against which that would count, it tells its siblings what it keeps now, under the same date.
+2. The sibling resumes the call at the rate that was kept.
+3. A relay forgets all that others have said of this when any relay is removed or is given a new key.
+
+**What it cost.** In the first case, one more signal to each sibling. No format has changed. Like the first signal it is sent once, so if it is lost the call may still have to ask for its bandwidth again.
+After a removal, the tickets of calls that hung up in the 72 s before it are believed, if their edge can't answer.
+
+**Tests.** `crates/core/relay/tests/stories/releases.rs`.
