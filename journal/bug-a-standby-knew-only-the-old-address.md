@@ -7,9 +7,10 @@ Status: partly mended
 **Cause.** The edge knows a new address at once, by the party's audio. The standby learned it only from the party's next check, which can be seconds away, and meanwhile bid at the old one.
 
 **Fix.** The edge announces the new address to its first successors, three times (`Moved`), and they challenge it. That is hearsay, so the address gets no media until the party has sent or checked from it there.
-A successor takes the news only from the party's edge, and not for an address at which it knows any party.
+A successor takes the news only from the party's edge, and not for an address at which it knows another party.
+That fix had [two faults](bug-news-of-a-move-crossed-two-calls.md), which are mended.
 
-**Cost.** A new message, which older relays ignore. A party that keeps moving can draw one a second to each of two relays.
+**Cost.** A new message, which older relays drop and count as malformed. A party that keeps moving can draw one a second to each of two relays.
 
 **What is left.** Many NATs let in nothing from a relay to which the new port has not yet sent. No relay can reach the party through those until it checks again. The simulator's NATs don't filter.
 

@@ -16,6 +16,8 @@ pub struct Table {
     free: Vec<usize>,
     by_leg: FxHashMap<Leg, usize>,
     by_address: FxHashMap<SocketAddr, usize>,
+    /// Whose check last came from an address, which it may not have validated yet.
+    by_check: FxHashMap<SocketAddr, usize>,
     by_ssrc: FxHashMap<u32, usize>,
     alarms: BinaryHeap<Reverse<(Instant, usize)>>,
 }
@@ -73,9 +75,22 @@ impl Table {
         self.by_address.insert(address, slot);
     }
 
+    pub fn note_check(&mut self, slot: usize, address: SocketAddr) {
+        self.by_check.insert(address, slot);
+    }
+
+    /// Whether a session other than that in `slot` has validated `address`, or had the last check from it.
+    pub fn is_anothers(&self, slot: usize, address: SocketAddr) -> bool {
+        [&self.by_address, &self.by_check]
+            .iter()
+            .any(|index| index.get(&address).is_some_and(|&it| it != slot))
+    }
+
     pub fn unbind(&mut self, slot: usize, address: SocketAddr) {
-        if self.at(address) == Some(slot) {
-            self.by_address.remove(&address);
+        for index in [&mut self.by_address, &mut self.by_check] {
+            if index.get(&address) == Some(&slot) {
+                index.remove(&address);
+            }
         }
     }
 

@@ -84,11 +84,6 @@ fn goes_home(has_third: bool, is_expired: bool) {
     stop(&mut world, HOME);
     world.start(THIRD);
     world.run(Span::from_secs(6));
-    // The third relay knows of no edge, and has the party for a second, at a time that depends on the party's checks.
-    let until = world.now + ms(1_200);
-    while edge_of(&mut world, parties[0]) == THIRD && world.now < until {
-        world.run(ms(100));
-    }
     assert_eq!(edge_of(&mut world, parties[0]), AWAY);
     world.start(HOME);
     world.run(Span::from_secs(6));

@@ -437,6 +437,87 @@ fn known_issue_no_standby_reaches_a_new_address_behind_a_nat_that_filters() {
     assert!(media_after_a_move_and_a_failure(false, true) > 0, "media flows again within a second");
 }
 
+/// The party has another address for half a second, is back for as long, and makes no check. Then its edge dies.
+#[test]
+fn a_standby_finds_a_party_that_has_moved_back() {
+    let mut world = three_sites(100.0);
+    let (_, [party, _]) = call(&mut world, VideoRate::NONE);
+    let (edge, mut audio) = (address(edge_of(&mut world, party)), next_audio(&mut world, party));
+    let (first, mut to, mut heard) = (u16::from_be_bytes([audio[2] ^ 0x40, audio[3]]), edge, 0);
+    world.kill(party);
+    for tick in 1..100 {
+        let here = if tick < 25 { SocketAddr::new(party.ip(), 6_000) } else { party };
+        world.tap = Some(Vec::new());
+        if tick == 50 {
+            world.kill(edge);
+        }
+        audio[2..4].copy_from_slice(&first.wrapping_add(tick).to_be_bytes());
+        world.inject(here, to, &audio);
+        world.run(ms(20));
+        for (from, _, datagram) in world.tap.take().unwrap().into_iter().filter(|it| it.1 == here) {
+            heard += usize::from(from != edge && datagram[0] >> 6 == 2);
+            match datagram[..2] {
+                [0, 1] => world.inject(here, from, &[&[1, 0x11, 0, 0], &datagram[4..20]].concat()),
+                _ => to = from,
+            }
+        }
+    }
+    assert!(heard > 25, "media flows again within a second: {heard}");
+}
+
+/// The party has a new port for so many `ticks` of 20 ms. Then another call's party has it, checks the first one's standby,
+/// and sends there once it is answered. Then the edge dies. Gives the packets that cross between the calls, each way.
+/// The newcomer's echo of the challenge that its check draws may be lost.
+fn crossed_after_a_short_move(ticks: u16, loses_echo: bool) -> [usize; 2] {
+    let mut world = three_sites(100.0);
+    let ([credential, _], [party, other]) = call(&mut world, VideoRate::NONE);
+    let [edge, standby] = [0, 1].map(|rank| credential.edges[rank].address);
+    let signer = Signer::new(&ice(&world.mint_ice(VideoRate::NONE, [1, 0])[0]), 1);
+    let (moved, mut audio) = (SocketAddr::new(party.ip(), 6_000), next_audio(&mut world, party));
+    let (first, mut is_answered) = (u16::from_be_bytes([audio[2] ^ 0x40, audio[3]]), false);
+    let (mut crossed, mut echoes) = ([0; 2], VecDeque::new());
+    world.browser(other).is_judged = false;
+    world.kill(party);
+    for tick in 1..100 {
+        world.tap = Some(Vec::new());
+        audio[2..4].copy_from_slice(&first.wrapping_add(tick).to_be_bytes());
+        if tick == ticks + 15 {
+            world.kill(edge);
+        }
+        if tick <= ticks {
+            world.inject(moved, edge, &audio);
+        } else if is_answered {
+            world.inject(moved, standby, &[&audio[..8], &[7; 32]].concat());
+        } else {
+            world.inject(moved, standby, &signer.check(tick.into(), false));
+        }
+        world.run(ms(20));
+        for (from, to, datagram) in world.tap.take().unwrap() {
+            crossed[0] += usize::from(to == moved && from != edge && datagram[0] >> 6 == 2);
+            crossed[1] += usize::from(to == other && datagram.ends_with(&[7; 32]));
+            if to == moved && datagram[..2] == [1, 1] {
+                is_answered = true;
+                echoes.pop_back_if(|_| loses_echo);
+            }
+            if to == moved && datagram[..2] == [0, 1] {
+                echoes.push_back((tick + 3, from, [&[1, 0x11, 0, 0], &datagram[4..20]].concat()));
+            }
+        }
+        while let Some((_, to, echo)) = echoes.pop_front_if(|it| it.0 <= tick) {
+            world.inject(moved, to, &echo);
+        }
+    }
+    crossed
+}
+
+#[test]
+fn news_of_a_move_gives_a_party_no_address_that_another_call_has_just_taken() {
+    for loses_echo in [false, true] {
+        let crossed: Vec<_> = (1..30).map(|ticks| crossed_after_a_short_move(ticks, loses_echo)).collect();
+        assert!(crossed.iter().all(|&it| it == [0; 2]), "packets crossed between calls: {crossed:?}");
+    }
+}
+
 /// Its call began in London, and Paris has filled up since. The other party is silent, but for one packet that has waited.
 #[test]
 fn one_late_packet_does_not_send_a_party_to_a_home_that_is_full() {

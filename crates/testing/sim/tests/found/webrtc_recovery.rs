@@ -110,12 +110,23 @@ fn new_calls_move_to_the_sibling_that_has_capacity_for_them() {
 /// The seeds, about one in twelve, on which a call is degraded all the same.
 const STILL_OVERFILLED: [usize; 2] = [3, 16];
 
+fn fits_small_relays(seed: usize) {
+    let text = include_str!("webrtc-fills-a-small-relay.toml");
+    let own = text.lines().find(|line| line.starts_with("seed =")).unwrap();
+    let report = run(&text.replace(own, &format!("seed = {seed}")));
+    assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
+}
+
 #[test]
 #[should_panic(expected = "an admitted call was degraded")]
 fn known_issue_video_stutters_among_small_relays_on_some_seeds() {
-    let mut reports = on_more_seeds(include_str!("webrtc-fills-a-small-relay.toml"), 20);
-    let report = reports.nth(STILL_OVERFILLED[0]).unwrap();
-    assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
+    fits_small_relays(STILL_OVERFILLED[0]);
+}
+
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_video_stutters_among_small_relays_on_another_seed() {
+    fits_small_relays(STILL_OVERFILLED[1]);
 }
 
 #[test]

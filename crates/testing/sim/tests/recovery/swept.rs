@@ -110,18 +110,17 @@ fn known_issue_a_browser_whose_only_relay_fails_is_taken_to_a_site_that_is_too_f
 
 #[test]
 fn a_long_link_whose_mtu_falls_is_not_taken_for_a_narrow_one() {
-    recovers(include_str!("webrtc-mtu-falls.toml").rsplit_once("[[fault]]").unwrap().0);
-    // Half of these broke when it was. A few still do, as the next test shows.
-    let worlds = reseeded(include_str!("webrtc-mtu-falls-2.toml"), 1..=12);
-    let broken = worlds.filter(|text| run(text).promises.recovery != Verdict::Held).count();
-    assert!(broken <= 2, "{broken} of 12");
+    always_recovers(include_str!("webrtc-mtu-falls.toml").rsplit_once("[[fault]]").unwrap().0);
+    // Half of these broke when it was. The next test has the seed between them.
+    let worlds = |seeds| reseeded(include_str!("webrtc-mtu-falls-2.toml"), seeds);
+    worlds(1..=2).chain(worlds(4..=12)).for_each(|text| recovers(&text));
 }
 
 /// About one seed in twelve shows it.
 #[test]
 #[should_panic(expected = "media stopped for a second")]
 fn known_issue_a_browsers_video_stops_when_a_long_links_mtu_falls() {
-    reseeded(include_str!("webrtc-mtu-falls-2.toml"), 1..=100).for_each(|text| recovers(&text));
+    reseeded(include_str!("webrtc-mtu-falls-2.toml"), 3..=3).for_each(|text| recovers(&text));
 }
 
 /// That is this world's second fault.
@@ -139,9 +138,7 @@ fn known_issue_a_browsers_video_stops_at_a_lone_edge_that_loses_half() {
 
 #[test]
 fn a_browser_that_has_just_roamed_is_found_by_its_standby() {
-    let text = include_str!("webrtc-roams-then-edge-dies.toml");
-    recovers(text);
-    reseeded(text, 1..=12).for_each(|text| recovers(&text));
+    always_recovers(include_str!("webrtc-roams-then-edge-dies.toml"));
 }
 
 #[test]
