@@ -854,3 +854,33 @@ fn no_fault_of_an_edge_or_a_standby_gets_a_packet_sent_twice() {
     });
     assert_eq!(copies, [0; 5], "each packet is sent to a party at most once");
 }
+
+/// A party leaves, and 2 s later a NAT gives its port to a party of another call, which is already sending to the first
+/// one's standby. Then the edge dies.
+#[test]
+#[should_panic(expected = "packets crossed between calls")]
+fn known_issue_a_standby_takes_another_calls_stream_for_proof_of_its_party() {
+    let mut world = three_sites(100.0);
+    let ([credential, _], [party, other]) = call(&mut world, VideoRate::NONE);
+    let [edge, standby] = [0, 1].map(|rank| credential.edges[rank].address);
+    let mut crossed = [0; 2];
+    world.browser(other).is_judged = false;
+    world.kill(party);
+    world.run(Span::from_secs(2));
+    for tick in 1..100_u16 {
+        world.tap = Some(Vec::new());
+        world.inject(party, standby, &[&[0x80, 111][..], &tick.to_be_bytes(), &[7; 36]].concat());
+        if tick == 25 {
+            world.kill(edge);
+        }
+        world.run(ms(20));
+        for (from, to, datagram) in world.tap.take().unwrap() {
+            crossed[0] += usize::from(to == party && datagram[0] >> 6 == 2);
+            crossed[1] += usize::from(to == other && datagram.ends_with(&[7; 32]));
+            if to == party && datagram[..2] == [0, 1] {
+                world.inject(party, from, &[&[1, 0x11, 0, 0], &datagram[4..20]].concat());
+            }
+        }
+    }
+    assert_eq!(crossed, [0; 2], "packets crossed between calls");
+}
