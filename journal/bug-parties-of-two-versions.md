@@ -39,7 +39,7 @@ There is no new request, write or format.
   Mail of that kind that has expired is reported, and no longer holds up later streams. A party now also fetches while the other's notes can't be read.
 - *A receiver that was upgraded got it again, and nothing beyond a message that had gone directly.* Its state file was refused. Now that is read, and the party goes on where it stopped.
 
-**Its cost.** An upgraded sender's first record takes one more round trip. Its cell's proxies need this version. A call that has such mail never ends `settled`, now also with one file.
+**Its cost.** An upgraded sender's first record takes one more round trip. Its cell's proxies need this version. Under a name that has such mail, or a page's, a party and proxies of which only one has this fix write no first record, so that party waits until the other is upgraded. A call that has such mail never ends `settled`, now also with one file.
 Nothing can show that a former state file is the latest. So its party sends no message, and gets `StaleState` once the record has its place. It can then join without the file. The former library can't use that file again.
 If all of a former stream has expired, later messages can wait for ten fetches, and `Expired` may name a message that was never sent. Other calls pay nothing.
 

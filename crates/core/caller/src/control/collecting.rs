@@ -135,6 +135,11 @@ impl Collecting {
         }
     }
 
+    /// Whether the owner has been told that no copy of the next fragment opens.
+    pub fn is_damaged(&self) -> bool {
+        self.damaged >= DAMAGED_ANSWERS
+    }
+
     /// Handles the expiry of the next fragment, or another `error` that keeps it. The owner is told once, unless the sender `will_resend` it.
     pub fn handle_expiry(
         &mut self,

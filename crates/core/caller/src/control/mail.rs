@@ -24,6 +24,9 @@ const WAIT_FOR_APP: Span = Span::from_millis(100);
 /// After this many answers without a fragment of one of the former version's ranges, all are taken to have expired.
 const BASELESS_ANSWERS: u8 = 10;
 
+/// An answer does not say which copy it is from, and may come twice. Those within this time may be from the same one.
+const SAME_COPY: Span = Span::from_millis(500);
+
 /// More streams than one ledger has room for.
 const STREAMS_KEPT: usize = 1_024;
 
@@ -44,6 +47,8 @@ pub struct Findings {
     pub has_former: bool,
     /// How often a wanted fragment had such a number, and did not open: a web page's, say, in a call of the same name.
     strange: u8,
+    /// Until then, no more of those are counted.
+    same_copy_until: Instant,
     /// It has held mail with such numbers, whether or not this incarnation has been given any.
     has_low_numbers: bool,
     /// The last of the former version's ranges that a fragment has shown the base of.
@@ -219,6 +224,10 @@ impl Control {
             findings.has_low_numbers = true;
             findings.has_former |= is_authentic;
             if is_wanted && !is_authentic {
+                if now < findings.same_copy_until {
+                    return;
+                }
+                findings.same_copy_until = now + SAME_COPY;
                 (findings.strange, number) = (findings.strange.saturating_add(1), wanted);
             }
         }
@@ -458,8 +467,10 @@ impl Control {
             self.collecting.handle_expiry(will_resend, error, &self.incoming, events);
         }
         let is_former = former::contains(wanted);
-        // No incarnation can send the former version's fragments again, so one that has expired is not waited for.
-        let is_gone = is_former && (snapshot.expired || self.findings.has_only_strange());
+        // No incarnation can send the former version's fragments again, so those that can't be had are not waited for.
+        let is_useless =
+            self.findings.has_only_strange() || self.collecting.is_damaged() || self.incoming.is_barred();
+        let is_gone = is_former && (snapshot.expired || is_useless);
         let mut is_dry = is_exhausted || is_about_wanted && (next != wanted || is_gone);
         let last_range = former::range_of(snapshot.highest);
         if is_dry && is_former && recorded == 0 && reading < last_range {
@@ -496,8 +507,11 @@ impl Control {
 
     /// Whether an incarnation without state would go on where this one is, which has come from the former version's.
     pub(super) fn has_recorded_former(&self) -> bool {
-        let is_placed =
-            self.findings.is_read && !(self.lacks_base() && self.collecting.is_behind(&self.incoming));
+        // Only this state knows how far it came in each range, so it is needed until the last is reached.
+        let reading = self.incoming.stream();
+        let has_more = former::contains(reading) && reading < former::range_of(self.collecting.highest);
+        let is_behind = (has_more || self.lacks_base()) && self.collecting.is_behind(&self.incoming);
+        let is_placed = self.findings.is_read && !is_behind;
         let is_recorded =
             self.own_record().is_some_and(|it| it.received.cursor == self.incoming.handled.cursor);
         self.mailbox == Mailbox::Absent || is_placed && is_recorded && self.incoming.is_saved()

@@ -80,9 +80,13 @@ fn nonce(end: u64) -> Nonce {
 
 /// Puts a fragment of `party` in the mailbox, `base` beyond its number.
 fn store(world: &mut World, party: usize, base: u64, fragment: Fragment) {
+    store_as(world, party, (STREAM, base), fragment);
+}
+
+fn store_as(world: &mut World, party: usize, (stream, base): (u32, u64), fragment: Fragment) {
     let secret = secret(world, &[&b"mail"[..], &[party as u8]].concat());
     let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &secret.0).unwrap());
-    let (at, mut body) = (base + fragment.number, wire::encode(&(STREAM, fragment)));
+    let (at, mut body) = (base + fragment.number, wire::encode(&(stream, fragment)));
     key.seal_in_place_append_tag(nonce(at), Aad::empty(), &mut body).unwrap();
     world.store.fragments[party].insert(at, body);
 }
@@ -288,8 +292,13 @@ fn known_issue_a_token_with_since_acknowledges_mail_for_a_party_that_comes_with_
 
 /// Party B has had `count` messages of `stream`, and is upgraded with its state.
 fn upgrade_receiver(world: &mut World, stream: u32, mark: u32, count: u64) {
+    upgrade_with(world, &[(stream, mark, count)]);
+}
+
+fn upgrade_with(world: &mut World, streams: &[(u32, u32, u64)]) {
     let leg = Leg { call: CallId::named("story"), party: Party::B };
-    let received = vec![Cursor { stream, number: count, seq: count, mark, closed: false }];
+    let cursor = |&(stream, mark, seq)| Cursor { stream, number: seq, seq, mark, closed: false };
+    let received = streams.iter().map(cursor).collect();
     let (ticket, sent, refusal, base, bases) = Default::default();
     let saved = wire::encode(&Saved { leg, ticket, sent, received, refusal, base, bases });
     (world.apps[B].durable, world.apps[B].disk) = (true, Checkpoint::decode_former(&saved));
@@ -551,4 +560,72 @@ fn mail_with_low_numbers_does_not_make_a_new_state_look_old() {
     assert_eq!(world.apps[A].acked(), 1);
     world.apps[A].caller = None;
     assert_eq!(collect(&mut world), [&[1][..], b"upgraded"]);
+}
+
+/// Party B has had two streams, and the sender resumed in the second. It gives up its state as soon as it is told to.
+#[test]
+fn a_former_state_is_not_given_up_before_its_last_stream_is_passed() {
+    for seed in 0..20 {
+        let mut world = World::new(1, true, seed);
+        (world.weather.jitter, world.weather.loss) = (ms(80), 0.1);
+        store(&mut world, A, 0, message(1));
+        for (number, mark) in [(1, 8), (2, 9), (3, 9)] {
+            store_as(&mut world, A, (STREAM + 1, SECOND_BASE + 1), Fragment { mark, ..message(number) });
+        }
+        upgrade_with(&mut world, &[(STREAM, 7, 1), (STREAM + 1, 9, 2)]);
+        world.join(B);
+        let is_told = |_| {
+            world.run(ms(5));
+            world.apps[B].saw(&Event::ControlFailed(ControlError::StaleState))
+        };
+        assert!((0..4_000).any(is_told));
+        world.apps[B].disk = None;
+        let mut had = collect(&mut world).concat();
+        // The last message may always come again.
+        had.dedup();
+        assert_eq!(had, [3], "seed {seed}");
+    }
+}
+
+#[test]
+fn much_former_mail_that_can_not_be_read_on_holds_up_no_later_stream() {
+    let mut world = World::new(1, true, 1);
+    store(&mut world, A, 0, Fragment { role: Role::Continues, ..message(1) });
+    store(&mut world, A, 0, Fragment { seq: 1, ..message(2) });
+    (3..2_100).for_each(|at| store(&mut world, A, 0, Fragment { seq: at - 1, mark: 8, ..message(at) }));
+    world.join(A);
+    world.send(A, b"upgraded");
+    world.run(ms(5_000));
+    assert_eq!(world.apps[A].acked(), 1);
+    world.apps[A].caller = None;
+    assert_eq!(collect(&mut world), [&[1, 2][..], b"upgraded"]);
+}
+
+/// The former version began its stream beyond that mail.
+#[test]
+fn another_calls_mail_before_the_former_versions_holds_up_no_message() {
+    let mut world = World::new(1, true, 1);
+    world.store.fragments[A].extend((1..=3).map(|at| (at, vec![9; 40])));
+    store(&mut world, A, SECOND_BASE + 3, message(1));
+    world.join(A);
+    world.send(A, b"upgraded");
+    world.run(ms(5_000));
+    assert_eq!(world.apps[A].acked(), 1);
+    world.apps[A].caller = None;
+    assert_eq!(collect(&mut world), [&[1][..], b"upgraded"]);
+}
+
+#[test]
+fn one_damaged_copy_that_arrives_twice_is_not_taken_for_two() {
+    for seed in 0..10 {
+        let mut world = World::new(1, true, seed);
+        (world.weather.jitter, world.weather.duplication) = (ms(20), 0.5);
+        store(&mut world, A, 0, message(1));
+        world.store.damaged.push((0, 1));
+        world.join(A);
+        world.send(A, b"upgraded");
+        world.run(ms(5_000));
+        world.apps[A].caller = None;
+        assert_eq!(collect(&mut world), [&[1][..], b"upgraded"], "seed {seed}");
+    }
 }
