@@ -1,6 +1,6 @@
 # A clock that was kept right by steps overstated ages again and again
 
-Status: mended. It came with [counting the higher age after a step](bug-late-after-a-clock-was-stepped.md).
+Status: partly mended. A later wrong step can make packets late. It came with [counting the higher age after a step](bug-late-after-a-clock-was-stepped.md).
 
 **How it showed.** In a story, a clock gained 5 ms a minute, and was stepped right each minute. Ages grew too high, and did so again once the steps had added up to more than the link's delay.
 

@@ -1,6 +1,6 @@
 # A TURN client fell silent when its ICE agent stopped answering
 
-Status: mended. It came with [challenging clients that send no RTP](bug-late-from-a-queued-uplink.md).
+Status: partly mended. The silence ends after 2 s, but packets can then be late, and no fix is possible for both. It came with [challenging clients that send no RTP](bug-late-from-a-queued-uplink.md).
 
 **How it showed.** In a story, a client with a format of its own shut its ICE agent down during a call, and went on sending. None of its packets arrived after that.
 
