@@ -7,8 +7,10 @@
 //! - `last_mile`, `uplink`: how long a client's packets were held up on their way here
 //! - `video`: reserving video while it is sent
 //! - `framing`: delivering each packet whole, and at most once
+//! - `copies`: telling a copy that a client's uplink has made from a packet that was asked for again
 
 mod classifier;
+mod copies;
 mod framing;
 mod hello;
 mod last_mile;

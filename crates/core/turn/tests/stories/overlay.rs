@@ -713,8 +713,7 @@ fn a_packet_that_was_overtaken_in_a_clients_uplink_is_not_delivered_late() {
 
 /// The sender's uplink makes a copy of its last packet.
 #[test]
-#[should_panic(expected = "each packet comes once")]
-fn known_issue_a_copy_from_a_clients_uplink_is_passed_on() {
+fn a_copy_from_a_clients_uplink_is_dropped() {
     let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
     for sequence in (1..=20).chain([20_u16]) {
         world.run(Span::from_millis(20));
@@ -728,6 +727,68 @@ fn known_issue_a_copy_from_a_clients_uplink_is_passed_on() {
     let heard: Vec<_> = b.collect(&mut world).iter().map(|it| it.payload[3]).collect();
     assert!((1..=20).all(|sequence| heard.contains(&sequence)));
     assert_eq!(heard.len(), 20, "each packet comes once");
+}
+
+fn numbered(sequence: u16) -> Vec<u8> {
+    [&[0x80, 111][..], &sequence.to_be_bytes(), &(u32::from(sequence) * 960).to_be_bytes(), &[1; 60]].concat()
+}
+
+/// The packets that are heard of those that are sent, 20 ms apart. At each 0 the receiver sends RTCP instead.
+fn heard_between_reports(steps: impl IntoIterator<Item = u16>) -> Vec<u16> {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    for step in steps {
+        match step {
+            0 => b.send_on_channel(&mut world, &[0x81, 201, 0, 1, 0, 0, 0, 2]),
+            sequence => a.send_on_channel(&mut world, &numbered(sequence)),
+        }
+        world.run(Span::from_millis(20));
+    }
+    world.run(Span::from_millis(100));
+    b.collect(&mut world).iter().map(|it| u16::from_be_bytes([it.payload[2], it.payload[3]])).collect()
+}
+
+#[test]
+fn so_is_a_copy_that_others_have_overtaken() {
+    assert_eq!(heard_between_reports([0, 1, 2, 2, 3, 4, 2, 3, 5, 1]), [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_packet_comes_again_each_time_that_its_receiver_may_have_asked() {
+    let heard = heard_between_reports([0, 1, 2, 3, 4, 5, 0, 1, 1, 6, 7, 8, 0, 1]);
+    assert_eq!(heard, [1, 2, 3, 4, 5, 1, 6, 7, 8, 1]);
+    // Its RTCP goes another way.
+    assert_eq!(heard_between_reports([1, 2, 3, 4, 2, 5, 2]), [1, 2, 3, 4, 2, 5, 2]);
+}
+
+/// A check, a handshake, a format of the client's own, and data that only looks like RTP.
+#[test]
+fn what_is_not_rtp_may_be_repeated() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    let check = [&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat();
+    b.send_on_channel(&mut world, &[0x81, 201, 0, 1, 0, 0, 0, 2]);
+    for packet in [&[200; 40][..], &[0x80; 40], &[22; 40], &check] {
+        for _ in 0..5 {
+            a.send_on_channel(&mut world, packet);
+            world.run(Span::from_millis(20));
+        }
+    }
+    world.run(Span::from_millis(100));
+    assert_eq!(b.collect(&mut world).len(), 20);
+}
+
+/// These are the very packets of a receiver that has lost the first, and asks for it.
+#[test]
+#[should_panic(expected = "each packet comes once")]
+fn known_issue_a_copy_that_follows_its_receivers_rtcp_is_passed_on() {
+    assert_eq!(heard_between_reports([0, 1, 2, 3, 4, 5, 0, 1]), [1, 2, 3, 4, 5], "each packet comes once");
+}
+
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_a_packet_that_thousands_have_overtaken_is_taken_for_new() {
+    let heard = heard_between_reports((1..20).chain(21..4_200).chain([20]));
+    assert!(heard.len() > 4_000);
+    assert!(!heard.contains(&20), "a packet was delivered late");
 }
 
 #[test]

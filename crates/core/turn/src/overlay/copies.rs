@@ -1,0 +1,67 @@
+//! Drops the copies of an RTP packet that its sender's own uplink has made.
+//!
+//! A copy has the very bytes of a packet that is sent again because its receiver lost it. But the receiver must ask for
+//! that, in RTCP. So a client is handed a packet again only if it may have asked since it was last handed it.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
+use wire::{Instant, Span};
+
+/// How long a packet is remembered, and the most that are. A later copy is dropped for its age.
+const MEMORY: Span = Span::from_secs(1);
+const MOST_PACKETS: usize = 512;
+
+/// Reports are at most 7.5 s apart (RFC 3550). After a longer silence the client may be sending them another way.
+const REPORTING: Span = Span::from_secs(8);
+
+struct Handed {
+    at: Instant,
+    ssrc: [u8; 4],
+    sequence: [u8; 2],
+    hash: u64,
+    /// The client may have asked for it since.
+    is_wanted: bool,
+}
+
+/// What one client has lately been handed from one peer.
+#[derive(Default)]
+pub struct Copies {
+    handed: VecDeque<Handed>,
+    reports_until: Instant,
+}
+
+impl Copies {
+    /// Takes a packet from the client. SRTP hides what RTCP asks for, so any may ask for anything.
+    pub fn on_sent(&mut self, now: Instant, packet: &[u8]) {
+        if matches!(packet, [128..=191, 192..=223, ..]) {
+            self.handed.iter_mut().for_each(|it| it.is_wanted = true);
+            self.reports_until = now + REPORTING;
+        }
+    }
+
+    /// Whether a `packet` for the client is a copy. If not, it counts as handed over.
+    pub fn is_copy(&mut self, now: Instant, packet: &[u8]) -> bool {
+        let &[128..=191, 0..192 | 224.., s0, s1, _, _, _, _, a, b, c, d, ..] = packet else { return false };
+        let (ssrc, sequence, hash) = ([a, b, c, d], [s0, s1], FxBuildHasher.hash_one(packet));
+        while self.handed.front().is_some_and(|it| now > it.at + MEMORY) {
+            self.handed.pop_front();
+        }
+        let mut stream = self.handed.iter().filter(|it| it.ssrc == ssrc);
+        let is_repeat = stream.clone().any(|it| !it.is_wanted && (it.sequence, it.hash) == (sequence, hash));
+        // Other data may look like RTP, and be repeated on purpose. But its numbers don't move.
+        if is_repeat && stream.any(|it| it.sequence != sequence) {
+            return true;
+        }
+        // If its requests can't be seen here, it may ask for any packet that another has followed.
+        if now >= self.reports_until {
+            self.handed.iter_mut().for_each(|it| it.is_wanted |= it.ssrc == ssrc);
+        }
+        if self.handed.len() == MOST_PACKETS {
+            self.handed.pop_front();
+        }
+        self.handed.push_back(Handed { at: now, ssrc, sequence, hash, is_wanted: false });
+        false
+    }
+}
