@@ -19,7 +19,7 @@ const REPORTING: Span = Span::from_secs(8);
 struct Handed {
     at: Instant,
     ssrc: [u8; 4],
-    sequence: [u8; 2],
+    sequence: u16,
     hash: u64,
     /// The client may have asked for it since.
     is_wanted: bool,
@@ -44,14 +44,16 @@ impl Copies {
     /// Whether a `packet` for the client is a copy. If not, it counts as handed over.
     pub fn is_copy(&mut self, now: Instant, packet: &[u8]) -> bool {
         let &[128..=191, 0..192 | 224.., s0, s1, _, _, _, _, a, b, c, d, ..] = packet else { return false };
-        let (ssrc, sequence, hash) = ([a, b, c, d], [s0, s1], FxBuildHasher.hash_one(packet));
+        let (ssrc, sequence) = ([a, b, c, d], u16::from_be_bytes([s0, s1]));
+        let hash = FxBuildHasher.hash_one(packet);
         while self.handed.front().is_some_and(|it| now > it.at + MEMORY) {
             self.handed.pop_front();
         }
-        let mut stream = self.handed.iter().filter(|it| it.ssrc == ssrc);
+        let stream = self.handed.iter().filter(|it| it.ssrc == ssrc);
         let is_repeat = stream.clone().any(|it| !it.is_wanted && (it.sequence, it.hash) == (sequence, hash));
-        // Other data may look like RTP, and be repeated on purpose. But its numbers don't move.
-        if is_repeat && stream.any(|it| it.sequence != sequence) {
+        // Other data may look like RTP, and be repeated on purpose. RTP counts up by one (RFC 3550, A.1).
+        let mut steps = stream.clone().zip(stream.skip(1));
+        if is_repeat && steps.any(|(last, next)| next.sequence == last.sequence.wrapping_add(1)) {
             return true;
         }
         // If its requests can't be seen here, it may ask for any packet that another has followed.

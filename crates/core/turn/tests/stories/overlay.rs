@@ -776,6 +776,25 @@ fn what_is_not_rtp_may_be_repeated() {
     assert_eq!(b.collect(&mut world).len(), 20);
 }
 
+/// An array or map of MessagePack or CBOR begins as RTP does. Here "go" and "no" are where its number would be.
+#[test]
+fn so_may_messages_that_differ_where_rtp_has_its_number() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    let messages =
+        [b"go", b"no", b"no", b"go", b"go"].map(|it| [b"\x92\xa2", &it[..], b"\xaaplayer-one"].concat());
+    for message in &messages {
+        a.send_on_channel(&mut world, message);
+        world.run(Span::from_millis(20));
+    }
+    world.run(Span::from_millis(100));
+    assert_eq!(b.collect(&mut world).into_iter().map(|it| it.payload).collect::<Vec<_>>(), messages);
+}
+
+#[test]
+fn a_copy_is_dropped_though_the_packet_before_it_was_lost() {
+    assert_eq!(heard_between_reports([0, 1, 2, 4, 4, 6, 6]), [1, 2, 4, 6]);
+}
+
 /// These are the very packets of a receiver that has lost the first, and asks for it.
 #[test]
 #[should_panic(expected = "each packet comes once")]
