@@ -12,14 +12,18 @@ The other four were over before any fault, and are [listed elsewhere](bug-what-s
 | 73000889, and 73002890 and 73004564 of the second sweep | What an edge sends to such a caller was counted twice on the site's relays: for the other party's route, and with the link to the caller's home | The second holds only the link (`routing/local_reservations.rs`). The request must still fit on the relays |
 | 73001324, 73002814 | Audio is never refused, and its callers stayed for 5 to 8 s after their home was back | A leader tells its edges when primaries exceed a ledger, or a call without a reservation is waiting (`Crowded`). They tell such callers to `GoHome`, which cuts the wait to about a second |
 | 74000413, found since | Loss had lowered a link's capacity, but backups were revoked only if they exceeded its full one. And the edges' answers left out the callers who crossed it | Backups must fit in the lowered capacity, beside those callers (`routing/reservation_table/overbooking.rs`) |
+| 73002503 | Callers avoid a lossy relay for 10 s. Its trunks were then idle, so their average of loss stayed, and with it the link's lowered capacity | A trunk between relays that takes over a second to be found good again keeps only what it has measured since the loss ended (`trunk/measure/loss.rs`) |
 
 **Tried.** At first callers were sent home whatever link state said. Twelve went back to a relay that was still losing half of its packets, and their media stopped. So nobody is sent over a link that is lossy.
 
 **What it cost.** Two new messages. Callers leave a crowded site within a shorter time of each other. A call can lose its backup on a link that is both lossy and full.
 
-**What is left.** Seed 73002503. Callers avoid a lossy relay for 10 s, and link state forgets loss as slowly if the link's trunks are idle. Until then the link that they cross is over its lowered capacity,
-though not over its real one. No call suffered. Sending them home is what was tried above, and cutting their video would harm calls for the sake of a figure that is out of date.
+An idle link whose loss comes and goes is taken for a sound one sooner.
+
+**What is left.** The world of seed 73002503 stayed overbooked on 29 seeds of 101, and now does on none. As many of its calls stay usable.
+But on seed 30 a call whose video was already cut now has a gap of 962 ms in it, on another link, 4 s after the fault. None of the 101 had that before, so the fix may be its cause.
+And `through-the-lossy-relay` still ends with a ledger over its lowered capacity, on 2 seeds of 32 (1 before). Neither was traced.
 
 **Tests.** `what_is_sent_to_a_caller_from_another_site_is_counted_once`, `callers_go_home_at_once_if_they_overbook_the_site_that_they_fled_to` and `backups_that_no_longer_fit_on_a_lossy_link_are_revoked`,
-in `sim/tests/found/admission.rs`. `known_issue_a_link_that_was_lossy_stays_overbooked_by_callers_who_are_away`, in `sim/tests/degraded`, is expected to fail.
+in `sim/tests/found/admission.rs`. `a_link_that_was_lossy_gets_its_capacity_back` is in `sim/tests/degraded`. Beside it, `known_issue_a_link_that_was_lossy_stays_overbooked` and `known_issue_video_has_a_gap_seconds_after_…` are expected to fail.
 The relay's stories in `guests.rs` show that nobody is sent home over a lossy link or on another site's word, and that such a caller holds as much of a site's relays as one who is at home there.

@@ -7,12 +7,11 @@ Of 5,000 seeds of the second sweep, from 73,000,000, 59 broke the promise before
 In 12 the call began within 0.6 s of a link's narrowing, which is often more than a round trip: a link that carries little shows nothing until a call overfills it.
 Three are bystanders of a failover, one goes home to no room, one joins two mobile networks, and eight have not been traced.
 
-These are the other causes that are known. Each has a test in `crates/testing/sim/tests/degraded`, which is expected to fail. No fix has been tried for them.
+These are the other causes that are known. Each has a test in `crates/testing/sim/tests/degraded`, which is expected to fail. A fix has been tried only for the first.
 
 | world | how it shows | cause | what might mend it |
 |---|---|---|---|
-| `bystander-of-a-failover` | One frame is held up, which makes a gap of 200 to 300 ms. Audio is whole | Calls fail over onto its link, which is full for some 300 ms. Their backups are reserved, but not their replays | More headroom on thin links |
-| `admitted-at-a-lossy-relay` | A new call loses video in its first second | Its edge loses 20% of its packets, and goes on admitting calls | The edge could send new callers away. But it can take a lossy link for its own fault, and then none would be admitted |
+| `bystander-of-a-failover` | One frame is held up, which makes a gap of 200 to 300 ms. Audio is whole | Calls fail over onto its link, which is full for some 300 ms. Their backups are reserved, but not their replays | More headroom on thin links. [Two attempts failed](bug-replayed-audio-held-up-video.md) |
 | `distant-mobile-networks` | With no fault, video of 2.5 Mbit/s has gaps and is cut to the minimum | Not traced. Its uplinks have 4 Mbit/s and stall, on a path with little time to spare | |
 | `moved-twice` | A site's ledger is over by one stream at one reading, with no fault. No call suffers | Probably a caller that is moved twice within 100 ms, and is counted at two edges until the first has said so | |
 
@@ -24,7 +23,7 @@ Four sweep worlds of 15,000 were over by less than a video stream before any fau
 In 73003270 a caller was moved twice, as in `moved-twice`. In 73004727 a call had lost its route, and was given room that backups held, which [is allowed](bug-going-home-without-a-reservation.md). The other two were not traced.
 In seed 73000546 of the first sweep, video stays at the minimum for over 10 s after its lone relay has stopped losing packets. That loss was probably taken for a narrow last mile.
 It is `low-after-loss`, in the same folder, and now shows on about one of that world's seeds in thirty.
-Ledgers that stay over [after a fault](bug-guests-overbook-a-site.md), and [a site's last small relay](bug-the-last-small-relay.md), have their own entries.
+[A lossy relay](bug-a-lossy-relay-admitted-calls.md), ledgers that stay over [after a fault](bug-guests-overbook-a-site.md), and [a site's last small relay](bug-the-last-small-relay.md), have their own entries.
 
-**Tests,** in the order above: `known_issue_a_failover_holds_up_the_video_…`, `known_issue_a_relay_that_is_losing_packets_admits_calls`, `known_issue_video_stutters_between_two_distant_…`,
+**Tests,** in the order above: `known_issue_a_failover_holds_up_the_video_…`, `known_issue_video_stutters_between_two_distant_…`,
 `known_issue_a_ledger_is_over_for_a_moment_…`, `known_issue_webrtc_calls_on_mobile_networks_…` and `known_issue_video_stays_low_after_…`.

@@ -33,11 +33,12 @@ pub struct Phone {
     pub(crate) said: Vec<(Instant, u8)>,
     /// The packets that it has been given.
     pub heard: BTreeSet<(Instant, u8)>,
+    /// Whether it sends video.
+    pub has_video: bool,
     /// Which frames of the other party's audio a stolen relay passed off as new, and when.
     lies: Vec<(u32, Instant)>,
     leg: Leg,
     frames: u32,
-    has_video: bool,
     next_frame: Instant,
 }
 

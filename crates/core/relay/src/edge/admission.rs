@@ -11,6 +11,7 @@ use routing::{Requester, Reservation, ReservationRequest, Stream, Trip};
 use wire::access::{Reason, Refusal};
 use wire::{Instant, Party, Route, SiteId, Span, VideoRate};
 
+use super::balance::{is_full, is_repairing};
 use super::leg_state::Stage;
 use super::route_state::RouteState;
 use super::startup_copies::StartupCopies;
@@ -144,6 +145,15 @@ impl CallLeg {
     /// Takes the next step towards admission. Party A's edge reserves both directions, and party
     /// B's follows its result.
     pub fn seek_admission(&mut self, cx: &mut Context) {
+        // The other party may join long after the trouble is over. But a caller that is away may lack its link, so its
+        // edge never looks again, and counts a loss against it only once the other party is there.
+        let (is_alone, is_away) = (self.contact.peer.is_none(), self.pass.is_away(cx));
+        match self.stage {
+            _ if is_alone && is_away => {}
+            Stage::Waiting if is_repairing(cx) => self.enter(cx, Stage::EdgeFull),
+            Stage::EdgeFull if is_alone && !is_full(cx, self.video()) => self.enter(cx, Stage::Waiting),
+            _ => {}
+        }
         let Some(peer) = self.contact.peer else { return };
         match (self.stage, peer.stage) {
             (_, Stage::Admitted(route)) => {

@@ -26,6 +26,9 @@ const SETTLING: Span = Span::from_millis(1_600);
 /// A caller that did not move is not told again for this long, so that others are tried instead.
 const REQUEST_AGAIN: Span = Span::from_secs(6);
 
+/// The load at which a relay that is losing packets is full. Parity and retransmissions can double what it sends.
+const MOST_WHILE_LOSSY: f64 = 0.5;
+
 /// One leg's part of the [`EdgeLoad`].
 #[derive(Default)]
 pub(super) struct LegLoad {
@@ -57,7 +60,15 @@ pub(super) fn is_full(cx: &Context, video: VideoRate) -> bool {
     // A call that does not fit here can move to a sibling, if all siblings are ready.
     let fits = cx.edge_state.load.staying() + price(cx, video) * 2 <= cx.view.bandwidth_model.each;
     let can_move = || cx.neighbours.siblings.iter().all(|&sibling| is_ready(cx, sibling));
-    cx.view.policy.steering == Steering::Reserved && (cx.load.own.is_full() || !(fits || can_move()))
+    cx.view.policy.steering == Steering::Reserved
+        && (cx.load.own.is_full() || is_repairing(cx) || !(fits || can_move()))
+}
+
+/// Whether this edge is losing packets, and needs what bandwidth it has left to repair those of its admitted calls.
+pub(super) fn is_repairing(cx: &Context) -> bool {
+    cx.view.policy.steering == Steering::Reserved
+        && cx.now < cx.edge_state.lossy_until
+        && cx.load.bandwidth_used(cx.view) >= MOST_WHILE_LOSSY
 }
 
 fn price(cx: &Context, video: VideoRate) -> Rate {

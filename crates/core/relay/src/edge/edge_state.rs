@@ -36,6 +36,8 @@ pub(super) struct EdgeState {
     pub shortages: Shortages,
     /// Until when the site is known to lack capacity for admitted calls.
     pub crowded_until: Instant,
+    /// Until when this relay is taken to lose packets.
+    pub lossy_until: Instant,
     /// The token buckets of legs that have just left, kept until they have refilled.
     pub debts: FxHashMap<Leg, Allowance>,
     /// The sessions of denied parties that are settling their messages. They have no port, and get only mail.
@@ -68,6 +70,7 @@ impl EdgeState {
             load: EdgeLoad::default(),
             shortages: Shortages::default(),
             crowded_until: now,
+            lossy_until: now,
             debts: FxHashMap::default(),
             parting: FxHashMap::default(),
             states_sent: FxHashMap::default(),

@@ -33,7 +33,7 @@ impl Edge {
         if now < self.reported + REPEAT || !parts.neighbours.is_lossy(|| self.are_most_callers_lossy(parts)) {
             return;
         }
-        self.reported = now;
+        (self.reported, self.edge_state.lossy_until) = (now, now + FAILING_FOR);
         parts.neighbours.endpoint.excuse_loss(now + FAILING_FOR);
         for client in self.clients.iter_mut().flatten().filter(|client| client.call_leg.is_some()) {
             (client.alarm, client.owes_report) = (now, true);

@@ -34,7 +34,7 @@ const FADE: f64 = 0.7;
 const SPARED_UNTIL: f64 = 50.0;
 
 /// Shedding hides the load that caused it. It takes this long for the senders to speed up again and be measured.
-const HOLD_DOWN: Span = Span::from_secs(2);
+pub(super) const HOLD_DOWN: Span = Span::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct CpuOverload {

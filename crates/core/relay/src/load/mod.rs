@@ -13,6 +13,7 @@ mod report;
 use wire::{Instant, Rate, SiteId, Span};
 
 pub(crate) use self::cpu_overload::CpuOverload;
+use self::cpu_overload::HOLD_DOWN;
 pub(crate) use self::lane_shares::LaneShares;
 pub(crate) use self::report::{LoadReport, REPEAT};
 use crate::Notice;
@@ -48,6 +49,9 @@ pub const WAKING: f64 = 0.15;
 /// A reading says nothing of a load that has grown by more than this many times itself.
 const MOST_GROWTH: f64 = 2.0;
 
+/// For so long after a relay was short of time, a fall in what it sends may be only a pause before the next overload.
+const LONGEST_LULL: Span = Span::from_secs(5);
+
 /// One reading of CPU use, with what was then reserved for the relay's callers, and what it sent.
 #[derive(Clone, Copy, Default)]
 struct Busy {
@@ -76,6 +80,10 @@ pub(crate) struct Load {
     processor: [Busy; 4],
     /// The greater of bandwidth use and CPU use, as a load.
     measured: f64,
+    /// When it was last short of time, and the reading at which it sent most during that spell.
+    spell: Option<(Instant, Busy)>,
+    /// Until then, its readings are of a lull.
+    lull_until: Instant,
 }
 
 impl Load {
@@ -98,6 +106,8 @@ impl Load {
         let (before, since) = std::mem::replace(&mut self.sent, (bytes, now));
         self.sending = (self.sending * 3 + Rate::of(bytes - before, now - since)) / 4;
         let bandwidth = share(self.sending, view.rate);
+        let processor =
+            if self.is_in_lull(now, processor >= view.policy.most_busy) { f64::MAX } else { processor };
         let load = (bandwidth / FULL_RELAY).max(processor / view.policy.most_busy).min(1.0 + DECAY);
         let last = self.measured;
         self.measured = load.max(last - DECAY * (now - since).as_millis_f64() / 1e3);
@@ -106,6 +116,24 @@ impl Load {
                 [bandwidth, processor].map(|it| (it.min(1.0) * 100.0) as u8);
             out.notice(Notice::Full { bandwidth_percent, processor_percent });
         }
+    }
+
+    /// Whether this relay has time to spare only because its callers, who are still there, have slowed down since it
+    /// was last `short` of it. Others may have told them to, if they took its lateness for a congested link.
+    fn is_in_lull(&mut self, now: Instant, is_short: bool) -> bool {
+        self.spell.take_if(|(at, _)| now >= *at + LONGEST_LULL);
+        if is_short {
+            let readings = self.processor.into_iter().chain(self.spell.map(|(_, peak)| peak));
+            self.spell = readings.max_by_key(|it| it.sending).map(|peak| (now, peak));
+        }
+        let is_hidden = |(_, peak): (_, Busy)| {
+            self.sending < peak.sending.min(self.own.callers).scaled(0.75)
+                && self.own.callers >= peak.callers.scaled(0.9)
+        };
+        if self.spell.is_some_and(is_hidden) {
+            self.lull_until = now + HOLD_DOWN;
+        }
+        now < self.lull_until
     }
 
     /// The share of its time that this relay would need if a sibling died, and left each of the others an equal part.

@@ -2,10 +2,10 @@
 
 use attack::{Handle, World, address, directory, identity, relay};
 use wire::access::Down;
-use wire::{Address, Header, Kind, Path, RelayId, Span, VideoRate};
+use wire::{Address, Header, Kind, Path, Rate, RelayId, Span, VideoRate};
 
 use crate::abuse::pair;
-use crate::{Plot, ms};
+use crate::{Plot, attach, ms};
 
 /// Their places among the signals, and among those that stay inside a site.
 const LOCAL: u8 = 1;
@@ -73,4 +73,32 @@ fn a_guest_holds_as_much_of_a_sites_relays_as_a_caller_who_is_at_home_there() {
     at_home.run(Span::from_secs(10));
     assert!(held(&mut at_home) >= 1.99 * VideoRate::USUAL.wire_rate().as_mbps());
     assert_eq!(held(&mut guest().0), held(&mut at_home));
+}
+
+/// London is over half full. It loses a third of what it exchanges with both other sites, for 4 s.
+#[test]
+fn a_loss_that_is_over_does_not_refuse_a_party_that_was_waiting_alone() {
+    let mut fleet = directory(&[1, 1, 1], 100.0);
+    fleet.sites.get_mut(&EDGE.site).unwrap().relays.get_mut(&0).unwrap().rate = Rate::from_mbps(14.0);
+    let mut world = World::new(fleet);
+    for far in [1, 2, 1] {
+        Plot::hatch(&mut world, VideoRate::USUAL, [0, far]);
+    }
+    let [guest, native, early] = [1, 0, 0].map(|home| world.mint(VideoRate::NONE, [home, 2]));
+    let waiting = [&guest, &native, &early].map(|it| attach(&mut world, EDGE, &it[0].token, None));
+    let lose = |world: &mut World, millis: usize| {
+        for (is_severed, span) in [(true, 4), (false, 7)].repeat(millis / 11) {
+            (1..=2).for_each(|site| world.sever(address(EDGE), address(relay(site, 0)), is_severed));
+            world.run(ms(span));
+        }
+    };
+    lose(&mut world, 3_000);
+    attach(&mut world, relay(2, 0), &early[1].token, None);
+    lose(&mut world, 1_000);
+    world.run(Span::from_secs(15));
+    for call in [guest, native] {
+        attach(&mut world, relay(2, 0), &call[1].token, None);
+    }
+    world.run(Span::from_secs(2));
+    assert_eq!(waiting.map(|it| world.rogue(it).ticket().is_some()), [true, true, false]);
 }

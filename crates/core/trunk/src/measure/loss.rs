@@ -30,6 +30,15 @@ const LOSSY_ABOVE: f32 = 9.0;
 const GOOD_BELOW: f32 = 3.0;
 const MOST_EVIDENCE: f32 = 16.0;
 
+/// What a lossy trunk has carried since its evidence was at its peak, which is most likely when the loss ended.
+#[derive(Default)]
+struct Recovery {
+    peak: f32,
+    length: Span,
+    sent: f32,
+    lost: f32,
+}
+
 #[derive(Default)]
 pub struct Loss {
     /// Where the slot began: when, after how many sent, and at what count of the peer's.
@@ -51,9 +60,15 @@ pub struct Loss {
     experience: f32,
     evidence: f32,
     lossy: bool,
+    is_relay: bool,
+    recovery: Recovery,
 }
 
 impl Loss {
+    pub fn new(is_relay: bool) -> Self {
+        Self { is_relay, ..Self::default() }
+    }
+
     /// Records that the peer has received `count` of the first `sent` datagrams.
     pub fn sample(&mut self, now: Instant, sent: u64, count: u16) {
         let (in_slot, arrived) = (sent - self.sent_before, f32::from(count.wrapping_sub(self.count_before)));
@@ -95,7 +110,17 @@ impl Loss {
 
         let weight = (lost * IF_LOST + arrived * IF_ARRIVED).clamp(-MOST_PER_SLOT, MOST_PER_SLOT);
         self.evidence = (self.evidence + weight).clamp(0.0, MOST_EVIDENCE);
-        self.lossy = self.evidence > if self.lossy { GOOD_BELOW } else { LOSSY_ABOVE };
+        let was_lossy = self.lossy;
+        self.lossy = self.evidence > if was_lossy { GOOD_BELOW } else { LOSSY_ABOVE };
+
+        let it = &mut self.recovery;
+        (it.length, it.sent, it.lost) = (it.length + length, it.sent + sent, it.lost + lost);
+        if !was_lossy || self.evidence >= it.peak {
+            *it = Recovery { peak: self.evidence, ..Recovery::default() };
+        } else if !self.lossy && it.length >= MEMORY && self.is_relay {
+            // Once it is no longer lossy, an idle link is probed so seldom that its average would stay for minutes.
+            (self.sent, self.lost) = (it.sent, it.lost);
+        }
     }
 
     /// The share lost. One loss among a trunk's first few probes is not taken for a large share.
@@ -128,5 +153,30 @@ impl Loss {
     /// Whether more samples are needed to decide if the trunk is lossy.
     pub fn needs_samples(&self) -> bool {
         self.evidence > GOOD_BELOW
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A trunk sends `each` datagram in a slot. It loses a third for `bad` slots, and then none until it is good.
+    fn share_when_good_again(each: u64, bad: u64) -> f32 {
+        let (mut loss, mut count) = (Loss::new(true), 0);
+        for slot in 1.. {
+            count += ((slot - 1) * each..slot * each).filter(|n| slot > bad || n % 3 > 0).count() as u16;
+            loss.sample(Instant(0) + SLOT * slot, slot * each, count);
+            assert!(slot != bad || loss.is_lossy());
+            if slot > bad && !loss.is_lossy() {
+                break;
+            }
+        }
+        loss.proven()
+    }
+
+    #[test]
+    fn an_idle_link_forgets_a_loss_that_is_over_and_a_short_pause_does_not_clear_a_busy_one() {
+        assert_eq!(share_when_good_again(1, 300), 0.0);
+        assert!(share_when_good_again(30, 100) > 0.2);
     }
 }

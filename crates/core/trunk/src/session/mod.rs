@@ -246,7 +246,7 @@ impl Session {
             clock: Clock::new(if side.is_relay() { Hop::LINK } else { Hop::LAST_MILE }),
             rtt: RoundTrip::at_most(MAX_PAYLOAD_AGE),
             deep_queue: None,
-            loss: Loss::default(),
+            loss: Loss::new(side.is_relay()),
             meter: Meter::default(),
             steady_meter: Meter::default(),
             worked: None,

@@ -13,10 +13,37 @@ fn holds(check: &str, text: &str, seeds: u64) {
     }
 }
 
-/// About one seed in 25 breaks, and any change of timing picks others.
+/// How many calls a site's only relay refuses a second after it has begun to lose packets, and how many when that is over.
+fn refused_at_a_lossy_relay(relay_mbps: u32) -> [u64; 2] {
+    let text = format!(
+        r#"
+seed = 1
+duration_s = 11
+world = {{ sites = ["lisbon", "bogota", "minneapolis"], relays_per_site = 1, relay_mbps = {relay_mbps}, link_mbps = 100 }}
+calls = [
+  {{ name = "first", count = 24, from = "lisbon", to = "bogota", ramp_s = 1 }},
+  {{ name = "second", count = 24, from = "lisbon", to = "minneapolis", ramp_s = 1 }},
+  {{ name = "during", count = 4, from = "lisbon", to = "bogota", start_s = 4, ramp_s = 0.2 }},
+  {{ name = "after", count = 4, from = "lisbon", to = "bogota", start_s = 9, ramp_s = 0.2 }},
+]
+fault = [{{ at_s = 3, kind = "lossy", target = "lisbon/0", for_s = 2.5, loss_percent = 25 }}]
+"#
+    );
+    let report = pinned::run(&pinned::parse("degraded", &text));
+    assert_eq!(report.get("groups.after.calls.admitted").unwrap(), 4, "{report}");
+    ["during", "after"].map(|it| report.get(&format!("groups.{it}.calls.refused")).unwrap().as_u64().unwrap())
+}
+
+#[test]
+fn a_relay_that_is_losing_packets_keeps_bandwidth_for_repair_and_admits_calls_if_it_has_plenty() {
+    let [small, big] = [22, 100].map(refused_at_a_lossy_relay);
+    assert!(small[0] >= 2 && small[1] == 0 && big == [0, 0], "{small:?} {big:?}");
+}
+
+/// About one seed in 40 breaks, and any change of timing picks others.
 #[test]
 #[should_panic(expected = "admission did not hold")]
-fn known_issue_a_relay_that_is_losing_packets_admits_calls() {
+fn known_issue_a_relay_admits_calls_before_it_knows_that_it_is_losing_packets() {
     holds("admission", &include_str!("admitted-at-a-lossy-relay.toml").replace("= 19.0", "= 9.0"), 400);
 }
 
@@ -63,11 +90,31 @@ fn known_issue_a_call_that_joins_behind_narrow_and_slow_links_is_silent() {
     holds("admission", include_str!("../found/joined-behind-a-full-link.toml"), 60);
 }
 
-/// The link is sound again and has room. But its capacity is still that of a lossy one.
+/// A world on another seed.
+fn seeded(text: &str, seed: u64) -> String {
+    text.replace(text.lines().find(|line| line.starts_with("seed =")).unwrap(), &format!("seed = {seed}"))
+}
+
+/// The link is sound again and has room. On one seed in four, these among them, its capacity was still that of a lossy one.
+#[test]
+fn a_link_that_was_lossy_gets_its_capacity_back() {
+    for seed in [73002503, 1, 4, 15, 22, 27] {
+        holds("ledgers", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), seed), 0);
+    }
+}
+
+/// About one seed in sixteen shows it.
 #[test]
 #[should_panic(expected = "ledgers did not hold")]
-fn known_issue_a_link_that_was_lossy_stays_overbooked_by_callers_who_are_away() {
-    holds("ledgers", include_str!("guests-on-a-link-that-was-lossy.toml"), 40);
+fn known_issue_a_link_that_was_lossy_stays_overbooked() {
+    holds("ledgers", &seeded(include_str!("../found/through-the-lossy-relay.toml"), 7), 60);
+}
+
+/// One seed in a hundred shows it.
+#[test]
+#[should_panic(expected = "admission did not hold")]
+fn known_issue_video_has_a_gap_seconds_after_a_relay_has_stopped_losing_packets() {
+    holds("admission", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 30), 0);
 }
 
 /// About one seed in thirty shows it.

@@ -1,0 +1,14 @@
+# A relay admitted a call between two spells of overload
+
+Status: mended
+
+**How it showed.** In the story `starved` of the check from outside, a relay said that it was full, admitted a call 2.7 s later, and dropped video a second after that.
+
+**Cause.** Its lateness was taken for a congested link, so its senders fell to the minimum rate. It then had time to spare. Its hold-down began only when it shed video itself.
+
+**Fix.** For 5 s after it was short of time, a relay looks whether its callers are still there, and send a quarter less than they did and than they have reserved.
+If so, it stays full until 2 s after that (`relay/load/mod.rs`).
+
+**What it cost.** If its callers have slowed down for another reason, a relay that was short of time refuses calls for up to 7 s more. Calls that it only passes on are not looked at, since they may have left.
+
+**Test.** `a_relay_admits_no_call_in_a_lull_between_two_spells_of_overload` in the relay's stories. The outside story showed this once in ten runs, so it can't confirm the fix.
