@@ -1,6 +1,6 @@
 # A backend whose clock was ahead hid a store's loss
 
-Status: partly mended. It is mended as long as the stores' clocks are right.
+Status: partly mended. It is mended as long as two of the stores' clocks are right, or one and the proxies'.
 
 **How it showed.** A token's `since` was an hour ahead. Its fragment was acknowledged, and then the cell lost its disks. The receiver was told, with full assurance, that there was no mail.
 A token without `since` that lasts over a day looks the same to a store.
@@ -12,11 +12,19 @@ Any later loss is then dated after `since`.
 
 **Cost.** With a backend that is over 2 s ahead, or a proxy that has been as far behind since it started, a new call's messages are not acknowledged while the other party is away.
 
-**What is left.** A loss is dated too early if two of the three stores' clocks are behind by more than the outage lasted, and no proxy that saw the cell before notices.
-A call that began shortly before the loss is then not told of it. No fix was tried for that, and no test shows it.
+**Two stores behind.** The gate dated a loss by the median of three clocks. With two an hour behind, and no proxy that remembered the cell, a call from before the loss was told that it had no mail.
+The stores can't tell that from one clock that is ahead, and to believe the latest would let one clock stop acknowledgements for years.
+So if the latest is over 2 s ahead of the median, the gate records both. The cell answers no caller until a proxy has dated the history by its own clock, kept between the two.
+With clocks that agree, nothing changes. With one store ahead, calls that began before a proxy first saw the new history get `Unknown`. If that proxy is ahead too, so do all calls until the earlier of the two wrong times.
+An earlier proxy can't decide, and waits for one that can.
+
+**What is left.** A loss is still dated too early if no proxy that saw the cell before notices, and clocks are behind by more than the outage lasted: those of all three stores, or of two and the first proxy.
+Two stores are enough if a founding is broken off before the cell has recorded it, since the later time is not kept on disk.
+To date every history by the first proxy alone would mend the case of three stores. It was not built: a healthy new cell would answer `Unknown` to calls that were minted before its relays started, and one proxy that is ahead would stop acknowledgements.
 A proxy whose clock is far ahead when it notices a loss dates it too late: the cell then answers `Unknown` until that time. That gives no wrong answer.
 
-**Test.** `a_backend_whose_clock_is_ahead_hides_no_loss` (store).
+**Tests.** `a_backend_whose_clock_is_ahead_hides_no_loss`, `two_stores_whose_clocks_are_behind_…` and `one_store_whose_clock_is_ahead_…` (store).
+`known_issue_three_stores_whose_clocks_are_behind_hide_a_loss` shows what is left.
 
 **Pages.** A page read its own record back, and took that for the store's word. Now only `stored` acknowledges, and a message whose answer was lost is put again.
 Test: "a record that the store only carries…" in `clients/js/test/control.test.mjs`.

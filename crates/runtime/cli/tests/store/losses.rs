@@ -176,6 +176,71 @@ fn a_backend_whose_clock_is_ahead_hides_no_loss() {
     assert!(is_told || !is_acknowledged, "a store that has lost acknowledged mail says so");
 }
 
+/// Three stores, not yet started, whose clocks [`start_with_clocks`] sets.
+fn skewed() -> Rig {
+    let rig = Rig::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/skewed"), quick);
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_meshline"), rig.dir.path().join("meshline")).unwrap();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/lab/src/hosts/clock.c");
+    run(Command::new("cc")
+        .args(["-shared", "-fPIC", source, "-ldl", "-o"])
+        .arg(rig.dir.path().join("clock.so")));
+    rig
+}
+
+/// Starts the three with their clocks so many hours ahead, and waits until they serve.
+fn start_with_clocks(rig: &mut Rig, hours: [i64; 3]) {
+    for (place, hours) in hours.into_iter().enumerate() {
+        let file = rig.cell.config(place).data_dir.with_extension("clock");
+        std::fs::write(file, (hours * 3_600).to_ne_bytes()).unwrap();
+        rig.start(place);
+    }
+    rig.settle();
+}
+
+/// Rings call 1, and starts the cell again with such disks and clocks. No proxy outlives that.
+fn lose_with_clocks(rig: &mut Rig, disk: Disk, hours: [i64; 3]) -> Validity {
+    start_with_clocks(rig, [0; 3]);
+    let (_, lost) = back_up_and_ring(rig);
+    (0..3).for_each(|place| rig.crash(place, disk));
+    wait_until("the next second", || token().since > lost.since);
+    start_with_clocks(rig, hours);
+    lost
+}
+
+#[test]
+fn two_stores_whose_clocks_are_behind_hide_no_loss_of_all_disks() {
+    let mut rig = skewed();
+    let lost = lose_with_clocks(&mut rig, Disk::Empty, [-1, -1, 0]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+#[test]
+fn two_stores_whose_clocks_are_behind_hide_no_restore() {
+    let mut rig = skewed();
+    let lost = lose_with_clocks(&mut rig, Disk::Old, [0, -1, -1]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+#[test]
+#[should_panic(expected = "a store that has lost mail says so")]
+fn known_issue_three_stores_whose_clocks_are_behind_hide_a_loss() {
+    let mut rig = skewed();
+    let lost = lose_with_clocks(&mut rig, Disk::Empty, [-1; 3]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+#[test]
+fn one_store_whose_clock_is_ahead_keeps_no_new_call_from_being_acknowledged() {
+    let mut rig = skewed();
+    start_with_clocks(&mut rig, [0, 1, 0]);
+    let proxy = rig.proxy(0, 3);
+    collect(&proxy, 0, token());
+    let kept = ring(&proxy, 1);
+    wait_until("the next second", || token().since > kept.since);
+    rig.restart_all([Disk::Kept; 3]);
+    assert_eq!(collect(&rig.proxy(1, 3), 1, kept), (true, Assurance::Replicated), "a crash is no loss");
+}
+
 /// What an edge tells the store of a token with these times.
 fn validity(times: serde_json::Value, request: &Request) -> Validity {
     let mut claims =

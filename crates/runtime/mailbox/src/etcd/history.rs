@@ -15,24 +15,48 @@ use super::Client;
 use super::proto::{Compare, Operation, Put, Range, Ranged, Txn};
 use crate::{keys, note, unix_time};
 
-/// The time in the answer to a read of [`keys::HISTORY`].
+/// The time in the answer to a read of [`keys::HISTORY`]. There is none while the key holds two, for [`decide`].
 pub fn parse(range: &Ranged) -> Option<u64> {
     std::str::from_utf8(&range.found.first()?.value).ok()?.parse().ok()
 }
 
-/// Makes sure that the cell's history begins no earlier than `since`. Each of its transactions has one operation, which
-/// is all that etcd takes while the gate keeps proxies out.
+/// Makes sure that the cell's history begins no earlier than `since`.
 pub async fn begin(client: &Client, since: u64) -> Result<(), Status> {
+    begin_between(client, since, since).await
+}
+
+/// As [`begin`], and leaves it to a proxy to [`decide`] whether the history begins as late as `latest`.
+pub async fn begin_between(client: &Client, since: u64, latest: u64) -> Result<(), Status> {
+    amend(client, |low, high| Some((low.max(since), high.max(latest)))).await
+}
+
+/// If the stores' clocks differed on when the history began, this proxy's decides. So it takes two clocks that are
+/// ahead to date a loss in the future, and three that are behind to date it too early.
+pub async fn decide(client: &Client) -> Result<(), Status> {
+    amend(client, |low, high| (low < high).then(|| (unix_time().clamp(low, high), 0))).await
+}
+
+/// Changes the earliest and the latest time at which the history may begin. Each of its transactions has one
+/// operation, which is all that etcd takes while the gate keeps proxies out.
+async fn amend(client: &Client, change: impl Fn(u64, u64) -> Option<(u64, u64)>) -> Result<(), Status> {
+    let ordered = |(low, high): (u64, u64)| (low, high.max(low));
     loop {
         let read = client.transact(Txn::new(None, [Operation::Range(Range::of(keys::HISTORY))])).await?;
-        let range = read.outcomes.first().and_then(|outcome| outcome.range.as_ref());
-        if range.and_then(parse) >= Some(since) {
+        let entry = read.outcomes.first().and_then(|outcome| outcome.range.as_ref()?.found.first());
+        let text = entry.and_then(|entry| std::str::from_utf8(&entry.value).ok()).unwrap_or_default();
+        let mut times = text.split(' ').map(|time| time.parse().unwrap_or(0));
+        let old = ordered((times.next().unwrap_or(0), times.next().unwrap_or(0)));
+        let value = match change(old.0, old.1).map(ordered) {
+            Some((low, high)) if low < high => format!("{low} {high}"),
+            Some((low, _)) => low.to_string(),
+            None => return Ok(()),
+        };
+        if value == text {
             return Ok(());
         }
         // Another gate or proxy may record a later loss meanwhile.
-        let revision = range.and_then(|it| it.found.first()).map_or(0, |entry| entry.mod_revision);
-        let put = Operation::Put(Put { key: keys::HISTORY.into(), value: since.to_string().into() });
-        let unchanged = Compare::unchanged(keys::HISTORY.into(), revision);
+        let put = Operation::Put(Put { key: keys::HISTORY.into(), value: value.into() });
+        let unchanged = Compare::unchanged(keys::HISTORY.into(), entry.map_or(0, |entry| entry.mod_revision));
         if client.transact(Txn::new(Some(unchanged), [put])).await?.succeeded {
             return Ok(());
         }

@@ -171,6 +171,9 @@ impl Proxy {
                 let (before, mut others) =
                     (self.watermark.get(), Opinions::<1>::ask(&nodes.others, Vec::new()));
                 let first = read::<1>(nodes.chosen.clone(), Vec::new()).await.ok()?;
+                if first.since.is_none() {
+                    history::decide(&nodes.chosen).await.ok()?;
+                }
                 self.common_history(&nodes, before, &first, &others.next().await?).await.ok()
             });
             _ = timeout_at(Instant::now() + REQUEST_TIMEOUT, look).await;

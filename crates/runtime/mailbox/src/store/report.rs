@@ -60,6 +60,9 @@ pub struct Invitation {
     /// The history that the two start in.
     #[serde(default)]
     pub history: u64,
+    /// When that begins by the latest of the three clocks, if the other two are well behind it. Otherwise 0.
+    #[serde(default)]
+    pub latest_start: u64,
     /// Whether that begins with a loss.
     #[serde(default)]
     pub is_loss: bool,

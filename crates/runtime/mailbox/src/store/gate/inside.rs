@@ -49,7 +49,8 @@ impl StartupGate {
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
             if !has_history && status.as_ref().is_some_and(NodeStatus::is_serving) {
                 let history = self.report.borrow().history;
-                has_history = rejoin::step(history::begin(&self.clients[self.place], history)).await.is_ok();
+                let begin = history::begin_between(&self.clients[self.place], history, self.latest_start);
+                has_history = rejoin::step(begin).await.is_ok();
             }
             if has_history && self.report.borrow().is_loss_untold {
                 self.let_proxies_in().await?;
