@@ -1,6 +1,6 @@
 # Packets were late after a right clock was stepped, or with a wrong position
 
-Status: mended, but for [clocks that were wrong when the trunk began](bug-late-on-an-uneven-last-mile.md)
+Status: mended, but for [clocks that were wrong when the trunk began](bug-late-on-an-uneven-last-mile.md), and [a small step of one that has drifted far](bug-late-after-many-right-steps.md)
 
 **How it showed.** In a story, one way of a link was 200 ms longer, and a right wall clock was stepped by 100 ms. Packets of 246 ms were said to be 147 ms old.
 In another, the directory gave Madrid the position of Sydney, and the way back to London took 230 ms. Packets of 240 ms were said to be 206 ms old, though both clocks were right.

@@ -6,8 +6,11 @@ Status: partly mended. The silence ends after 2 s, but packets can then be late,
 
 **Cause.** Each packet was as old as the last challenge that had been answered.
 
-**Fix** (`turn/src/overlay/last_mile.rs`). A queue holds echoes and packets in order. So if packets have followed 25 challenges and no echo has, the client has stopped answering. That rule then rests until its next echo.
+**Fix** (`turn/src/overlay/last_mile.rs`). A queue holds echoes and packets in order. So if packets have followed 25 challenges and no echo has, the client is taken to have stopped answering. That rule then rests until its next echo.
 
 **What it cost.** Such a client still loses about 2 s, or 25 packets if it sends seldom. An uplink that passes packets for 2 s and not one echo can deliver them late.
+That needs no loss: a burst that takes the uplink over 2 s to pass holds every echo behind it. Until an echo comes, the server gets the same packets at the same times from both clients, so it must deliver for both or for neither.
+A longer wait would only move the line. At `8b2e0c2` the whole of such a burst was delivered; now what comes in its first 2 s is dropped if it is late.
 
 **Tests** (TURN stories). `a_client_with_a_format_of_its_own_is_heard_after_it_has_stopped_answering` and `a_deep_queue_is_not_taken_for_a_client_that_has_stopped_answering`.
+Expected to fail: `known_issue_a_burst_holds_up_every_echo_for_two_seconds`.

@@ -7,7 +7,10 @@ Status: partly mended. The silence ends, but an uplink that is over 5 s behind t
 **Cause.** Each pause was longer than the timestamps explained, so each frame seemed to have been held up.
 
 **Fix** (`turn/src/overlay/uplink.rs`). A pause does not count while the timestamps are already 5 s behind three quarters of their pace. It counts again after 3 s at their full pace, at most.
+At first one long pause was enough for that, so a stop just after a sender had been muted was delivered late. Now one pause counts for 3 s at most.
 
-**What it cost.** Such a client still loses its frames until they are that far behind. An uplink that really is so far behind, and stops again, delivers late packets. The two send the same packets at the same times, as in the case of an uplink that stays behind after a stop.
+**What it cost.** Such a client still loses its frames until they are that far behind, and at least two. An uplink that really is so far behind, and stops again, delivers late packets. The two send the same packets at the same times, as in the case of an uplink that stays behind after a stop.
+Such packets were late at `8b2e0c2` too. Where they come in a rush they could be dropped, but a sender whose timestamps lag and whose frames come in bursts would then lose most of them for good. That was not built.
 
-**Tests** (TURN stories). `video_whose_timestamps_always_lag_is_not_dropped_for_good` and `a_stop_still_counts_in_video_that_has_lagged`.
+**Tests** (TURN stories). `video_whose_timestamps_always_lag_is_not_dropped_for_good`, `a_stop_still_counts_in_video_that_has_lagged` and `one_long_pause_does_not_hide_the_next_stop_of_an_uplink`.
+Expected to fail: `known_issue_an_uplink_is_over_five_seconds_behind`.

@@ -629,6 +629,67 @@ fn a_clock_that_is_kept_right_by_steps_does_not_overstate_ages_again_and_again()
     }
 }
 
+/// One way is 200 ms longer. A clock is kept right by steps until the link has disproved how it began, and
+/// after a `pause` it is set so far `behind`.
+fn step_wrongly_after_many_right_steps(pause: Span, behind: Span) {
+    let mut rig = Rig::strangers(path(72), Default::default(), 1);
+    (rig.ends[FAR].lead, rig.ends[FAR].drift, rig.flattery) = (rig.ends[NEAR].lead, 80, ms(10));
+    rig.ends[NEAR].wire.conditions.delay += ms(200);
+    rig.link(NEAR);
+    rig.run(Span::from_secs(10));
+    let set = |rig: &mut Rig, behind: Span| {
+        let gained = rig.now.0 * 80 / 1_000_000;
+        rig.at(FAR).0.set_wall_step(((gained + behind.0) as u32).wrapping_neg());
+    };
+    for _ in 0..60 {
+        murmur(&mut rig, 60, ms(1_000));
+        set(&mut rig, Span::ZERO);
+    }
+    murmur(&mut rig, 200, pause / 200);
+    // From here on it is this story, and not the rig, that looks for ages that are too low.
+    rig.flattery = ms(1_000);
+    set(&mut rig, behind);
+    murmur(&mut rig, 200, ms(20));
+    let ages = rig.packets.iter().filter_map(|packet| packet.ages);
+    let worst = ages.map(|(age, told)| age - told).max().unwrap();
+    assert!(worst <= ms(10), "a clock that was right is forgotten: {worst:?} too low");
+}
+
+#[test]
+fn a_wrong_step_after_many_right_ones_does_not_flatter_an_uneven_link() {
+    for (pause_s, behind_ms) in [(4, 100), (60, 30), (60, 200)] {
+        step_wrongly_after_many_right_steps(Span::from_secs(pause_s), ms(behind_ms));
+    }
+}
+
+/// The step is 48 ms, which a clock could have gained in that time.
+#[test]
+#[should_panic(expected = "a clock that was right is forgotten")]
+fn known_issue_a_wrong_step_that_is_as_small_as_drift_flatters_an_uneven_link() {
+    step_wrongly_after_many_right_steps(Span::from_secs(400), ms(16));
+}
+
+/// One clock gains and is stepped each minute, to within 3 ms. The other gains less and is stepped every ten, by 18 ms.
+#[test]
+fn two_clocks_that_are_kept_nearly_right_by_steps_do_not_overstate_ages_again_and_again() {
+    for fast in [NEAR, FAR] {
+        let mut rig = Rig::strangers(path(100), Default::default(), 1);
+        rig.ends[fast].lead = rig.ends[1 - fast].lead;
+        (rig.ends[fast].drift, rig.ends[1 - fast].drift, rig.flattery) = (80, 30, ms(1));
+        rig.link(NEAR);
+        for minute in 0..60_u32 {
+            murmur(&mut rig, 60, ms(1_000));
+            let excess = worst_excess(&rig, rig.now - ms(10_000));
+            assert!(minute < 20 || excess < ms(25), "{excess:?} in minute {minute}");
+            let gained = [80, 30].map(|drift| (rig.now.0 * drift / 1_000_000) as u32);
+            rig.at(fast).0.set_wall_step((minute % 2 * 6_000).wrapping_sub(gained[0] + 3_000));
+            if minute % 10 == 9 {
+                rig.at(1 - fast).0.set_wall_step(gained[1].wrapping_neg());
+            }
+        }
+    }
+}
+
 /// One way is 200 ms longer, and the clock was right only between two steps, before this session began.
 #[test]
 #[should_panic(expected = "old, but said to be")]

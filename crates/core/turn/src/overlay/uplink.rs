@@ -48,6 +48,9 @@ const VIDEO_KHZ: i64 = 90;
 /// Video whose timestamps have fallen this far behind does not keep time. No more than a second beyond it is remembered.
 const MOST_LAG: Span = Span::from_secs(5);
 
+/// One pause adds no more than this to that lag, since the sender may have been muted, or its uplink stopped.
+const MOST_LAG_AT_ONCE: Span = Span::from_secs(3);
+
 /// A stream that has been silent for this long gives way to another.
 const ENDED: Span = Span::from_secs(5);
 
@@ -196,6 +199,7 @@ impl Video {
         self.has_clock |= timestamp != last_timestamp;
         let keeps_time = self.has_clock && self.lag < MOST_LAG;
         self.lag = (self.lag + (arrived - last_arrived) - Span(sending.max(0) as u64) * 4 / 3)
+            .min(self.lag + MOST_LAG_AT_ONCE)
             .min(MOST_LAG + Span::from_secs(1));
         if stop >= PATIENCE && keeps_time {
             (self.wait, self.mark) = (wait.min(stop), (wait.min(stop), arrived));

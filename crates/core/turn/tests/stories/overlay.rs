@@ -1015,3 +1015,45 @@ fn known_issue_a_queue_stands_in_the_video_of_a_client_without_ice() {
 fn known_issue_a_client_without_ice_stays_behind_after_a_stop() {
     assert!(heard_of(960, [(19, 20), (1, 1_020), (50, 20)])[2] == 0, "a packet was delivered late");
 }
+
+/// The uplink passes a frame a second, and so falls ever further behind. These are the very packets of
+/// `video_whose_timestamps_always_lag_is_not_dropped_for_good`.
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_an_uplink_is_over_five_seconds_behind() {
+    let [before, _, late] = seen_of(1, [(100, 40), (6, 1_000), (20, 1_000)]);
+    assert_eq!(before, 100);
+    assert!(late == 0, "a packet was delivered late");
+}
+
+/// The timestamps stand still for half a minute. A second after that, the uplink stops for a second.
+#[test]
+fn one_long_pause_does_not_hide_the_next_stop_of_an_uplink() {
+    let [before, _, resumed, first, late] =
+        seen_of(1, [(50, 40), (1, 30_000), (25, 40), (1, 1_040), (14, 0)]);
+    assert!(before == 50 && resumed > 20);
+    assert!(first + late == 0, "a packet was delivered late");
+}
+
+/// It sends 200 packets at once, which its uplink takes 4 s to pass, and its echoes wait behind them. Until then the
+/// server gets just what it would from a client that has stopped answering.
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_a_burst_holds_up_every_echo_for_two_seconds() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    a.send_on_channel(&mut world, &[&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat());
+    for tick in 0..300_u16 {
+        a.send_on_channel(&mut world, &[200, (tick / 50) as u8]);
+        for (_, challenge) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
+            if tick < 100 {
+                a.send_on_channel(&mut world, &[&[1, 0x11, 0, 0], &challenge[8..24]].concat());
+            }
+        }
+        world.run(Span::from_millis(20));
+    }
+    let heard = b.collect(&mut world);
+    let [before, late @ ..] =
+        [1, 3, 4, 5].map(|run| heard.iter().filter(|it| it.payload == [200, run]).count());
+    assert_eq!(before, 50);
+    assert!(late == [0; 3], "a packet was delivered late: {late:?}");
+}
