@@ -154,43 +154,50 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
-- [A receiver paused for 3 s in the middle of a backlog](bug-a-pause-in-a-backlog.md)
+- [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
+- [A standby takes any stream for proof of its party](bug-any-stream-proves-a-party.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)
 - [More than the excess leaves a congested link](bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](bug-news-too-slow-for-video.md)
-- [Four rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
+- [A failover's replayed audio holds up the video of other calls](bug-replayed-audio-held-up-video.md)
+- [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 - [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
 - [Two pinned worlds broke when notes and records grew](bug-worlds-that-longer-notes-flipped.md)
+- [Five pinned worlds broke when relays and callers began to send more signals](bug-worlds-that-more-signals-flipped.md)
 
 **Partly mended**
-- [A browser was not heard for 2 s after a move, or heard nothing](bug-a-browser-sent-to-its-former-edge.md)
 - [A browser stayed away from home although its video had stopped](bug-a-browser-stayed-away-without-video.md)
-- [A call could not move to a relay whose key had changed](bug-a-call-does-not-learn-a-new-key.md)
 - [A call that had to give way after a failure lost its audio too](bug-a-call-that-gave-way-was-silent.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
+- [A fall in a link's MTU was taken for congestion](bug-a-fall-in-mtu-was-taken-for-congestion.md)
+- [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
 - [After a link grew longer, its gateways held up media that would have been in time](bug-a-longer-link-held-up-fresh-media.md)
+- [A relay that was losing packets admitted calls](bug-a-lossy-relay-admitted-calls.md)
 - [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
 - [A page with old storage sent its messages again to a new tab](bug-a-page-resent-to-a-new-tab.md)
 - [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
+- [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
 - [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
 - [Calls that a stolen relay began outlived its removal](bug-a-thiefs-calls-outlive-its-removal.md)
-- [A WebRTC party swung between two sites after the directory had changed](bug-a-webrtc-party-swings-after-a-removal.md)
-- [After many restarts, a message was acknowledged and never sent](bug-a-writer-many-restarts-ago.md)
+- [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
+- [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
 - [Acknowledged messages came again when both parties lost their state](bug-both-parties-lose-their-receipts.md)
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
 - [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
 - [Behind a deep queue, audio stopped for as long as the link was narrow](bug-deep-queue.md)
 - [One gateway's loss collapsed the estimate of a whole link](bug-estimate-collapses.md)
-- [A WebRTC party's former edges carried its media as if it were reserved](bug-former-edges-carried-unreserved-media.md)
 - [Callers from another site kept a ledger overbooked after the fault](bug-guests-overbook-a-site.md)
+- [Packets were late after a wrong step that followed many right ones](bug-late-after-many-right-steps.md)
+- [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
 - [Late hosts still kept each other late](bug-late-hosts-kept-each-other-late.md)
+- [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
 - [Relays had no processor time for a dead sibling's calls](bug-no-time-for-a-dead-siblings-calls.md)
 - [A call that a fault had displaced did not get its video back](bug-no-way-home.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
@@ -199,10 +206,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
 - [Refused calls made admitted calls unusable](bug-refused-calls-spoil-admitted-ones.md)
 - [A reused address got another call's packets](bug-reused-address.md)
+- [A TURN client fell silent when its ICE agent stopped answering](bug-silent-once-ice-stopped-answering.md)
 - [A link that is slow and lossy is taken for a narrow one](bug-slow-and-lossy-taken-for-narrow.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
 - [A site's last small relay degraded its own calls](bug-the-last-small-relay.md)
 - [The tickets of a call that had hung up took its bandwidth back](bug-tickets-outlive-a-hang-up.md)
+- [Video whose timestamps lagged was dropped for good](bug-video-that-lagged-fell-silent.md)
 - [A WebRTC party whose only relay failed went slowly to a distant site, or to the wrong one](bug-webrtc-distant-fallback-site.md)
 - [WebRTC video overfills a small relay](bug-webrtc-fills-a-small-relay.md)
 - [The edge's own shaping spoiled WebRTC video](bug-webrtc-shaper-spoils-video.md)
@@ -211,7 +220,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A cell that has had two nodes down waits for all three](bug-a-cell-waits-for-all-three.md)
 - [A WebRTC credential that is yet to be used dies with its fleet secret](bug-a-credential-dies-with-its-secret.md)
 - [A stranger's flood degrades admitted calls](bug-a-flood-fills-a-link.md)
+- [A forged check sent a WebRTC party's packets into another call](bug-a-forged-check-takes-an-address.md)
 - [A stolen relay denies service for as long as it is listed](bug-a-stolen-relay-denies-service.md)
+- [A wall clock that is a little wrong can silence a long link](bug-a-wrong-clock-silences-a-long-link.md)
 - [A call that is admitted as a fault begins is degraded by it](bug-admitted-as-a-fault-begins.md)
 - [A packet that is held up after the last edge reaches a stock client late](bug-held-up-after-the-last-edge.md)
 - [Mail for a party that never returns is not delivered](bug-mail-for-a-party-that-never-returns.md)
@@ -226,9 +237,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A receiver with a backlog never caught up](bug-a-backlog-fed-itself.md)
 - [A sender took an earlier stream than the one it had asked for](bug-a-bid-for-a-stream-went-back.md)
 - [A browser kept a place at home that it never took](bug-a-browser-keeps-a-place-it-never-takes.md)
+- [A browser was not heard for 2 s after a move, or heard nothing](bug-a-browser-sent-to-its-former-edge.md)
+- [A call could not move to a relay whose key had changed](bug-a-call-does-not-learn-a-new-key.md)
 - [A caller went back and forth between a lossy edge and one that was too far](bug-a-caller-flapped-between-two-edges.md)
 - [A call whose name had been used before was blocked, and still acknowledged](bug-a-calls-name-used-again.md)
 - [A claim on the way home could keep its own call out](bug-a-claim-kept-its-own-call-out.md)
+- [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
 - [A clock that was put right was not believed](bug-a-clock-that-was-put-right-was-not-believed.md)
 - [A confirmed denial was lost, or undone by another operator](bug-a-confirmed-denial-was-lost.md)
 - [A damaged lease on the leader expired mail on all three nodes](bug-a-damaged-lease.md)
@@ -238,7 +252,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A state could be confirmed as saved after its write had failed](bug-a-failed-sync-was-told-to-another.md)
 - [What filled a store's file system took its reserve too](bug-a-filler-took-the-reserve-too.md)
 - [A party that had joined without a record was taken for one that never had](bug-a-first-join-was-taken-for-no-join.md)
-- [A forged check sent a WebRTC party's packets into another call](bug-a-forged-check-takes-an-address.md)
+- [A former state file was given up too early](bug-a-former-state-was-given-up-too-early.md)
 - [A full cell might never expire its mail](bug-a-full-cell-may-not-expire-mail.md)
 - [Messages came again because a full cell took no record](bug-a-full-cell-took-no-record.md)
 - [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
@@ -256,6 +270,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The messages of many loads of a page came again](bug-a-page-repeated-the-messages-of-many-loads.md)
 - [A page repeated messages that a reload had carried over](bug-a-page-repeated-what-a-reload-carried-over.md)
 - [Without a mailbox, a party that woke after three replacements was not heard](bug-a-party-that-wakes-is-not-heard.md)
+- [A receiver paused for 3 s in the middle of a backlog](bug-a-pause-in-a-backlog.md)
 - [A receipt was given before the app had the message](bug-a-receipt-before-the-app-had-the-message.md)
 - [Messages came again because a receipt named only the last writer](bug-a-receipt-named-only-the-last-writer.md)
 - [A receiver that found no record took itself for the first](bug-a-receiver-that-found-no-record-took-itself-for-the-first.md)
@@ -278,27 +293,29 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A relay behind a starved link kept its lease without a denial](bug-a-starved-link-hides-a-denial.md)
 - [One flipped bit rolled a state file back, and two processes could share one](bug-a-state-file-rolled-back-or-had-two-users.md)
 - [A state file that was cut short was taken for a sound one](bug-a-state-file-that-was-cut-short.md)
+- [A stolen edge's false ports cut a caller off from every relay](bug-a-stolen-edge-tells-false-ports.md)
 - [A stolen relay froze a site's link state, beyond its own removal](bug-a-stolen-relay-freezes-link-state.md)
 - [What a stolen relay told its siblings outlived its removal](bug-a-stolen-relays-lies-outlive-it.md)
 - [A store that had lost mail said that there was none](bug-a-store-that-lost-mail-said-nothing.md)
 - [A stuck lane or TURN worker left its relay half alive](bug-a-stuck-thread-goes-unnoticed.md)
 - [A successor sent a departed party's media to the address's next owner](bug-a-successor-took-an-echo-for-the-party.md)
-- [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
 - [A token that was extended by over a day found no trace of earlier mail](bug-a-token-that-outlasts-its-mail.md)
 - [A token was good for up to 2 s after it expired](bug-a-token-was-good-for-two-more-seconds.md)
 - [A queue on the way in made a trunk spin, and send a probe at every turn](bug-a-trunk-spins-behind-a-queue.md)
+- [A TURN call over long last miles was admitted, and not heard](bug-a-turn-call-was-admitted-into-silence.md)
+- [A WebRTC party swung between two sites after the directory had changed](bug-a-webrtc-party-swings-after-a-removal.md)
 - [A WebRTC user could not be denied](bug-a-webrtc-user-can-not-be-denied.md)
-- [A wall clock that is a little wrong can silence a long link](bug-a-wrong-clock-silences-a-long-link.md)
+- [After many restarts, a message was acknowledged and never sent](bug-a-writer-many-restarts-ago.md)
 - [After one party was denied, the other's messages were acknowledged for nobody](bug-acknowledged-after-a-denial.md)
 - [Messages were acknowledged after the receiver had left](bug-acknowledged-after-a-hang-up.md)
 - [A stranger at the admin port made a relay allocate gigabytes](bug-admin-port-takes-gigabytes.md)
 - [A caller that missed its admission was sent away by a drain](bug-admitted-and-sent-away.md)
+- [A relay admitted a call between two spells of overload](bug-admitted-between-two-overloads.md)
 - [Calls were admitted, and then every packet was dropped as late](bug-admitted-into-silence.md)
 - [`connect` printed a message twice into a file that was opened for appending](bug-an-appended-message-was-printed-twice.md)
 - [The echo of another sender let a second message come again](bug-an-echo-from-another-sender.md)
 - [One empty packet from a caller crashed a relay](bug-an-empty-packet-crashes-a-relay.md)
 - [The first packets on an idle trunk were dropped as late](bug-an-idle-trunk-lost-its-clock.md)
-- [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
 - [An old state that nobody had heard of was not found old](bug-an-unheard-state-is-not-found-old.md)
 - [Another call's mail kept acknowledged messages from being delivered](bug-another-calls-mail-held-up-messages.md)
 - [One caller turned its attaches into top-priority traffic on a link](bug-attaches-draw-a-flood-of-signals.md)
@@ -319,6 +336,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Firefox could stop watching its call for good](bug-firefox-stops-watching.md)
 - [Firefox never connected again after the other page's reload](bug-firefox-waits-at-the-wrong-edge.md)
 - [Firefox stayed with a dead edge while the other party sent no audio](bug-firefox-without-audio.md)
+- [A WebRTC party's former edges carried its media as if it were reserved](bug-former-edges-carried-unreserved-media.md)
 - [Four procedures did not work as they were written](bug-four-procedures-did-not-work.md)
 - [A cell on full file systems gave no error, and no mail](bug-full-file-systems-gave-no-error.md)
 - [Publishing relays before they were started could cut a link](bug-gateways-listed-before-they-run.md)
@@ -329,11 +347,10 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A long link with jitter counted twice, and its packets were dropped as late](bug-jittery-link-counted-twice.md)
 - [The simulator's judge excuses more than the promises allow](bug-judge-excuses-too-much.md)
 - [The judge blamed relays for a last mile's loss, and for a long first path](bug-judge-false-verdicts.md)
+- [Packets were late after a right clock was stepped, or with a wrong position](bug-late-after-a-clock-was-stepped.md)
 - [A paused or starved relay sent stock clients late packets](bug-late-after-a-relays-pause.md)
 - [Packets were delivered late behind two full links that grew longer](bug-late-behind-two-full-links.md)
 - [A packet from a WebRTC party that is away was delivered late](bug-late-from-a-party-that-is-away.md)
-- [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
-- [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
 - [The library was acknowledged for messages that a page can't read](bug-library-calls-a-page.md)
 - [Link state fed on itself, and a short pause left a half-idle fleet collapsed](bug-link-state-storm.md)
 - [Acknowledged mail expired while its token was good](bug-mail-expired-before-its-token.md)
@@ -341,10 +358,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Most relays could start together without a confirmed change](bug-most-relays-start-without-a-change.md)
 - [A new call had no messages while the one-file mailbox was down](bug-new-calls-waited-for-one-file.md)
 - [A sender that carried nothing over was refused as if it had](bug-new-messages-counted-as-carried-over.md)
+- [News of a browser's move could cross two calls](bug-news-of-a-move-crossed-two-calls.md)
 - [One call's notes could get a link's new calls refused](bug-notes-filled-a-link.md)
 - [An app that resumed from old state sent its messages twice](bug-old-state-understates-what-was-sent.md)
 - [A sender with old state used its numbers again](bug-old-state-used-numbers-again.md)
 - [One credential disturbed others' calls over TCP](bug-one-credential-evicts-tcp-calls.md)
+- [One damaged copy made the former library's mail pass for another call's](bug-one-damaged-copy-passed-for-another-calls-mail.md)
 - [One damaged database lost a later write, or kept the cell down](bug-one-damaged-database.md)
 - [One relay with an odd directory cost its whole site's votes](bug-one-relay-cost-its-sites-votes.md)
 - [One token could hold up other calls' mail](bug-one-token-held-up-the-mailbox.md)
@@ -364,6 +383,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [`quality` left out packets that grew late inside the library](bug-quality-left-out-late-packets.md)
 - [A relay that had lost the other relays kept its callers, in silence](bug-relay-cut-off-from-relays.md)
 - [Relays that woke together vouched for each other's old directory](bug-relays-that-woke-vouched-for-each-other.md)
+- [A TURN client's repeated messages were taken for copies](bug-repeated-messages-were-taken-for-copies.md)
 - [Several messages came again whose receipts no record had](bug-repeats-around-a-hang-up.md)
 - [One call's tokens piled up WebSockets](bug-replaced-sockets-pile-up.md)
 - [Requests that came together were all refused](bug-requests-together-all-refused.md)
@@ -380,6 +400,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The check from outside said "all held" while all four promises broke](bug-the-outside-check-excused-too-much.md)
 - [The simulator's short tokens hid worlds that degrade an admitted call](bug-the-simulators-tokens-are-short.md)
 - [Three checks from outside had been loosened](bug-three-checks-had-been-loosened.md)
+- [A TURN client's timestamps that went back hid its queue](bug-timestamps-that-went-back-hid-a-queue.md)
 - [Up to twice as many calls were admitted as fit](bug-too-many-admitted.md)
 - [A burst cost a TURN call 15 s of audio](bug-turn-audio-taken-for-video.md)
 - [A TURN call dies with its own server](bug-turn-call-dies-with-its-server.md)
@@ -388,15 +409,20 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [One TURN user locked all new clients out of a server](bug-turn-ports-used-up.md)
 - [One TURN user could put a worker into an endless loop](bug-turn-worker-loops-for-ever.md)
 - [Two incarnations with one tag wrote the same stream](bug-two-incarnations-with-one-tag.md)
+- [Two lanes set and lifted one limit without end](bug-two-lanes-argue-over-a-limit.md)
 - [Two incarnations of a party both lived on](bug-two-live-incarnations.md)
 - [Two publishers could still lose a change](bug-two-publishers-can-still-lose-a-change.md)
 - [Two processes of one party were handed the same messages](bug-two-receivers-were-handed-the-same-messages.md)
 - [Two replaced incarnations went on talking to each other](bug-two-replaced-incarnations-talk-on.md)
 - [Two hosts of a test drew the same port](bug-two-test-hosts-drew-one-port.md)
+- [Offers that nobody answered went ahead of media without end](bug-unanswered-offers-went-ahead-of-media.md)
+- [Former mail that could not be read held up later messages](bug-unreadable-former-mail-held-up-later-messages.md)
 - [A call that had been denied its bandwidth sent full video again](bug-video-resumed-without-a-grant.md)
+- [Video whose timestamps never moved was dropped after each pause](bug-video-without-a-clock-was-taken-for-late.md)
 - [A WebRTC call was admitted onto a path on which all its packets were dropped](bug-webrtc-admitted-into-silence.md)
 - [Relays took a WebRTC party from each other when it came back online, or its home did](bug-webrtc-bidders-fight.md)
 - [Nobody moved a WebRTC party whose own path to a live edge failed](bug-webrtc-own-path-fails.md)
 - [A quick restart of an edge silenced WebRTC calls](bug-webrtc-quick-restart.md)
 - [A standby that had been paused held up a WebRTC party's failover](bug-webrtc-stale-standby.md)
 - [A WebRTC call whose only edge died as it was admitted waited 2 s](bug-webrtc-young-call.md)
+- [An edge's word that a rate was lowered cut the video of honest calls](bug-word-of-a-lowered-rate-cut-honest-calls.md)
