@@ -1,6 +1,6 @@
 # One damaged copy made the former library's mail pass for another call's
 
-Status: mended. It came with [the fix for another call's mail](bug-another-calls-mail-held-up-messages.md).
+Status: partly mended. It came with [the fix for another call's mail](bug-another-calls-mail-held-up-messages.md).
 
 **How it showed.** In a story, the former library had left one acknowledged message, and its sender had been upgraded since. One of the cell's three copies had a flipped bit. The message was never delivered, though the other two were sound.
 
@@ -9,6 +9,21 @@ Status: mended. It came with [the fix for another call's mail](bug-another-calls
 **Fix** (`mail.rs`). It takes two failures, and the fetch after the first asks for another copy.
 An answer that arrived twice still counted as two, and the message was lost as before. Now failures within 500 ms count as one. To count one for each fetch was tried first, and failed: the repeat came after the next fetch had left.
 
-**Cost.** Under a name that another call has used, the first message can wait for two more fetches. An answer does not name its copy, so a repeat that is later still is counted, unless a sound copy has come first.
+A slow mailbox did the same with no repeat in the network, since the damaged copy was asked for again before its first answer came. A round trip of 600 ms was enough.
+At 3.2 s one copy was [taken for all three](bug-unreadable-former-mail-held-up-later-messages.md), and a later fragment was passed over too. So the 500 ms now grow by as long as that copy was being asked for, up to 5 s.
 
-**Tests.** `one_damaged_copy_does_not_make_the_former_versions_mail_another_calls` and `one_damaged_copy_that_arrives_twice_is_not_taken_for_two`, in `crates/core/caller/tests/stories/versions.rs`.
+**Cost.** Under a name that another call has used, the first message can wait for two more fetches, and up to 5 s longer if the mailbox was slow or away.
+
+**What is left.** An answer does not name its copy, so a repeat that is later still is counted, unless a sound copy has come first. Two damaged copies of the first fragment look the same. The mail is passed over, and the receiver ends unsettled.
+The table counts the stories of 100 that lost a message, before and after the last change. Each had one damaged copy, and 10% loss and this jitter for 5 s.
+
+| jitter each way | packets repeated | first fragment damaged | second damaged |
+|---|---|---|---|
+| 300 ms | half | 4, then 0 | 0, then 0 |
+| 1 s | none | 41, then 3 | 6, then 0 |
+| 2 s | half | 83, then 29 | 50, then 3 |
+
+A full fix needs answers that name their copy, which changes the protocol. That was not built.
+
+**Tests.** `one_damaged_copy_does_not_make_the_former_versions_mail_another_calls`, `one_damaged_copy_that_arrives_twice_is_not_taken_for_two`, `one_damaged_copy_in_a_slow_mailbox_is_not_taken_for_two` and `nor_for_all_three`, in `crates/core/caller/tests/stories/versions.rs`.
+What is left is expected to fail there: `known_issue_one_damaged_copy_that_comes_again_much_later_is_taken_for_two`.

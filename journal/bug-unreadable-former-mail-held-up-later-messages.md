@@ -13,5 +13,6 @@ In the second it waited for a sound copy, since some of the mail with low number
 **Fix** (`read_on` in `mail.rs`). It also leaves one of the former library's streams at a message that it can never hand over, and at a fragment that has failed to open in three answers, at least 500 ms apart.
 
 **Cost.** If all three copies of such a fragment are damaged, the rest of its stream is passed over, where everything used to wait. The app gets `Damaged`, as it also does in the second story, and the call ends unsettled.
+One damaged copy whose answers come seconds apart [can be taken for three](bug-one-damaged-copy-passed-for-another-calls-mail.md).
 
 **Tests,** in `crates/core/caller/tests/stories/versions.rs`: `much_former_mail_that_can_not_be_read_on_holds_up_no_later_stream` and `another_calls_mail_before_the_former_versions_holds_up_no_message`.

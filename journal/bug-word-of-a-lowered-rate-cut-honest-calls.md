@@ -1,6 +1,6 @@
 # An edge's word that a rate was lowered cut the video of honest calls
 
-Status: mended
+Status: partly mended
 
 **How it showed.** In stories, an admitted call has a full link to itself, and its edge dies. At the sibling it gave way as if its ticket were old, and its video fell from 1,500 to 50 kbit/s. That happened if:
 
@@ -20,7 +20,9 @@ Status: mended
 2. The sibling resumes the call at the rate that was kept.
 3. A relay forgets all that others have said of this when any relay is removed or is given a new key.
 
-**What it cost.** In the first case, one more signal to each sibling. No format has changed. Like the first signal it is sent once, so if it is lost the call may still have to ask for its bandwidth again.
+**What it cost.** In the first case, one more signal to each sibling. No format has changed.
 After a removal, the tickets of calls that hung up in the 72 s before it are believed, if their edge can't answer.
 
-**Tests.** `crates/core/relay/tests/stories/releases.rs`.
+**What is left.** Like the first signal, the correction is sent once. If it is lost and the edge dies within 74 s, the first case is back, and the call has to ask for its bandwidth again. Repeating it has not been tried.
+
+**Tests.** `crates/core/relay/tests/stories/releases.rs`. No test shows what is left, which was found by reading. A story that cut the edge off from each sibling in turn, for 60 ms, did not show it.

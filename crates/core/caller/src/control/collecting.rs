@@ -30,6 +30,8 @@ pub struct Collecting {
     unanswered: bool,
     /// Which of the store's copies is asked for.
     copy: u8,
+    /// When it was first asked for.
+    copy_since: Option<Instant>,
     /// Consecutive replies in which the wanted fragment failed to decrypt.
     damaged: u8,
     /// The highest number that the other party is known to have filled in the mailbox.
@@ -130,9 +132,15 @@ impl Collecting {
             return;
         }
         (self.copy, self.damaged) = (self.copy.wrapping_add(1), self.damaged.saturating_add(1));
+        self.copy_since = None;
         if self.damaged == DAMAGED_ANSWERS {
             events.push_back(Event::ControlFailed(ControlError::Damaged { seq: incoming.next_seq() }));
         }
+    }
+
+    /// For how long the present copy has been asked for.
+    pub fn time_on_copy(&self, now: Instant) -> Span {
+        now - self.copy_since.unwrap_or(now)
     }
 
     /// Whether the owner has been told that no copy of the next fragment opens.
@@ -176,6 +184,7 @@ impl Collecting {
             self.timer.get_or_insert(Backoff::starting(if is_urgent { now } else { now + WAIT_FOR_RESEND }));
         if timer.is_due(now) {
             let fetch = Request::Fetch { from, copy: self.copy };
+            self.copy_since.get_or_insert(now);
             let pauses = post.mail(now, fetch, self.unanswered || self.damaged > 0);
             timer.tried(now, pauses);
             self.unanswered = true;

@@ -27,6 +27,9 @@ const BASELESS_ANSWERS: u8 = 10;
 /// An answer does not say which copy it is from, and may come twice. Those within this time may be from the same one.
 const SAME_COPY: Span = Span::from_millis(500);
 
+/// That is longer by as long as the copy was being asked for, up to this. Answers to those fetches may be under way.
+const SLOWEST_ANSWER: Span = Span::from_secs(5);
+
 /// More streams than one ledger has room for.
 const STREAMS_KEPT: usize = 1_024;
 
@@ -45,7 +48,7 @@ pub struct Findings {
     has_unreadable: bool,
     /// It holds mail of the former version. That comes before all other, and may not all be found.
     pub has_former: bool,
-    /// How often a wanted fragment had such a number, and did not open: a web page's, say, in a call of the same name.
+    /// How often a wanted fragment of the range that is being read did not open: a web page's, say, in a call of the same name.
     strange: u8,
     /// Until then, no more of those are counted.
     same_copy_until: Instant,
@@ -86,7 +89,7 @@ impl Findings {
         self.assurance != Assurance::Replicated
     }
 
-    /// Whether the mail with low numbers is taken for another call's. One copy of it could be damaged.
+    /// Whether the mail in the range that is being read is taken for another call's. One copy of it could be damaged.
     fn has_only_strange(&self) -> bool {
         self.strange > 1 && !self.has_former
     }
@@ -219,7 +222,8 @@ impl Control {
         let (mut number, wanted) = (envelope.number, slot::stored(self.incoming.wanted()));
         if (1..mail::FIRST_NUMBER).contains(&number) {
             // Any fragment of a range may be the only one that can show its base.
-            let is_wanted = number == wanted || self.lacks_base() && !self.findings.has_only_strange();
+            let is_wanted =
+                number == wanted || number > wanted && self.lacks_base() && !self.findings.has_only_strange();
             let (findings, is_authentic) = (&mut self.findings, envelopes.is_authentic(envelope.clone()));
             findings.has_low_numbers = true;
             findings.has_former |= is_authentic;
@@ -227,7 +231,8 @@ impl Control {
                 if now < findings.same_copy_until {
                     return;
                 }
-                findings.same_copy_until = now + SAME_COPY;
+                findings.same_copy_until =
+                    now + SAME_COPY + self.collecting.time_on_copy(now).min(SLOWEST_ANSWER);
                 (findings.strange, number) = (findings.strange.saturating_add(1), wanted);
             }
         }
@@ -325,8 +330,9 @@ impl Control {
         // Mail without a record that we can read is another call's, or a web page's.
         let is_peer_open =
             theirs.as_ref().map_or(!is_theirs_foreign && highest == 0, |it| it.goodbye.is_none());
-        let is_former =
-            records.theirs.is_none() && highest < mail::FIRST_NUMBER && !self.findings.has_only_strange();
+        let is_strange =
+            self.findings.has_only_strange() && former::range_of(highest) <= self.incoming.stream();
+        let is_former = records.theirs.is_none() && highest < mail::FIRST_NUMBER && !is_strange;
         Snapshot {
             from,
             highest: if theirs.is_some() || is_former { highest } else { 0 },
@@ -488,6 +494,10 @@ impl Control {
             is_dry = is_exhausted;
         } else if is_dry {
             self.collecting.handle_dry(wanted, snapshot.highest);
+        }
+        if self.incoming.stream() != reading {
+            // Another call's mail can lie before this one's.
+            self.findings.strange = 0;
         }
         self.findings.is_drained |= is_dry && snapshot.is_closed;
         if let Some(goodbye) = snapshot.theirs.as_ref().and_then(|theirs| theirs.goodbye) {

@@ -629,3 +629,87 @@ fn one_damaged_copy_that_arrives_twice_is_not_taken_for_two() {
         assert_eq!(collect(&mut world), [&[1][..], b"upgraded"], "seed {seed}");
     }
 }
+
+/// Another call's mail fills more than one answer, and the former version began its stream beyond it.
+fn behind_much_of_another_calls_mail(seed: u64, is_upgraded: bool) -> World {
+    let mut world = World::new(1, true, seed);
+    world.store.fragments[A].extend((1..=40).map(|at| (at, vec![9; 40])));
+    store(&mut world, A, SECOND_BASE + 40, message(1));
+    if is_upgraded {
+        world.join(A);
+        world.send(A, &[2]);
+        world.run(ms(5_000));
+        assert_eq!(world.apps[A].acked(), 1);
+        world.apps[A].caller = None;
+    }
+    world
+}
+
+#[test]
+fn former_mail_behind_much_of_another_calls_is_delivered() {
+    assert_eq!(collect(&mut behind_much_of_another_calls_mail(1, false)), [[1]]);
+}
+
+#[test]
+fn nor_is_it_passed_over_if_answers_are_lost_or_late() {
+    for (is_upgraded, seed) in [true, false].into_iter().flat_map(|it| (0..40).map(move |seed| (it, seed))) {
+        let mut world = behind_much_of_another_calls_mail(seed, is_upgraded);
+        let jitter = ms(if seed % 2 == 0 { 20 } else { 300 });
+        world.weather = Weather { jitter, loss: 0.2, duplication: 0.1, ..world.weather };
+        let all = if is_upgraded { &[1, 2][..] } else { &[1] };
+        assert_eq!(collect(&mut world).concat(), all, "seed {seed}");
+    }
+}
+
+/// Party A has left `count` messages, and one more after its upgrade. One copy of the last of the former is damaged.
+fn with_one_damaged_copy(count: u64, seed: u64) -> World {
+    let mut world = World::new(1, true, seed);
+    (1..=count).for_each(|number| store(&mut world, A, 0, message(number)));
+    world.store.damaged.push((0, count));
+    world.join(A);
+    world.send(A, &[count as u8 + 1]);
+    world.run(ms(5_000));
+    assert_eq!(world.apps[A].acked(), 1);
+    world.apps[A].caller = None;
+    world
+}
+
+/// Party B comes for its mail in weather that clears after five seconds.
+fn collect_in(mut world: World, weather: Weather) -> Vec<u8> {
+    let fair = std::mem::replace(&mut world.weather, weather);
+    world.join(B);
+    world.run(ms(5_000));
+    world.weather = fair;
+    world.run(ms(30_000));
+    world.apps[B].messages().concat()
+}
+
+/// That copy is asked for again before the first answer has come.
+fn is_read_from_a_slow_mailbox(count: u8) {
+    for millis in (100..2_500).step_by(100) {
+        let world = with_one_damaged_copy(count.into(), 1);
+        let weather = Weather { delay: ms(millis), ..world.weather };
+        assert_eq!(collect_in(world, weather), Vec::from_iter(1..=count + 1), "{millis} ms each way");
+    }
+}
+
+#[test]
+fn one_damaged_copy_in_a_slow_mailbox_is_not_taken_for_two() {
+    is_read_from_a_slow_mailbox(1);
+}
+
+#[test]
+fn nor_for_all_three() {
+    is_read_from_a_slow_mailbox(2);
+}
+
+/// An answer does not name its copy, so two damaged copies look the same.
+#[test]
+#[should_panic(expected = "an acknowledged message is delivered")]
+fn known_issue_one_damaged_copy_that_comes_again_much_later_is_taken_for_two() {
+    for seed in 0..100 {
+        let world = with_one_damaged_copy(1, seed);
+        let weather = Weather { jitter: ms(2_000), duplication: 0.5, ..world.weather };
+        assert_eq!(collect_in(world, weather), [1, 2], "an acknowledged message is delivered: seed {seed}");
+    }
+}
