@@ -17,9 +17,10 @@ The stores can't tell that from one clock that is ahead, and to believe the late
 So if the latest is over 2 s ahead of the median, the gate records both. The cell answers no caller until a proxy has dated the history by its own clock, kept between the two.
 With clocks that agree, nothing changes. With one store ahead, calls that began before a proxy first saw the new history get `Unknown`. If that proxy is ahead too, so do all calls until the earlier of the two wrong times.
 An earlier proxy can't decide, and waits for one that can.
+At first the later time was forgotten if a founding was broken off before the cell had recorded it, and the loss was hidden after all.
+So such a founding now counts as a loss, which the disks remember until it is recorded. That costs it one restart of etcd.
 
 **What is left.** A loss is still dated too early if no proxy that saw the cell before notices, and clocks are behind by more than the outage lasted: those of all three stores, or of two and the first proxy.
-Two stores are enough if a founding is broken off before the cell has recorded it, since the later time is not kept on disk.
 To date every history by the first proxy alone would mend the case of three stores. It was not built: a healthy new cell would answer `Unknown` to calls that were minted before its relays started, and one proxy that is ahead would stop acknowledgements.
 A proxy whose clock is far ahead when it notices a loss dates it too late: the cell then answers `Unknown` until that time. That gives no wrong answer.
 

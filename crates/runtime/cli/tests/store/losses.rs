@@ -1,5 +1,8 @@
 //! A cell that has lost mail says so, one that has not goes on acknowledging, and one damaged database decides nothing.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use wire::mail::{Assurance, Validity};
 
 use super::*;
@@ -178,7 +181,11 @@ fn a_backend_whose_clock_is_ahead_hides_no_loss() {
 
 /// Three stores, not yet started, whose clocks [`start_with_clocks`] sets.
 fn skewed() -> Rig {
-    let rig = Rig::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/skewed"), quick);
+    skewed_with(quick)
+}
+
+fn skewed_with(adjust: impl Fn(Config) -> Config) -> Rig {
+    let rig = Rig::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/skewed"), adjust);
     std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_meshline"), rig.dir.path().join("meshline")).unwrap();
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/lab/src/hosts/clock.c");
     run(Command::new("cc")
@@ -189,12 +196,16 @@ fn skewed() -> Rig {
 
 /// Starts the three with their clocks so many hours ahead, and waits until they serve.
 fn start_with_clocks(rig: &mut Rig, hours: [i64; 3]) {
+    launch_with_clocks(rig, hours);
+    rig.settle();
+}
+
+fn launch_with_clocks(rig: &mut Rig, hours: [i64; 3]) {
     for (place, hours) in hours.into_iter().enumerate() {
         let file = rig.cell.config(place).data_dir.with_extension("clock");
         std::fs::write(file, (hours * 3_600).to_ne_bytes()).unwrap();
         rig.start(place);
     }
-    rig.settle();
 }
 
 /// Rings call 1, and starts the cell again with such disks and clocks. No proxy outlives that.
@@ -218,6 +229,34 @@ fn two_stores_whose_clocks_are_behind_hide_no_loss_of_all_disks() {
 fn two_stores_whose_clocks_are_behind_hide_no_restore() {
     let mut rig = skewed();
     let lost = lose_with_clocks(&mut rig, Disk::Old, [0, -1, -1]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+/// How many entries the etcd at `place` has committed, if it answers.
+fn committed(rig: &Rig, place: usize) -> Option<u64> {
+    let (mut etcd, mut page) =
+        (TcpStream::connect(rig.cell.config(place).listen.client).ok()?, String::new());
+    etcd.set_read_timeout(Some(AGES)).ok()?;
+    etcd.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").and_then(|()| etcd.read_to_string(&mut page)).ok()?;
+    page.lines().find_map(|line| line.strip_prefix("etcd_server_proposals_committed_total ")?.parse().ok())
+}
+
+/// The stores crash when their logs are too long for another founding, but have no record of the history.
+#[test]
+fn two_stores_whose_clocks_are_behind_hide_no_loss_if_the_founding_is_broken_off() {
+    let etcd = PathBuf::from(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/rigged-etcd"));
+    let mut rig = skewed_with(|config| Config { etcd: etcd.clone(), ..quick(config) });
+    start_with_clocks(&mut rig, [0; 3]);
+    let lost = ring(&rig.proxy(0, 3), 1);
+    (0..3).for_each(|place| rig.crash(place, Disk::Empty));
+    wait_until("the next second", || token().since > lost.since);
+    let orders = [0, 1, 2].map(|place| rig.cell.config(place).data_dir.with_extension("refuse"));
+    orders.iter().for_each(|order| std::fs::write(order, "").unwrap());
+    launch_with_clocks(&mut rig, [-1, -1, 0]);
+    wait_until("the founders to commit", || (0..2).all(|place| committed(&rig, place) > Some(6)));
+    (0..3).for_each(|place| rig.crash(place, Disk::Kept));
+    orders.iter().for_each(|order| std::fs::remove_file(order).unwrap());
+    start_with_clocks(&mut rig, [-1, -1, 0]);
     assert_loss_is_told(&rig.proxy(0, 3), lost);
 }
 
