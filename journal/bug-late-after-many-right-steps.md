@@ -12,6 +12,7 @@ A correction is at most 10 ms, plus 100 ppm of the time since that same clock's 
 **What it cost.** After each such step, a clock that is kept right by steps alone overstates ages once more, until its steps add up to the link's delay. One whose steps often miss by over 10 ms does so again and again. [The runbook](../docs/runbook.md#a-clock-was-wrong) says to slew it.
 
 **What is left.** Once the first reading is disproved, a wrong step within that limit is believed. The limit is 16 ms after a minute without a step, and 370 ms after an hour. Ages on an uneven link are then too low by as much as the clock is wrong, and by at most half the difference between the two ways.
+For a clock in which the trunk has seen no step yet, that time is counted from 72 to 143 minutes before this relay started, so the limit is at least 440 ms.
 By its size, such a step could be a correction. We had a trunk take a new reading at every step, and that overstated ages again and again.
 To measure a clock's real drift from the trunk's bounds might narrow the limit. That was not built.
 
