@@ -21,7 +21,7 @@ that is reused sooner gets it. That lasts until the newcomer checks that relay, 
 
 No shorter time would keep the promise either. A packet that has left the edge can't be called back, and the address may change hands while it is on its way. Only the NAT can prevent that, by resting a port, as RFC 4787 (REQ-5) has it do for two minutes.
 
-A successor that was asked to take over the silent party [still sent there](bug-a-successor-took-an-echo-for-the-party.md), which is mended. A newcomer that sends without a check can [still pass for the party](bug-any-stream-proves-a-party.md).
+A successor that was asked to take over the silent party [still sent there](bug-a-successor-took-an-echo-for-the-party.md), which is mended. A newcomer that sends without a check, before the address is in doubt, can [still pass for the party](bug-any-stream-proves-a-party.md).
 
 **Tests** (relay stories). `media_stops_going_to_an_address_that_has_fallen_silent_until_the_party_is_back`, `media_stops_going_to_an_address_that_another_call_has_taken`, `no_relay_that_serves_a_newcomer_draws_it_away_for_the_party_that_has_left`,
 and `echoes_alone_do_not_keep_media_going_to_an_address`.

@@ -79,6 +79,16 @@ impl Classifier {
         self.streams.iter().any(|&(known, _)| Some(known) == ssrc)
     }
 
+    /// The SSRCs of those streams, latest first.
+    pub fn streams(&self) -> Vec<u32> {
+        self.streams.iter().map(|&(ssrc, _)| ssrc).collect()
+    }
+
+    /// Adds the `streams` that another relay has seen.
+    pub fn learn(&mut self, streams: &[u32]) {
+        streams.iter().take(MOST_STREAMS).rev().for_each(|&ssrc| _ = self.score(ssrc));
+    }
+
     fn score(&mut self, ssrc: u32) -> &mut u8 {
         let index = self.streams.iter().position(|&(known, _)| known == ssrc).unwrap_or_else(|| {
             self.streams.truncate(MOST_STREAMS - 1);

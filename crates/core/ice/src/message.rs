@@ -60,6 +60,9 @@ pub enum Message {
     Absent {
         /// The party.
         leg: Leg,
+        /// The SSRCs of its streams, by which the reader can tell it from the address's next owner.
+        #[serde(default)]
+        streams: Vec<u32>,
     },
     /// From the edge to its standby: "I lend you any packet for this party that is younger than this."
     Floor {
@@ -92,6 +95,9 @@ pub enum Message {
         leg: Leg,
         /// Its new address.
         address: SocketAddr,
+        /// The SSRCs of its streams, by which the reader can tell it from the address's next owner.
+        #[serde(default)]
+        streams: Vec<u32>,
     },
 }
 

@@ -181,7 +181,7 @@ impl Envelope {
             | Signal::UnknownToken { leg, .. }
             | Signal::Vouch { leg, .. }
             | Signal::Ice(ice::Message::UnknownPassword { leg, .. } | ice::Message::Password { leg, .. })
-            | Signal::Ice(ice::Message::Absent { leg } | ice::Message::Floor { leg, .. })
+            | Signal::Ice(ice::Message::Absent { leg, .. } | ice::Message::Floor { leg, .. })
             | Signal::Ice(ice::Message::Moved { leg, .. })
             | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
             | Signal::Audit(Audit::Resumed { leg, .. } | Audit::Released(leg, _))

@@ -140,9 +140,10 @@ impl Session {
         }
     }
 
-    pub fn on_absence(&mut self, now: Instant, from: RelayId) {
+    pub fn on_absence(&mut self, now: Instant, from: RelayId, streams: &[u32]) {
         if self.election.lead.as_ref().is_some_and(|lead| lead.edge == from) {
             self.paths.note_absence(now);
+            self.classifier.learn(streams);
         }
     }
 

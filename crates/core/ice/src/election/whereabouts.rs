@@ -85,7 +85,8 @@ impl Session {
         if *left > 0 && announced.take(now, 1, ANNOUNCING.0, ANNOUNCING.1) {
             *left -= 1;
             let firsts = self.election.lead.iter().flat_map(|lead| lead.first_successors());
-            firsts.for_each(|to| shared.tell(to, Message::Moved { leg, address }));
+            let moved = Message::Moved { leg, address, streams: self.classifier.streams() };
+            firsts.for_each(|to| shared.tell(to, moved.clone()));
         }
     }
 
@@ -96,8 +97,10 @@ impl Session {
         shared: &mut Shared,
         from: RelayId,
         address: SocketAddr,
+        streams: &[u32],
     ) -> Option<SocketAddr> {
         self.election.lead.as_ref().filter(|lead| lead.edge == from && !self.election.is_edge)?;
+        self.classifier.learn(streams);
         let (path, evicted) = self.paths.note_hearsay(now, address)?;
         shared.challenge(now, self.slot, path);
         evicted

@@ -855,32 +855,51 @@ fn no_fault_of_an_edge_or_a_standby_gets_a_packet_sent_twice() {
     assert_eq!(copies, [0; 5], "each packet is sent to a party at most once");
 }
 
-/// A party leaves, and 2 s later a NAT gives its port to a party of another call, which is already sending to the first
-/// one's standby. Then the edge dies.
-#[test]
-#[should_panic(expected = "packets crossed between calls")]
-fn known_issue_a_standby_takes_another_calls_stream_for_proof_of_its_party() {
+/// A party leaves, and after a `pause` its port sends to its standby, with no check. That is the party itself if it
+/// `is_back`, and otherwise a party of another call, to which a NAT has given the port. The edge dies half a second later,
+/// or else as the party leaves. Gives the packets that pass between that port and the other party, each way.
+fn passed_after_a_pause(pause: Span, is_back: bool, dies_at_once: bool) -> [usize; 2] {
     let mut world = three_sites(100.0);
     let ([credential, _], [party, other]) = call(&mut world, VideoRate::NONE);
     let [edge, standby] = [0, 1].map(|rank| credential.edges[rank].address);
-    let mut crossed = [0; 2];
+    let ssrc = if is_back { next_audio(&mut world, party)[8..12].to_vec() } else { vec![7; 4] };
+    let mut passed = [0; 2];
     world.browser(other).is_judged = false;
     world.kill(party);
-    world.run(Span::from_secs(2));
+    if dies_at_once {
+        world.kill(edge);
+    }
+    world.run(pause);
     for tick in 1..100_u16 {
         world.tap = Some(Vec::new());
-        world.inject(party, standby, &[&[0x80, 111][..], &tick.to_be_bytes(), &[7; 36]].concat());
-        if tick == 25 {
+        let packet = [&[0x80, 111][..], &tick.to_be_bytes(), &[7; 4], &ssrc, &[7; 28]].concat();
+        world.inject(party, standby, &packet);
+        if tick == 25 && !dies_at_once {
             world.kill(edge);
         }
         world.run(ms(20));
         for (from, to, datagram) in world.tap.take().unwrap() {
-            crossed[0] += usize::from(to == party && datagram[0] >> 6 == 2);
-            crossed[1] += usize::from(to == other && datagram.ends_with(&[7; 32]));
+            passed[0] += usize::from(to == party && datagram[0] >> 6 == 2);
+            passed[1] += usize::from(to == other && datagram.ends_with(&[7; 28]));
             if to == party && datagram[..2] == [0, 1] {
                 world.inject(party, from, &[&[1, 0x11, 0, 0], &datagram[4..20]].concat());
             }
         }
     }
-    assert_eq!(crossed, [0; 2], "packets crossed between calls");
+    passed
+}
+
+#[test]
+fn a_standby_takes_only_the_partys_own_stream_for_proof_of_it() {
+    let crossed = [false, true].map(|dies_at_once| passed_after_a_pause(ms(2_000), false, dies_at_once));
+    assert_eq!(crossed, [[0; 2]; 2], "packets crossed between calls");
+    let passed = passed_after_a_pause(ms(2_000), true, false);
+    assert!(passed.iter().all(|&it| it > 70), "the party itself is served: {passed:?}");
+}
+
+/// The port changes hands before any relay doubts it.
+#[test]
+#[should_panic(expected = "packets crossed between calls")]
+fn known_issue_a_stream_that_comes_just_after_a_party_has_left_passes_for_its_own() {
+    assert_eq!(passed_after_a_pause(ms(200), false, false), [0; 2], "packets crossed between calls");
 }
