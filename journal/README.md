@@ -156,7 +156,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
-- [A standby takes any stream for proof of its party](bug-any-stream-proves-a-party.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)
@@ -188,6 +187,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
+- [A standby took any stream for proof of its party](bug-any-stream-proves-a-party.md)
 - [Acknowledged messages came again when both parties lost their state](bug-both-parties-lose-their-receipts.md)
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
 - [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
@@ -200,6 +200,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
 - [Relays had no processor time for a dead sibling's calls](bug-no-time-for-a-dead-siblings-calls.md)
 - [A call that a fault had displaced did not get its video back](bug-no-way-home.md)
+- [One damaged copy made the former library's mail pass for another call's](bug-one-damaged-copy-passed-for-another-calls-mail.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
 - [Messages between two versions of the library are acknowledged and lost](bug-parties-of-two-versions.md)
 - [Pinned worlds broke promises while their tests passed](bug-pinned-worlds-break-promises.md)
@@ -215,6 +216,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A WebRTC party whose only relay failed went slowly to a distant site, or to the wrong one](bug-webrtc-distant-fallback-site.md)
 - [WebRTC video overfills a small relay](bug-webrtc-fills-a-small-relay.md)
 - [The edge's own shaping spoiled WebRTC video](bug-webrtc-shaper-spoils-video.md)
+- [An edge's word that a rate was lowered cut the video of honest calls](bug-word-of-a-lowered-rate-cut-honest-calls.md)
 
 **No fix is possible**
 - [A cell that has had two nodes down waits for all three](bug-a-cell-waits-for-all-three.md)
@@ -337,6 +339,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Firefox never connected again after the other page's reload](bug-firefox-waits-at-the-wrong-edge.md)
 - [Firefox stayed with a dead edge while the other party sent no audio](bug-firefox-without-audio.md)
 - [A WebRTC party's former edges carried its media as if it were reserved](bug-former-edges-carried-unreserved-media.md)
+- [Former mail behind much of another call's was lost](bug-former-mail-behind-another-calls-was-lost.md)
 - [Four procedures did not work as they were written](bug-four-procedures-did-not-work.md)
 - [A cell on full file systems gave no error, and no mail](bug-full-file-systems-gave-no-error.md)
 - [Publishing relays before they were started could cut a link](bug-gateways-listed-before-they-run.md)
@@ -363,7 +366,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [An app that resumed from old state sent its messages twice](bug-old-state-understates-what-was-sent.md)
 - [A sender with old state used its numbers again](bug-old-state-used-numbers-again.md)
 - [One credential disturbed others' calls over TCP](bug-one-credential-evicts-tcp-calls.md)
-- [One damaged copy made the former library's mail pass for another call's](bug-one-damaged-copy-passed-for-another-calls-mail.md)
 - [One damaged database lost a later write, or kept the cell down](bug-one-damaged-database.md)
 - [One relay with an odd directory cost its whole site's votes](bug-one-relay-cost-its-sites-votes.md)
 - [One token could hold up other calls' mail](bug-one-token-held-up-the-mailbox.md)
@@ -425,4 +427,3 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A quick restart of an edge silenced WebRTC calls](bug-webrtc-quick-restart.md)
 - [A standby that had been paused held up a WebRTC party's failover](bug-webrtc-stale-standby.md)
 - [A WebRTC call whose only edge died as it was admitted waited 2 s](bug-webrtc-young-call.md)
-- [An edge's word that a rate was lowered cut the video of honest calls](bug-word-of-a-lowered-rate-cut-honest-calls.md)
