@@ -24,3 +24,6 @@ So those rules are not the cause, and they stay. The last row was not run again.
 The earlier faults of that world play no part: with the last alone, 4 seeds of 40 fail. In two of those the link was hardly shed, if at all, and most gaps began within 0.7 s of the fault. No fix was tried.
 
 **Test.** `known_issue_media_stops_when_a_busy_sites_only_relay_loses_half_behind_thin_links`, in `crates/testing/sim/tests/degraded`, is expected to fail.
+
+**A third of its packets can be enough.** Seed 47 of `guests-on-a-link-that-was-lossy` has gaps of up to 1.7 s while Phnom Penh's only relay loses 30%. That was not traced, so its cause may be another.
+`known_issue_media_stops_while_a_sites_only_relay_loses_a_third_of_its_packets` shows it.
