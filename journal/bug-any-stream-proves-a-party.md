@@ -12,6 +12,7 @@ A standby has heard none of its party's streams, so the edge names them in the t
 
 **Cost.** Each of those messages has one more field. A successor that doubts an address, and has not been told the streams, serves the party only from its next check there.
 That is so if the edge dies while the party is silent too, for about half a second or more, or if the edge is of an earlier version. A party that has sent no RTP needs a check as well.
+It is also so if the standby alone has come to doubt the address, or the party comes back with only a new stream. Those waits [break the promise of one second](bug-a-doubted-party-waits-for-its-check.md).
 
 **What is left.** A relay still learns any stream from an address that it does not doubt. So a newcomer passes for the party if it sends within about 0.7 s of the party's leaving.
 By reading, it also does at a candidate that neither got `Absent` nor has challenged the address in vain, and its later checks don't end that, since its own media keeps the address proved.

@@ -903,3 +903,75 @@ fn a_standby_takes_only_the_partys_own_stream_for_proof_of_it() {
 fn known_issue_a_stream_that_comes_just_after_a_party_has_left_passes_for_its_own() {
     assert_eq!(passed_after_a_pause(ms(200), false, false), [0; 2], "packets crossed between calls");
 }
+
+/// Both parties must hear each other within a second of the end of a `fault`, wherever it falls between two checks. It is
+/// given one party, that party's edge and its standby.
+fn resumes_after(fault: impl Fn(&mut World, [Handle; 3])) {
+    for phase in 0..8 {
+        let mut world = three_sites(100.0);
+        let ([credential, _], parties) = call(&mut world, VideoRate(1_000));
+        world.run(ms(10_000 + phase * 370));
+        assert!(parties.iter().all(|&it| world.browser(it).heard[0] > 400), "the call did not connect");
+        fault(&mut world, [parties[0], credential.edges[0].address, credential.edges[1].address]);
+        world.run(ms(40));
+        let heard = |world: &mut World| parties.map(|it| world.browser(it).heard.iter().sum::<u64>());
+        let before = heard(&mut world);
+        world.run(ms(960));
+        assert!(
+            heard(&mut world).iter().zip(before).all(|(&now, then)| now > then),
+            "media stopped for a second"
+        );
+    }
+}
+
+fn cut_off(world: &mut World, party: Handle, is_cut_off: bool) {
+    world.directory.clone().relays().for_each(|relay| world.sever(party, address(relay), is_cut_off));
+}
+
+/// The party never stops sending to its edge, which so never names its streams.
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_standby_that_has_lately_lost_its_party_waits_for_a_check() {
+    resumes_after(|world, [party, edge, standby]| {
+        for (is_severed, span) in [(true, 1_000), (false, 700)] {
+            [party, edge].into_iter().for_each(|it| world.sever(standby, it, is_severed));
+            world.run(ms(span));
+        }
+        world.kill(edge);
+    });
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_standby_that_got_another_calls_check_from_its_partys_address_waits_for_a_check() {
+    resumes_after(|world, [party, edge, standby]| {
+        let [forger, _] = world.mint_ice(VideoRate::NONE, [1, 0]);
+        world.inject(party, standby, &Signer::new(&ice(&forger), 1).check(1, false));
+        world.run(ms(50));
+        world.kill(edge);
+    });
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_party_whose_edge_died_while_it_was_cut_off_waits_for_a_check() {
+    resumes_after(|world, [party, edge, _]| {
+        cut_off(world, party, true);
+        world.run(ms(500));
+        world.kill(edge);
+        world.run(ms(500));
+        cut_off(world, party, false);
+    });
+}
+
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_party_that_comes_back_with_only_a_new_stream_waits_for_a_check() {
+    resumes_after(|world, [party, ..]| {
+        cut_off(world, party, true);
+        world.run(ms(1_000));
+        let browser = world.browser(party);
+        (browser.has_microphone, browser.video_packets) = (false, 1);
+        cut_off(world, party, false);
+    });
+}
