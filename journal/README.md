@@ -152,6 +152,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 **Open**
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
+- [A party whose address is in doubt can wait for its next check](bug-a-doubted-party-waits-for-its-check.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
