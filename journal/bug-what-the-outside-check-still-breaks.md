@@ -102,6 +102,37 @@ So did `endure.py` for 30 minutes (seed 726684): 431 faults, 2,288 calls with no
 That fits a round trip and then [a write](bug-repeats-around-a-hang-up.md), one after the other, for most streams. A write then takes about 85 ms from Europe, and 155 ms from New York.
 No faster write can keep up with 15 a second across the ocean, while one message takes one round trip.
 
+## The runs at `7e7cf48` and `7e13c72`
+
+At `7e7cf48` (seed 173707) 15 stories of 136 failed, and at `7e13c72` (319612) 18 did. None was skipped.
+In each, nearly three million packets came, and none twice, changed or from another call. One came late in the first run, and two in the second. No message came twice or out of order.
+The numbers are failed claims.
+
+| story | promises | `7e7cf48` | `7e13c72` | what happened |
+|---|---|---|---|---|
+| `all_goes_back` | P54, P119 | 1 | 1 | as above: `settled`, without three acknowledged messages |
+| `mixed_libraries` | P5, P95 | 1 | 1 | as above: three acknowledged messages did not reach a former library, which ended unsettled |
+| `hostile_party` | P3, P15; P42, P76 | 1 | 3 | one packet came through [the lying relay](bug-a-stolen-relay-hides-a-packets-age.md) after 403 ms, and one after 1.3 s. In the second run two other calls had a gap of 215 ms or less, as the checker stalled for 151 ms |
+| `paused_edges` | P3, P16 | | 1 | **not traced.** One packet reached a TURN client on TCP after 418 ms, 0.2 s after its relay's pause. That relay was held up for another 72 ms just then. The packet may have been [held up after the edge](bug-held-up-after-the-last-edge.md), or dated by a later segment of the same read |
+| `stores`, `mayhem`, `parties`, `late_or_twice` | P25 | 12, 16, 8, 2 | 12, 14, 6, 0 | as above: parties had not ended 40 s after the hang-up, and some not after 75 s. Every acknowledged message was delivered |
+| `slow_readers` | P55, P25 | 3 | 3 | as above: its messages took too long |
+| `state_files` | P56, P58 | | 2 | backlogs took too long. In one, 21 messages had 3 s and needed more. All came, in order |
+| `damaged_disks`, `edge_gone` | P32, P103 | | 2, 1 | two restarted parties were not heard for 1.6 and 1.1 s, perhaps because [a restart waits for the disk](bug-a-restart-waits-for-the-disk.md). The checker stalled for 379 ms of the second |
+| `bad_last_miles` | P1, P39 | | 2 | **not traced.** Audio stopped for 1.13 s when [a downlink narrowed](bug-a-last-mile-narrows.md) to 400 kbit/s behind a queue of 1 s. The checker stalled for 147 ms of it |
+| `stock_one_at_a_time` | P1, P14, P86 | 1 | | **not traced.** A WebRTC call's video did not flow for 1.09 s on a congested link. The checker stalled for 533 ms of it |
+| `roaming` | P103 | | 1 | **not traced.** A call lost 100 ms of video, between two faults, on full cores |
+| `full_links` | P6, P42; P44, P104 | 3 | | two calls had a gap of 210 ms or less, as the checker stalled for 144 ms. One had 213 ms, 3 s after a cut had healed, which was **not traced** |
+| `rotating_keys` | P90 | | 2 | two calls had a gap of 223 ms or less, as the checker stalled for 167 ms |
+| `only_just` | P1, P15 | 4 | 4 | a path of 385 ms carried nothing. The one that is meant to take 370 ms carried 75% and 82%. In both runs it took 373 ms; in six runs alone it took 371 or less, and carried 99% or more |
+| `own_turn_server` | P1, P13 | 2 | 2 | as above |
+| `stores_out_of_reach`, `details` | P60; P61 | 2, 1 | 2, 1 | as above |
+| `way_round` | P49 | 1 | | 27 calls of 40 stayed |
+
+`paused_edges`, `bad_last_miles`, `roaming` and `state_files` were run again on the second seed with time to spare, to compare `7e13c72` with an earlier build. All held with both, which does not explain their failures.
+
+At `7e7cf48` the lab also paused the busiest edge of 300 WebRTC calls for a second, 118 times. The run was valid. Of 20,281,654 packets 4.9% were lost, and none came late, twice or from another call.
+The oldest took 280 ms, and the longest gap was 300 ms.
+
 ## Scenarios in the lab
 
 These ran on six cores of the same busy machine. The runs at `d2e2235` shared them with `endure.py`, at a lower priority. Promises 2 and 3 held in every run.
