@@ -12,7 +12,7 @@ A time was chosen over a random identity in the directory, because new calls the
 
 - The gate sets the time at a founding, when two disks are empty, and when the highest log is behind a `witness` file, which now holds the commit index.
 - After a loss, etcd first runs with `--max-txn-ops=1`. That refuses every request for a caller, and lets the gate write its one key. Then it is started again.
-- A proxy remembers the highest revision that two nodes have shown it, and saves that. If the cell goes back, or another takes its place, it sets the time itself.
+- A proxy remembers [the latest write](bug-later-writes-hid-a-restore.md) that two nodes have shown it, and saves that. If the cell goes back, or another takes its place, it sets the time itself.
 - Each disk names its history by that time, and one of an earlier history counts as empty.
 
 **Cost.** Two claims in a token. A start after a loss takes one more election. Each proxy reads one key from each node four times a second, and writes a small file as often, as a store does its witness.

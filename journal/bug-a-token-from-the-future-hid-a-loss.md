@@ -22,7 +22,8 @@ So such a founding now counts as a loss, which the disks remember until it is re
 
 **What is left.** A loss is still dated too early if no proxy that saw the cell before notices, and clocks are behind by more than the outage lasted: those of all three stores, or of two and the first proxy.
 To date every history by the first proxy alone would mend the case of three stores. It was not built: a healthy new cell would answer `Unknown` to calls that were minted before its relays started, and one proxy that is ahead would stop acknowledgements.
-A proxy whose clock is far ahead when it notices a loss dates it too late: the cell then answers `Unknown` until that time. That gives no wrong answer.
+A proxy whose clock is far ahead when it notices a loss dates it too late: the cell then answers `Unknown` [until a right clock corrects that](bug-a-loss-was-dated-in-the-future.md).
+That correction makes the unbuilt remedy cheaper, but it would still tell every call that was minted before the first proxy returned of a loss that came before it.
 
 **Tests.** `a_backend_whose_clock_is_ahead_hides_no_loss`, `two_stores_whose_clocks_are_behind_…` and `one_store_whose_clock_is_ahead_…` (store).
 `known_issue_three_stores_whose_clocks_are_behind_hide_a_loss` shows what is left.

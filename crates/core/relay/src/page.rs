@@ -23,7 +23,7 @@ impl Relay {
         if let Some(cell) = page.cell
             && let Some(proxy) = self.parts.view.store_proxy(cell, page.leg().call, attempt)
         {
-            let validity = Some(page.term().validity(&request, self.edge.wall_clock().earliest(now)));
+            let validity = Some(page.term().validity(&request, self.edge.wall_clock().unix_time(now)));
             self.parts.out.tell(proxy, Signal::Mail { cell, leg: page.leg(), request, validity, is_own });
             self.handle_signals(now);
         }

@@ -12,6 +12,7 @@ use tracing::warn;
 use wire::Leg;
 use wire::mail::{Assurance, FETCH_LIMIT, MessageFragment, Rejection, Reply, Request};
 
+use crate::etcd::history::date_of_loss;
 use crate::job::{Job, Posting};
 use crate::rules::{Account, Ledger, receipt};
 use crate::{Limits, keys};
@@ -116,8 +117,13 @@ impl Embedded {
             return;
         }
         self.last_commit = Instant::now();
-        let verdicts = match self.attempt(|database, now| commit(database, &puts, now)) {
-            Ok(verdicts) => verdicts,
+        // The file was made in the past, whatever a wrong clock said then.
+        let made = Some(crate::unix_time()).filter(|&now| self.made > date_of_loss(now));
+        let verdicts = match self.attempt(|database, now| commit(database, &puts, now, made)) {
+            Ok(verdicts) => {
+                self.made = made.unwrap_or(self.made);
+                verdicts
+            }
             // Even for a repeat, since its retention could not be renewed.
             Err(redb::Error::Io(_)) => vec![Err(Rejection::DiskFull); puts.len()],
             Err(_) => return,
@@ -152,11 +158,15 @@ fn commit(
     database: &Database,
     puts: &[(Posting, Limits)],
     now: u64,
+    made: Option<u64>,
 ) -> Result<Vec<Result<(), Rejection>>, redb::Error> {
     let mut transaction = database.begin_write()?;
     // Otherwise opening the file after a crash or a full disk would have to read all of it.
     transaction.set_quick_repair(true);
     transaction.open_table(CLOCK)?.insert((), now)?;
+    if let Some(made) = made {
+        transaction.open_table(MADE)?.insert((), made)?;
+    }
     let mut open_tables = OpenTables::open(&transaction)?;
     open_tables.expire(now)?;
     let verdicts = puts.iter().map(|&(put, limits)| open_tables.put(put, limits, now));

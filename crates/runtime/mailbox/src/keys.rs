@@ -3,11 +3,15 @@
 //! ```text
 //! m <call> <party>            the sender's ledger
 //! m <call> <party> <number>   a fragment
+//! m <call> <party + 128>      in etcd, a copy of the record in that ledger
 //! g <group>                   in etcd, the countdown of a group of keys that expire together
 //! x <group> <key>             in etcd, empty: the mark that a key was written in that group
 //! f <reason>                  in etcd, empty: the cell is full
 //! h                           in etcd, the time since which the cell has lost nothing
-//! q                           empty; in etcd, written with every batch
+//! c <store or call>           in etcd, a time before which that is not to be brought back
+//! w                           in etcd, the name of the proxy that wrote last
+//! w <name>                    in etcd, empty: written with each of that proxy's batches
+//! q                           empty; in etcd, written with every round of expiry
 //! ```
 //!
 //! A sender's keys are neighbours, with the ledger first, so one short scan finds it and counts them.
@@ -17,7 +21,7 @@ use wire::Leg;
 /// Prefix of all of the mailbox's ledgers and fragments.
 const MAIL: u8 = b'm';
 
-/// The key whose put makes etcd check its quota.
+/// A key to put when a transaction needs a put.
 pub const QUOTA_CHECK: &[u8] = b"q";
 
 /// While either of these keys is there, the cell takes no more mail.
@@ -26,6 +30,32 @@ pub const FULL_FILE_SYSTEMS: &[u8] = b"f file systems";
 
 /// The key of the cell's [history](crate::etcd::history).
 pub const HISTORY: &[u8] = b"h";
+
+/// The key that says whose [stamp](crate::etcd::watermark) is the latest.
+pub const LAST_WRITER: &[u8] = b"w";
+
+pub fn stamp(writer: u64) -> Vec<u8> {
+    [LAST_WRITER, &writer.to_be_bytes()].concat()
+}
+
+/// Where the store at `place` disputes the history's date.
+pub fn clock(place: usize) -> Vec<u8> {
+    vec![b'c', place as u8]
+}
+
+/// Says that a call which claims to have begun at `since` may have lost mail.
+pub fn lost_call(since: u64) -> Vec<u8> {
+    [&b"c"[..], &since.to_be_bytes()].concat()
+}
+
+/// The range of each [`clock`] and [`lost_call`].
+pub fn clocks() -> [Vec<u8>; 2] {
+    [b"c".into(), b"d".into()]
+}
+
+pub fn record_copy(sender: Leg) -> Vec<u8> {
+    [&[MAIL][..], &sender.call.0.to_be_bytes(), &[sender.party as u8 + 128]].concat()
+}
 
 pub fn ledger(sender: Leg) -> Vec<u8> {
     [&[MAIL][..], &sender.call.0.to_be_bytes(), &[sender.party as u8]].concat()

@@ -41,6 +41,29 @@ impl Ledger {
         (crc32c::crc32c(body).to_le_bytes() == *checksum).then(|| wire::decode(body).ok())?
     }
 
+    /// What is kept apart, to [mend](Self::mend) this ledger with.
+    pub fn copy_of_record(&self) -> Self {
+        Self { runs: Vec::new(), ..self.clone() }
+    }
+
+    /// Whether a proxy of `84367a9` has written this ledger back without its record, which that version does not know.
+    pub fn has_lost_record(&self) -> bool {
+        self.record.is_none() && self.contains(RECORD)
+    }
+
+    /// Without its record, a receiver can't be sure to find a sender's mail.
+    pub fn assurance(&self) -> Assurance {
+        if self.has_lost_record() { Assurance::Unknown } else { Assurance::Replicated }
+    }
+
+    /// Takes the record back from a `copy`, unless the `latest` body that was put as a record is another.
+    pub fn mend(&mut self, copy: Self, latest: Option<&[u8]>) {
+        if copy.record.as_ref().is_some_and(|record| latest.is_none_or(|body| body == record.body)) {
+            self.writer = if copy.summary().is_some() { self.writer } else { copy.writer };
+            self.record = copy.record;
+        }
+    }
+
     fn contains(&self, number: u64) -> bool {
         self.next(number) == Some(number)
     }

@@ -481,3 +481,27 @@ async fn a_full_cell_takes_the_records_of_the_calls_that_it_holds_and_nothing_el
         assert!(began.elapsed() < AGES, "the cell never filled");
     }
 }
+
+#[tokio::test]
+async fn a_file_that_a_wrong_clock_dated_in_the_future_serves_new_calls() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, now) = (dir.path().join("mail.redb"), || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    drop(Mailbox::open(&Config::redb(&path)).unwrap().answer(sender(1), Request::fetch(1)).await);
+    let database = redb::Database::create(&path).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let made = redb::TableDefinition::<(), u64>::new("made");
+    transaction.open_table(made).unwrap().insert((), now() + 7_200).unwrap();
+    transaction.commit().unwrap();
+    drop(database);
+
+    let (mailbox, earlier) = (Mailbox::open(&Config::redb(&path)).unwrap(), now() - 1);
+    insist(&mailbox, sender(1), Request::put(fragment(1, "a commit"))).await;
+    for (since, expected) in [(earlier, Assurance::Unknown), (now(), Assurance::OneCopy)] {
+        let token = Validity { since, lasts_s: 60, overdue_s: 0 };
+        let replies = insist_with(&mailbox, sender(1), token, Request::fetch(1)).await;
+        assert!(
+            matches!(replies[..], [Reply::Fetched { assurance, .. }] if assurance == expected),
+            "{replies:?}"
+        );
+    }
+}

@@ -66,6 +66,23 @@ fn the_store_is_told_how_long_ago_the_first_token_of_a_call_expired() {
     assert_eq!(days, [2, 9]);
 }
 
+/// Such a step ends no admitted call, since it may be the mistake. But it may also have put the clock right.
+#[test]
+fn the_store_is_told_how_late_it_is_by_a_clock_that_was_stepped_forward() {
+    let mut fleet = attack::directory(&[1, 1], 100.0);
+    fleet.cells.insert(wire::CellId(0), wire::Cell { proxies: vec![relay(1, 0)] });
+    let mut world = attack::World::new(fleet);
+    let ([first, _], now) = (world.mint(VideoRate::NONE, [0, 1]), world.now);
+    world.relay(relay(0, 0)).set_wall_clock(now, UNIX_START + 2 * 86_400);
+    let (first_exp, exp) = (Some(UNIX_START), UNIX_START + 3 * 86_400);
+    let claims = Claims { first_exp, exp, ..Claims::peek(&first.token).unwrap() };
+    let late = attach(&mut world, relay(0, 0), &Issuer::new(&APP_KEY).sign(&claims), None);
+    world.rogue(late).tell(&wire::access::Up::Mail { attempt: 0, request: wire::mail::Request::fetch(1) });
+    world.run(ms(500));
+    let days: Vec<_> = world.mail.iter().map(|(_, job)| job.validity.unwrap().overdue_s / 86_400).collect();
+    assert_eq!(days, [2]);
+}
+
 #[test]
 fn one_token_keeps_one_session_at_a_relay_and_a_long_dead_one_keeps_none() {
     let mut world = three_sites(100.0);

@@ -2,6 +2,8 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use wire::mail::{Assurance, Validity};
 
@@ -150,6 +152,71 @@ fn a_proxy_remembers_that_through_its_own_restart() {
     assert_loss_is_told(&remembering(&rig.cell, &rig), lost);
 }
 
+/// Writes to the cell until its revision is far beyond any that it had before.
+fn overtake(proxy: &Mailbox) {
+    (1..=40).for_each(|number| store(proxy, &[(50, number)].into()));
+}
+
+#[test]
+fn a_proxy_notices_a_restore_however_far_others_have_taken_the_cell_since() {
+    let mut rig = Rig::serving(quick);
+    let ((_, lost), proxy) = (back_up_and_ring(&rig), remembering(&rig.cell, &rig));
+    wait_for_mark(&rig);
+    drop(proxy);
+    rig.restart_all([Disk::Old; 3]);
+    overtake(&rig.proxy(1, 3));
+    assert_loss_is_told(&remembering(&rig.cell, &rig), lost);
+}
+
+#[test]
+fn a_proxys_own_waiting_puts_do_not_hide_a_restore_from_it() {
+    let mut rig = Rig::serving(quick);
+    let (proxy, lost) = back_up_and_ring(&rig);
+    (0..3).for_each(|place| rig.crash(place, Disk::Old));
+    std::thread::scope(|scope| {
+        scope.spawn(|| store(&proxy, &(100..200).map(|call| (call, 1)).collect()));
+        (0..3).for_each(|place| rig.start(place));
+    });
+    assert_loss_is_told(&proxy, lost);
+}
+
+#[test]
+fn files_that_are_copied_back_are_noticed_however_young_they_are() {
+    let mut rig = Rig::serving(quick);
+    let (_, lost) = back_up_and_ring(&rig);
+    rig.restart_all([Disk::Copied, Disk::Kept, Disk::Kept]);
+    assert_eq!(collect(&rig.proxy(0, 3), 1, lost), (true, Assurance::Replicated), "one old disk is no loss");
+    rig.restart_all([Disk::Copied; 3]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+#[test]
+fn witnesses_that_can_not_be_written_stop_no_store_and_hide_no_restore() {
+    let mut rig = Rig::serving(|config| Config {
+        witness: Some(config.data_dir.join("no/such/folder")),
+        ..quick(config)
+    });
+    let (_, lost) = back_up_and_ring(&rig);
+    let log = std::fs::read_to_string(rig.cell.config(0).data_dir.with_extension("log")).unwrap();
+    assert!(log.contains("the witness can't be written"));
+    rig.restart_all([Disk::Old; 3]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+/// The stores are back within a second or two, and the call claims to have begun later than that.
+#[test]
+fn a_backend_whose_clock_is_two_seconds_ahead_hides_no_quick_loss() {
+    let mut rig = Rig::serving(quick);
+    back_up_and_ring(&rig);
+    (0..3).for_each(|place| rig.crash(place, Disk::Copied));
+    let ahead = Validity { since: token().since + 2, ..token() };
+    (0..3).for_each(|place| rig.start(place));
+    rig.settle();
+    let proxy = rig.proxy(0, 3);
+    assert_eq!(collect(&proxy, 1, ahead), (false, Assurance::Unknown));
+    ring(&proxy, 2);
+}
+
 /// The second cell was founded before the call began, so its own record does not show that it lacks anything.
 #[test]
 fn a_proxy_notices_that_another_cell_has_taken_the_place_of_its_own() {
@@ -280,6 +347,20 @@ fn one_store_whose_clock_is_ahead_keeps_no_new_call_from_being_acknowledged() {
     assert_eq!(collect(&rig.proxy(1, 3), 1, kept), (true, Assurance::Replicated), "a crash is no loss");
 }
 
+#[test]
+fn a_loss_that_wrong_clocks_dated_in_the_future_spares_new_calls_once_they_are_right() {
+    let mut rig = skewed();
+    let lost = lose_with_clocks(&mut rig, Disk::Old, [2; 3]);
+    (0..3).for_each(|place| rig.crash(place, Disk::Kept));
+    start_with_clocks(&mut rig, [0; 3]);
+    let proxy = rig.proxy(0, 3);
+    assert_loss_is_told(&proxy, lost);
+    let kept = ring(&proxy, 3);
+    wait_until("the next second", || token().since > kept.since);
+    rig.restart_all([Disk::Kept; 3]);
+    assert_eq!(collect(&proxy, 3, kept), (true, Assurance::Replicated), "the wrong date does not return");
+}
+
 /// What an edge tells the store of a token with these times.
 fn validity(times: serde_json::Value, request: &Request) -> Validity {
     let mut claims =
@@ -359,7 +440,7 @@ fn a_restore_of_two_disks_that_no_witness_and_no_proxy_outlives_is_noticed_by_it
     }
 }
 
-/// Every trace of the later state is gone, and the backup is young. So this looks just like a short power cut.
+/// Every trace of the later state is gone, and the snapshots are young. So this looks just like a short power cut.
 #[test]
 #[should_panic(expected = "a store that has lost mail says so")]
 fn known_issue_a_restore_that_no_witness_and_no_proxy_outlives_is_not_noticed() {
@@ -394,6 +475,12 @@ fn a_disk_of_the_abandoned_history_does_not_win_even_before_the_third_node_serve
 
 /// Crashes the store at `place` once its database has committed all that was stored before, and gives that file.
 fn crash_with_database(rig: &mut Rig, place: usize) -> PathBuf {
+    let database = committed_database(rig, place);
+    rig.crash(place, Disk::Kept);
+    database
+}
+
+fn committed_database(rig: &Rig, place: usize) -> PathBuf {
     let database = rig.cell.config(place).data_dir.join("member/snap/db");
     // Pages are written before their transaction commits. A later one's pages show that the earlier one has.
     for call in [98, 99] {
@@ -401,7 +488,6 @@ fn crash_with_database(rig: &mut Rig, place: usize) -> PathBuf {
         let (body, bytes) = (fragment(call, 1).body, || std::fs::read(&database).unwrap());
         wait_until("etcd to commit", || bytes().windows(32).any(|bytes| *bytes == body[..32]));
     }
-    rig.crash(place, Disk::Kept);
     database
 }
 
@@ -414,16 +500,19 @@ fn flip_a_ledgers_key(rig: &mut Rig) {
 }
 
 fn flip_its_key(rig: &mut Rig) {
-    let database = crash_with_database(rig, 0);
-    // The key's field number and length come first, and a fragment's key is longer.
-    let key = [&b"\n\nm"[..], &ROTTEN.to_be_bytes()].concat();
-    let mut bytes = std::fs::read(&database).unwrap();
-    let places: Vec<_> = (key.len()..bytes.len()).filter(|&end| bytes[..end].ends_with(&key)).collect();
-    assert!(!places.is_empty());
-    places.into_iter().for_each(|end| bytes[end - 1] ^= 1);
-    std::fs::write(&database, bytes).unwrap();
+    flip_its_key_in(&crash_with_database(rig, 0));
     rig.start(0);
     rig.settle();
+}
+
+fn flip_its_key_in(database: &Path) {
+    // The key's field number and length come first, and a fragment's key is longer.
+    let key = [&b"\n\nm"[..], &ROTTEN.to_be_bytes()].concat();
+    let bytes = std::fs::read(database).unwrap();
+    let places: Vec<_> = (key.len()..bytes.len()).filter(|&end| bytes[..end].ends_with(&key)).collect();
+    assert!(!places.is_empty());
+    let file = std::fs::File::options().write(true).open(database).unwrap();
+    places.into_iter().for_each(|end| file.write_all_at(&[bytes[end - 1] ^ 1], end as u64 - 1).unwrap());
 }
 
 #[test]
@@ -454,6 +543,18 @@ fn a_node_that_has_lost_a_ledger_does_not_refuse_a_put_by_itself() {
     flip_its_key(&mut rig);
     let proxy = rig.proxy(0, 3);
     (1..10).for_each(|version| replace_record(&proxy, version));
+}
+
+/// etcd still finds the entry by its index in memory, and gives it with the wrong key.
+#[test]
+fn a_ledgers_key_that_is_damaged_under_a_running_node_decides_neither_a_fence_nor_a_put() {
+    let rig = Rig::serving(quick);
+    let proxy = rig.proxy(0, 3);
+    store(&proxy, &[(ROTTEN, 1)].into());
+    flip_its_key_in(&committed_database(&rig, 0));
+    let fence = ask(&proxy, sender(ROTTEN).other(), token(), Request::fetch(1 << 62));
+    assert!(matches!(fence[..], [Reply::Fetched { highest: 1, .. }]), "{fence:?}");
+    store(&proxy, &[(ROTTEN, 2)].into());
 }
 
 #[test]

@@ -28,7 +28,10 @@ const AGES: Duration = Duration::from_secs(60);
 enum Disk {
     Kept,
     Empty,
+    /// An earlier snapshot of its whole file system, whose files show no sign of having been copied.
     Old,
+    /// Earlier files, which were copied back.
+    Copied,
 }
 
 /// A cell, and the folder that it lives in.
@@ -87,8 +90,12 @@ impl Rig {
         if disk != Disk::Kept {
             std::fs::remove_dir_all(data_dir).unwrap();
         }
-        if disk == Disk::Old {
+        if matches!(disk, Disk::Old | Disk::Copied) {
             run(Command::new("cp").arg("-a").args([&self.old_disk(place), data_dir]));
+        }
+        if disk == Disk::Old {
+            _ = std::fs::remove_file(data_dir.join("origin"));
+            run(Command::new("touch").arg("-c").arg(data_dir.join("held")));
         }
     }
 

@@ -10,38 +10,35 @@ use tonic::Status;
 
 use super::Client;
 use super::contact::SLOWEST_ANSWER;
-use super::history;
 use super::proto::{Operation, Range, Ranged, Transacted, Txn};
+use super::watermark::{Position, Stamp};
 use crate::job::REQUEST_TIMEOUT;
-use crate::keys;
 
 /// One node's answer to a read of `N` ranges for each of some items, all at one revision.
 pub struct Reading<const N: usize> {
     pub items: Vec<[Ranged; N]>,
-    /// The start of the cell's history. A cell has none until its gates let it serve.
-    pub since: Option<u64>,
-    pub revision: i64,
-}
-
-/// The operation that ends each transaction whose answer is to be a [`Reading`].
-pub fn read_history(serializable: bool) -> Operation {
-    Operation::Range(Range { serializable, ..Range::of(keys::HISTORY) })
+    pub position: Position,
 }
 
 impl<const N: usize> From<Transacted> for Reading<N> {
     fn from(answer: Transacted) -> Self {
         let mut ranges: Vec<_> = answer.outcomes.into_iter().filter_map(|outcome| outcome.range).collect();
-        let since = ranges.pop().as_ref().and_then(history::parse);
+        let last = ranges.split_off(ranges.len().saturating_sub(3));
+        let position = last.first_chunk().map(|it| Position::new(&answer.header, it)).unwrap_or_default();
         let mut ranges = ranges.into_iter();
         let items = std::iter::from_fn(|| ranges.by_ref().take(N).collect::<Vec<_>>().try_into().ok());
-        Self { items: items.collect(), since, revision: answer.header.revision }
+        Self { items: items.collect(), position }
     }
 }
 
-/// Reads `ranges`. The read is linearizable, unless it has ranges and all of them allow an old answer.
-pub async fn read<const N: usize>(client: Client, ranges: Vec<[Range; N]>) -> Result<Reading<N>, Status> {
-    let history = read_history(!ranges.is_empty());
-    let operations = ranges.into_iter().flatten().map(Operation::Range).chain([history]);
+/// Reads `ranges`, and looks for `stamp`. The read is linearizable, unless it has ranges and all allow an old answer.
+pub async fn read<const N: usize>(
+    client: Client,
+    ranges: Vec<[Range; N]>,
+    stamp: Stamp,
+) -> Result<Reading<N>, Status> {
+    let position = stamp.look_for(!ranges.is_empty());
+    let operations = ranges.into_iter().flatten().map(Operation::Range).chain(position);
     Ok(client.transact(Txn::new(None, operations)).await?.into())
 }
 
@@ -52,8 +49,8 @@ pub struct Opinions<const N: usize> {
 }
 
 impl<const N: usize> Opinions<N> {
-    pub fn ask(others: &[Client], ranges: Vec<[Range; N]>) -> Self {
-        let ask = |other: &Client| timeout(REQUEST_TIMEOUT, read(other.clone(), ranges.clone()));
+    pub fn ask(others: &[Client], ranges: Vec<[Range; N]>, stamp: Stamp) -> Self {
+        let ask = |other: &Client| timeout(REQUEST_TIMEOUT, read(other.clone(), ranges.clone(), stamp));
         Self { asked: others.iter().map(ask).collect(), has_one: false }
     }
 

@@ -21,6 +21,8 @@ const MAX_KEYS: usize = 100_000;
 const WINDOWS_IN_A_LIFETIME: u32 = 16;
 /// How often a store reads the countdowns.
 const LOOK: Duration = Duration::from_millis(500);
+/// Most time that is counted from one look to the next. A longer step may be a jump of this store's clock.
+const LONGEST_STEP: Duration = Duration::from_secs(2);
 /// How often a countdown is saved. A store that starts again counts from there.
 const CHECKPOINT: Duration = Duration::from_secs(300);
 /// Timeout of one round. What it leaves undone is for the next.
@@ -122,7 +124,7 @@ impl Counts {
     }
 
     fn look<'a>(&mut self, now: Instant, countdowns: impl Iterator<Item = &'a Vec<u8>>) {
-        let step = self.looked.replace(now).map_or(Duration::ZERO, |looked| now - looked);
+        let step = self.looked.replace(now).map_or(Duration::ZERO, |looked| LONGEST_STEP.min(now - looked));
         let passed = |value| self.passed.get(value).map_or(Duration::ZERO, |&passed| passed + step);
         self.passed = countdowns.map(|value| (value.clone(), passed(value))).collect();
     }
@@ -158,11 +160,17 @@ async fn delete(own: &Client, group: u64, untouched: Compare) -> Result<(), Stat
         let marked = Operation::Txn(Txn::new(unchanged(key), [drop(key.into())]));
         Operation::Txn(Txn::new(unchanged(&mark.key), [drop(mark.key.clone()), marked]))
     };
+    let mut last_page = Vec::new();
     loop {
         let marks = list(own, keys::marks(group), PAGE).await?;
         if marks.is_empty() {
             let conditions = [untouched, Compare::is_empty(keys::marks(group))];
             return change(own, conditions, [drop(keys::countdown(group))]).await.map(|_| ());
+        }
+        // A mark whose key is damaged on this node can't be deleted from here, and must not hold up other groups.
+        let page: Vec<_> = marks.iter().map(|mark| mark.key.clone()).collect();
+        if std::mem::replace(&mut last_page, page) == last_page {
+            return Ok(());
         }
         let parts = marks.chunks(PART).map(|part| Operation::Txn(Txn::new(None, part.iter().map(expire))));
         if !change(own, [untouched.clone()], parts.collect::<Vec<_>>()).await? {
@@ -201,12 +209,19 @@ mod tests {
         let (mut counts, began, [old, new]) = (Counts::default(), Instant::now(), [vec![1], vec![2]]);
         let at = |seconds| began + Duration::from_secs(seconds);
         for term in 0..10 {
-            counts.look(at(10 * term), [&old].into_iter());
-            counts.look(at(10 * term + 7), [&old].into_iter());
+            (0..=7).for_each(|second| counts.look(at(10 * term + second), [&old].into_iter()));
             counts.pause();
         }
         counts.look(at(1_000), [&old].into_iter());
         counts.look(at(1_001), [&old, &new].into_iter());
         assert_eq!([&old, &new].map(|it| counts.passed[it].as_secs()), [71, 0]);
+    }
+
+    #[test]
+    fn a_jump_of_the_clock_counts_for_less_than_the_margin_of_a_countdown() {
+        let (mut counts, began, countdown) = (Counts::default(), Instant::now(), vec![1]);
+        counts.look(began, [&countdown].into_iter());
+        counts.look(began + Duration::from_secs(2 * 86_400), [&countdown].into_iter());
+        assert!(counts.passed[&countdown] < crate::job::REQUEST_TIMEOUT);
     }
 }

@@ -2,27 +2,69 @@
 //!
 //! The time is kept in the cell itself, under [`keys::HISTORY`]. The start-up gate sets it when it founds the cell, or
 //! sees that disks were lost. But three disks that went back to one backup look just as they would after a power cut.
-//! So each proxy also remembers how far the cell had come, and begins a new history if it has gone back, or if
-//! another cell has taken its place.
+//! So each proxy also [remembers](super::watermark) how far the cell had come, and begins a new history if it has gone
+//! back, or if another cell has taken its place.
+//!
+//! A wrong clock can date a loss in the future, and so spoil every call until then. The loss itself is in the past, so
+//! the date is brought back to the present once all three stores and a proxy find it ahead of their clocks.
 
-use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::time::{Duration, UNIX_EPOCH};
 
+use tokio::time::{sleep, timeout};
 use tonic::Status;
 use tracing::warn;
 
 use super::Client;
-use super::proto::{Compare, Operation, Put, Range, Ranged, Txn};
-use crate::{keys, note, unix_time};
+use super::proto::{Compare, KeyValue, Operation, Put, Range, Ranged, Txn};
+use crate::job::REQUEST_TIMEOUT;
+use crate::{keys, unix_time};
+
+/// How many seconds a backend's clock may be ahead.
+pub const SKEW_S: u64 = 2;
+/// How often a store compares the history's date with its clock.
+const LOOK: Duration = Duration::from_millis(500);
+
+/// The date of a loss that is found at `now`: later than any call from before can claim to have begun.
+pub fn date_of_loss(now: u64) -> u64 {
+    now + SKEW_S + 1
+}
+
+/// Waits until a loss's `date` has come, so that it is not told to new calls. One that is far ahead is wrong.
+pub async fn wait_for(date: u64) {
+    let left = Duration::from_secs(date).saturating_sub(UNIX_EPOCH.elapsed().unwrap_or_default());
+    sleep(left.min(Duration::from_secs(date_of_loss(0)))).await;
+}
 
 /// The time in the answer to a read of [`keys::HISTORY`]. There is none while the key holds two, for [`decide`].
 pub fn parse(range: &Ranged) -> Option<u64> {
-    std::str::from_utf8(&range.found.first()?.value).ok()?.parse().ok()
+    time_in(range.found.first()?)
+}
+
+fn time_in(entry: &KeyValue) -> Option<u64> {
+    std::str::from_utf8(&entry.value).ok()?.parse().ok()
+}
+
+fn put_time(key: Vec<u8>, time: u64) -> Operation {
+    Operation::Put(Put { key, value: time.to_string().into() })
 }
 
 /// Makes sure that the cell's history begins no earlier than `since`.
 pub async fn begin(client: &Client, since: u64) -> Result<(), Status> {
     begin_between(client, since, since).await
+}
+
+/// As [`begin`], for a loss that may have struck a call that began as late as `call`. If that is in the future, its
+/// token came from a wrong clock, and the date must never be brought back before it.
+pub async fn begin_after_call(client: &Client, since: u64, call: u64) -> Result<(), Status> {
+    if call > unix_time() + SKEW_S {
+        client.transact(Txn::new(None, [put_time(keys::lost_call(call), call)])).await?;
+    }
+    begin(client, since).await
+}
+
+/// Gives a cell its first history. It leaves any other as it is, since that may have been brought back.
+pub async fn found(client: &Client, since: u64) -> Result<(), Status> {
+    amend(client, |_, high| (high == 0).then_some((since, since))).await
 }
 
 /// As [`begin`], and leaves it to a proxy to [`decide`] whether the history begins as late as `latest`.
@@ -34,6 +76,47 @@ pub async fn begin_between(client: &Client, since: u64, latest: u64) -> Result<(
 /// ahead to date a loss in the future, and three that are behind to date it too early.
 pub async fn decide(client: &Client) -> Result<(), Status> {
     amend(client, |low, high| (low < high).then(|| (unix_time().clamp(low, high), 0))).await
+}
+
+/// For ever, has the store at `place` write its clock into the cell, once for each date that is ahead of that clock.
+pub async fn dispute_future_dates(own: Client, place: usize) {
+    let dispute = async || {
+        let read = async |key| own.range(Range { serializable: true, ..Range::of(key) }).await;
+        let Some(history) = read(keys::HISTORY.into()).await?.found.pop() else { return Ok(()) };
+        if time_in(&history) > Some(date_of_loss(unix_time()))
+            && read(keys::clock(place)).await?.found.iter().all(|it| it.mod_revision < history.mod_revision)
+        {
+            warn!("the cell's last loss is dated ahead of this clock, so new calls are told of it too");
+            let unchanged = Compare::unchanged(history.key, history.mod_revision);
+            own.transact(Txn::new(Some(unchanged), [put_time(keys::clock(place), unix_time())])).await?;
+        }
+        Ok::<_, Status>(())
+    };
+    loop {
+        sleep(LOOK).await;
+        _ = timeout(REQUEST_TIMEOUT, dispute()).await;
+    }
+}
+
+/// Brings the history's date back to the latest of this proxy's clock and the stores', if all three dispute it.
+pub async fn bring_back(client: &Client) -> Result<(), Status> {
+    let [key, end] = keys::clocks();
+    let ranges = [Range::of(keys::HISTORY), Range { end, ..Range::of(key) }].map(Operation::Range);
+    let read = client.transact(Txn::new(None, ranges)).await?;
+    let mut entries = read.outcomes.into_iter().filter_map(|it| it.range).flat_map(|it| it.found);
+    let Some(history) = entries.next().filter(|it| it.key == keys::HISTORY) else { return Ok(()) };
+    let clocks: Vec<_> = entries.collect();
+    let disputes = |place| {
+        clocks.iter().any(|it| it.key == keys::clock(place) && it.mod_revision > history.mod_revision)
+    };
+    let date = date_of_loss(clocks.iter().filter_map(time_in).fold(unix_time(), u64::max));
+    if (0..3).all(disputes) && time_in(&history) > Some(date) {
+        let unchanged = Compare::unchanged(history.key.clone(), history.mod_revision);
+        if client.transact(Txn::new(Some(unchanged), [put_time(history.key, date)])).await?.succeeded {
+            warn!(date, "a wrong clock had dated the cell's last loss in the future, so it is dated anew");
+        }
+    }
+    Ok(())
 }
 
 /// Changes the earliest and the latest time at which the history may begin. Each of its transactions has one
@@ -60,69 +143,5 @@ async fn amend(client: &Client, change: impl Fn(u64, u64) -> Option<(u64, u64)>)
         if client.transact(Txn::new(Some(unchanged), [put])).await?.succeeded {
             return Ok(());
         }
-    }
-}
-
-/// How far a cell has come. It never goes back unless mail is lost.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Progress {
-    /// The start of its history.
-    since: u64,
-    /// 0 is no real revision: it means that this proxy has chosen that history, and has yet to see it in the cell.
-    revision: u64,
-    /// When this was seen, by the wall clock.
-    seen: u64,
-}
-
-/// The most progress that two nodes have shown to this proxy.
-pub struct Watermark(Mutex<Progress>);
-
-impl Watermark {
-    pub fn load(file: Option<&Path>) -> Self {
-        let [since, revision, seen] = file.and_then(note::read).unwrap_or_default();
-        Self(Mutex::new(Progress { since, revision, seen }))
-    }
-
-    /// A disk that is full or hung costs only this memory.
-    pub async fn save(&self, file: PathBuf) {
-        let Progress { since, revision, seen } = self.get();
-        _ = tokio::task::spawn_blocking(move || note::update(&file, [since, revision, seen])).await;
-    }
-
-    pub fn get(&self) -> Progress {
-        *self.0.lock().expect("nothing panics under this lock")
-    }
-
-    fn raise(&self, to: Progress) {
-        let mut mark = self.0.lock().expect("nothing panics under this lock");
-        *mark = to.max(*mark);
-    }
-
-    /// Checks two nodes' answers to a request that was sent when the mark was at `before`.
-    pub async fn check(
-        &self,
-        client: &Client,
-        before: Progress,
-        since: u64,
-        revisions: [i64; 2],
-    ) -> Result<(), Status> {
-        let [low, high] =
-            [revisions[0].min(revisions[1]), revisions[0].max(revisions[1])].map(|it| it as u64);
-        let has_gone_back = (since, high) < (before.since, before.revision);
-        // A history that began while the last one was still in use is another cell's, which lacks the calls in between.
-        let is_another = (before.since + 1..before.seen).contains(&since);
-        if !has_gone_back && !is_another {
-            self.raise(Progress { since, revision: low, seen: unix_time() });
-            return Ok(());
-        }
-        if self.get().revision != 0 && self.get().since == before.since {
-            warn!("the cell was restored or replaced, so calls that began before now may have lost mail");
-            self.raise(Progress {
-                since: unix_time().max(before.since).max(since) + 1,
-                ..Progress::default()
-            });
-        }
-        begin(client, self.get().since).await?;
-        Err(Status::aborted("the cell has begun a new history"))
     }
 }

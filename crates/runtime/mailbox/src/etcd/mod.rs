@@ -11,6 +11,7 @@ mod contact;
 pub mod expiry;
 pub mod history;
 pub mod proto;
+pub mod watermark;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
@@ -18,19 +19,20 @@ use std::sync::{Arc, LazyLock, Once};
 use std::time::Duration;
 
 pub use client::{Client, endpoints, url};
-use confirm::{Opinions, Reading, read, read_history};
+use confirm::{Opinions, Reading, read};
 use contact::{Contact, Nodes};
 use expiry::{Group, Groups};
-use history::{Progress, Watermark};
-use proto::{Compare, KeyValue, Operation, Put, Range, Ranged, Txn};
+use history::SKEW_S;
+use proto::{Compare, KeyValue, Operation, Range, Ranged, Txn};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::transport::Endpoint;
 use tonic::{Code, Status};
 use tracing::{debug, warn};
+use watermark::{Progress, Stamp, Watermark};
 use wire::Leg;
-use wire::mail::{Assurance, FETCH_LIMIT, MessageFragment, RECORD, Rejection, Reply, Request};
+use wire::mail::{Assurance, FETCH_LIMIT, MessageFragment, RECORD, Rejection, Reply, Request, Validity};
 
 use crate::job::{Job, REQUEST_TIMEOUT};
 use crate::rules::{Account, Ledger, receipt};
@@ -38,17 +40,15 @@ use crate::{Limits, keys, unix_time};
 
 /// Worker tasks in one proxy, each with one batch in flight. With 60 ms to commit, they store 8,000 fragments a second.
 pub const WORKERS: usize = 8;
-/// Most requests in a batch. A put takes two operations, and etcd allows 128 in a transaction: 60 puts of one sender make 127.
-const BATCH: usize = 60;
-/// Most fetches in one transaction: each takes three of its 128 operations, and the history takes one.
-const FETCHES_AT_ONCE: usize = 42;
+/// Most requests in a batch. A put takes two operations, and etcd allows 128 in a transaction: 56 puts of one sender make 124.
+const BATCH: usize = 56;
+/// Most fetches in one transaction: each takes three of its 128 operations, and the cell's position takes three.
+const FETCHES_AT_ONCE: usize = 41;
 /// Least interval between a worker's batches, unless they are full: etcd's cost is mostly per request.
 const PACE: Duration = Duration::from_millis(20);
 /// Least timeout of an attempt, even if its jobs' deadlines are sooner. Behind a long queue all deadlines are near, and
 /// etcd would otherwise do the work of every batch while none was acknowledged.
 const FAIR_CHANCE: Duration = Duration::from_secs(1);
-/// How many seconds a backend's clock may be ahead. No cell loses its disks and serves again in less.
-const SKEW_S: u64 = 2;
 /// How often even an idle proxy sees how far the cell has come.
 const WATCH: Duration = Duration::from_millis(250);
 
@@ -64,6 +64,7 @@ pub async fn serve(
         contact: Contact::new(&endpoints),
         groups: Groups::new(limits),
         watermark: Watermark::load(watermark.as_deref()),
+        name: rand::random(),
         limits,
     });
     tokio::spawn(proxy.clone().watch());
@@ -77,6 +78,8 @@ struct Proxy {
     contact: Contact,
     groups: Groups,
     watermark: Watermark,
+    /// What it stamps its writes with.
+    name: u64,
     limits: Limits,
 }
 
@@ -167,18 +170,30 @@ impl Proxy {
 
     async fn watch(self: Arc<Self>) {
         loop {
-            let look = self.contact.with_node(0, async |nodes| {
-                let (before, mut others) =
-                    (self.watermark.get(), Opinions::<1>::ask(&nodes.others, Vec::new()));
-                let first = read::<1>(nodes.chosen.clone(), Vec::new()).await.ok()?;
-                if first.since.is_none() {
-                    history::decide(&nodes.chosen).await.ok()?;
-                }
-                self.common_history(&nodes, before, &first, &others.next().await?).await.ok()
-            });
+            let look = self.contact.with_node(0, async |nodes| self.look(&nodes).await);
             _ = timeout_at(Instant::now() + REQUEST_TIMEOUT, look).await;
             sleep(WATCH).await;
         }
+    }
+
+    /// Compares the cell with the watermark, and sees to the date of its history.
+    async fn look(&self, nodes: &Nodes) -> Result<(), Status> {
+        let before = self.watermark.get();
+        let mut others = Opinions::<1>::ask(&nodes.others, Vec::new(), before.stamp);
+        let first = read::<1>(nodes.chosen.clone(), Vec::new(), before.stamp).await?;
+        if first.position.since.is_none() {
+            history::decide(&nodes.chosen).await?;
+        }
+        while let Some(second) = others.next().await {
+            match self.common_history(nodes, before, &first, &second).await? {
+                Some(since) if since > Some(history::date_of_loss(unix_time())) => {
+                    return history::bring_back(&nodes.chosen).await;
+                }
+                Some(_) => return Ok(()),
+                None => {}
+            }
+        }
+        Err(Status::data_loss("no other node has the same history"))
     }
 
     /// The start of the cell's history, if two nodes agree on it. Both were asked when the watermark was at `before`.
@@ -189,11 +204,12 @@ impl Proxy {
         first: &Reading<N>,
         second: &Reading<N>,
     ) -> Result<Option<Option<u64>>, Status> {
+        let (first, second) = (first.position, second.position);
         if first.since != second.since {
             return Ok(None);
         }
         if let Some(since) = first.since {
-            self.watermark.check(&nodes.chosen, before, since, [first.revision, second.revision]).await?;
+            self.watermark.check(&nodes.chosen, before, since, [first, second]).await?;
         }
         Ok(Some(first.since))
     }
@@ -230,21 +246,31 @@ impl Proxy {
             return Ok(());
         }
         let before = self.watermark.get();
-        let first = self.write(&nodes.chosen, &mut drafts, space).await?;
+        if !before.allows_writes() {
+            return self.look(nodes).await.and(Err(Status::aborted("the cell had yet to be compared")));
+        }
+        let drafted = drafts.len();
+        let first = self.write(&nodes.chosen, &mut drafts, space, before.stamp).await?;
         let ledgers = drafts.keys().map(|&sender| [Range::of(keys::ledger(sender))]);
-        let mut others = Opinions::ask(&nodes.others, ledgers.collect());
+        let mut others = Opinions::ask(&nodes.others, ledgers.collect(), before.stamp);
         let mut left: Vec<_> = drafts.values().map(Some).collect();
         while left.iter().any(Option::is_some) {
             let second = others.next().await.ok_or(Status::data_loss("no other node has the write"))?;
             let Some(since) = self.common_history(nodes, before, &first, &second).await? else { continue };
             for (draft, [ledger]) in left.iter_mut().zip(&second.items) {
-                for &job in draft.take_if(|draft| draft.is_in(ledger)).iter().flat_map(|draft| &draft.jobs) {
-                    let replies = jobs[job].put().map(|put| receipt(put.1, Ok(())));
-                    finish(&mut jobs[job], self.limits, since, replies.unwrap_or_default());
+                let Some(draft) = draft.take_if(|draft| draft.is_in(ledger)) else { continue };
+                for &job in &draft.jobs {
+                    let replies = jobs[job].put().map(|put| receipt(put.1, Ok(()))).unwrap_or_default();
+                    self.finish(&mut jobs[job], since, draft.account.ledger.assurance().qualify(replies));
                 }
             }
         }
-        Ok(())
+        // Another proxy was quicker, or this node lags or is damaged. The next node is as good in each case.
+        if drafts.len() < drafted {
+            Err(Status::data_loss("a ledger was not as it had been read"))
+        } else {
+            Ok(())
+        }
     }
 
     /// Reads the senders' accounts, and drafts the puts that the rules do not refuse.
@@ -270,11 +296,11 @@ impl Proxy {
                 },
             ]
         });
-        let found = read(client.clone(), ranges.collect()).await?.items;
+        let found = read(client.clone(), ranges.collect(), Stamp::default()).await?.items;
         let (mut drafts, mut refusals) = (BTreeMap::new(), Vec::new());
         for (place, (job, [account, stored])) in jobs.iter_mut().zip(found).enumerate() {
             let Some((sender, fragment, claim)) = job.put().filter(|_| job.then.is_some()) else { continue };
-            let draft = drafts.entry(sender).or_insert(Draft::new(sender, &account)?);
+            let draft = drafts.entry(sender).or_insert(Draft::new(client, sender, &account).await?);
             let stored = stored.found.first().map(|entry| &entry.value);
             let present = stored.or(draft.fragments.get(&fragment.number)).map(Vec::as_slice);
             if let Err(why) = draft.account.admit(fragment, claim, present, self.limits.quota) {
@@ -297,20 +323,25 @@ impl Proxy {
         client: &Client,
         drafts: &mut BTreeMap<Leg, Draft>,
         space: Space,
+        stamp: Stamp,
     ) -> Result<Reading<1>, Status> {
         let groups: Vec<_> =
             drafts.values().map(|draft| self.groups.take(draft.token_s, draft.fragments.len())).collect();
         let steps = drafts.iter().zip(&groups).map(|((&sender, draft), &groups)| draft.txn(sender, groups));
         let countdowns = [0, 1].map(|kind| expiry::wind_up(groups.iter().map(|both| both[kind])));
-        // etcd checks its quota only for a transaction with a put at its top level, and ours are all nested.
-        let quota_check = Operation::Put(Put { key: keys::QUOTA_CHECK.into(), ..Put::default() });
-        let rest = countdowns.into_iter().chain([quota_check, read_history(false)]);
+        // etcd checks its quota only for a transaction with a put at its top level, as the stamp is.
+        let rest = countdowns.into_iter().chain(Stamp::put(self.name)).chain(stamp.look_for(false));
         let flags =
             [keys::FULL_QUOTA, keys::FULL_FILE_SYSTEMS].into_iter().filter(|_| space == Space::Ordinary);
         let has_space = flags.map(|flag| Compare::unchanged(flag.into(), 0));
-        let answer = client.transact(Txn::new(has_space, steps.map(Operation::Txn).chain(rest))).await?;
+        let txn = Txn::new(has_space.chain([stamp.is_there()]), steps.map(Operation::Txn).chain(rest));
+        let answer = client.transact(txn.or_else(stamp.look_for(false))).await?;
         if !answer.succeeded {
-            return Err(Status::resource_exhausted(NO_SPACE));
+            if Reading::<1>::from(answer).position.has(stamp) {
+                return Err(Status::resource_exhausted(NO_SPACE));
+            }
+            self.watermark.doubt();
+            return Err(Status::data_loss("the node lacks an earlier write"));
         }
         let mut written =
             answer.outcomes.iter().map(|step| step.txn.as_ref().is_some_and(|txn| txn.succeeded));
@@ -340,8 +371,9 @@ impl Proxy {
             limit: FETCH_LIMIT as i64,
             ..Range::of(keys::fragment(sender, from))
         };
-        let (before, mut others) = (self.watermark.get(), Opinions::ask(&nodes.others, ranges(only_first)));
-        let first = read(nodes.chosen.clone(), ranges(many)).await?;
+        let before = self.watermark.get();
+        let mut others = Opinions::ask(&nodes.others, ranges(only_first), before.stamp);
+        let first = read(nodes.chosen.clone(), ranges(many), before.stamp).await?;
         let mut left: Vec<_> = first.items.iter().map(Some).collect();
         let mut outcome = Ok(());
         while left.iter().any(Option::is_some) {
@@ -350,12 +382,19 @@ impl Proxy {
             let Some(since) = self.common_history(nodes, before, &first, &second).await? else { continue };
             for ((job, ours), theirs) in jobs.iter_mut().zip(&mut left).zip(&second.items) {
                 if let Some(found) = ours.take_if(|ours| agree(wanted(job).1, ours, theirs)) {
-                    let replies = answer(job, found, second_opinion);
-                    outcome = replies.map(|replies| finish(job, self.limits, since, replies)).and(outcome);
+                    let replies = answer(&nodes.chosen, wanted(job), found, second_opinion).await;
+                    outcome = replies.map(|replies| self.finish(job, since, replies)).and(outcome);
                 }
             }
         }
         outcome
+    }
+
+    fn finish(&self, job: &mut Job, since: Option<u64>, replies: Vec<Reply>) {
+        if let Some(token) = job.validity.filter(|token| job.put().is_some() && !is_early(token)) {
+            self.watermark.vouch(token.since);
+        }
+        finish(job, self.limits, since, replies);
     }
 }
 
@@ -366,7 +405,7 @@ impl Proxy {
 async fn refuse_all_but_records(client: &Client, jobs: &mut [Job]) -> Result<(), Status> {
     let ledger = |leg| Range { count_only: true, ..Range::of(keys::ledger(leg)) };
     let ranges = jobs.iter().map(|job| [ledger(job.asker), ledger(job.asker.other())]).collect();
-    let found = read(client.clone(), ranges).await?.items;
+    let found = read(client.clone(), ranges, Stamp::default()).await?.items;
     for (job, ledgers) in jobs.iter_mut().zip(found) {
         let Some((_, fragment, claim)) = job.put() else { continue };
         if fragment.number != RECORD || claim.is_none() || ledgers.iter().all(|it| it.count == 0) {
@@ -386,8 +425,8 @@ async fn refuse(nodes: &Nodes, jobs: &mut [Job], refusals: Vec<Refusal>) -> Resu
     if refusals.is_empty() {
         return Ok(());
     }
-    let mut others =
-        Opinions::ask(&nodes.others, refusals.iter().map(|it| it.keys.clone().map(Range::of)).collect());
+    let grounds = refusals.iter().map(|it| it.keys.clone().map(Range::of)).collect();
+    let mut others = Opinions::ask(&nodes.others, grounds, Stamp::default());
     let mut left: Vec<_> = refusals.into_iter().map(Some).collect();
     while left.iter().any(Option::is_some) {
         let second = others.next().await.ok_or(Status::data_loss("no other node would refuse the put"))?;
@@ -420,11 +459,14 @@ fn value_at(key: &[u8], range: &Ranged) -> Option<Vec<u8>> {
     range.found.first().filter(|entry| entry.key == key).map(|entry| entry.value.clone())
 }
 
+/// Whether a call claims to begin later. If its mail were lost now, it would be taken for a new one, and not be told.
+fn is_early(token: &Validity) -> bool {
+    token.since > steady_time() + SKEW_S
+}
+
 /// Answers `job` from a cell that has lost nothing `since` that time. If the cell can't say yet, a caller gets no answer.
 fn finish(job: &mut Job, limits: Limits, since: Option<u64>, replies: Vec<Reply>) {
-    // If this mail were lost now, a call that claims to begin later would be taken for a new one, and not be told.
-    let is_early =
-        job.put().is_some() && job.validity.is_some_and(|token| token.since > steady_time() + SKEW_S);
+    let is_early = job.put().is_some() && job.validity.as_ref().is_some_and(is_early);
     if is_early {
         static WARNING: Once = Once::new();
         WARNING.call_once(|| {
@@ -445,8 +487,8 @@ fn finish(job: &mut Job, limits: Limits, since: Option<u64>, replies: Vec<Reply>
 }
 
 impl Draft {
-    fn new(sender: Leg, account: &Ranged) -> Result<Self, Status> {
-        let (ledger, revision) = ledger(sender, account)?;
+    async fn new(client: &Client, sender: Leg, account: &Ranged) -> Result<Self, Status> {
+        let (ledger, revision) = ledger(client, sender, account).await?;
         let waiting = account.count as u64 - u64::from(revision != 0);
         Ok(Self {
             account: Account { ledger, waiting },
@@ -468,7 +510,10 @@ impl Draft {
         let put =
             |(&number, body): (_, &Vec<u8>)| for_fragments.put(keys::fragment(sender, number), body.clone());
         let unchanged = Compare::unchanged(keys::ledger(sender), self.revision);
-        Txn::new(Some(unchanged), self.fragments.iter().flat_map(put).chain(ledger))
+        let copy =
+            || for_ledger.put(keys::record_copy(sender), self.account.ledger.copy_of_record().encode());
+        let copy = self.fragments.contains_key(&RECORD).then(copy).into_iter().flatten();
+        Txn::new(Some(unchanged), self.fragments.iter().flat_map(put).chain(ledger).chain(copy))
     }
 }
 
@@ -482,44 +527,62 @@ fn wanted(job: &Job) -> (Leg, u64) {
 
 /// Whether two nodes have the same ledgers, and both or neither have the fragment `from`.
 fn agree(from: u64, [ours @ .., fragments]: &[Ranged; 3], [theirs @ .., first]: &[Ranged; 3]) -> bool {
-    let values =
-        |ledgers: &[Ranged; 2]| ledgers.clone().map(|mut range| range.found.pop().map(|entry| entry.value));
+    let entries = |ledgers: &[Ranged; 2]| {
+        ledgers.clone().map(|mut range| range.found.pop().map(|entry| (entry.key, entry.value)))
+    };
     let has_first = fragments.found.first().is_some_and(|entry| keys::number(&entry.key) == from);
-    values(ours) == values(theirs) && has_first == (first.count > 0)
+    entries(ours) == entries(theirs) && has_first == (first.count > 0)
 }
 
-fn answer(
-    job: &Job,
+async fn answer(
+    client: &Client,
+    (sender, from): (Leg, u64),
     [account, own, fragments]: &[Ranged; 3],
     second_opinion: bool,
 ) -> Result<Vec<Reply>, Status> {
-    let (sender, from) = wanted(job);
     let fragment =
         |entry: &KeyValue| MessageFragment { number: keys::number(&entry.key), body: entry.value.clone() };
     let fragments: Vec<_> = fragments.found.iter().map(fragment).collect();
-    let (account, own) = (ledger(sender, account)?.0, ledger(sender.other(), own)?.0);
+    let (account, own) =
+        (ledger(client, sender, account).await?.0, ledger(client, sender.other(), own).await?.0);
     if !account.agrees_with(from, &fragments) && !second_opinion {
         return Err(Status::data_loss("a ledger and its fragments disagree"));
     }
-    Ok(account.answer(from, fragments, &own))
+    Ok(account.assurance().qualify(account.answer(from, fragments, &own)))
 }
 
 /// The sender's ledger and its revision, from a range that starts at its key.
-fn ledger(sender: Leg, range: &Ranged) -> Result<(Ledger, i64), Status> {
-    let Some(entry) = range.found.first().filter(|entry| entry.key == keys::ledger(sender)) else {
+async fn ledger(client: &Client, sender: Leg, range: &Ranged) -> Result<(Ledger, i64), Status> {
+    let key = keys::ledger(sender);
+    // etcd finds an entry by an index in memory, and gives the key that is on its disk, even if that is damaged.
+    let is_fragment = |entry: &KeyValue| entry.key.len() > key.len() && entry.key.starts_with(&key);
+    let Some(entry) = range.found.first().filter(|entry| !is_fragment(entry)) else {
         return Ok((Ledger::default(), 0));
     };
-    let Some(ledger) = Ledger::decode(&entry.value) else {
+    let Some(mut ledger) = Ledger::decode(&entry.value).filter(|_| entry.key == key) else {
         warn!("a ledger is damaged on one of the cell's disks");
         return Err(Status::data_loss("a ledger is damaged"));
     };
+    if ledger.has_lost_record() {
+        let ranges = vec![[keys::record_copy(sender), keys::fragment(sender, RECORD)].map(Range::of)];
+        for found in read(client.clone(), ranges, Stamp::default()).await?.items {
+            let [copy, latest] = found.each_ref().map(|range| range.found.first());
+            if copy.is_some_and(|copy| copy.mod_revision > entry.mod_revision) {
+                return Err(Status::aborted("the ledger has been written again"));
+            }
+            let copy = copy.and_then(|copy| Ledger::decode(&copy.value)).unwrap_or_default();
+            ledger.mend(copy, latest.map(|latest| &latest.value[..]));
+        }
+    }
     Ok((ledger, entry.mod_revision))
 }
 
 #[cfg(test)]
 mod tests {
+    use wire::mail::Claim;
     use wire::{CallId, Party};
 
+    use super::proto::Put;
     use super::*;
     use crate::{Config, Mailbox, store};
 
@@ -543,10 +606,78 @@ mod tests {
         };
         for latest in (1..=5).map(|round| unix_time() + 1_000 * round) {
             (0..20).map(|earlier| begin(latest - earlier)).collect::<JoinSet<_>>().join_all().await;
-            if let Ok(reading) = read::<1>(client.clone(), Vec::new()).await {
-                assert_eq!(reading.since, Some(latest));
+            if let Ok(reading) = read::<1>(client.clone(), Vec::new(), Stamp::default()).await {
+                assert_eq!(reading.position.since, Some(latest));
             }
         }
+    }
+
+    /// A cell, a client of its first node, and a proxy.
+    fn cell(dir: &tempfile::TempDir) -> (JoinSet<impl Sized + use<>>, Client, Mailbox) {
+        let stores = store::Config::local(dir.path());
+        let addresses = stores[0].nodes.clone().map(|node| node.client);
+        let client = Client::new(&endpoints(&addresses, None).unwrap()[0]);
+        let proxy = Mailbox::open(&Config::etcd(addresses.into())).unwrap();
+        (stores.into_iter().map(store::serve).collect(), client, proxy)
+    }
+
+    /// Tries `step` until it gives something.
+    async fn insist<T>(step: impl AsyncFn() -> Option<T>) -> T {
+        for _ in 0..600 {
+            if let Ok(Some(outcome)) = timeout_at(Instant::now() + 2 * REQUEST_TIMEOUT, step()).await {
+                return outcome;
+            }
+            sleep(5 * PACE).await;
+        }
+        panic!("the cell never answered");
+    }
+
+    #[tokio::test]
+    async fn a_record_outlives_a_put_by_a_proxy_that_knows_no_records() {
+        let dir = tempfile::tempdir().unwrap();
+        let (_stores, client, proxy) = cell(&dir);
+        let leg = Leg { call: CallId(1), party: Party::A };
+        let ask = async |leg, request: Request| {
+            insist(async || proxy.answer(leg, request.clone()).await.pop()).await
+        };
+        let overwrite = async |key: Vec<u8>, value: Vec<u8>| {
+            let put = Operation::Put(Put { key, value });
+            insist(async || client.transact(Txn::new(None, [put.clone()])).await.ok()).await
+        };
+        let (record, claim) =
+            (MessageFragment { number: RECORD, body: vec![0, 1] }, Claim { stream: 7, after: 0 });
+        assert_eq!(ask(leg, Request::Put(record.clone(), Some(claim))).await, record.stored());
+        // That proxy takes a record for a fragment like any other.
+        let mut earlier = Account::default();
+        earlier.admit(&record, None, None, 1).unwrap();
+        let strip = async || overwrite(keys::ledger(leg), earlier.ledger.encode()).await;
+        let told = async || match ask(leg.other(), Request::fetch(1)).await {
+            Reply::Fetched { records, assurance, .. } => {
+                (records.theirs.map(|it| (it.version, it.body)), assurance)
+            }
+            other => panic!("{other:?}"),
+        };
+        strip().await;
+        assert_eq!(told().await, (Some((1, record.body.clone())), Assurance::Replicated));
+        let message = MessageFragment { number: 1 << 44, body: vec![2] };
+        assert_eq!(ask(leg, Request::Put(message.clone(), Some(claim))).await, message.stored());
+        assert_eq!(told().await, (Some((1, record.body.clone())), Assurance::Replicated));
+
+        // A proxy that keeps no copy wrote a later record.
+        overwrite(keys::fragment(leg, RECORD), vec![0, 2]).await;
+        strip().await;
+        assert_eq!(told().await, (None, Assurance::Unknown));
+    }
+
+    #[tokio::test]
+    async fn a_date_in_the_future_is_not_brought_back_before_a_call_that_may_have_lost_mail() {
+        let dir = tempfile::tempdir().unwrap();
+        let ((_stores, client, _proxy), call) = (cell(&dir), unix_time() + 3_600);
+        insist(async || history::begin_after_call(&client, call + 3_600, call).await.ok()).await;
+        let since =
+            async || read::<1>(client.clone(), Vec::new(), Stamp::default()).await.ok()?.position.since;
+        let brought_back = insist(async || since().await.filter(|&since| since < call + 3_600)).await;
+        assert_eq!(brought_back, history::date_of_loss(call));
     }
 
     /// The request that never succeeds is a fetch of a ledger that no node can read.

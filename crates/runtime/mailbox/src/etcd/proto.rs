@@ -9,6 +9,8 @@ pub struct Nothing {}
 
 #[derive(Clone, Message)]
 pub struct Header {
+    #[prost(uint64, tag = "1")]
+    pub cluster: u64,
     #[prost(uint64, tag = "2")]
     pub member: u64,
     #[prost(int64, tag = "3")]
@@ -71,9 +73,12 @@ pub struct Delete {
     pub key: Vec<u8>,
 }
 
-/// A transaction's condition: a test for equality.
+/// A transaction's condition.
 #[derive(Clone, Message)]
 pub struct Compare {
+    /// 0 tests for equality.
+    #[prost(int32, tag = "1")]
+    relation: i32,
     #[prost(int32, tag = "2")]
     target: i32,
     #[prost(bytes = "vec", tag = "3")]
@@ -91,6 +96,12 @@ impl Compare {
     pub fn unchanged(key: Vec<u8>, revision: i64) -> Self {
         const MOD_REVISION: i32 = 2;
         Self { target: MOD_REVISION, key, mod_revision: Some(revision), ..Self::default() }
+    }
+
+    /// Holds if `key` was last written at `revision` or later, or if `revision` is 0.
+    pub fn written_since(key: Vec<u8>, revision: i64) -> Self {
+        const GREATER: i32 = 1;
+        Self { relation: GREATER, ..Self::unchanged(key, revision - 1) }
     }
 
     /// Holds if `key` has this `value`.
@@ -111,6 +122,8 @@ pub struct Txn {
     compare: Vec<Compare>,
     #[prost(message, repeated, tag = "2")]
     success: Vec<Step>,
+    #[prost(message, repeated, tag = "3")]
+    failure: Vec<Step>,
 }
 
 impl Txn {
@@ -119,7 +132,12 @@ impl Txn {
         operations: impl IntoIterator<Item = Operation>,
     ) -> Self {
         let success = operations.into_iter().map(|operation| Step { operation: Some(operation) }).collect();
-        Self { compare: conditions.into_iter().collect(), success }
+        Self { compare: conditions.into_iter().collect(), success, failure: Vec::new() }
+    }
+
+    /// The same, with `operations` to carry out if a condition does not hold.
+    pub fn or_else(self, operations: impl IntoIterator<Item = Operation>) -> Self {
+        Self { failure: Self::new(None, operations).success, ..self }
     }
 }
 

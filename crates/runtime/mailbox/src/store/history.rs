@@ -41,17 +41,6 @@ impl Config {
         self.data_dir.join("lost")
     }
 
-    /// Whether no store has run on this disk for so long that it may be a backup.
-    pub(super) fn is_disk_stale(&self) -> bool {
-        let age = |[held]: [u64; 1]| crate::unix_time().abs_diff(held);
-        note::read(&self.data_dir.join("held")).is_some_and(|held| age(held) >= self.longest_outage_s)
-    }
-
-    /// Notes that a store runs on this disk now. If that fails, the disk only seems older than it is.
-    pub(super) fn note_disk_held(&self) {
-        _ = note::update(&self.data_dir.join("held"), [crate::unix_time()]);
-    }
-
     /// The history and the commit index in the witness file: the cell has come at least so far.
     pub(super) fn witnessed(&self) -> (u64, u64) {
         self.witness.as_deref().and_then(note::read::<2>).unwrap_or_default().into()

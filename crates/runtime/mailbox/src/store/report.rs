@@ -32,7 +32,7 @@ pub struct Report {
     /// Its wall clock while it waits, in seconds since 1970.
     #[serde(default)]
     pub clock: u64,
-    /// Whether its disk had been out of use for long, and it has not served since.
+    /// Whether its disk [may be a backup](super::age), and it has not served since.
     #[serde(default)]
     pub is_stale: bool,
     /// Whether its file system is nearly full.

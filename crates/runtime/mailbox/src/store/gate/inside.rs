@@ -4,6 +4,7 @@ use std::fs;
 
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tonic::Status;
 use tracing::{info, warn};
 
 use super::patience::Patience;
@@ -48,9 +49,7 @@ impl StartupGate {
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
             if !has_history && status.as_ref().is_some_and(NodeStatus::is_serving) {
-                let history = self.report.borrow().history;
-                let begin = history::begin_between(&self.clients[self.place], history, self.latest_start);
-                has_history = rejoin::step(begin).await.is_ok();
+                has_history = rejoin::step(self.record_history()).await.is_ok();
             }
             if has_history && self.report.borrow().is_loss_untold {
                 self.let_proxies_in().await?;
@@ -58,7 +57,7 @@ impl StartupGate {
                 continue;
             }
             let status = status.filter(|_| has_history);
-            self.note(status.as_ref())?;
+            self.note(status.as_ref());
             // It is not enough to know a leader: a learner holds no elections, so it never forgets a dead one.
             let is_serving = status.is_some_and(|status| status.is_serving());
             if is_serving {
@@ -91,10 +90,21 @@ impl StartupGate {
         }
     }
 
+    /// Has the cell record its loss, or else its founding, if it has yet to.
+    async fn record_history(&self) -> Result<(), Status> {
+        let (own, is_loss) = (&self.clients[self.place], self.report.borrow().is_loss_untold);
+        let history = self.report.borrow().history;
+        match is_loss {
+            true => history::begin_between(own, history, self.latest_start).await,
+            false => history::found(own, history).await,
+        }
+    }
+
     /// Starts etcd again without the limit that kept proxies out, now that the cell has recorded its loss.
     async fn let_proxies_in(&mut self) -> Result<(), Error> {
-        self.etcd.kill().await;
         let history = self.report.borrow().history;
+        history::wait_for(history).await;
+        self.etcd.kill().await;
         self.set_history(history, false).map_err(Error::file(&self.config.data_dir))?;
         self.etcd.start(&self.config, self.place, Start::Resume)
     }
@@ -122,7 +132,7 @@ impl StartupGate {
     async fn start_afresh(&mut self, entry: &Entry) -> Result<bool, Error> {
         info!("etcd has stopped catching up, so it is started again");
         self.etcd.kill().await;
-        self.note(None)?;
+        self.note(None);
         if matches!(entry, Entry::Learner(..)) && self.borrow_the_rest().await {
             return Ok(false);
         }
@@ -165,7 +175,7 @@ impl StartupGate {
     }
 
     /// Publishes how etcd is doing.
-    fn note(&self, status: Option<&NodeStatus>) -> Result<(), Error> {
+    fn note(&mut self, status: Option<&NodeStatus>) {
         let store_status = status.map_or_else(StoreStatus::default, |status| StoreStatus {
             serving: status.is_serving(),
             leader: status.is_leader(),
@@ -177,14 +187,24 @@ impl StartupGate {
             _ = fs::remove_file(self.config.rejoining_mark());
             self.report.send_modify(|report| (report.rejoining, report.is_stale) = (false, false));
         }
-        if let Some((status, file)) =
-            status.filter(|_| store_status.serving).zip(self.config.witness.as_ref())
-            && let Err(error) = self.config.bear_witness(self.report.borrow().history, status.committed)
-            && !file.exists()
-        {
-            return Err(Error::File(file.clone(), error));
+        if let Some(status) = status.filter(|_| store_status.serving) {
+            self.bear_witness(status.committed);
         }
         self.report.send_modify(|report| report.store_status = store_status);
-        Ok(())
+    }
+
+    /// Updates the witness. While that fails nothing would show a restore, so the disk counts as one that may be a backup.
+    fn bear_witness(&mut self, committed: u64) {
+        let outcome = self.config.bear_witness(self.report.borrow().history, committed);
+        let was_behind = std::mem::replace(&mut self.is_witness_behind, outcome.is_err());
+        if was_behind || outcome.is_err() {
+            self.report.send_modify(|report| report.is_stale = outcome.is_err());
+        }
+        if let Err(error) = outcome {
+            self.config.forget_age();
+            if !was_behind {
+                warn!(%error, file = ?self.config.witness, "the witness can't be written, so this disk will be taken for a backup");
+            }
+        }
     }
 }
