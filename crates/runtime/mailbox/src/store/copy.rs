@@ -42,7 +42,7 @@ impl Lender {
     }
 
     /// Serves one borrower, once a transfer slot is free. If none frees up, the borrower is left to time out: it would
-    /// take a refusal to mean that its log can't be continued, and wipe its disk.
+    /// take a refusal to mean that its log can't be continued, and set its disk aside.
     pub async fn lend(self, mut borrower: Connection, landmark: Option<Landmark>) -> io::Result<()> {
         let _loan = timeout(SILENCE * 2, self.loans.acquire()).await?;
         let wal = spawn_blocking(move || Wal::read(&self.member_dir)).await?.ok().flatten();
@@ -88,6 +88,15 @@ pub async fn borrow(
     }
     wal.extend(batch)?;
     Ok(Some(bytes))
+}
+
+/// Whether the `lender`'s log has the entry at `landmark`.
+pub async fn has(mut lender: Connection, landmark: Option<Landmark>) -> bool {
+    let ask = async {
+        write_line(&mut lender, &landmark).await?;
+        read_line::<Option<u64>>(&mut lender).await
+    };
+    landmark.is_some() && matches!(timeout(SILENCE, ask).await, Ok(Ok(Some(_))))
 }
 
 async fn next_entry(lender: &mut Connection) -> io::Result<Option<Vec<u8>>> {

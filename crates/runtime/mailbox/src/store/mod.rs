@@ -10,6 +10,7 @@
 //! Either way, the gate first copies the entries that its log lacks from another gate (`copy`).
 
 mod age;
+mod aside;
 mod backlog;
 mod config;
 mod connection;

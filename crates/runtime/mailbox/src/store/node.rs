@@ -1,7 +1,7 @@
 //! The etcd process: its settings, and its tie to the gate's lifetime.
 
 use std::fmt::Display;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::process::Stdio;
@@ -72,7 +72,11 @@ impl Etcd {
         // The program may have been replaced since the last start.
         let version = Version::of(config)?;
         if start != Start::Resume {
-            wipe(config).map_err(Error::file(&config.data_dir))?;
+            let emptied = config.set_aside().and_then(|()| {
+                DirBuilder::new().mode(0o700).create(config.member_dir())?;
+                File::create(config.blank_mark())
+            });
+            emptied.map_err(Error::file(&config.data_dir))?;
         }
         let mut command = Command::new(&config.etcd);
         command
@@ -112,16 +116,6 @@ impl Etcd {
         }
         self.kill().await;
     }
-}
-
-/// Deletes etcd's data. It renames first, so that a crash leaves all of the data or none.
-pub fn wipe(config: &Config) -> io::Result<()> {
-    let unless_missing =
-        |error: io::Error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) };
-    let discarded = config.data_dir.join("discarded");
-    fs::remove_dir_all(&discarded).or_else(unless_missing)?;
-    fs::rename(config.member_dir(), &discarded).or_else(unless_missing)?;
-    fs::remove_dir_all(&discarded).or_else(unless_missing)
 }
 
 fn flags(config: &Config, place: usize, start: Start) -> Vec<String> {

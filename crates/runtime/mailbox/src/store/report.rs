@@ -38,6 +38,9 @@ pub struct Report {
     /// Whether its file system is nearly full.
     #[serde(default)]
     pub is_short_of_space: bool,
+    /// Whether its database may have come as a snapshot, with no sign since that all three are the same.
+    #[serde(default)]
+    pub is_copy: bool,
     pub phase: Phase,
     pub store_status: StoreStatus,
 }

@@ -1,48 +1,229 @@
 //! Scrubbing: a node compares its database with the other two, since etcd has no checksums and never repairs one.
+//!
+//! A database that came as a snapshot is a *copy*: it has any damage that its sender had, and so is no second opinion
+//! until all three have been seen to agree. Only then, too, is a disk that was set aside deleted.
 
+use std::fs;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::TlsConnector;
+use tracing::{info, warn};
 
+use super::report::Report;
+use super::wal::Wal;
+use super::{Config, copy, port};
 use crate::etcd::Client;
+use crate::note;
 
 /// The wait for the first comparison, in election timeouts. A node that has just started has enough to do.
 const FIRST: u32 = 100;
 /// The interval, in election timeouts: ten minutes by default, since each comparison reads three whole databases.
 const EVERY: u32 = 600;
-/// Tries to find all three nodes at the same compaction.
-const TRIES: usize = 10;
+/// A comparison that must be repeated is followed by a rest this many times as long.
+const REST_PER_COMPARISON: u32 = 3;
+/// How often the database is looked at, to see whether a snapshot has replaced it.
+const LOOK: Duration = Duration::from_millis(100);
 
-/// Returns when the database of `own` has twice in a row differed from two `others` that agree.
-pub async fn differs(own: Client, others: [Client; 2], election: Duration) {
-    sleep(election * FIRST).await;
-    loop {
-        let mut differences = 0;
-        for _ in 0..TRIES {
-            match timeout(election * FIRST, compare(&own, &others)).await {
-                Ok(Some(true)) if differences > 0 => return,
-                Ok(Some(true)) => differences += 1,
-                Ok(Some(false)) => break,
-                _ => {}
+#[derive(Clone)]
+pub struct Scrubber {
+    pub config: Config,
+    pub own: Client,
+    pub others: [Client; 2],
+    /// The addresses of the other two gates.
+    pub gates: [String; 2],
+    pub tls: Option<TlsConnector>,
+    pub report: watch::Sender<Report>,
+}
+
+impl Scrubber {
+    /// Returns, with the reason, when this node must give up its database.
+    pub async fn differs(self) -> &'static str {
+        let (received, mut snapshots) = watch::channel(0);
+        let comparing = async {
+            _ = snapshots.changed().await;
+            let is_urgent = self.report.borrow().is_copy || !self.config.disks_aside().is_empty();
+            let mut rest = if is_urgent { 0 } else { FIRST };
+            loop {
+                _ = timeout(self.config.election() * rest, snapshots.changed()).await;
+                if let Some(reason) = self.scrub(&mut snapshots).await {
+                    return reason;
+                }
+                rest = EVERY;
             }
-            sleep(election).await;
+        };
+        tokio::select! {
+            reason = comparing => reason,
+            never = self.watch_for_snapshots(received) => never,
         }
-        sleep(election * EVERY).await;
+    }
+
+    /// One comparison, as soon as all three serve. A difference counts once it has been seen twice.
+    async fn scrub(&self, snapshots: &mut watch::Receiver<u64>) -> Option<&'static str> {
+        let [one, other] = &self.others;
+        let mut has_differed = false;
+        loop {
+            let (began, received) = (Instant::now(), *snapshots.borrow_and_update());
+            if let Some([own, one, other]) = self.hashes([&self.own, one, other]).await {
+                if own == one && one == other {
+                    if *snapshots.borrow() == received {
+                        _ = note::update(&self.copy_note(), [received, received]);
+                        self.report.send_modify(|report| report.is_copy = false);
+                    }
+                    self.delete_what_the_cell_has(read(&self.config).await.as_ref()).await;
+                    return None;
+                }
+                if std::mem::replace(&mut has_differed, true) {
+                    return self.judge(one == other).await;
+                }
+            }
+            self.rest(began).await;
+        }
+    }
+
+    /// Whether this node is the one to give way, when the three databases are not all the same.
+    async fn judge(&self, do_others_agree: bool) -> Option<&'static str> {
+        if !do_others_agree {
+            let is_copy = self.report.borrow().is_copy;
+            return is_copy.then_some("this store's database is a copy of one that may be damaged");
+        }
+        for gate in &self.gates {
+            let report = port::ask(gate, self.tls.as_ref()).await;
+            if !report.is_ok_and(|(report, _)| report.store_status.serving && !report.is_copy) {
+                warn!("the other two databases are not like this one, but one may be a copy of the other");
+                return None;
+            }
+        }
+        Some("this store's database differs from the other two")
+    }
+
+    /// Returns once the other two nodes have the same database, so that a snapshot of either is sound.
+    pub async fn until_others_agree(&self) {
+        let mut differences = 0;
+        loop {
+            let began = Instant::now();
+            match self.hashes(self.others.each_ref()).await {
+                Some([one, other]) if one == other => return,
+                Some(_) if differences == 1 => {
+                    differences += 1;
+                    warn!(
+                        "the databases of the other two stores differ, so this one copies neither: \
+                         if you know which is damaged, stop that store, move its data_dir away, and start it"
+                    );
+                }
+                Some(_) => differences += 1,
+                None => {}
+            }
+            self.rest(began).await;
+        }
+    }
+
+    async fn rest(&self, began: Instant) {
+        sleep((began.elapsed() * REST_PER_COMPARISON).max(self.config.election())).await;
+    }
+
+    /// The hashes of these `nodes`, if all serve and can be compared just now.
+    async fn hashes<const N: usize>(&self, nodes: [&Client; N]) -> Option<[u32; N]> {
+        let compare = async {
+            let mut latest = i64::MAX;
+            for node in nodes {
+                latest = latest.min(node.status().await.ok().filter(|it| it.is_serving())?.header.revision);
+            }
+            // An idle cell has compacted its latest revision. etcd hashes that afresh only as revision 0.
+            for revision in [latest, 0] {
+                let ask = |node: &Client| {
+                    let node = node.clone();
+                    tokio::spawn(async move { node.hash(revision).await })
+                };
+                let mut answers = Vec::new();
+                for answer in nodes.map(ask) {
+                    answers.extend(answer.await.into_iter().flatten());
+                }
+                let is_idle = answers.iter().all(|it| it.header.revision == latest);
+                let is_level = answers.windows(2).all(|two| two[0].compacted == two[1].compacted);
+                if answers.len() == N && is_level && is_idle == (revision == 0) {
+                    return Some(std::array::from_fn(|node| answers[node].hash));
+                }
+            }
+            None
+        };
+        timeout(self.config.election() * EVERY, compare).await.ok()?
+    }
+
+    /// The index of the last snapshot that the disk has received, and of the last that all three agreed after.
+    fn copy_note(&self) -> PathBuf {
+        self.config.member_dir().join("copied")
+    }
+
+    /// Reports whether the database is a copy. etcd logs a snapshot, and then puts its file in place of the database.
+    async fn watch_for_snapshots(&self, snapshots: watch::Sender<u64>) -> &'static str {
+        let mut known = None;
+        loop {
+            let file = fs::metadata(self.config.member_dir().join("snap/db")).ok().map(|file| file.ino());
+            if known != Some(file) {
+                let [noted, compared] = note::read(&self.copy_note()).unwrap_or_default();
+                let received = read(&self.config).await.map_or(0, |wal| wal.received).max(noted);
+                // The log forgets its oldest files.
+                if received > noted {
+                    _ = note::update(&self.copy_note(), [received, compared]);
+                }
+                self.report.send_modify(|report| report.is_copy = received > compared);
+                if known.replace(file).is_none() || received > noted {
+                    snapshots.send_replace(received);
+                }
+            }
+            sleep(LOOK).await;
+        }
+    }
+
+    /// Makes room to set this store's disk aside, or deletes that instead. The other two must have just committed a write
+    /// without this node.
+    pub async fn make_room(&self) -> io::Result<()> {
+        self.until_others_agree().await;
+        self.delete_what_the_cell_has(None).await;
+        if !self.config.has_room_aside() && self.cell_has_all_of(&self.config, None).await {
+            self.config.delete(self.config.member_dir())?;
+        }
+        Ok(())
+    }
+
+    async fn delete_what_the_cell_has(&self, cell: Option<&Wal>) {
+        for disk in self.config.disks_aside() {
+            let folder = disk.data_dir.display();
+            if !self.cell_has_all_of(&disk, cell).await {
+                warn!(%folder, "a disk that was set aside may hold mail that the cell lacks, so it is kept");
+            } else if self.config.delete(disk.data_dir.clone()).is_ok() {
+                info!(%folder, "the cell has all of a disk that was set aside, so that is deleted");
+            }
+        }
+    }
+
+    /// Whether the cell's log goes on from that of `disk`. `cell` is this node's own log, if it serves.
+    async fn cell_has_all_of(&self, disk: &Config, cell: Option<&Wal>) -> bool {
+        let Some(wal) = read(disk).await else { return false };
+        for gate in &self.gates {
+            let Ok((report, lender)) = port::ask(gate, self.tls.as_ref()).await else { continue };
+            if report.cell != self.config.cell || !report.store_status.serving {
+                continue;
+            }
+            // Within one history nothing acknowledged is lost. After a loss, any entry may be one that was.
+            let is_of_history = disk.history() == report.history;
+            let is_behind = disk.blank_mark().exists() || cell.is_some_and(|cell| cell.descends_from(&wal));
+            let landmark = if is_of_history { wal.landmark() } else { wal.last_landmark() };
+            if is_of_history && is_behind || copy::has(lender, landmark).await {
+                return true;
+            }
+        }
+        false
     }
 }
 
-/// Whether `own` is outvoted, if the three can be compared just now.
-async fn compare(own: &Client, [one, other]: &[Client; 2]) -> Option<bool> {
-    // An idle cell has compacted its latest revision, which etcd may then hash only as revision 0.
-    for revision in [one.status().await.ok()?.header.revision, 0] {
-        let Ok(hashes) = tokio::try_join!(own.hash(revision), one.hash(revision), other.hash(revision))
-        else {
-            continue;
-        };
-        let hashes: [_; 3] = hashes.into();
-        let [own, one, other] = hashes
-            .map(|it| ((it.compacted, if revision == 0 { it.header.revision } else { revision }), it.hash));
-        return (one == other && own.0 == one.0).then_some(own.1 != one.1);
-    }
-    None
+async fn read(disk: &Config) -> Option<Wal> {
+    let member_dir = disk.member_dir();
+    spawn_blocking(move || Wal::read(&member_dir)).await.ok()?.ok()?
 }

@@ -2,17 +2,21 @@
 
 use std::{fs, io};
 
-use tokio::time::{sleep, sleep_until};
-use tracing::info;
+use tokio::time::{Instant, sleep, sleep_until};
+use tracing::{info, warn};
 
 use super::{Entry, GLANCE, StartupGate};
-use crate::store::node::{Start, wipe};
+use crate::store::node::Start;
 use crate::store::report::Phase;
 use crate::store::wal::Wal;
 use crate::store::{copy, rejoin};
 
 /// A gap in bytes that etcd can close by itself in a few RTTs, despite its retransmissions.
 const SMALL_GAP: usize = 64 << 10;
+/// How often a store with no room asks the cell again what it can delete, in election timeouts.
+const ASK_FOR_ROOM: u32 = 60;
+const NO_ROOM: &str = "there is no room to set this store's disk aside: \
+                       make space, or move what is in data_dir/aside elsewhere";
 
 impl StartupGate {
     /// Prepares to join as a learner. The other two nodes must have just committed a write without this one.
@@ -22,7 +26,14 @@ impl StartupGate {
         self.while_inside(&self.others, async {
             let lenders = self.nearest_first().await;
             // Copy before the member is added, since the leader's first message starts from that point in the log.
-            let has_log = self.catch_up_or_start_over(&lenders).await?;
+            let mut has_log = self.keeps_disk(&lenders).await?;
+            if !has_log {
+                self.wait_for_room().await?;
+                has_log = self.start_over(&lenders).await?;
+            }
+            if !has_log {
+                self.scrubber().until_others_agree().await;
+            }
             self.set_history(history, false)?;
             sleep_until(self.membership_after).await;
             let others = lenders.map(|other| &self.clients[other]);
@@ -44,11 +55,13 @@ impl StartupGate {
                 Start::Found(_) => {}
                 Start::Resume => _ = self.catch_up(&[host]).await?,
                 Start::Blank { .. } => {
-                    if self.catch_up_or_start_over(&[host]).await?
-                        && let wal = self.read_log()?
-                        && let Some(membership) = wal.membership_at(&self.own_url())
-                    {
-                        wal.assign_member(membership)?;
+                    if self.keeps_disk(&[host]).await? || self.start_over(&[host]).await? {
+                        let wal = self.read_log()?;
+                        let membership = wal.membership_at(&self.config.nodes[self.place].peer);
+                        let membership = membership.ok_or(io::Error::other("this store is no member"))?;
+                        if membership != wal.log.member {
+                            wal.assign_member(membership)?;
+                        }
                         return Ok(Entry::Guest(Start::Resume));
                     }
                 }
@@ -86,14 +99,38 @@ impl StartupGate {
         entry
     }
 
-    /// Updates the log, or wipes the disk and copies a new one. Only for a disk that the cell does not need. Returns
-    /// whether there is a log now: if not, etcd must send a snapshot.
-    async fn catch_up_or_start_over(&self, lenders: &[usize]) -> io::Result<bool> {
-        if !self.doubts_disk && self.read_log().is_ok() && self.catch_up(lenders).await? {
-            return Ok(true);
+    /// Updates the log, and returns whether the node can start from its disk.
+    async fn keeps_disk(&self, lenders: &[usize]) -> io::Result<bool> {
+        Ok(!self.doubts_disk && self.read_log().is_ok() && self.catch_up(lenders).await?)
+    }
+
+    /// Sets the disk aside, and copies a new log. Returns whether there is one now: if not, etcd must send a snapshot.
+    async fn start_over(&self, lenders: &[usize]) -> io::Result<bool> {
+        if self.lacks_room() {
+            return Err(io::Error::other(NO_ROOM));
         }
-        wipe(&self.config)?;
+        self.config.set_aside()?;
         self.catch_up(lenders).await
+    }
+
+    fn lacks_room(&self) -> bool {
+        !self.config.has_room_aside() && self.config.may_hold_mail()
+    }
+
+    /// Returns once the disk can be set aside. It is for a learner, whose cell can show what it has.
+    async fn wait_for_room(&self) -> io::Result<()> {
+        while !self.config.has_room_aside() {
+            self.scrubber().make_room().await?;
+            if !self.lacks_room() {
+                break;
+            }
+            warn!("{NO_ROOM}");
+            let again = Instant::now() + self.config.election() * ASK_FOR_ROOM;
+            while !self.config.has_room_aside() && Instant::now() < again {
+                sleep(GLANCE).await;
+            }
+        }
+        Ok(())
     }
 
     /// Copies the missing entries. Returns whether any of the `lenders` could continue this node's log.

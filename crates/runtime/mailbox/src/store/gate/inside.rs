@@ -15,7 +15,7 @@ use crate::etcd::proto::NodeStatus;
 use crate::store::node::Start;
 use crate::store::report::{Report, StoreStatus};
 use crate::store::wal::Wal;
-use crate::store::{backlog, rejoin, scrub};
+use crate::store::{backlog, rejoin};
 
 /// Most restarts of a stuck etcd. Each gains at least a megabyte, so a node that needs more can't keep up anyway.
 const MOST_FRESH_STARTS: u32 = 30;
@@ -36,9 +36,7 @@ impl StartupGate {
         if matches!(start, Start::Blank { .. }) {
             catching_up.spawn(self.gets_stuck());
         }
-        let others = self.others.map(|other| self.clients[other].clone());
-        let scrubbing = scrub::differs(self.clients[self.place].clone(), others, self.config.election());
-        let mut scrubbing = JoinSet::from_iter([scrubbing]);
+        let mut scrubbing = JoinSet::from_iter([self.scrubber().differs()]);
         let mut patience = Patience::new(self.config.election(), self.failures);
         self.failures += 1;
         self.failures_as_host += u32::from(matches!(entry, Entry::Host { .. }));
@@ -67,8 +65,8 @@ impl StartupGate {
                 warn!("the cell can't commit, so all three stores come to the gate");
                 return Ok(());
             }
-            if is_serving && scrubbing.try_join_next().is_some() {
-                warn!("this store's database differs from the other two, so it is replaced");
+            if is_serving && let Some(Ok(reason)) = scrubbing.try_join_next() {
+                warn!("{reason}, so it is replaced");
                 self.doubts_disk = true;
                 return Ok(());
             }
@@ -184,7 +182,7 @@ impl StartupGate {
         });
         if store_status.serving && !self.report.borrow().store_status.serving {
             info!(leader = store_status.leader, "serving");
-            _ = fs::remove_file(self.config.rejoining_mark());
+            _ = (fs::remove_file(self.config.rejoining_mark()), fs::remove_file(self.config.blank_mark()));
             self.report.send_modify(|report| (report.rejoining, report.is_stale) = (false, false));
         }
         if let Some(status) = status.filter(|_| store_status.serving) {

@@ -8,7 +8,7 @@ mod format;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
@@ -17,8 +17,10 @@ use format::{Change, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotM
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-/// How many of the latest entries can be copied to another node. A leader keeps 5,000 from before its last snapshot,
-/// and takes the next 5,000 later. A node that lacks more is sure to be sent a snapshot, which etcd sends only once.
+/// The longest log that is copied to an empty disk. A leader keeps 5,000 entries from before its last snapshot, and takes
+/// the next 5,000 later. Beyond that it is sure to send a snapshot, which etcd sends only once.
+///
+/// A disk that has a log is lent all that it lacks. Entries have checksums, so its database stays a second opinion.
 const REACH: usize = 10_000;
 
 /// The member id of a copied log, until it is given a real one.
@@ -72,6 +74,10 @@ pub struct Wal {
     pub log: Log,
     /// etcd's identifier for the cell.
     pub cluster: u64,
+    /// The index of the last snapshot that came from a leader, or 0.
+    pub received: u64,
+    /// The peer address of each member.
+    addresses: BTreeMap<u64, String>,
     state: HardState,
     snapshots: Vec<SnapshotMark>,
     /// The last snapshot's list of past and present members, in JSON.
@@ -114,12 +120,17 @@ impl Wal {
         self.locations.iter().rfind(is_telling).map(|location| location.mark)
     }
 
+    /// The same, whether or not it is committed.
+    pub fn last_landmark(&self) -> Option<Landmark> {
+        self.locations.iter().rfind(|location| !location.is_empty).map(|location| location.mark)
+    }
+
     /// The committed entries after `landmark`, or all of them, as etcd encodes them.
-    /// There is no answer if this log does not have that landmark, or not among its last [`REACH`] entries.
+    /// There is no answer if this log does not have that landmark, or if all of them are more than [`REACH`].
     pub fn after(&self, landmark: Option<Landmark>) -> Option<impl Iterator<Item = io::Result<Vec<u8>>>> {
         let first = match landmark {
             Some(mark) => self.locate(mark.index).filter(|location| location.mark == mark)?.mark.index + 1,
-            None => self.locate(1)?.mark.index,
+            None => self.locate(1).filter(|_| self.locations.len() <= REACH)?.mark.index,
         };
         Some((first..=self.state.commit).map_while(|index| self.locate(index)).map(|location| {
             let mut file = File::open(&self.files[location.file])?;
@@ -130,11 +141,17 @@ impl Wal {
         }))
     }
 
-    /// The member that has the peer address `url`, if it was added since the last snapshot.
-    pub fn membership_at(&self, url: &str) -> Option<u64> {
-        let quoted = format!("\"{url}\"");
-        let (.., change) = self.changes.iter().rfind(|(.., change)| change.context.contains(&quoted))?;
-        Some(change.member).filter(|id| self.log.voters.contains(id) || self.log.learners.contains(id))
+    /// The member that has this peer address.
+    pub fn membership_at(&self, peer: &str) -> Option<u64> {
+        self.addresses.iter().find_map(|(&member, address)| (address == peer).then_some(member))
+    }
+
+    /// Whether this log has come at least as far as an `earlier` one of the same cell, and knows all its members.
+    pub fn descends_from(&self, earlier: &Self) -> bool {
+        self.cluster == earlier.cluster
+            && self.log.term >= earlier.log.term
+            && self.log.index >= earlier.log.index
+            && earlier.log.memberships().all(|membership| self.has_heard_of(membership))
     }
 
     /// Whether `membership` is or ever was a member, as far as this log goes.
@@ -179,8 +196,14 @@ impl Wal {
             Record::SNAPSHOT => {
                 let snapshot = SnapshotMark::decode(data)?;
                 // A snapshot from a leader replaces the log, whose last entries may never have been committed.
-                if self.locate(snapshot.index).is_none_or(|location| location.mark.term != snapshot.term) {
+                // One of the node's own can be of an entry in a file that has been deleted since.
+                let is_earlier =
+                    self.locations.front().is_some_and(|first| snapshot.index < first.mark.index);
+                if !is_earlier
+                    && self.locate(snapshot.index).is_none_or(|location| location.mark.term != snapshot.term)
+                {
                     self.locations.clear();
+                    self.received = snapshot.index;
                 }
                 self.snapshots.push(snapshot);
             }
@@ -199,9 +222,6 @@ impl Wal {
         }
         while self.locations.back().is_some_and(|location| location.mark.index + 1 != index) {
             self.locations.pop_back();
-        }
-        if self.locations.len() == REACH {
-            self.locations.pop_front();
         }
         let (mark, file) = (Landmark { term, index, digest }, self.files.len() - 1);
         self.locations.push_back(EntryLocation { mark, is_empty: data.is_empty(), file, offset: self.end });
@@ -227,19 +247,43 @@ impl Wal {
             (log.term, log.index) = (log.term, log.index).max((term, index));
             self.changes.retain(|change| change.0 >= term && change.1 > index);
         }
-        for &(term, _, Change { kind, member, .. }) in &self.changes {
-            // Term 1 holds the founders. Any later voter was a learner first, or etcd skips the entry.
-            match kind {
-                Change::ADD_VOTER if term == 1 || log.learners.remove(&member) => {
-                    _ = log.voters.insert(member)
-                }
-                Change::ADD_LEARNER => _ = log.learners.insert(member),
-                Change::REMOVE => _ = log.voters.remove(&member) || log.learners.remove(&member),
-                _ => {}
-            }
+        for &member in log.voters.iter().chain(&log.learners) {
+            let entry = self.roll.split_once(&format!("members/{member:x}/raftAttributes\""));
+            self.addresses.extend(entry.and_then(|(_, json)| Some((member, peer_address(json)?))));
         }
+        // etcd checks a change only when it applies it, so the log also has those that it refused.
+        let mut removed = BTreeSet::new();
+        self.changes.retain(|&(term, _, Change { kind, member, ref context })| match kind {
+            Change::REMOVE => {
+                self.addresses.remove(&member);
+                (log.voters.remove(&member) || log.learners.remove(&member)) && removed.insert(member)
+            }
+            // Term 1 holds the founders. Any later voter was a learner first.
+            Change::ADD_VOTER if term > 1 => log.learners.remove(&member) && log.voters.insert(member),
+            Change::ADD_VOTER | Change::ADD_LEARNER => {
+                let address = peer_address(context);
+                let is_refused = log.voters.contains(&member)
+                    || removed.contains(&member)
+                    || self.roll.contains(&format!("removed_members/{member:x}\""))
+                    || !log.learners.is_empty()
+                    || self.addresses.values().any(|used| Some(used) == address.as_ref());
+                if !is_refused {
+                    self.addresses.extend(address.map(|address| (member, address)));
+                    if kind == Change::ADD_VOTER { &mut log.voters } else { &mut log.learners }
+                        .insert(member);
+                }
+                !is_refused
+            }
+            _ => false,
+        });
         Ok(())
     }
+}
+
+/// The first peer address in etcd's `json`, whose quotes may be escaped.
+fn peer_address(json: &str) -> Option<String> {
+    let (_, url) = json.split_once("peerURLs")?.1.split_once("://")?;
+    url.split(['"', '\\']).next().map(String::from)
 }
 
 fn damaged(how: &str) -> io::Error {

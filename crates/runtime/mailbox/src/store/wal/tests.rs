@@ -126,9 +126,32 @@ fn a_log_of_two_files_is_still_linked_under_its_new_name() {
 }
 
 #[test]
-fn a_log_that_is_too_far_behind_is_left_to_a_snapshot() {
+fn only_an_empty_disk_is_left_to_a_snapshot_because_the_log_is_long() {
     let writes = |last| (6..=last).map(|index| write(2, index)).chain([commit(2, last)]).collect();
     let (borrower, reach) = (read(&disk(vec![], 0)), REACH as u64);
-    let lent = |last| lend(&disk(writes(last), 0), &borrower).map(|entries| entries.len());
-    assert_eq!([reach + 4, reach + 5].map(lent), [Some(REACH - 1), None]);
+    let whole = |last| read(&disk(writes(last), 0)).after(None).map(Iterator::count);
+    assert_eq!([reach, reach + 1].map(whole), [Some(REACH), None]);
+    assert_eq!(lend(&disk(writes(2 * reach + 5), 0), &borrower).unwrap().len(), 2 * REACH);
+}
+
+#[test]
+fn a_learner_that_etcd_refuses_is_no_member() {
+    let add = |index, member, peer: &str| {
+        let context = format!(r#"{{"peerURLs":["http://{peer}"]}}"#);
+        let data = Change { kind: Change::ADD_LEARNER, member, context }.encode_to_vec();
+        record(Record::ENTRY, Entry { kind: Entry::MEMBERSHIP, term: 2, index, data })
+    };
+    let remove = |index, member| change(2, index, Change::REMOVE, member);
+    let promote = change(2, 8, Change::ADD_VOTER, 5);
+    for (why, changes, learners) in [
+        ("removed", vec![remove(6, 4), add(7, 4, "c:1")], vec![]),
+        ("a second learner", vec![add(6, 5, "c:1")], vec![4]),
+        ("a voter", vec![remove(6, 4), add(7, 2, "c:1")], vec![]),
+        ("in use", vec![remove(6, 4), add(7, 5, "c:1"), promote, add(9, 6, "c:1")], vec![]),
+        ("new", vec![remove(6, 4), add(7, 4, "c:1"), add(8, 5, "c:1")], vec![5]),
+    ] {
+        let wal = read(&disk(changes, 0));
+        assert_eq!(Vec::from_iter(wal.log.learners.clone()), learners, "{why}");
+        assert!(matches!(wal.membership_at("c:1"), None | Some(5)), "{why}");
+    }
 }
