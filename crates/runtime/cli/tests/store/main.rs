@@ -7,6 +7,7 @@ mod losses;
 mod mid_rejoin;
 mod random_faults;
 mod slow_copy;
+mod sound_disks;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;

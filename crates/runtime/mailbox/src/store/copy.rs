@@ -47,7 +47,7 @@ impl Lender {
         let _loan = timeout(SILENCE * 2, self.loans.acquire()).await?;
         let wal = spawn_blocking(move || Wal::read(&self.member_dir)).await?.ok().flatten();
         let entries = wal.as_ref().and_then(|wal| wal.after(landmark));
-        let cluster = wal.as_ref().filter(|_| entries.is_some()).map(|wal| wal.cluster);
+        let cluster = wal.as_ref().filter(|_| entries.is_some()).map(|wal| wal.log.cluster);
         timeout(SILENCE, write_line(&mut borrower, &cluster)).await??;
         for entry in entries.into_iter().flatten().chain([Ok(Vec::new())]) {
             let entry = entry?;

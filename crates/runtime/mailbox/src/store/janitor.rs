@@ -99,7 +99,11 @@ async fn reopen(own: &Client, quota: u64) -> Result<(), Status> {
     if status.file_bytes > comfortable {
         own.defragment().await?;
     }
-    // Also disarm the alarms of other members, which may be gone. One that is still full raises its alarm again.
+    disarm(own).await
+}
+
+/// Clears the no-space alarms, also of other members, which may be gone. One that is still full raises its alarm again.
+pub async fn disarm(own: &Client) -> Result<(), Status> {
     for Alarm { member, kind } in own.alarm(AlarmRequest::default()).await? {
         if kind == Alarm::NO_SPACE {
             own.alarm(AlarmRequest { action: AlarmRequest::DISARM, member, kind }).await?;

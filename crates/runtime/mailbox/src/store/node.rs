@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -24,6 +25,9 @@ const LAST_WORDS: Duration = Duration::from_secs(3);
 /// Entries are whole batches and stay in memory until a snapshot: the default of 3.4 would be gigabytes. It is passed in
 /// the environment, so that a wrapper can change it.
 const SNAPSHOT_COUNT: &str = "5000";
+
+/// A quota that etcd takes for none.
+const NO_QUOTA: i64 = -1;
 
 /// The state from which etcd starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +103,13 @@ impl Etcd {
         self.process.as_mut().is_some_and(|process| matches!(process.try_wait(), Ok(None)))
     }
 
+    /// Whether etcd has ended by itself. If something else killed it, as for want of memory, its disk is not to blame.
+    pub fn has_failed(&mut self) -> bool {
+        let status = self.process.as_mut().and_then(|process| process.try_wait().ok()?);
+        let from_outside = [Signal::SIGKILL, Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP];
+        status.is_some_and(|status| from_outside.iter().all(|&signal| status.signal() != Some(signal as i32)))
+    }
+
     /// Returns once etcd is dead.
     pub async fn kill(&mut self) {
         if let Some(mut process) = self.process.take() {
@@ -143,11 +154,14 @@ fn flags(config: &Config, place: usize, start: Start) -> Vec<String> {
     set("pre-vote", &true);
     // This check holds up every rejoin for 5 s or more. The gate makes a stricter one: a committed write.
     set("strict-reconfig-check", &false);
-    set("quota-backend-bytes", &super::janitor::hard_quota(config.quota_bytes()));
+    let mut quota = super::janitor::hard_quota(config.quota_bytes()) as i64;
     if config.loss_mark().exists() {
+        // A cell that is full must still record its loss. It takes no mail meanwhile.
+        quota = NO_QUOTA;
         // Every request of a proxy for a caller has more operations than this.
         set("max-txn-ops", &1);
     }
+    set("quota-backend-bytes", &quota);
     set("logger", &"zap");
     set("log-level", &"error");
     if let Some(tls) = &config.tls {

@@ -30,6 +30,48 @@ pub struct Plan {
     pub is_alone: bool,
 }
 
+/// What a waiting node says of its disk.
+#[derive(Clone, Copy)]
+pub struct Disk<'a> {
+    pub log: Option<&'a Log>,
+    /// The last history that its log has served in.
+    pub history: u64,
+    /// Whether etcd can't start from it.
+    pub is_unfit: bool,
+}
+
+/// The logs that a start may rest on. Any other counts as an empty disk, though it is kept if the host's continues it.
+pub fn candidates(mut disks: [Disk<'_>; 3]) -> [Option<&Log>; 3] {
+    let others = |place: usize| [(place + 1) % 3, (place + 2) % 3];
+    // One disk does not outrank two of another founding, however late its history.
+    let clusters =
+        disks.map(|disk| disk.log.filter(|log| may_hold_fragments(log)).map_or(0, |log| log.cluster));
+    for (place, disk) in disks.iter_mut().enumerate() {
+        let [one, other] = others(place).map(|other| clusters[other]);
+        disk.log.take_if(|_| one == other && one != 0 && ![0, one].contains(&clusters[place]));
+    }
+    let used = disks.iter().filter(|disk| disk.log.is_some_and(may_hold_fragments));
+    let latest = used.map(|disk| disk.history).max().unwrap_or(0);
+    let mut logs = disks.map(|disk| disk.log.filter(|_| disk.history >= latest));
+
+    // If etcd starts from neither of two disks, the cause is likely not in them.
+    let unfit: Vec<_> = (0..3).filter(|&place| disks[place].is_unfit).collect();
+    if let [place] = unfit[..]
+        && let Some(log) = logs[place]
+    {
+        // What was acknowledged is on a second disk, even if this one did not yet know. That may be one that is lost.
+        let are_all_there = others(place).iter().all(|&other| disks[other].log.is_some());
+        let needed = if are_all_there { log.committed } else { (log.term, log.index) };
+        let can_stand_in = |other: &Log| {
+            other.voters.contains(&other.member) && other.term >= needed.0 && other.index >= needed.1
+        };
+        if others(place).iter().any(|&other| logs[other].is_some_and(can_stand_in)) {
+            logs[place] = None;
+        }
+    }
+    logs
+}
+
 /// The plan for these three disks, after `failures` failed attempts. The host depends on the disks alone, so all three
 /// gates agree on it. If there is no plan, the error tells the operator what to do.
 pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Result<Plan, &'static str> {
@@ -76,7 +118,7 @@ fn rank(logs: [Option<&Log>; 3], place: usize) -> impl Ord {
 fn highest(logs: [Option<&Log>; 3]) -> Result<usize, &'static str> {
     let voters = (0..3).filter(|&place| logs[place].is_some_and(|log| log.voters.contains(&log.member)));
     let highest = voters.max_by_key(|&place| rank(logs, place));
-    highest.ok_or("both voters' disks are lost: to start an empty cell, empty the third data_dir too")
+    highest.ok_or("both voters' disks are lost: to start an empty cell, stop the third store, empty its data_dir, and start it")
 }
 
 /// Discards a log whose history differs from that of the other two. Within one history, the highest log knows every
@@ -99,9 +141,8 @@ fn of_one_history(mut logs: [Option<&Log>; 3]) -> Result<[Option<&Log>; 3], &'st
             [Some(true), Some(false)] => others[0],
             [Some(false), Some(true)] => others[1],
             [Some(true), None] | [None, Some(true)] => {
-                return Err(
-                    "the disks are from different histories of this cell: empty the data_dir of each that is out of date",
-                );
+                return Err("the disks are from different histories of this cell: \
+                     stop each store that is out of date, empty its data_dir, and start it");
             }
         };
         logs[outvoted] = None;
@@ -114,7 +155,7 @@ mod tests {
 
     fn log(member: u64, (term, index): (u64, u64), voters: &[u64], learners: &[u64]) -> Log {
         let [voters, learners] = [voters, learners].map(|members| members.iter().copied().collect());
-        Log { term, index, member, voters, learners, strangers: [].into() }
+        Log { term, index, member, voters, learners, ..Log::default() }
     }
 
     fn first_plan(logs: [Option<&Log>; 3]) -> (usize, usize, Start) {
@@ -163,6 +204,32 @@ mod tests {
             guests.map(|plan| (plan.guest, plan.guest_start)),
             [(1, blank_without(2)), (2, blank_without(1))]
         );
+    }
+
+    /// Which of these logs count, in such histories, if etcd can't start from the `unfit` ones.
+    fn counted(logs: [Option<&Log>; 3], histories: [u64; 3], unfit: &[usize]) -> [bool; 3] {
+        let disk =
+            |place| Disk { log: logs[place], history: histories[place], is_unfit: unfit.contains(&place) };
+        candidates([0, 1, 2].map(disk)).map(|log| log.is_some())
+    }
+
+    #[test]
+    fn a_later_history_outranks_two_disks_only_of_its_own_founding() {
+        let [ours, foreign] = [7, 8].map(|cluster| Log { cluster, ..log(1, (2, 50), &[1, 2, 3], &[]) });
+        assert_eq!(counted([&foreign, &ours, &ours].map(Some), [9, 5, 5], &[]), [false, true, true]);
+        assert_eq!(counted([Some(&ours); 3], [9, 5, 5], &[]), [true, false, false]);
+    }
+
+    #[test]
+    fn an_unfit_disk_stands_down_only_for_one_that_has_its_mail() {
+        let [unfit, level, behind] = [(1, 50), (2, 49), (3, 20)]
+            .map(|(id, index)| Log { committed: (2, index - 1), ..log(id, (2, index), &[1, 2, 3], &[]) });
+        let counts = |others: [_; 2], which| counted([Some(&unfit), others[0], others[1]], [1; 3], which)[0];
+        assert!(!counts([Some(&level), Some(&behind)], &[0]));
+        assert!(counts([Some(&level), Some(&behind)], &[0, 1]));
+        assert!(counts([None, Some(&behind)], &[0]));
+        assert!(counts([Some(&behind), Some(&behind)], &[0]));
+        assert!(counts([Some(&level), None], &[0]), "its last entry may have been acknowledged");
     }
 
     #[test]

@@ -17,6 +17,9 @@ pub struct Report {
     /// Whether its disk has a log that it could not read, and that `phase` therefore omits.
     #[serde(default)]
     pub unreadable: bool,
+    /// Whether etcd has exited by itself again and again, so that its database is taken to be damaged.
+    #[serde(default)]
+    pub is_unfit: bool,
     /// Whether it has left the gate, and is fetching what it needs before it can take part in an election.
     #[serde(default)]
     pub copying: bool,

@@ -3,7 +3,7 @@
 use std::fs;
 
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tracing::{info, warn};
 
@@ -15,7 +15,7 @@ use crate::etcd::proto::NodeStatus;
 use crate::store::node::Start;
 use crate::store::report::{Report, StoreStatus};
 use crate::store::wal::Wal;
-use crate::store::{backlog, rejoin};
+use crate::store::{backlog, janitor, rejoin};
 
 /// Most restarts of a stuck etcd. Each gains at least a megabyte, so a node that needs more can't keep up anyway.
 const MOST_FRESH_STARTS: u32 = 30;
@@ -27,6 +27,7 @@ impl StartupGate {
         info!(role = entry.role(), ?start, "starting etcd");
         self.etcd.start(&self.config, self.place, start)?;
         self.doubts_disk = false;
+        let mut exits = std::mem::take(&mut self.exits);
         let mut promotion = JoinSet::new();
         if let Entry::Learner(learner, _) = entry {
             promotion
@@ -42,8 +43,11 @@ impl StartupGate {
         self.failures_as_host += u32::from(matches!(entry, Entry::Host { .. }));
         // The node does not count as serving until the cell has a record of its history.
         let mut has_history = false;
+        // Until then the other node waits for this one, whose etcd was started again to let proxies in.
+        let mut back_by = Instant::now();
         loop {
-            self.report.send_modify(|report| report.copying = self.is_fetching_membership(entry));
+            let is_awaited = Instant::now() < back_by || self.is_fetching_membership(entry);
+            self.report.send_modify(|report| report.copying = is_awaited);
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
             if !has_history && status.as_ref().is_some_and(NodeStatus::is_serving) {
@@ -52,6 +56,7 @@ impl StartupGate {
             if has_history && self.report.borrow().is_loss_untold {
                 self.let_proxies_in().await?;
                 patience = Patience::new(self.config.election(), self.failures);
+                back_by = Instant::now() + patience.to_start();
                 continue;
             }
             let status = status.filter(|_| has_history);
@@ -60,7 +65,7 @@ impl StartupGate {
             let is_serving = status.is_some_and(|status| status.is_serving());
             if is_serving {
                 patience.note_serving();
-                (self.failures, self.failures_as_host) = (0, 0);
+                (self.failures, self.failures_as_host, exits, back_by) = (0, 0, 0, Instant::now());
             } else if self.is_needed_at_gate(entry, &mut patience).await {
                 warn!("the cell can't commit, so all three stores come to the gate");
                 return Ok(());
@@ -73,7 +78,8 @@ impl StartupGate {
             if !self.etcd.is_running() {
                 if !(patience.is_early() && self.has_asked_too_soon(entry)) {
                     warn!("etcd exited");
-                    self.doubts_disk = true;
+                    self.doubts_disk = self.etcd.has_failed();
+                    self.exits = exits + u32::from(self.doubts_disk);
                     return Ok(());
                 }
                 self.etcd.start(&self.config, self.place, start)?;
@@ -91,19 +97,19 @@ impl StartupGate {
     /// Has the cell record its loss, or else its founding, if it has yet to.
     async fn record_history(&self) -> Result<(), Status> {
         let (own, is_loss) = (&self.clients[self.place], self.report.borrow().is_loss_untold);
-        let history = self.report.borrow().history;
-        match is_loss {
-            true => history::begin_between(own, history, self.latest_start).await,
-            false => history::found(own, history).await,
+        if !is_loss {
+            return history::found(own, self.next_history).await;
         }
+        janitor::disarm(own).await?;
+        history::begin_between(own, self.next_history, self.latest_start).await
     }
 
     /// Starts etcd again without the limit that kept proxies out, now that the cell has recorded its loss.
     async fn let_proxies_in(&mut self) -> Result<(), Error> {
-        let history = self.report.borrow().history;
-        history::wait_for(history).await;
+        history::wait_for(self.next_history).await;
         self.etcd.kill().await;
-        self.set_history(history, false).map_err(Error::file(&self.config.data_dir))?;
+        self.set_history(self.next_history, false).map_err(Error::file(&self.config.data_dir))?;
+        self.report.send_modify(|report| report.is_stale = false);
         self.etcd.start(&self.config, self.place, Start::Resume)
     }
 

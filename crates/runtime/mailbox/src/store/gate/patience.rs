@@ -43,9 +43,17 @@ impl Patience {
         Self { election, to_start, elect_by: now + to_start, copy_by: now + to_copy, stage: Stage::Starting }
     }
 
-    /// Restarts the start-up timeout, since the other node's etcd has not started yet.
+    /// How long etcd may take to start.
+    pub fn to_start(&self) -> Duration {
+        self.to_start
+    }
+
+    /// Restarts the timeout, since the other node's etcd has not started yet.
     pub fn wait_for_guest(&mut self) {
         self.elect_by = Instant::now() + self.to_start;
+        if let Stage::Leaderless(since) = &mut self.stage {
+            *since = Instant::now();
+        }
     }
 
     /// Whether the node has not served yet, and is still within its start-up timeout.

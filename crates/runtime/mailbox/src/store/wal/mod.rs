@@ -42,6 +42,12 @@ pub struct Log {
     /// Members that the other disks at the gate have, and that this log has never heard of.
     #[serde(default)]
     pub strangers: BTreeSet<u64>,
+    /// etcd's identifier for the cell, which is new at each founding. An earlier gate reports 0.
+    #[serde(default)]
+    pub cluster: u64,
+    /// The term and the index of the last entry that is known to be committed.
+    #[serde(default)]
+    pub committed: (u64, u64),
 }
 
 impl Log {
@@ -72,8 +78,6 @@ struct EntryLocation {
 #[derive(Default)]
 pub struct Wal {
     pub log: Log,
-    /// etcd's identifier for the cell.
-    pub cluster: u64,
     /// The index of the last snapshot that came from a leader, or 0.
     pub received: u64,
     /// The peer address of each member.
@@ -105,12 +109,14 @@ impl Wal {
         let mut wal = Self::default();
         files.into_iter().try_for_each(|file| wal.read_file(file))?;
         wal.find_members(member_dir)?;
+        let commit = wal.state.commit;
+        wal.log.committed = (wal.locate(commit).map_or(0, |location| location.mark.term), commit);
         Ok(Some(wal).filter(|wal| wal.log.index > 0))
     }
 
-    /// The index up to which it knows the log to be committed.
-    pub fn committed(&self) -> u64 {
-        self.state.commit
+    /// Whether it is the log of a cell that is at none of these peer addresses.
+    pub fn is_foreign(&self, peers: [&str; 3]) -> bool {
+        !self.addresses.is_empty() && peers.iter().all(|peer| self.membership_at(peer).is_none())
     }
 
     /// The latest entry that is committed, and that no other cell's log could hold by chance.
@@ -148,7 +154,7 @@ impl Wal {
 
     /// Whether this log has come at least as far as an `earlier` one of the same cell, and knows all its members.
     pub fn descends_from(&self, earlier: &Self) -> bool {
-        self.cluster == earlier.cluster
+        self.log.cluster == earlier.log.cluster
             && self.log.term >= earlier.log.term
             && self.log.index >= earlier.log.index
             && earlier.log.memberships().all(|membership| self.has_heard_of(membership))
@@ -190,7 +196,7 @@ impl Wal {
         match kind {
             Record::METADATA => {
                 let Metadata { member, cluster } = Metadata::decode(data)?;
-                (self.log.member, self.cluster) = (member, cluster);
+                (self.log.member, self.log.cluster) = (member, cluster);
             }
             Record::STATE => self.state = HardState::decode(data)?,
             Record::SNAPSHOT => {

@@ -42,7 +42,16 @@ fn a_later_leader_overwrites_entries_and_their_changes() {
     let wal = read(&disk(vec![change(2, 6, Change::ADD_VOTER, 4), write(2, 7), write(3, 6)], 0));
     assert_eq!(
         wal.log,
-        Log { term: 3, index: 6, member: 4, voters: [1, 2].into(), learners: [4].into(), ..Log::default() }
+        Log {
+            term: 3,
+            index: 6,
+            member: 4,
+            voters: [1, 2].into(),
+            learners: [4].into(),
+            cluster: 9,
+            committed: (2, 5),
+            ..Log::default()
+        }
     );
 }
 
@@ -53,7 +62,10 @@ fn a_promotion_is_settled_over_a_torn_tail() {
     assert_eq!((before.log.index, before.state.commit, &before.log.voters), (7, 5, &[1, 2, 4].into()));
     before.settle_membership().unwrap();
     let after = read(&disk);
-    assert_eq!((after.log, after.state.commit, after.state.vote), (before.log, 6, 1));
+    assert_eq!(
+        (after.log, after.state.commit, after.state.vote),
+        (Log { committed: (2, 6), ..before.log }, 6, 1)
+    );
 }
 
 fn commit(term: u64, commit: u64) -> (i64, Vec<u8>) {
@@ -71,8 +83,8 @@ fn a_copy_replaces_what_was_never_committed_and_brings_only_what_was() {
     let mut wal = read(&borrower);
     wal.extend(lend(&lender, &wal).unwrap()).unwrap();
     wal.assign_member(5).unwrap();
-    let Wal { log, state, cluster, .. } = read(&borrower);
-    assert_eq!((log.term, log.index, log.member, cluster), (3, 7, 5, 9));
+    let Wal { log, state, .. } = read(&borrower);
+    assert_eq!((log.term, log.index, log.member, log.cluster), (3, 7, 5, 9));
     assert_eq!((state.term, state.vote, state.commit), (3, 0, 7));
 }
 
