@@ -6,6 +6,6 @@ Status: mended
 
 **Cause.** Recording the loss takes a put, which etcd refused for lack of space. Until then it also refuses the transactions that expire mail.
 
-**Fix.** While proxies are kept out, etcd runs with no quota, and the gate clears its alarm if the put fails.
+**Fix.** While proxies are kept out, etcd runs with no quota, and the gate clears its alarm before the put.
 
 **Tests.** `a_cell_beyond_its_quota_comes_back_from_a_long_power_cut` (store).
