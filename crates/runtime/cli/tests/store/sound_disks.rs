@@ -214,8 +214,8 @@ fn the_mark_of_a_loss_that_was_recorded_is_not_another_loss() {
 #[test]
 fn a_cell_beyond_its_quota_comes_back_from_a_long_power_cut() {
     let mut rig = rig(2);
-    store(&rig.proxy(0, 3), &(0..12_000).map(|call| (call, 1)).collect());
-    assert!(rig.cell.store_status(0).used_bytes > 17 << 20);
+    store(&rig.proxy(0, 3), &(0..14_000).map(|call| (call, 1)).collect());
+    wait_until("it to pass the quota below", || rig.cell.store_status(0).used_bytes > 17 << 20);
     cut_power(&mut rig, 3);
     let configs = [0, 1, 2].map(|place| Config { quota_mib: 1, ..rig.cell.config(place).clone() });
     rig.cell = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), configs);
