@@ -1,8 +1,11 @@
 // What a party keeps through a reload.
 //
 // A browser may give back an old copy, or the same copy to two tabs. So no numbering is ever continued from here.
+//
+// Tabs may share a storage, and one that wakes may see it as it was before. So each load writes under a key of its own,
+// and the party's key only names the load that owns the state.
 
-/** @typedef {Pick<Storage, "getItem" | "setItem">} StateStorage */
+/** @typedef {Pick<Storage, "getItem" | "setItem"> & Partial<Pick<Storage, "removeItem">>} StateStorage */
 /** @typedef {import("./control/format.js").Message} Message */
 
 const fresh = () => ({
@@ -27,6 +30,8 @@ const fresh = () => ({
   acked: 0,
   /** @type {import("./control/format.js").Cursor | null} The last of those that are `safe`. */
   lastSafe: null,
+  /** @type {import("./control/format.js").Cursor | null} The last that is safe by a receipt, and not by the mailbox's word. */
+  lastReceipt: null,
   received: 0,
   wasAdmitted: false,
   hasHungUp: false,
@@ -51,7 +56,9 @@ export class State {
   constructor({ call, party }, storage) {
     this.#storage = storage;
     this.#key = `meshline/2/${call}/${party}`;
-    this.saved = { ...fresh(), ...JSON.parse(storage.getItem(this.#key) ?? "{}") };
+    // Earlier versions kept the state itself under that key.
+    const { owner, ...head } = this.#read(this.#key);
+    this.saved = { ...fresh(), ...head, ...(owner && this.#read(`${this.#key}/${owner}`)) };
     const time = Math.max(Date.now(), (parseInt(this.saved.latest.slice(0, 9), 36) || 0) + 1);
     const random = crypto.getRandomValues(new Uint32Array(1))[0];
     this.id = time.toString(36).padStart(9, "0") + random.toString(36);
@@ -60,13 +67,22 @@ export class State {
     this.update({ latest: this.id, pending });
   }
 
+  /** @returns {string | undefined} A later incarnation that has taken this storage over. */
+  get successor() {
+    const { latest } = this.#read(this.#key);
+    return latest > this.id ? latest : undefined;
+  }
+
   /**
-   * Throws, and changes nothing, if the storage is full.
+   * Throws, and changes nothing, if the storage is full or has been taken over.
    * @param {Partial<Saved>} changes
    */
   save(changes) {
-    const next = { ...this.saved, ...changes };
-    this.#storage.setItem(this.#key, JSON.stringify(next));
+    const [next, { owner, latest }] = [{ ...this.saved, ...changes }, this.#read(this.#key)];
+    if (latest > this.id) throw new Error("the call has ended, since this party has joined from another tab");
+    this.#storage.setItem(`${this.#key}/${this.id}`, JSON.stringify(next));
+    if (owner !== this.id) this.#storage.setItem(this.#key, JSON.stringify({ owner: this.id, latest: this.id }));
+    if (owner !== this.id && owner) this.#remove(owner);
     [this.saved, this.#isWritten] = [next, true];
   }
 
@@ -81,11 +97,11 @@ export class State {
 
   /**
    * Notes that another incarnation has a greater name, so that the next load outranks it even if its clock is behind.
-   * The rest is left as it is in the storage, which that incarnation may share.
    * @param {string} latest
    */
   yield(latest) {
-    this.update({ ...JSON.parse(this.#storage.getItem(this.#key) ?? "{}"), latest });
+    if (this.successor) this.#remove(this.id);
+    else this.update({ latest });
   }
 
   /** Whether the storage has every change, after another try if need be. */
@@ -93,8 +109,20 @@ export class State {
     try {
       if (!this.#isWritten) this.save({});
     } catch {
-      // It is still full.
+      // It is still full, or is no longer this incarnation's.
     }
     return this.#isWritten;
+  }
+
+  /** @param {string} key */
+  #read(key) {
+    return JSON.parse(this.#storage.getItem(key) || "{}");
+  }
+
+  /** @param {string} owner */
+  #remove(owner) {
+    const key = `${this.#key}/${owner}`;
+    if (this.#storage.removeItem) this.#storage.removeItem(key);
+    else if (this.#storage.getItem(key)) this.#storage.setItem(key, "");
   }
 }

@@ -23,6 +23,18 @@ export const covers = (cursor, [from, number]) => cursor?.[0] === from && cursor
 /** Whether `cursor` comes after `other`, among one party's messages. @param {Cursor | null} cursor @param {Cursor | null} other */
 export const isAfter = (cursor, other) => cursor !== null && !(other && (other[0] > cursor[0] || covers(other, cursor)));
 
+/** @param {(Cursor | null | undefined)[]} cursors Of one party's messages. */
+export const latest = (...cursors) => cursors.map((it) => it ?? null).reduce((last, it) => (isAfter(it, last) ? it : last));
+
+/**
+ * The first of `messages`, up to the last that `cursor` has come to.
+ * @template {Message} M
+ * @param {M[]} messages
+ * @param {Cursor | null} cursor
+ */
+export const upTo = (messages, cursor) =>
+  messages.slice(0, messages.findLastIndex(({ from, number }) => covers(cursor ?? undefined, [from, number])) + 1);
+
 /** @typedef {{bytes: Bytes, isFirst: boolean, isLast: boolean}} Piece */
 
 /** With the longest header and the seal, this fits the 1,150 bytes that relays carry. */

@@ -19,10 +19,14 @@ export class Inbox {
   logged = [];
   /** Records after this one wait for the word that closes their answer, which may show a later incarnation. */
   checked = 0;
+  /** A store that may have lost mail has shown that it has no more records up to here. */
+  passed = 0;
   /** @type {Cursor | undefined} The last message of the direct way that has been handled, here or before. */
   receipt;
   /** Messages of the log have been handled, and this party's own log does not say so yet. */
   hasNews = false;
+  /** The other party's goodbye has had its turn, so no message is left that came before it. */
+  hasEnded = false;
   /** @type {Cursor | undefined} The last of the app's messages that this incarnation has handed over. */
   #last;
   #state;
@@ -45,6 +49,16 @@ export class Inbox {
     return [this.#state.saved.collected, this.#state.saved.hasPeerClosed];
   }
 
+  /** Nothing more will be handed over from the other's log up to this record. */
+  get reached() {
+    return Math.max(this.#state.saved.collected, this.logged.length === 0 ? this.passed : 0);
+  }
+
+  /** @param {number} number See `passed`. */
+  pass(number) {
+    this.passed = Math.max(this.passed, number);
+  }
+
   /** Learns how far another incarnation had come. @param {Progress} progress @param {Cursor[]} cursors */
   merge([collected, hasPeerClosed], cursors = []) {
     cursors.filter((cursor) => !this.#isHandled(cursor)).forEach((cursor) => this.#advance(cursor));
@@ -60,7 +74,7 @@ export class Inbox {
       this.hasNews ||= batch.messages.length > 0 || batch.logged > this.#state.saved.collected;
       this.#state.update({ collected: batch.number, hasPeerClosed: this.#state.saved.hasPeerClosed || batch.isClosed });
     }
-    for (let next; (next = this.direct[0]) && next.after <= this.#state.saved.collected && this.#hand(next, true); ) {
+    for (let next; (next = this.direct[0]) && next.after <= this.reached && this.#hand(next, true); ) {
       this.receipt = [next.from, next.number];
       this.direct.shift();
     }
@@ -73,6 +87,7 @@ export class Inbox {
    */
   #hand(message, isDirect) {
     const { from, number, kind, heirs = [] } = message;
+    this.hasEnded ||= kind === Kind.GOODBYE;
     // A record has space for only the latest cursors, so the message's own may be forgotten.
     if (this.#isHandled([from, number]) || heirs.some((heir) => this.#isHandled([heir, 0]))) return true;
     const received = this.#state.saved.received + Number(kind === Kind.APP);

@@ -5,9 +5,12 @@
 //
 // A record without messages is a summary. The store keeps only the last one, outside the quota and beyond the retention.
 // So each record names the last before it that held messages, and a reader passes over those between.
+//
+// A store that may have lost mail may have gone back, so that numbers are used again. Its logs take no more messages,
+// and their summaries say so. Those are written, read and waited for as ever, but they move no reader along the log.
 
 import { stampOf } from "../seal.js";
-import { Batches, covers, cut, decode, encode, isAfter } from "./format.js";
+import { Batches, covers, cut, decode, encode, latest, upTo } from "./format.js";
 
 /** @typedef {import("./format.js").Message} Message */
 /** @typedef {import("./format.js").Cursor} Cursor */
@@ -43,15 +46,27 @@ const CHECK = 2 ** 48;
  * @property {Cursor[]} cursors
  * @property {boolean} hasNews
  * @property {number} safe
+ * @property {Cursor | null} fenced
  * @property {Promise<string>} body
+ */
+
+/**
+ * @typedef {object} Fetched The word that closes the answer to a fetch.
+ * @property {number} from
+ * @property {number} highest
+ * @property {number} own_highest
+ * @property {boolean} found The record `from` is in this answer.
+ * @property {number} [next] The first from there on that has held messages, or 0. Earlier relays leave it out.
+ * @property {boolean} expired
+ * @property {string} assurance
  */
 
 /**
  * @typedef {object} Hooks
  * @property {(message: object) => void} send
  * @property {(message: string) => void} trouble
- * @property {(last: Message) => void} acknowledge
- * @property {(last: Cursor) => void} wereSafe An earlier incarnation knew that of its messages up to this one.
+ * @property {(last: Cursor) => void} acknowledge The store vouches for the messages up to this one.
+ * @property {(last: Cursor | null, lastReceipt: Cursor | null) => void} wereSafe An earlier incarnation knew that of its messages up to `last`.
  * @property {(message: Message) => void} arrived A message of the other party has been read.
  * @property {() => void} denied The log of one of the parties has ended with a denial.
  * @property {() => void} acknowledgesNothing The mailbox is a single copy, so it is given no message.
@@ -70,13 +85,11 @@ export class Log {
   peerHighest = 0;
   /** This party is denied, so all that it may still store is summaries. */
   isDenied = false;
-  /** This incarnation may have been replaced, so its messages wait for the next answer. */
-  isInDoubt = false;
   /** The other page has been loaded again, and may not know of records that the store has lost. A fetch would say so. */
   owesFetch = false;
   /** No other incarnation had taken over when the app's messages up to this one were sent. */
   checked = 0;
-  /** The store may have lost records of this call. What it has is still read, but it is given and vouches for no more. */
+  /** The store may have lost records of this call. What it has is still read, but only receipts acknowledge. */
   isLossy = false;
   #state;
   #seal;
@@ -92,9 +105,17 @@ export class Log {
   #recorded = [];
   /** A summary says that the app's messages up to this one are safe. */
   #kept = 0;
-  /** @type {Cursor | null} The last message that another incarnation's record says is safe. It is passed on. */
-  #foundSafe = null;
-  /** @type {{from: number, sent: number, dueAt: number, attempt: number} | undefined} The check that is unanswered. */
+  /** @type {Cursor | null} The last message that has passed its fence, or that another incarnation's record says is safe. */
+  #fenced = null;
+  /** @type {Cursor | null} The last that such a record says has had a receipt. It is passed on. */
+  #foundReceipt = null;
+  /** This incarnation may have been replaced while it stood still. It waits for a check. */
+  #mayBeReplaced = false;
+  /** An earlier incarnation had hung up. */
+  #wasFoundClosed = false;
+  /** A record of the other party says that it has hung up. */
+  #hasReadClosed = false;
+  /** @type {{from: number, sent: number, dueAt: number, attempt: number, proxy: number} | undefined} The check that is unanswered. */
   #check;
   /** The store has taken a record without vouching for it, so only receipts acknowledge. */
   #hasCarried = false;
@@ -114,7 +135,9 @@ export class Log {
   /** @type {Map<number, import("../seal.js").Bytes>} */
   #early = new Map();
   #batches = new Batches();
-  #put = { dueAt: 0, attempt: 0 };
+  #put = { dueAt: 0, attempt: 0, proxy: 0 };
+  /** Each attempt goes to the next proxy. Puts and checks begin with the one that answered last. */
+  #proxy = 0;
   #fetch = { at: -Infinity, attempt: 0, copy: 0, from: 0 };
   #damaged = 0;
   #expiries = 0;
@@ -137,14 +160,12 @@ export class Log {
     return this.#reported !== undefined && this.#reported <= this.highest;
   }
 
-  /** Whether no earlier incarnation can have a message acknowledged by the mailbox, which later ones would overtake. */
-  get maySend() {
-    return !this.isInDoubt && (this.#hasTakenOver || this.isLossy);
-  }
-
-  /** Whether an earlier incarnation can record no more of the other party's messages, and so takes at most one. */
-  get mayHand() {
-    return this.#hasTakenOver || this.isLossy;
+  /**
+   * Whether this incarnation may send messages and hand them over. No earlier one can then have a message acknowledged by
+   * the mailbox, which later ones would overtake, or take more than one of the other party's.
+   */
+  get isLive() {
+    return this.#hasTakenOver && !this.#mayBeReplaced;
   }
 
   /** The last of the app's messages that it may be told is safe. */
@@ -159,30 +180,28 @@ export class Log {
 
   /** Whether messages may be in the mailbox beyond `highest`. */
   get isStoring() {
-    return this.#batch?.last !== undefined && !this.isLossy && !this.#record?.isRefused;
+    return this.#batch?.last !== undefined && !this.#record?.isRefused;
   }
 
   /** Whether the other party's log says that it has hung up. */
   get hasPeerClosed() {
-    return this.#state.saved.hasPeerClosed || this.#inbox.logged.some((batch) => batch.isClosed);
+    return this.#state.saved.hasPeerClosed || this.#hasReadClosed;
   }
 
   /** Whether this party's hang-up is stored, and the app has all that the other had stored by then. */
   get isSettled() {
-    return this.#hasCollected && this.#inbox.logged.length === 0 && !this.#inbox.hasNews && !this.#batch;
+    const isWriting = this.#inbox.hasNews || this.#owesFence || this.#batch !== undefined;
+    return this.#hasCollected && !this.isLossy && this.#inbox.logged.length === 0 && !isWriting;
   }
 
-  /**
-   * The app's messages up to `seq` are stored. The store takes a record only from an incarnation that has read the last.
-   * @param {number} seq
-   */
-  noteStored(seq) {
-    this.checked = Math.max(this.checked, seq);
+  /** This incarnation has stood still. Answers that came meanwhile may be from before it was replaced. */
+  notePause() {
+    [this.#mayBeReplaced, this.#check] = [true, undefined];
   }
 
-  /** Whether a summary has the receipt for the app's message `seq`, or none can be relied on. @param {number} seq */
+  /** Whether a summary has the receipt for the app's message `seq`. @param {number} seq */
   hasReceipt(seq) {
-    return this.isLossy || Math.max(this.#kept, this.#state.saved.acked) >= seq;
+    return Math.max(this.#kept, this.#state.saved.acked) >= seq;
   }
 
   /** @param {Message} message */
@@ -199,33 +218,36 @@ export class Log {
     /** @param {Cursor[]} cursors */
     const says = (cursors) => cursors.some((it) => covers(it, last));
     if (says(this.#recorded)) return true;
-    if (this.isLossy) return isEchoed ?? true;
-    const mayBeLogged = this.peerLogged > this.#state.saved.collected || this.#inbox.hasNews;
+    const mayBeLogged = this.peerLogged > this.#inbox.reached || this.#inbox.hasNews;
     if (isEchoed !== undefined && !mayBeLogged && !this.#record?.hasNews) return isEchoed;
     this.#inbox.hasNews ||= !says(this.#record?.cursors ?? []);
     return false;
   }
 
-  /** @param {number} now @param {{isOverdue: boolean, isAway: boolean}} direct How the direct way fares. */
-  tick(now, { isOverdue, isAway }) {
+  /** @param {number} now @param {{isOverdue: boolean, isAway: boolean, isClosing: boolean}} direct How the direct way fares. */
+  tick(now, { isOverdue, isAway, isClosing }) {
     this.#passFences();
-    if (this.isCurrent && !this.isLossy) this.#append(now, isOverdue);
+    if (this.isCurrent) this.#append(now, isOverdue, isClosing);
     this.#sendCheck(now, isAway);
     const awaitsFence = this.#stored.some(({ fence }) => fence === undefined);
-    const isUnsure = !this.isCurrent || this.isInDoubt || this.#inbox.checked < this.#read;
-    const isBehind = this.owesFetch || this.peerHighest >= this.#next;
+    const isUnsure = !this.isCurrent || this.#inbox.checked < this.#read;
+    const isBehind = this.owesFetch || this.peerHighest > Math.max(this.#next - 1, this.#inbox.passed);
     const isWaiting = isUnsure || isBehind || awaitsFence || this.#put.attempt > 1;
     if (now < this.#fetch.at + (isWaiting ? OVERDUE_MS : isAway ? POLL_MS : Infinity)) return;
     const [attempt, copy] = [this.#fetch.attempt++ % 256, this.#fetch.copy % 256];
     Object.assign(this.#fetch, { at: now, from: this.#next });
-    const number = this.#reported;
-    if (number && !this.isCurrent) this.#hooks.send({ type: "recall", attempt, copy, number });
-    else this.#hooks.send({ type: "fetch", attempt, copy, from: this.#next });
+    const number = this.isCurrent ? 0 : this.#reported;
+    if (number) this.#hooks.send({ type: "recall", attempt, copy, number });
+    // A store that has lost that record does not answer a recall.
+    if (!number || attempt > 1) this.#hooks.send({ type: "fetch", attempt, copy, from: this.#next });
   }
 
   /** The mailbox, or the other page, says that mail may be lost. */
   noteLoss() {
-    this.isLossy = true;
+    if (this.isLossy) return;
+    this.#dropBatch();
+    // The last summary may be among what is lost.
+    [this.isLossy, this.#inbox.hasNews, this.#stored, this.#fenced] = [true, true, [], null];
     this.#hooks.trouble("the mailbox can't tell what was stored for this call");
   }
 
@@ -238,13 +260,14 @@ export class Log {
     } else if (type === "recalled") {
       await this.#onRecalled(number, message.body ? { number, body: message.body } : summary);
     } else if (type === "fetched") {
-      if (summary?.number >= this.#next) {
+      if (!["replicated", "one_copy"].includes(message.assurance)) this.noteLoss();
+      if (summary && (this.isLossy || summary.number >= this.#next)) {
         const plain = await this.#open(this.#seal.open(summary.number, summary.body));
         // Even a party that is denied can store one, so no message is taken from it.
         this.#onRecord(summary.number, plain && encode(decode(plain)[0]));
       }
       this.#onFetched(message);
-    } else if (type === "stored" && record) {
+    } else if (record && (type === "stored" || (type === "carried" && this.isLossy))) {
       const isIt = stampOf(await record.body) === message.stamp;
       if (isIt && record === this.#record) this.#onStored(record.number);
     } else if (type === "carried") {
@@ -265,6 +288,11 @@ export class Log {
     return safe > Math.max(this.#kept, acked);
   }
 
+  /** The same goes for one that has passed its fence. It is kept until the app is told, in case the store loses it first. */
+  get #owesFence() {
+    return !this.#hasCarried && upTo(this.#state.saved.pending, this.#fenced).some(({ seq }) => seq);
+  }
+
   /**
    * A receipt does not show that this incarnation is the latest: the other page may have missed a takeover.
    * @param {number} now
@@ -272,28 +300,30 @@ export class Log {
    */
   #sendCheck(now, isAway) {
     const { sent, safe, acked } = this.#state.saved;
-    if (!this.isCurrent || this.isLossy || Math.max(this.checked, acked) >= (isAway ? safe : sent)) return;
+    const isOwed = this.#mayBeReplaced || Math.max(this.checked, acked) < (isAway ? safe : sent);
+    if (!this.isCurrent || !isOwed) return;
     const from = () => CHECK + crypto.getRandomValues(new Uint32Array(1))[0];
-    const check = (this.#check ??= { from: from(), sent, dueAt: now, attempt: 0 });
+    const check = (this.#check ??= { from: from(), sent, dueAt: now, attempt: 0, proxy: this.#proxy });
     if (now < check.dueAt) return;
     check.dueAt = now + (check.attempt < 2 ? OVERDUE_MS : POLL_MS);
-    this.#hooks.send({ type: "fetch", attempt: check.attempt++ % 256, copy: 0, from: check.from });
+    this.#hooks.send({ type: "fetch", attempt: (check.proxy + check.attempt++) % 256, copy: 0, from: check.from });
   }
 
-  /** @param {number} now @param {boolean} isOverdue */
-  #append(now, isOverdue) {
-    const { pending, hasHungUp, cursors, echo, safe, lastSafe: ownSafe } = this.#state.saved;
-    const lastSafe = isAfter(this.#foundSafe, ownSafe) ? this.#foundSafe : ownSafe;
+  /** @param {number} now @param {boolean} isOverdue @param {boolean} isClosing */
+  #append(now, isOverdue, isClosing) {
+    const { pending, cursors, echo, safe } = this.#state.saved;
     const isFinal = this.isDenied || this.#isFinal;
-    const mustStore = isFinal ? !this.#isFinal : isOverdue || (hasHungUp && !this.#hasClosed);
-    const owesSummary = !this.#hasTakenOver || this.#inbox.hasNews || this.#owesReceipt;
+    const owesSummary = !this.#hasTakenOver || this.#inbox.hasNews || this.#owesReceipt || this.#owesFence;
     // A summary needs no quota, so it does not wait behind messages that do.
     if (this.#batch?.last && (isFinal || (owesSummary && this.#record?.isRefused))) this.#dropBatch();
+    /** @param {Message} message Nothing that was said after a hang-up is stored. */
+    const isOwed = (message) => !this.has(message) && !(this.#wasFoundClosed && message.from === this.#state.id);
+    const rest = !isFinal && !this.isLossy && (isOverdue || isClosing) ? pending.filter(isOwed) : [];
+    const mustStore = isFinal ? !this.#isFinal : (isOverdue && rest.length > 0) || (isClosing && !this.#hasClosed);
     if (!this.#batch && (mustStore || owesSummary)) {
-      const rest = !isFinal && (isOverdue || hasHungUp) ? pending.filter((message) => !this.has(message)) : [];
       const batch = cut(owesSummary && !this.#hasSummarized ? [] : rest);
       rest.slice(0, rest.findIndex((it) => it === batch.last) + 1).forEach((message) => this.#appended.add(message));
-      this.#batch = { ...batch, isClosing: isFinal || (hasHungUp && batch.last === rest.at(-1)) };
+      this.#batch = { ...batch, isClosing: isFinal || (isClosing && batch.last === rest.at(-1)) };
     }
     if (!this.#batch) return;
     if (!this.#record) {
@@ -302,18 +332,21 @@ export class Log {
       const { progress } = this.#inbox;
       const [by, { logged }] = [this.#state.id, this];
       const [isSummary, claim] = [!this.#batch.last, crypto.getRandomValues(new Uint32Array(1))[0]];
-      const news = { progress, echo, lastSafe, cursors: cursors.slice(-CURSORS) };
+      const [fenced, lastReceipt] = [this.#fenced, latest(this.#state.saved.lastReceipt, this.#foundReceipt)];
+      const lastSafe = latest(this.#state.saved.lastSafe, fenced, lastReceipt);
+      const isLossy = this.isLossy || undefined;
+      const news = { progress, echo, lastSafe, lastReceipt, isLossy, cursors: cursors.slice(-CURSORS) };
       const body = this.#seal.close(number, encode({ by, isFinal, isFirst, isLast, isClosed, logged, ...news }, bytes));
       // Other records expire, so only a summary counts for that.
       const hasNews = isSummary && this.#inbox.hasNews;
-      this.#record = { number, claim, isFinal, isSummary, cursors: isSummary ? news.cursors : [], hasNews, safe, body };
+      this.#record = { number, claim, isFinal, isSummary, cursors: isSummary ? news.cursors : [], hasNews, safe, fenced, body };
       if (isSummary) this.#inbox.hasNews = false;
       if (this.#state.saved.writer !== by) this.#state.update({ writer: by });
-      this.#put = { dueAt: now, attempt: 0 };
+      this.#put = { dueAt: now, attempt: 0, proxy: this.#proxy };
     }
     if (now < this.#put.dueAt) return;
-    const [{ number, isSummary, claim, body }, attempt] = [this.#record, this.#put.attempt++ % 256];
-    this.#put.dueAt = now + (attempt < 2 ? OVERDUE_MS : POLL_MS);
+    this.#put.dueAt = now + (this.#put.attempt < 2 ? OVERDUE_MS : POLL_MS);
+    const [{ number, isSummary, claim, body }, attempt] = [this.#record, (this.#put.proxy + this.#put.attempt++) % 256];
     body.then((body) => this.#hooks.send({ type: "put", attempt, state: claim, number, body, is_summary: isSummary }));
   }
 
@@ -328,15 +361,24 @@ export class Log {
     const [batch, record] = [this.#batch, this.#record];
     if (!batch || !record) return;
     this.#isFinal ||= record.isFinal;
+    this.#proxy = this.#put.proxy + Math.max(this.#put.attempt - 1, 0);
     [this.#hasTakenOver, this.#hasSummarized] = [true, record.isSummary];
     if (record.isSummary) [this.#recorded, this.#kept] = [record.cursors, Math.max(this.#kept, record.safe)];
     if (batch.last) this.logged = number;
     [this.highest, this.#record, this.#put.attempt] = [number, undefined, 0];
+    if (record.isSummary && !this.isLossy && !this.#hasCarried) this.#vouch(record.fenced);
     if (!batch.pieces.shift()?.isLast) return;
     this.#batch = undefined;
     if (batch.isClosing) this.#hasClosed = this.#wasClosed = true;
-    if (batch.last || batch.isClosing) this.#stored.push({ number, ...batch });
+    if (!this.isLossy && (batch.last || batch.isClosing)) this.#stored.push({ number, ...batch });
     this.#fetch.at = -Infinity;
+  }
+
+  /** The store takes a record only from an incarnation that has read the last, so this needs no check. @param {Cursor | null} last */
+  #vouch(last) {
+    const seq = upTo(this.#state.saved.pending, last).findLast(({ seq }) => seq)?.seq ?? 0;
+    [this.checked, this.#kept] = [Math.max(this.checked, seq), Math.max(this.#kept, seq)];
+    if (last) this.#hooks.acknowledge(last);
   }
 
   /** The record is there, but only the answer to a put says that the store vouches for it. @param {number} number */
@@ -366,28 +408,38 @@ export class Log {
     if (!header) return;
     this.#isFinal ||= header.isFinal;
     if (header.isFinal) this.#hooks.denied();
+    if (header.isLossy) this.noteLoss();
+    this.#wasFoundClosed ||= header.isClosed && !this.#wasClosed && header.by !== this.#state.id;
     this.#wasClosed ||= header.isClosed;
-    this.#foundSafe = header.lastSafe;
+    this.#foundReceipt = latest(this.#foundReceipt, header.lastReceipt);
+    if (!this.isLossy) this.#fenced = latest(this.#fenced, header.lastSafe);
     this.#inbox.merge(header.progress, header.cursors);
     this.#hooks.found(header.by, header.isClosed);
-    if (header.lastSafe) this.#hooks.wereSafe(header.lastSafe);
+    this.#hooks.wereSafe(header.lastSafe ?? null, header.lastReceipt ?? null);
   }
 
   /** @param {number} number @param {import("../seal.js").Bytes} [plain] */
   #onRecord(number, plain) {
+    if (!plain) return;
+    const [header] = decode(plain);
     // Records that an earlier incarnation had collected may have expired, and so may its word of that.
-    if (plain) this.#inbox.merge(decode(plain)[0].echo ?? [0, false]);
-    if (plain && number >= this.#next) this.#early.set(number, plain);
+    this.#inbox.merge(header.echo ?? [0, false]);
+    if (header.isLossy) this.noteLoss();
+    else if (number >= this.#next) this.#early.set(number, plain);
+    // A hole may keep the reader from this record for good.
+    if (this.isLossy && header.isFinal) this.#hooks.denied();
+    this.#hasReadClosed ||= this.isLossy && header.isClosed;
     for (const [number, plain] of [...this.#early].sort(([a], [b]) => a - b)) {
       const [{ isFirst, isLast, isClosed, isFinal, logged = number - 1 }, bytes] = decode(plain);
       if (logged >= this.#next) break;
       this.#early.delete(number);
       if (number < this.#next) continue;
       this.#read = number;
-      if (isFinal) this.#hooks.denied();
       const messages = this.#batches.take({ bytes, isFirst, isLast });
       if (isLast) this.#inbox.logged.push({ number, logged, messages, isClosed });
+      if (isFinal) this.#hooks.denied();
       messages.forEach(this.#hooks.arrived);
+      this.#hasReadClosed ||= isClosed;
       this.#damaged = 0;
     }
   }
@@ -401,25 +453,45 @@ export class Log {
     return plain;
   }
 
-  /** @param {{from: number, highest: number, own_highest: number, expired: boolean, assurance: string}} answer */
-  #onFetched({ from, highest, own_highest, expired, assurance }) {
+  /** @param {Fetched} answer */
+  #onFetched(answer) {
+    const { from, highest, own_highest, expired, assurance } = answer;
     if (assurance === "one_copy") return this.#hooks.acknowledgesNothing();
     this.owesFetch = false;
-    if (assurance !== "replicated") this.noteLoss();
     if (highest >= LIBRARY) return this.#hooks.trouble("the other party uses the library, which a page can't call");
-    const wasCurrent = this.isCurrent;
-    this.#reported = Math.max(this.#reported ?? 0, own_highest);
+    const [wasCurrent, before] = [this.isCurrent, this.#reported];
+    this.#reported = Math.max(assurance === "replicated" ? (before ?? 0) : 0, own_highest);
+    if (this.isLossy && own_highest < this.highest && this.#put.attempt > 1) this.#goBack(own_highest);
     this.peerHighest = Math.max(this.peerHighest, highest);
     if (from === this.#check?.from) {
       if (own_highest <= this.highest) this.checked = Math.max(this.checked, this.#check.sent);
-      this.#check = undefined;
+      this.#proxy = this.#check.proxy + this.#check.attempt - 1;
+      [this.#check, this.#mayBeReplaced] = [undefined, false];
     }
     if (from === this.#next) this.#expiries = expired ? this.#expiries + 1 : 0;
     if (this.#expiries >= MOST_EXPIRIES) this.#hooks.trouble("a message waited in the mailbox for too long, and is gone");
-    [this.#inbox.checked, this.isInDoubt] = [this.#read, false];
-    if (this.isLossy) this.#stored = [];
+    this.#inbox.checked = this.#read;
+    if (this.isLossy && this.#showsEnd(answer)) this.#inbox.pass(assurance === "replicated" ? highest : this.peerHighest);
     for (const batch of this.#stored) if (batch.number <= own_highest) batch.fence ??= highest;
-    this.#noteAnswer(!this.isCurrent ? !wasCurrent : this.#next > this.#fetch.from);
+    this.#noteAnswer(!this.isCurrent ? !wasCurrent && before !== this.#reported : this.#next > this.#fetch.from);
+  }
+
+  /**
+   * Whether the store has no record that could be read next. One behind a hole was put after the loss, and never acknowledged.
+   * One that has expired is reported.
+   * @param {Fetched} answer
+   */
+  #showsEnd({ from, highest, found, next }) {
+    const first = found ? from : next;
+    const isUnreadable = this.#early.has(first ?? 0) || this.#expiries >= MOST_EXPIRIES;
+    return from === this.#next && (highest < from || first === 0 || isUnreadable);
+  }
+
+  /** The store has lost this party's last records, and takes no summary after them. So it takes over anew. @param {number} last */
+  #goBack(last) {
+    this.#dropBatch();
+    [this.highest, this.logged, this.follows, this.#reported, this.#put.attempt] = [0, 0, 0, last, 0];
+    [this.#hasTakenOver, this.#recorded] = [false, []];
   }
 
   /** @param {boolean} mayAskAgain At once, since this answer has brought the page further. */
@@ -438,7 +510,8 @@ export class Log {
       if (this.#hasCarried || this.hasPeerClosed) continue;
       if (!batch.last || !this.#state.saved.pending.includes(batch.last)) continue;
       this.follows = Math.max(this.follows, batch.number);
-      this.#hooks.acknowledge(batch.last);
+      this.#fenced = latest(this.#fenced, [batch.last.from, batch.last.number]);
+      if (!this.#owesFence) this.#vouch(this.#fenced);
     }
   }
 }

@@ -78,7 +78,7 @@ export class Receipts {
       if (!plain) return;
       const { lastSafe } = decode(plain)[0];
       this.#note(summary.number, lastSafe);
-      if (lastSafe) this.#hooks.wereSafe(lastSafe);
+      if (lastSafe) this.#hooks.wereSafe(lastSafe, lastSafe);
     } else if (type === "carried" && record && stampOf(await record.body) === stamp) {
       this.#kept = record.safe;
       this.#note(record.number, record.lastSafe);

@@ -76,6 +76,8 @@ pub(super) enum Down {
         highest: u64,
         own_highest: u64,
         found: bool,
+        /// See [`wire::mail::Records::next`]. It shows a page where a log that has lost records ends.
+        next: u64,
         expired: bool,
         assurance: Assurance,
         summary: Option<Summary>,
@@ -144,8 +146,8 @@ impl Down {
                 assurance,
                 records,
             }) => {
-                let summary = Summary::of(records.theirs);
-                Self::Fetched { from, highest, own_highest, found, expired, assurance, summary }
+                let (next, summary) = (records.next, Summary::of(records.theirs));
+                Self::Fetched { from, highest, own_highest, found, next, expired, assurance, summary }
             }
         })
     }

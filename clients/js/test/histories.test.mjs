@@ -1,0 +1,215 @@
+// Random histories of a call with a cell. One judge holds for all of them, whatever has become of the cell.
+//
+// `HISTORIES=FIRST..END node --test test/histories.test.mjs` runs other seeds.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Batches, Kind, decode } from "../src/control/format.js";
+import { Seal } from "../src/seal.js";
+import { World, hangUp, say, seedNoise } from "./world.mjs";
+
+/** What is in each sealed record, so that the judge can read the store. */
+const plains = new Map();
+const { close } = Seal.prototype;
+Seal.prototype.close = async function (number, plain) {
+  const body = await close.call(this, number, plain);
+  if (number > 0) plains.set(body, plain);
+  return body;
+};
+
+/** The app's messages that are whole in a party's log. */
+function storedBy({ stored }) {
+  const [batches, texts] = [new Batches(), []];
+  let last = 0;
+  for (const [number, body] of [...stored].sort(([x], [y]) => x - y)) {
+    const [{ isFirst, isLast }, bytes] = decode(plains.get(body));
+    if (!isFirst && number !== last + 1) continue;
+    last = number;
+    texts.push(...batches.take({ bytes, isFirst, isLast }).flatMap(({ kind, text }) => (kind === Kind.APP ? [text] : [])));
+  }
+  return texts;
+}
+
+const short = (texts) => [...texts].map((text) => parseInt(text));
+
+/** One party's app, over all its loads. */
+class App {
+  copies = [new Map()];
+  /** The messages of this load's storage that are not acknowledged, by `seq`. */
+  waiting = new Map();
+  acked = new Set();
+  /** All that the cell has ever held while it vouched. */
+  vouched = new Set();
+  /** Each time that it lost its state: how many messages it had had, and which the other had been told were safe. */
+  losses = [];
+  /** How many it had had when the cell last lost something. The records of those may be gone. */
+  unrecorded = 0;
+  #troubles = 0;
+
+  constructor(page) {
+    this.page = page;
+  }
+
+  /** Whether this load has had the error about the mailbox. */
+  get isWarned() {
+    return this.page.troubles.slice(this.#troubles).some((it) => /can't tell/.test(it));
+  }
+
+  load(storage = this.page.storage) {
+    const { page } = this;
+    page.wake();
+    page.restore(storage);
+    this.#troubles = page.troubles.length;
+    this.waiting = new Map(page.state.saved.pending.filter(({ seq }) => seq).map(({ seq, text }) => [seq, text]));
+  }
+
+  say(text) {
+    if (this.page.state.saved.hasHungUp || this.page.control.isFull) return;
+    say(this.page, text);
+    this.waiting.set(this.page.state.saved.sent, text);
+  }
+}
+
+class History {
+  /** The cell has lost something that it had taken. */
+  hasLost = false;
+  #said = 0;
+
+  constructor(seed) {
+    seedNoise(seed);
+    plains.clear();
+    this.world = Object.assign(new World(Math.imul(seed, 0x9e3779b1)), { mayTrouble: /can't be read|can't tell|is full/ });
+    this.apps = this.world.pages.map((page) => new App(page));
+    this.backups = [this.world.backUp()];
+    for (const [app, other] of this.#pairs) app.page.onAcked = (seq) => this.#judgeAck(app, other, seq);
+  }
+
+  get #pairs() {
+    return [this.apps, this.apps.toReversed()];
+  }
+
+  #chance = (it) => this.world.random() < it;
+  #pick = (list) => list[Math.floor(this.world.random() * list.length)];
+
+  async run() {
+    const [{ world }, chance, pick] = [this, this.#chance, this.#pick];
+    [world.harm, world.quota] = [pick([0, 0, 0.05, 0.15]), pick([3, 4096, 4096, 4096])];
+    const [doubts, forgets, ends] = [pick([0, 0.004, 0.01]), this.apps.map(() => pick([0, 0, 0.008])), pick([0, 0, 0.002])];
+    const [reloads, keeps] = [pick([0.003, 0.02]), pick([["all"], ["some"], ["none"], ["all", "some", "none"]])];
+    this.apps[1].page.isAway = chance(0.5);
+    for (let step = 0; step < 400; step++, await this.#step()) {
+      if (chance(world.isStoreDown ? 0.02 : 0.004)) world.isStoreDown = !world.isStoreDown;
+      if (chance(0.03)) this.backups.push(world.backUp());
+      if (chance(doubts)) this.#doubt(pick(keeps));
+      this.#pairs.forEach(([app, other], place) => {
+        const { page } = app;
+        if (chance(page.unread ? 0.015 : 0.002)) page.unread ? page.wake() : page.pause();
+        if (page.unread) return;
+        if (chance(0.05)) app.say(`${++this.#said}${"é".repeat(chance(0.1) ? 1200 : 0)}`);
+        if (chance(0.02)) app.copies.push(new Map(page.storage));
+        if (chance(0.008)) page.isAway = !page.isAway;
+        if (chance(ends)) chance(0.5) ? hangUp(page) : (page.isDenied = true);
+        if (chance(reloads)) app.load();
+        if (!chance(forgets[place])) return;
+        app.losses.push({ had: page.delivered.length, acked: new Set(other.acked) });
+        app.load(pick(app.copies));
+      });
+    }
+    Object.assign(world, { harm: 0, quota: 4096, isStoreDown: false });
+    world.pages.forEach((page) => page.wake());
+    if (chance(0.5)) await this.#talkOn();
+    for (const [app, other] of chance(0.5) ? this.#pairs : this.#pairs.toReversed()) await this.#collect(app, other);
+    for (const [app, other] of this.#pairs) this.#judgeDeliveries(app, other);
+  }
+
+  #doubt(keeps) {
+    const restore = { all: this.world.backUp(), some: this.#pick(this.backups.slice(-4)), none: this.backups[0] }[keeps];
+    this.hasLost ||= keeps !== "all";
+    for (const app of this.apps) {
+      this.#noteVouched(app);
+      if (keeps !== "all") app.unrecorded = app.page.delivered.length;
+    }
+    restore();
+  }
+
+  #noteVouched(app) {
+    if (this.world.assurance === "replicated") storedBy(app.page).forEach((text) => app.vouched.add(text));
+  }
+
+  async #step() {
+    await this.world.step();
+    assert.ifError(this.verdict);
+    for (const [app, other] of this.#pairs) {
+      const { page } = app;
+      if (page.unread) continue;
+      if (page.isSuperseded) app.load();
+      if (page.isDenied && !page.isAway) page.control.noteDenial();
+      if (page.hasPeerHungUp || (page.isDenied && !page.isAway)) hangUp(page);
+      if (!page.control.isSettled) continue;
+      assert.ok(!app.isWarned, "a page that was warned is not settled");
+      assert.deepEqual(short(other.acked).filter((it) => !short(page.delivered).includes(it)), [], "a settled page lacks none");
+    }
+  }
+
+  async #until(promise, isDone) {
+    for (let left = 3000; !isDone(); await this.#step()) assert.ok(left--, promise);
+  }
+
+  /** The other app has the message, or the cell has vouched for it and this load had no reason to doubt that. */
+  #judgeAck(app, other, upTo) {
+    this.#noteVouched(app);
+    for (const [seq, text] of app.waiting) {
+      if (seq > upTo) continue;
+      // Old storage may hear again of a message that the cell acknowledged, and then lost.
+      const isTrue = other.page.delivered.includes(text) || app.acked.has(text) || (app.vouched.has(text) && !app.isWarned);
+      if (!isTrue) this.verdict ??= new Error(`message ${parseInt(text)} is acknowledged, and is not safe`);
+      app.acked.add(text);
+      app.waiting.delete(seq);
+    }
+  }
+
+  /** With both pages there, all that either has kept is delivered, and so is what they say next. */
+  async #talkOn() {
+    const { pages } = this.world;
+    pages.forEach((page) => (page.isAway = false));
+    this.apps.forEach((app) => app.say(`${++this.#said}`));
+    const hasEnded = () => pages.some((page) => page.state.saved.hasHungUp);
+    const isQuiet = () => pages.every(({ state: { saved } }) => saved.acked === saved.sent);
+    await this.#until("every message is acknowledged", () => hasEnded() || isQuiet());
+  }
+
+  /** With the sender gone, each acknowledged message that the cell still has is delivered, and any other is reported. */
+  async #collect(app, other) {
+    const { page } = app;
+    [page.isAway, other.page.isAway] = [false, true];
+    if (this.#chance(0.5)) app.load();
+    hangUp(page);
+    const lacks = (text) => other.acked.has(text) && !page.delivered.includes(text);
+    await this.#until("what the cell has is delivered", () => !storedBy(other.page).some(lacks));
+    await this.#until("the page is settled or warned", () => page.control.isSettled || app.isWarned);
+    assert.ok(this.hasLost || ![...other.acked].some(lacks), "every acknowledged message comes");
+  }
+
+  #judgeDeliveries({ page: { delivered }, losses, unrecorded }, other) {
+    const came = short([...new Set(delivered)].filter((text) => other.acked.has(text)));
+    assert.deepEqual(came, came.toSorted((x, y) => x - y), "acknowledged messages keep their order");
+    const again = (from, to) => delivered.slice(from, to).filter((text, at) => delivered.indexOf(text) < from + at);
+    assert.deepEqual(short(again(0, losses[0]?.had)), [], "a page with its state gets each message once");
+    losses.forEach(({ had, acked }, at) => {
+      const repeats = again(had, losses[at + 1]?.had).filter((text) => acked.has(text) && delivered.indexOf(text) >= unrecorded);
+      assert.ok(repeats.length <= 1, `a loss of state repeats at most one message: ${short(repeats)}`);
+    });
+  }
+}
+
+test("in any history, acknowledgements are true, and each message of which a copy is left comes once and in order", async () => {
+  const [first, end] = (process.env.HISTORIES ?? "0..60").split("..").map(Number);
+  const [failures, acked] = [[], { sound: 0, inDoubt: 0 }];
+  for (let seed = first; seed < end; seed++) {
+    const history = new History(seed);
+    await history.run().catch(({ message }) => failures.push(`seed ${seed}: ${message.split("\n")[0]}`));
+    for (const app of history.apps) acked[history.world.assurance === "unknown" ? "inDoubt" : "sound"] += app.acked.size;
+  }
+  assert.deepEqual(failures, []);
+  assert.ok(end - first < 20 || Math.min(acked.sound, acked.inDoubt) > 3 * (end - first), JSON.stringify(acked));
+});
