@@ -35,10 +35,9 @@ impl Args {
             list: self.fleet.hosts,
             out: self.fleet.out,
             token,
-            publish: |path| {
-                let outcome =
-                    publish::publish(path, &publish::Change { is_enrolment: true, ..Default::default() })?;
-                Ok(outcome.inspect_err(|problem| eprintln!("{}", problem.in_full())).is_ok())
+            publish: |path, change| {
+                let outcome = publish::publish(path, change)?;
+                Ok(outcome.inspect_err(|problem| eprintln!("{}", problem.in_full())).ok().map(|it| it.file))
             },
             log: |line| eprintln!("{line}"),
         };

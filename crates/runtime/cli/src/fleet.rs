@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use daemon::fleet::{self, Options};
+use daemon::fleet::{self, Options, Written};
 use wire::Rate;
 
 use crate::{Exit, Outcome};
@@ -12,7 +12,7 @@ pub struct Args {
     /// One host a line: HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [private=ADDRESS] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]
     #[arg(verbatim_doc_comment)]
     pub hosts: PathBuf,
-    /// Where to write. Hosts that are there already keep their names, keys and configuration
+    /// Where to write. A fleet that is there gets only the changes of the list, and remembers the options below
     #[arg(long, default_value = "fleet")]
     pub out: PathBuf,
     /// What a relay may send, unless its line says otherwise [at first: 1000]
@@ -49,10 +49,13 @@ impl Args {
     }
 
     pub fn run(self) -> Outcome {
-        for relay in fleet::write(&self.hosts, &self.out, &self.options())? {
+        let Written { placed, changes, notes } = fleet::write(&self.hosts, &self.out, &self.options())?;
+        for relay in placed {
             let change = if relay.is_new { "new" } else { "kept" };
             println!("{:<20} {:<24} {change:<4} {}", relay.name, relay.address, relay.folder.display());
         }
+        changes.iter().for_each(|change| eprintln!("Changed: {change}"));
+        notes.iter().for_each(|note| eprintln!("{note}"));
         let directory = daemon::Listing::read(&self.out.join("directory.toml"))?.directory;
         fleet::warnings(&directory, &self.out).iter().for_each(|warning| eprintln!("{warning}"));
         eprintln!("Copy each new folder to its host. If the fleet is running, first run `meshline publish`.");

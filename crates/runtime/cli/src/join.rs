@@ -35,6 +35,9 @@ impl Args {
     pub fn run(self) -> Outcome {
         let token =
             self.token.map_or_else(|| daemon::secrets::read(&self.token_file.unwrap_or_default()), Ok)?;
+        if self.out.join("relay.key").exists() {
+            eprintln!("This host keeps the key that is in relay.key. For a new one, delete that file first.");
+        }
         let (name, is_published) =
             join((&self.url, &token), &self.line, (&self.out, self.state), self.replace)?;
         println!("{name}");

@@ -19,9 +19,13 @@ impl Args {
     pub fn run(self) -> Outcome {
         let console = self.fleet.console()?;
         let sites = sites(&console, &self.sites)?;
-        let answers = console.ask_all(&sites, Client::status).into_iter();
-        let answers: Vec<_> =
-            answers.map(|(id, answer)| (console.listing.directory.relay_name(id), answer)).collect();
+        let (mut answers, directory) = (console.ask_all(&sites, Client::status), &console.listing.directory);
+        let unlisted =
+            || Err(Problem::new("its admin API is not listed", "give it an `admin` URL in the directory"));
+        let relays = directory.relays().filter(|id| sites.is_empty() || sites.contains(&id.site));
+        let answers: Vec<_> = relays
+            .map(|id| (directory.relay_name(id), answers.remove(&id).unwrap_or_else(unlisted)))
+            .collect();
         let ready = answers
             .iter()
             .filter(|(_, answer)| answer.as_ref().is_ok_and(|report| report.status.ready))

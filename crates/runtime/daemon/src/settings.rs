@@ -259,7 +259,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let list = folder.path().join("hosts");
         fs::write(&list, "192.0.2.1 london\n192.0.2.2 london").unwrap();
-        let path = fleet::write(&list, folder.path(), &fleet::Options::default()).unwrap()[0]
+        let path = fleet::write(&list, folder.path(), &fleet::Options::default()).unwrap().placed[0]
             .folder
             .join("relay.toml");
         let sound = fs::read_to_string(&path).unwrap();

@@ -239,6 +239,7 @@ fn resize(fleet: &mut Deployment, relay: &str, lanes: u8) {
         .unwrap();
     fleet.run("fleet hosts");
     fleet.run("publish --wait");
+    fs::copy(fleet.shared("directory.toml"), fleet.file(relay, "directory.toml")).unwrap();
     fleet.start();
     assert_eq!(fleet.report(relay).lanes, lanes);
 }

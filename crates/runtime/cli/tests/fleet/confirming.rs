@@ -13,26 +13,26 @@ use wire::{Identity, UserId};
 
 use crate::deployment::{Deployment, eventually, ipv4, succeed};
 
-fn start(sites: &[&str]) -> Deployment {
+pub fn start(sites: &[&str]) -> Deployment {
     let mut fleet = Deployment::plan(sites, ipv4, "");
     fleet.leave_home();
     fleet.start();
     fleet
 }
 
-fn in_force(fleet: &Deployment, relay: &str) -> String {
+pub fn in_force(fleet: &Deployment, relay: &str) -> String {
     fleet.admin(relay).directory(Default::default()).unwrap().unwrap()
 }
 
-fn denies(file: String, user: &str) -> bool {
+pub fn denies(file: String, user: &str) -> bool {
     Listing::parse("directory", file).unwrap().directory.denied.users.contains(&UserId::named(user))
 }
 
-fn copy_the_folder(fleet: &Deployment, to: &str) {
+pub fn copy_the_folder(fleet: &Deployment, to: &str) {
     succeed(Command::new("cp").args(["-rT", "fleet", to]).current_dir(&fleet.folder));
 }
 
-fn edit_hosts(fleet: &Deployment, edit: impl FnOnce(String) -> String) {
+pub fn edit_hosts(fleet: &Deployment, edit: impl FnOnce(String) -> String) {
     let hosts = fleet.folder.path().join("hosts");
     fs::write(&hosts, edit(fs::read_to_string(&hosts).unwrap())).unwrap();
 }

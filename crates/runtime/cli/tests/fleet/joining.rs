@@ -13,11 +13,15 @@ use crate::conversation::Conversation;
 use crate::deployment::{Deployment, eventually, ipv4};
 
 /// A running `meshline enrol`, and the arguments of the command that it printed.
-struct Registrar(Child, String);
+pub struct Registrar(Child, pub String);
 
 impl Registrar {
     fn start(fleet: &Deployment) -> Self {
-        let mut command = fleet.command("enrol hosts --open-admin --listen 127.0.0.1:0");
+        Self::with(fleet, "--open-admin")
+    }
+
+    pub fn with(fleet: &Deployment, options: &str) -> Self {
+        let mut command = fleet.command(&format!("enrol hosts {options} --listen 127.0.0.1:0"));
         let (mut child, mut line) = (command.stdout(Stdio::piped()).spawn().unwrap(), String::new());
         BufReader::new(child.stdout.take().unwrap()).read_line(&mut line).unwrap();
         Self(child, line.trim().strip_prefix("meshline ").unwrap().into())

@@ -1,6 +1,7 @@
 //! Real relay processes on loopback, set up and run as docs/deploy.md says, with real calls on them.
 
 mod admin;
+mod amending;
 mod backends;
 mod calls;
 mod changes;
@@ -9,6 +10,7 @@ mod conversation;
 mod deployment;
 mod floods;
 mod grafana;
+mod hosts;
 mod joining;
 mod listeners;
 mod load;

@@ -10,6 +10,7 @@ use wire::{Cell, CellId, Directory, RelayId};
 
 use super::certificates::Authority;
 use super::hosts::{Host, RELAY_PORT, local_ip};
+use super::record::{Record, Store};
 use super::{Placed, make_folder};
 use crate::document::Document;
 use crate::{Config, Problem};
@@ -23,82 +24,166 @@ const PROXIES_PER_SITE: usize = 2;
 /// With fewer proxies, one crash cuts a cell off.
 pub(super) const FEWEST_PROXIES: usize = 2;
 
-/// A cell that this run adds, or gives new proxies.
-pub(super) struct NewCell<'a> {
-    pub id: CellId,
-    pub is_new: bool,
+/// A cell, by its lines in the list of hosts.
+pub(super) struct ListedCell<'a> {
+    id: CellId,
     nodes: [&'a Host; 3],
-    /// The certificate authority. A cell that is entirely on loopback has none, since no other machine can reach it.
-    authority: Option<Authority>,
 }
 
-/// Adds to `directory` the cells of `stores` that it lacks, and proxies to those that have too few. Proxies are chosen
-/// from `new_relays`, since the configuration of an existing relay is never rewritten.
-pub(super) fn found<'a>(
-    list: &Document,
-    stores: &'a [Host],
-    new_relays: &[RelayId],
-    old: &Directory,
-    directory: &mut Directory,
-    out: &Path,
-) -> Result<Vec<NewCell<'a>>, Problem> {
+/// The lines of each cell.
+fn lines_by_cell(stores: &[Host]) -> BTreeMap<CellId, Vec<&Host>> {
     let mut listed = BTreeMap::<CellId, Vec<&Host>>::new();
     for (id, host) in stores.iter().filter_map(|host| Some((host.store?, host))) {
         listed.entry(id).or_default().push(host);
     }
-    let mut cells = Vec::new();
-    for (id, hosts) in listed {
-        let problem =
-            |what, remedy| list.problem_at(hosts[0].line.clone(), format!("cell {} {what}", id.0), remedy);
-        let nodes: [&Host; 3] =
-            hosts.as_slice().try_into().map_err(|_| problem("needs three hosts", "list exactly three"))?;
-        let is_reachable = nodes.iter().any(|host| !host.address.ip().is_loopback());
-        let mut cell = NewCell { id, is_new: !directory.cells.contains_key(&id), nodes, authority: None };
-        let proxies = cell.proxies(directory, new_relays);
-        match (cell.is_new, (0..3).any(|node| cell.folder(out, node).exists())) {
-            (false, false) => {
-                return Err(problem("is already somewhere else", "give the new cell another number"));
-            }
-            // Tokens name a cell by its number alone.
-            (true, true) if !old.sites.is_empty() => {
-                return Err(problem("was retired", "take its lines out, or give a new cell another number"));
-            }
-            (false, true) if cell.has_moved(out) => {
-                let remedy = "keep its addresses; to move a cell, add a new one and retire this one";
-                return Err(problem("was founded at other addresses", remedy));
-            }
-            (false, true) => {
-                let known = directory.cells[&id].proxies.iter();
-                if known.filter(|&&it| directory.member(it).is_some()).count() >= FEWEST_PROXIES
-                    || proxies.is_empty()
-                {
-                    continue;
-                }
-                cell.authority = is_reachable.then(|| Authority::load(id, out)).transpose()?;
-            }
-            (true, _) if proxies.is_empty() => {
-                return Err(problem("has no relay to be its proxy", "list a new relay at one of its sites"));
-            }
-            (true, _) => {
-                cell.authority = is_reachable.then(|| Authority::new(id)).transpose()?;
-                // New calls are better off in a cell that can acknowledge.
-                directory.retiring.extend(old.cells.keys().filter(|&&other| is_one_file(other, old, out)));
-            }
+    listed
+}
+
+/// Brings the `record` of the `directory`'s cells up to date: with the `stores` of any that an earlier version founded, and
+/// with limits that were set in a proxy's folder. Where those differ the greatest counts, so that no mail expires early.
+pub(super) fn learn(record: &mut Record, stores: &[Host], directory: &Directory, out: &Path) {
+    for (id, hosts) in lines_by_cell(stores) {
+        let Ok(nodes) = hosts.try_into() else { continue };
+        let cell = ListedCell { id, nodes };
+        if directory.cells.contains_key(&id)
+            && !is_one_file(id, directory, out)
+            && !cell.has_moved(record, directory, out)
+        {
+            record.cell.entry(id).or_insert_with(|| cell.store());
         }
-        directory.cells.entry(id).or_insert(Cell { proxies: Vec::new() }).proxies.extend(proxies);
-        cells.push(cell);
     }
+    for (&id, store) in &mut record.cell {
+        let all = proxies_settings(id, directory, out).map(|it| it.limits).chain([store.limits]);
+        let greater = |a: Limits, b: Limits| Limits {
+            retention_s: a.retention_s.max(b.retention_s),
+            memory_s: a.memory_s.max(b.memory_s),
+            quota: a.quota.max(b.quota),
+        };
+        store.limits = all.filter(|it| *it != Limits::default()).reduce(greater).unwrap_or_default();
+    }
+}
+
+/// Adds to `directory` the cells of `stores` that it lacks, which it returns, and proxies to those that have too few.
+/// Proxies are chosen from `new_relays`, since the configuration of an existing relay is never rewritten.
+pub(super) fn found<'a>(
+    (list, stores): (&Document, &'a [Host]),
+    new_relays: &[RelayId],
+    old: &Directory,
+    directory: &mut Directory,
+    record: &mut Record,
+    out: &Path,
+) -> Result<Vec<ListedCell<'a>>, Problem> {
+    let mut cells = Vec::new();
+    for (id, hosts) in lines_by_cell(stores) {
+        let problem = |what, remedy| {
+            Err(list.problem_at(hosts[0].line.clone(), format!("cell {} {what}", id.0), remedy))
+        };
+        let Ok(nodes) = hosts.as_slice().try_into() else {
+            return problem("needs three hosts", "list exactly three");
+        };
+        let cell = ListedCell { id, nodes };
+        let was_founded = record.cell.contains_key(&id) || (0..3).any(|node| cell.folder(out, node).exists());
+        if is_one_file(id, old, out) {
+            return problem("is already somewhere else", "give the new cell another number");
+        } else if old.cells.contains_key(&id) {
+            if cell.has_moved(record, old, out) {
+                let remedy = "keep its addresses; to move a cell, add a new one and retire this one";
+                return problem("was founded at other addresses", remedy);
+            }
+        } else if was_founded && !old.sites.is_empty() {
+            // Tokens name a cell by its number alone.
+            return problem("was retired", "take its lines out, or give a new cell another number");
+        } else if choose_proxies(&cell.store(), directory, new_relays).is_empty() {
+            return problem("has no relay to be its proxy", "list a new relay at one of its sites");
+        } else {
+            // New calls are better off in a cell that can acknowledge.
+            directory.retiring.extend(old.cells.keys().filter(|&&other| is_one_file(other, old, out)));
+            directory.cells.insert(id, Cell { proxies: Vec::new() });
+            record.cell.insert(id, cell.store());
+            cells.push(cell);
+        }
+    }
+    add_proxies_where_short(directory, new_relays, record);
     Ok(cells)
 }
 
-/// Whether a cell is a redb file, by the configuration that was written for any of its proxies.
+/// Makes `new_relays` proxies of the cells at their sites that have too few.
+pub(super) fn add_proxies_where_short(directory: &mut Directory, new_relays: &[RelayId], record: &Record) {
+    for (id, store) in &record.cell {
+        let Some(Cell { proxies }) = directory.cells.get(id) else { continue };
+        if proxies.iter().filter(|&&it| directory.member(it).is_some()).count() < FEWEST_PROXIES {
+            let more =
+                choose_proxies(store, directory, new_relays).into_iter().filter(|it| !proxies.contains(it));
+            let proxies = proxies.iter().copied().chain(more).collect();
+            directory.cells.insert(*id, Cell { proxies });
+        }
+    }
+}
+
+/// The list alternates between sites, so that a retry goes to another site.
+fn choose_proxies(store: &Store, directory: &Directory, relays: &[RelayId]) -> Vec<RelayId> {
+    let nth_at = |site: &str, n| relays.iter().filter(|id| directory.site_name(id.site) == site).nth(n);
+    let mut proxies = Vec::new();
+    for &proxy in
+        (0..PROXIES_PER_SITE).flat_map(|n| store.nodes.iter().filter_map(move |(_, site)| nth_at(site, n)))
+    {
+        if !proxies.contains(&proxy) {
+            proxies.push(proxy);
+        }
+    }
+    proxies
+}
+
+/// The settings of the new proxy `name` at `site`. Its certificate is written into its `folder`.
+pub(super) fn admit(
+    id: CellId,
+    record: &Record,
+    (name, site): (&str, &str),
+    folder: &Path,
+    out: &Path,
+) -> Result<mailbox::Config, Problem> {
+    let unknown =
+        || Problem::new(format!("the stores of cell {} are not known", id.0), "list them in the hosts");
+    let mut store = record.cell.get(&id).ok_or_else(unknown)?.clone();
+    store.nodes.sort_by_key(|(_, at)| at != site);
+    let endpoints = store.nodes.iter().map(|(address, _)| address.to_string()).collect();
+    let tls =
+        needs_tls(&store).then(|| Authority::load(id, out)?.certify_client(name, folder)).transpose()?;
+    Ok(mailbox::Config { backend: Backend::Etcd { endpoints, tls }, limits: store.limits })
+}
+
+/// A cell that is entirely on loopback has no certificates, since no other machine can reach it.
+fn needs_tls(store: &Store) -> bool {
+    store.nodes.iter().any(|(address, _)| !address.ip().is_loopback())
+}
+
+/// Whether a cell is a redb file. The directory of an earlier version does not say.
 pub(super) fn is_one_file(id: CellId, directory: &Directory, out: &Path) -> bool {
+    directory.one_file.contains(&id)
+        || proxies_settings(id, directory, out).any(|it| matches!(it.backend, Backend::Redb { .. }))
+}
+
+/// A cell's settings, in the folders of those of its proxies that have one.
+fn proxies_settings(id: CellId, directory: &Directory, out: &Path) -> impl Iterator<Item = mailbox::Config> {
     let proxies = directory.cells.get(&id).into_iter().flat_map(|cell| &cell.proxies);
     let configs =
         proxies.flat_map(|&proxy| Config::read(&super::folder(out, directory, proxy).join("relay.toml")));
-    configs
-        .flat_map(|config| config.mailbox)
-        .any(|it| it.cell == id && matches!(it.store.backend, Backend::Redb { .. }))
+    configs.flat_map(|config| config.mailbox).filter(move |it| it.cell == id).map(|it| it.store)
+}
+
+/// Says what limits the new proxies of the `old` directory's cells get. Nothing here can see those of a running proxy.
+pub(super) fn notes_on_limits(record: &Record, old: &Directory, new: &Directory) -> Vec<String> {
+    let note = |(id, store): (&CellId, &Store)| {
+        let (before, Limits { retention_s, memory_s, quota }) = (old.cells.get(id)?, store.limits);
+        new.cells.get(id)?.proxies.iter().any(|it| !before.proxies.contains(it)).then(|| {
+            format!(
+                "Cell {}'s new proxies have the limits retention_s = {retention_s}, memory_s = {memory_s} and \
+                 quota = {quota}. They must be those of its other proxies.",
+                id.0
+            )
+        })
+    };
+    record.cell.iter().filter_map(note).collect()
 }
 
 /// What the operator should know about the mailbox of the fleet in `out`.
@@ -119,18 +204,17 @@ pub fn warnings(directory: &Directory, out: &Path) -> Vec<String> {
     directory.cells.iter().filter(|(id, _)| !directory.retiring.contains(id)).filter_map(warning).collect()
 }
 
-impl NewCell<'_> {
-    /// The settings of the proxy `name` at `site`. Its certificate is written into its `folder`.
-    pub fn admit(&self, name: &str, site: &str, folder: &Path) -> Result<mailbox::Config, Problem> {
-        let mut nodes = self.nodes;
-        nodes.sort_by_key(|host| host.site != site);
-        let endpoints = nodes.map(|host| addresses(host).client.to_string()).into();
-        let tls = self.authority.as_ref().map(|it| it.certify_client(name, folder)).transpose()?;
-        Ok(mailbox::Config { backend: Backend::Etcd { endpoints, tls }, limits: Limits::default() })
+impl ListedCell<'_> {
+    fn store(&self) -> Store {
+        Store {
+            nodes: self.nodes.map(|it| (addresses(it).client, it.site.clone())),
+            limits: Limits::default(),
+        }
     }
 
     /// Writes each node's configuration and certificate.
     pub fn furnish(&self, out: &Path) -> Result<Vec<Placed>, Problem> {
+        let authority = needs_tls(&self.store()).then(|| Authority::new(self.id)).transpose()?;
         let nodes = std::array::from_fn(|node| {
             let Listen { peer, client, gate } = addresses(self.nodes[node]);
             let [peer, client, gate] = [peer, client, gate].map(|address| address.to_string());
@@ -145,35 +229,29 @@ impl NewCell<'_> {
             config.witness = Some("served".into());
             make_folder(&folder)?;
             let certify = |authority: &Authority| authority.certify_node(&name, host.address.ip(), &folder);
-            config.tls = self.authority.as_ref().map(certify).transpose()?;
+            config.tls = authority.as_ref().map(certify).transpose()?;
             let (path, text) =
                 (folder.join("store.toml"), toml::to_string(&config).expect("it is plain data"));
             crate::document::write_text(&path, &text)?;
             Ok(Placed { name, address, folder, is_new: true })
         };
-        self.authority.iter().try_for_each(|authority| authority.save(out))?;
+        authority.iter().try_for_each(|authority| authority.save(out))?;
         (0..3).map(furnish).collect()
     }
 
-    /// Whether a node's configuration has other addresses than the list of hosts.
-    fn has_moved(&self, out: &Path) -> bool {
-        let listed = self.nodes.map(|host| addresses(host).peer.to_string());
-        let mut configs =
-            (0..3).flat_map(|node| store::Config::read(&self.folder(out, node).join("store.toml")));
-        configs.any(|config| config.nodes.iter().any(|node| !listed.contains(&node.peer)))
-    }
-
-    /// Chooses the cell's proxies. The list alternates between sites, so that a retry goes to another site.
-    fn proxies(&self, directory: &Directory, relays: &[RelayId]) -> Vec<RelayId> {
-        let nth_at =
-            |host: &Host, n| relays.iter().filter(|id| directory.site_name(id.site) == host.site).nth(n);
-        let mut proxies = Vec::new();
-        for &proxy in (0..PROXIES_PER_SITE).flat_map(|n| self.nodes.map(|host| nth_at(host, n))).flatten() {
-            if !proxies.contains(&proxy) {
-                proxies.push(proxy);
-            }
+    /// Whether the cell is known to have a node that these lines lack: by the `record`, or else by any folder.
+    fn has_moved(&self, record: &Record, directory: &Directory, out: &Path) -> bool {
+        let listed = self.nodes.map(|host| addresses(host).client.to_string());
+        if let Some(store) = record.cell.get(&self.id) {
+            return store.nodes.iter().any(|(address, _)| !listed.contains(&address.to_string()));
         }
-        proxies
+        let configs = (0..3).flat_map(|node| store::Config::read(&self.folder(out, node).join("store.toml")));
+        let founded = configs.map(|config| config.nodes.into_iter().map(|node| node.client).collect());
+        let used = proxies_settings(self.id, directory, out).filter_map(|it| match it.backend {
+            Backend::Etcd { endpoints, .. } => Some(endpoints),
+            Backend::Redb { .. } => None,
+        });
+        founded.chain(used).next().is_some_and(|known| known.iter().any(|it| !listed.contains(it)))
     }
 
     fn name(&self, node: usize) -> String {

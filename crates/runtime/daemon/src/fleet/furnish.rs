@@ -3,11 +3,11 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use wire::Identity;
+use wire::{Identity, RelayId, Secret};
 
-use super::cells::NewCell;
 use super::hosts::{Host, RELAY_PORT, local_ip};
-use super::{Newcomer, Options, folder, make_folder, shared_secret};
+use super::record::{Defaults, Record};
+use super::{cells, folder, make_folder};
 use crate::admin::token_of;
 use crate::{
     ADMIN_PORT, Certificate, Config, Listing, Problem, Proxy, TcpConfig, TurnConfig, publish, secrets,
@@ -19,16 +19,20 @@ const TURN_PORT: u16 = 3478;
 /// How many other relays a new one is told to ask, if it has lost its directory. They are drawn at random.
 const SEEDS: usize = 4;
 
-/// Writes a new relay's keys and configuration.
+/// Writes the keys and the configuration of the relay `id`, and its private `key` unless the host has made its own.
 pub(super) fn furnish(
     out: &Path,
     Listing { directory, admin }: &Listing,
-    &Newcomer { id, host, ref key }: &Newcomer,
-    new_cells: &[NewCell],
-    options: &Options,
+    (id, key): (RelayId, Option<Secret>),
+    record: &Record,
+    options: &Defaults,
 ) -> Result<(), Problem> {
-    let (folder, fleet_secret) = (folder(out, directory, id), secrets::read(&out.join("fleet.key"))?);
-    let publisher = Identity::new(&secrets::read(&out.join(publish::KEY_FILE))?).signing_key();
+    let (host, shared) = (&Host::of(directory, id), |name| secrets::read(&out.join(name)));
+    let folder = folder(out, directory, id);
+    // An earlier attempt may have left a copy.
+    let copy =
+        |name: &Path, secret: Secret| secrets::write_durably(&folder.join(name), &String::from(secret));
+    let publisher = Identity::new(&shared(publish::KEY_FILE)?).signing_key();
     let listen = (local_ip(host), host.address.port()).into();
     let mut config = Config::new(directory.relay_name(id), listen, publisher);
     let state = options.state.clone().unwrap_or_default();
@@ -38,7 +42,7 @@ pub(super) fn furnish(
     config.seeds = seeds.into_iter().take(SEEDS).map(|(_, url)| url.clone()).collect();
     make_folder(&folder)?;
     key.iter().try_for_each(|key| secrets::write(&folder.join(&config.key_file), key))?;
-    secrets::write(&folder.join(&config.fleet_secret_files[0]), &fleet_secret)?;
+    copy(&config.fleet_secret_files[0], shared("fleet.key")?)?;
     if options.open_admin {
         config.admin.listen = config.listen;
     } else if host.address.ip().is_loopback() {
@@ -46,11 +50,8 @@ pub(super) fn furnish(
     }
     config.admin.listen.set_port(admin_port(host));
     if options.open_admin {
-        secrets::write(
-            &folder.join("admin.key"),
-            &token_of(&shared_secret(out, "admin.key")?, &config.name),
-        )?;
-        secrets::write(&folder.join("metrics.key"), &shared_secret(out, "metrics.key")?)?;
+        copy("admin.key".as_ref(), token_of(&shared("admin.key")?, &config.name))?;
+        copy("metrics.key".as_ref(), shared("metrics.key")?)?;
         config.admin.metrics_token_file = Some("metrics.key".into());
         config.admin.token_file = Some("admin.key".into());
     }
@@ -59,13 +60,13 @@ pub(super) fn furnish(
     let tls = tls.map(|_| Certificate { cert: "fullchain.pem".into(), key: "privkey.pem".into() });
     config.tcp = host.tcp_port.map(|port| TcpConfig { listen: vec![(config.listen.ip(), port).into()], tls });
     if options.turn {
-        secrets::write(&folder.join("turn.secret"), &shared_secret(out, "turn.secret")?)?;
+        copy("turn.secret".as_ref(), shared("turn.secret")?)?;
         config.turn = Some(TurnConfig::new((config.listen.ip(), TURN_PORT).into(), "turn.secret"));
     }
     let cells = directory.cells.iter().filter(|(_, cell)| cell.proxies.contains(&id));
-    let store = |cell| match new_cells.iter().find(|new| new.id == cell) {
-        Some(new) => new.admit(&config.name, &host.site, &folder),
-        None => Ok(mailbox::Config::redb(state.join("mail.redb"))),
+    let store = |cell| match cells::is_one_file(cell, directory, out) {
+        true => Ok(mailbox::Config::redb(state.join("mail.redb"))),
+        false => cells::admit(cell, record, (&config.name, &host.site), &folder, out),
     };
     config.mailbox =
         cells.map(|(&cell, _)| store(cell).map(|store| Proxy { cell, store })).collect::<Result<_, _>>()?;
@@ -77,7 +78,7 @@ fn admin_port(host: &Host) -> u16 {
     if host.address.port() == RELAY_PORT { ADMIN_PORT } else { host.address.port() }
 }
 
-pub(super) fn admin_url(host: &Host, options: &Options) -> Option<String> {
+pub(super) fn admin_url(host: &Host, options: &Defaults) -> Option<String> {
     let address = SocketAddr::new(host.address.ip(), admin_port(host));
     (options.open_admin || address.ip().is_loopback()).then(|| format!("http://{address}"))
 }

@@ -2,10 +2,11 @@
 //! `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [private=ADDRESS] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]`
 //! on each line. A host that has joined also has `keys=EXCHANGE,SIGNING`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 
-use wire::{CellId, PublicKey, Rate};
+use wire::{CellId, Directory, PublicKey, Rate, RelayId, Site};
 
 use crate::Problem;
 use crate::document::Document;
@@ -15,7 +16,10 @@ pub(super) const RELAY_PORT: u16 = 7400;
 
 pub(super) const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [private=ADDRESS] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]";
 
+#[derive(Clone)]
 pub(super) struct Host {
+    /// Its address as it was written, which may be a name.
+    pub name: String,
     pub address: SocketAddr,
     pub private: Option<IpAddr>,
     pub ipv6: Option<Ipv6Addr>,
@@ -33,41 +37,95 @@ pub(super) struct Host {
     pub line: Range<usize>,
 }
 
-pub(super) fn parse(list: &Document) -> Result<Vec<Host>, Problem> {
-    let hosts = parse_any(list)?;
+impl Host {
+    /// The line that says all that the `directory` has for the relay `id`.
+    pub fn of(directory: &Directory, id: RelayId) -> Self {
+        let (site, member) = (&directory.sites[&id.site], directory.member(id).expect("it is listed"));
+        Self {
+            name: member.address.to_string(),
+            address: member.address,
+            private: member.private,
+            ipv6: member.ipv6,
+            tcp_port: member.tcp_port,
+            web: member.web.clone(),
+            site: site.name.clone(),
+            position: Some(site.position),
+            rate: Some(member.rate),
+            lanes: Some(member.lanes),
+            store: None,
+            keys: Some([member.exchange_key, member.signing_key]),
+            line: 0..0,
+        }
+    }
+
+    /// What it says, by the word before each `=`. To leave out a setting that a relay can do without says that it has none.
+    pub fn words(&self) -> impl Iterator<Item = (&'static str, String)> + use<> {
+        fn or_none(value: Option<impl ToString>) -> Option<String> {
+            Some(value.map(|it| it.to_string()).unwrap_or_default())
+        }
+        let words = [
+            ("private", or_none(self.private)),
+            ("ipv6", or_none(self.ipv6)),
+            ("tcp", or_none(self.tcp_port)),
+            ("web", or_none(self.web.as_ref())),
+            ("at", self.position.map(|(north, east)| format!("{north},{east}"))),
+            ("mbps", self.rate.map(|it| it.as_mbps().to_string())),
+            ("lanes", self.lanes.map(|it| it.to_string())),
+            ("keys", self.keys.map(|it| it.map(String::from).join(","))),
+        ];
+        words.into_iter().filter_map(|(word, value)| Some((word, value?)))
+    }
+
+    /// Gives one of those to the relay with this `index` at its `site`.
+    pub fn set(&self, word: &str, site: &mut Site, index: u8) {
+        let member = site.relays.get_mut(&index).expect("it is listed");
+        match (word, self) {
+            ("private", _) => member.private = self.private,
+            ("ipv6", _) => member.ipv6 = self.ipv6,
+            ("tcp", _) => member.tcp_port = self.tcp_port,
+            ("web", _) => member.web.clone_from(&self.web),
+            ("at", &Self { position: Some(it), .. }) => site.position = it,
+            ("mbps", &Self { rate: Some(it), .. }) => member.rate = it,
+            ("lanes", &Self { lanes: Some(it), .. }) => member.lanes = it,
+            ("keys", &Self { keys: Some(it), .. }) => [member.exchange_key, member.signing_key] = it,
+            _ => unreachable!("it does not say {word}"),
+        }
+    }
+}
+
+/// Reads the whole list. Names that are `known` are not looked up again.
+pub(super) fn parse(list: &Document, known: &BTreeMap<String, SocketAddr>) -> Result<Vec<Host>, Problem> {
+    let (hosts, mut seen) = (lines(list, known).collect::<Result<Vec<_>, _>>()?, BTreeSet::new());
+    if let Some(twice) = hosts.iter().find(|it| !seen.insert((it.address, it.store.is_some()))) {
+        let remedy = "remove one, or give it another port";
+        return Err(list.problem_at(twice.line.clone(), "this host is listed twice", remedy));
+    }
     if hosts.iter().all(|host| host.store.is_some()) {
         return Err(list.problem_at(0..0, "there are no hosts for relays", SHAPE));
     }
     Ok(hosts)
 }
 
-/// The same, for a list that may have no relays yet.
-pub(super) fn parse_any(list: &Document) -> Result<Vec<Host>, Problem> {
-    let (mut hosts, mut start) = (Vec::<Host>::new(), 0);
-    for line in list.text.split_inclusive('\n') {
+/// Reads each line by itself.
+pub(super) fn lines(
+    list: &Document,
+    known: &BTreeMap<String, SocketAddr>,
+) -> impl Iterator<Item = Result<Host, Problem>> {
+    let mut start = 0;
+    list.text.split_inclusive('\n').filter_map(move |line| {
         let words = line.split('#').next().unwrap_or_default().trim_end();
         let span = start..start + words.len();
         start += line.len();
-        if words.is_empty() {
-            continue;
-        }
-        let host = host(words, span.clone()).map_err(|what| list.problem_at(span.clone(), what, SHAPE))?;
-        if hosts
-            .iter()
-            .any(|other| (other.address, other.store.is_some()) == (host.address, host.store.is_some()))
-        {
-            return Err(list.problem_at(
-                span,
-                "this host is listed twice",
-                "remove one, or give it another port",
-            ));
-        }
-        hosts.push(host);
-    }
-    Ok(hosts)
+        let wrong = |what| list.problem_at(span.clone(), what, SHAPE);
+        (!words.is_empty()).then(|| host(words, span.clone(), known).map_err(wrong))
+    })
 }
 
-fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
+pub(super) fn host(
+    words: &str,
+    line: Range<usize>,
+    known: &BTreeMap<String, SocketAddr>,
+) -> Result<Host, String> {
     let mut words = words.split_whitespace();
     let (Some(host), Some(site)) = (words.next(), words.next()) else {
         return Err("this host has no site".into());
@@ -76,7 +134,8 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
         return Err(format!("`{site}` can't be a site's name: use letters, digits, `-` and `_`"));
     }
     let mut host = Host {
-        address: resolve(host)?,
+        name: host.into(),
+        address: known.get(host).map_or_else(|| resolve(host), |&it| Ok(it))?,
         private: None,
         ipv6: None,
         tcp_port: None,

@@ -1,90 +1,85 @@
-//! Assigns site ids, which must never change, and chooses each site's neighbours.
+//! Gives new sites and relays their numbers, which are never used again, and chooses each site's neighbours.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use wire::{Directory, Site, SiteId, Span};
+use wire::{Directory, RelayId, SiteId, Span};
 
-use super::Options;
-use super::hosts::Host;
+use super::record::Record;
 use crate::Problem;
-use crate::document::{self, Document};
 
 /// How far light gets in a millisecond, in a cable 1.5 times as long as the great circle.
 const KM_PER_MS: f64 = 135.5;
 
-/// Holds the id after the highest that a site has had, once that site is no longer in the directory.
+/// Where earlier versions noted the id after the highest that a site has had.
 const NEXT_SITE_FILE: &str = "next-site-id";
 
-fn after_the_last(directory: &Directory) -> u8 {
-    directory.sites.keys().last().map_or(0, |last| last.0.wrapping_add(1))
-}
-
-/// Remembers the ids of the sites in `old` that the `new` directory no longer shows to have been used.
-pub(super) fn note_removed(old: &Directory, new: &Directory, out: &Path) -> Result<(), Problem> {
-    let next = next_id(old, out);
-    match next > after_the_last(new) {
-        true => document::write_text(&out.join(NEXT_SITE_FILE), &format!("{next}\n")),
-        false => Ok(()),
-    }
-}
-
-fn next_id(old: &Directory, out: &Path) -> u8 {
-    let recorded =
-        fs::read_to_string(out.join(NEXT_SITE_FILE)).ok().and_then(|text| text.trim().parse().ok());
-    recorded.unwrap_or(0).max(after_the_last(old))
-}
-
-/// The next version of the directory `old`, with the sites of `hosts` and no relays yet.
-pub(super) fn sites(
-    list: &Document,
-    hosts: &[Host],
-    old: &Directory,
-    options: &Options,
+/// An id for a new relay at `site`, which none of these `directories` has used. The first has the last word on sites.
+/// Relays that an earlier version removed are known by their folders.
+pub(super) fn unused(
+    site: &str,
+    directories: &[(&Directory, &Record)],
     out: &Path,
-) -> Result<Directory, Problem> {
-    let mut directory = Directory {
-        sites: BTreeMap::new(),
-        link_rate: options.link_rate.unwrap_or(old.link_rate),
-        ..old.clone()
+) -> Result<RelayId, Problem> {
+    let first = directories[0].0;
+    let drafted =
+        directories.iter().filter_map(|(it, _)| it.site_named(site)).find(|id| !first.sites.contains_key(id));
+    let id = first.site_named(site).or(drafted).or_else(|| unused_site(directories, out));
+    let id = id.ok_or_else(|| Problem::new("there are over 256 sites", "merge some"))?;
+    let is_used = |relay: &RelayId| {
+        let name = format!("{site}/{}", relay.index);
+        directories.iter().any(|(it, record)| it.member(*relay).is_some() || record.has_used(&name))
+            || out.join(name.replace('/', "-")).exists()
     };
-    // Tokens and LSAs may still name a removed site, so its id is reused last.
-    let next = next_id(old, out);
-    let mut unused =
-        (0..=u8::MAX).map(|n| SiteId(n.wrapping_add(next))).filter(|id| !old.sites.contains_key(id));
-    for host in hosts {
-        let id =
-            directory.site_named(&host.site).or_else(|| old.site_named(&host.site)).or_else(|| unused.next());
-        let id =
-            id.ok_or_else(|| list.problem_at(host.line.clone(), "there are over 256 sites", "merge some"))?;
-        let known = old.sites.get(&id).map(|site| site.position).or(options.atlas.get(&host.site).copied());
-        let site = directory.sites.entry(id).or_insert_with(|| Site {
-            position: known.unwrap_or_default(),
-            ..Site::new(&host.site, BTreeMap::new())
-        });
-        site.position = host.position.unwrap_or(site.position);
-    }
-    let remains =
-        |(a, b): &(SiteId, SiteId)| directory.sites.contains_key(a) && directory.sites.contains_key(b);
-    directory.links.retain(|link, _| remains(link));
-    directory.prices.retain(|link, _| remains(link));
-    directory.risks.values_mut().for_each(|links| links.retain(remains));
-    directory.risks.retain(|_, links| !links.is_empty());
-    Ok(directory)
+    let relay = (0..=u8::MAX).map(|index| RelayId { site: id, index }).find(|it| !is_used(it));
+    relay.ok_or_else(|| Problem::new("this site has used all 256 numbers", "split it in two"))
 }
 
-/// Gives each site its neighbours, with latencies estimated from the sites' positions. Those that it had in the
-/// `old` directory stay at the end of its list, since credentials name their edges.
-pub(super) fn choose_neighbours(directory: &mut Directory, old: &Directory) {
+/// Tokens and LSAs may still name a removed site, so its id is reused last.
+fn unused_site(directories: &[(&Directory, &Record)], out: &Path) -> Option<SiteId> {
+    let noted = fs::read_to_string(out.join(NEXT_SITE_FILE)).ok().and_then(|text| text.trim().parse().ok());
+    let used =
+        directories.iter().flat_map(|(it, record)| it.sites.keys().copied().chain(record.used_sites()));
+    let next = used.max().map_or(0, |last| last.0.wrapping_add(1)).max(noted.unwrap_or(0));
+    let is_free = |id: &SiteId| directories.iter().all(|(it, _)| !it.sites.contains_key(id));
+    (0..=u8::MAX).map(|n| SiteId(n.wrapping_add(next))).find(is_free)
+}
+
+/// The `directory` with the neighbours that suit it, by latencies that are estimated from the sites' positions.
+fn chosen(directory: &Directory) -> Directory {
     let positions: BTreeMap<_, _> = directory.sites.iter().map(|(&id, site)| (id, site.position)).collect();
-    let km = |a, b| wire::distance_km(positions[&a], positions[&b]);
-    directory.choose_neighbours(|a, b| Span::from_millis_f64(km(a, b) / KM_PER_MS));
+    let mut chosen = directory.clone();
+    chosen.choose_neighbours(|a, b| {
+        Span::from_millis_f64(wire::distance_km(positions[&a], positions[&b]) / KM_PER_MS)
+    });
+    chosen
+}
+
+/// Brings the sites' neighbours up to date with what has changed since the `old` directory. Former ones stay at the end of
+/// a list, since credentials name their edges. A list that was not chosen here only gains new sites, at its end.
+pub(super) fn choose_neighbours(directory: &mut Directory, old: &Directory) {
+    let (before, after) = (chosen(old), chosen(directory));
     for (id, site) in &mut directory.sites {
-        for former in old.sites.get(id).into_iter().flat_map(|old| &old.neighbours) {
-            if positions.contains_key(former) && !site.neighbours.contains(former) {
-                site.neighbours.push(*former);
-            }
+        let (best, mut more) = (&after.sites[id], after.sites[id].neighbours.clone());
+        let is_edited =
+            |was: &wire::Site| !site.neighbours.starts_with(&was.neighbours) || site.spread != was.spread;
+        if before.sites.get(id).is_some_and(is_edited) {
+            more.retain(|it| !old.sites.contains_key(it));
+        } else {
+            std::mem::swap(&mut site.neighbours, &mut more);
+            site.spread = best.spread;
         }
+        more.retain(|it| !site.neighbours.contains(it));
+        site.neighbours.extend(more);
+        site.neighbours.retain(|it| after.sites.contains_key(it));
+    }
+}
+
+/// Chooses neighbours for each site that has none.
+pub(super) fn fill_in_neighbours(directory: &mut Directory) {
+    let best = chosen(directory);
+    for (id, site) in directory.sites.iter_mut().filter(|(_, site)| site.neighbours.is_empty()) {
+        (site.neighbours, site.spread) = (best.sites[id].neighbours.clone(), best.sites[id].spread);
     }
 }

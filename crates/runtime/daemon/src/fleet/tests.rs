@@ -5,7 +5,7 @@ use std::time::Instant;
 use mailbox::{Backend, Mailbox, store};
 use tempfile::TempDir;
 use wire::mail::Request;
-use wire::{CallId, Leg, Party};
+use wire::{CallId, Leg, Party, SiteId};
 
 use super::*;
 use crate::{Config, Settings};
@@ -19,7 +19,8 @@ const THREE: &str = "
 fn run(folder: &TempDir, hosts: &str) -> Result<Listing, Problem> {
     let (list, out) = (folder.path().join("hosts"), folder.path().join("out"));
     fs::write(&list, hosts).unwrap();
-    let placed = write(&list, &out, &Options { lanes: Some(2), open_admin: true, ..Options::default() })?;
+    let placed =
+        write(&list, &out, &Options { lanes: Some(2), open_admin: true, ..Options::default() })?.placed;
     for placed in placed.iter().filter(|placed| !placed.name.starts_with("store-")) {
         Settings::load(&placed.folder.join("relay.toml")).expect("each folder is enough to start its relay");
     }

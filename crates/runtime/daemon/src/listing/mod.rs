@@ -1,6 +1,7 @@
 //! The directory file: the fleet's membership and topology, and the URLs of its admin APIs.
 
 mod check;
+mod edit;
 mod format;
 #[cfg(test)]
 mod tests;

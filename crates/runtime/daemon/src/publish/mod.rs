@@ -4,10 +4,12 @@
 //! So a fleet that has a newer one has a change that this file lacks.
 //!
 //! - `proposal`: one attempt to replace the fleet's directory
+//! - `edition`: one version of a directory's file
 //! - `voting`: asking the relays
 //! - `unconfirmed`: the directories that were sent from the file since
 //! - `preamble`: what a directory says of the one before it, and of who votes
 
+mod edition;
 pub(crate) mod preamble;
 mod proposal;
 mod unconfirmed;
@@ -19,8 +21,9 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use directory::{Head, Signed, Version};
-use wire::{Directory, Identity};
+use wire::Identity;
 
+pub use self::edition::Edition;
 use self::proposal::{Attempt, Proposal};
 use crate::document::{self, Document};
 use crate::{Listing, Problem, secrets};
@@ -31,11 +34,16 @@ pub const KEY_FILE: &str = "publisher.key";
 /// How long it goes on trying, and how long it then waits for confirmation.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// An edit of a listing. It is made in the fleet's directory, which is its first argument, and then in the operator's file.
+pub type Amendment<'a> = &'a dyn Fn(&Edition, &mut Listing) -> Result<(), Problem>;
+
 /// What to publish, and how.
 #[derive(Default)]
 pub struct Change<'a> {
     /// An edit to make in the fleet's directory. Without one, the operator's file replaces that.
-    pub amendment: Option<&'a dyn Fn(&mut Directory)>,
+    pub amendment: Option<Amendment<'a>>,
+    /// Whether the amendment is refused if the operator's file lacks somebody else's change.
+    pub needs_newest_file: bool,
     /// The admin URLs of the relays to give it to. By default, the first in the directory that answers.
     pub to: Vec<String>,
     /// A serial with which to overrule a newer directory, and voters that do not answer.
@@ -48,6 +56,8 @@ pub struct Change<'a> {
 pub struct Confirmed {
     /// Its version.
     pub version: Version,
+    /// Its file.
+    pub file: String,
     /// The relay that was given it.
     pub url: String,
     /// How many voters had it in force and on disk.
@@ -73,7 +83,7 @@ pub fn lock(path: &Path) -> Result<File, Problem> {
 pub fn publish(path: &Path, change: &Change) -> Result<Result<Confirmed, Problem>, Problem> {
     let (mut began, mut joint) = (Instant::now(), None::<Confirmed>);
     // A change of voters takes two directories. The second only drops the former voters, once they have confirmed the first.
-    let nothing = Change { amendment: Some(&|_| {}), to: change.to.clone(), ..Change::default() };
+    let nothing = Change { amendment: Some(&|_, _| Ok(())), to: change.to.clone(), ..Change::default() };
     loop {
         let (change, confirmed) = joint.as_ref().map_or((change, None), |it| (&nothing, Some(it.version)));
         let unreached = joint.as_ref().map(|it| it.unreached);
@@ -113,6 +123,14 @@ pub(crate) fn provisional(path: &Path) -> Result<Signed, Problem> {
     let (file, publisher) = (Document::read(path)?.text, publisher(path)?);
     let unpublished = |_| Signed::new(Head::split(&file).1, 0, &publisher);
     Ok(Signed::open(&file, &[publisher.signing_key()]).unwrap_or_else(unpublished))
+}
+
+/// The same, for a `listing` that the file at `path` may not have.
+pub(crate) fn provisional_for(path: &Path, listing: &Listing) -> Result<String, Problem> {
+    match Listing::read(path)? == *listing {
+        true => provisional(path).map(|it| it.file()),
+        false => Ok(Signed::new(&listing.text(), 0, &publisher(path)?).file()),
+    }
 }
 
 fn publisher(path: &Path) -> Result<Identity, Problem> {

@@ -1,7 +1,8 @@
 //! The comments that `publish` puts at the start of a directory's text. They are signed with it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use aws_lc_rs::digest::{SHA256, digest};
 use directory::{Head, Version, Voters};
 use wire::{Directory, PublicKey, RelayId, SiteId};
 
@@ -14,12 +15,86 @@ const FORMER_VOTERS: &str = "# former-voters-differ-in ";
 
 const FORMER_ISSUERS: &str = "# former-issuers ";
 
+/// Each such line is a key and a value in TOML, which only the commands read. They come after the lines that relays read.
+const RECORD: &str = "# fleet.";
+
+/// Only the operator's file has such lines. Each names a directory that has an amendment which was also made in the file.
+const UNCONFIRMED: &str = "# unconfirmed ";
+
 /// Whether `line` is one of them.
 fn is_ours(line: &str) -> bool {
     line.strip_prefix(REPLACES).is_some_and(|it| it.starts_with("serial="))
         || line.starts_with(NON_VOTERS)
         || line.starts_with(FORMER_VOTERS)
         || line.starts_with(FORMER_ISSUERS)
+        || line.strip_prefix(UNCONFIRMED).is_some_and(|it| it.starts_with("serial="))
+        || entry(line).is_some()
+}
+
+fn entry(line: &str) -> Option<(&str, &str)> {
+    line.strip_prefix(RECORD)?.trim_end().split_once(" = ")
+}
+
+/// The head and the preamble of `file`, and the rest.
+pub(crate) fn split(file: &str) -> (&str, &str) {
+    let text = Head::split(file).1;
+    let preamble: usize = text.split_inclusive('\n').take_while(|line| is_ours(line)).map(str::len).sum();
+    file.split_at(file.len() - text.len() + preamble)
+}
+
+/// The lines of `text` that are not the record's.
+fn without_record(text: &str) -> String {
+    text.split_inclusive('\n').filter(|line| entry(line).is_none()).collect()
+}
+
+/// The record in `file`, as values by their keys.
+pub(crate) fn record(file: &str) -> BTreeMap<String, String> {
+    file.lines().filter_map(entry).map(|(key, value)| (key.into(), value.into())).collect()
+}
+
+/// The `file` with these `entries` in its record, in place of any with their keys.
+pub(crate) fn with_record(file: &str, entries: impl IntoIterator<Item = (String, String)>) -> String {
+    let (old, (start, body)) = (record(file), split(file));
+    let new: BTreeMap<_, _> = old.clone().into_iter().chain(entries).collect();
+    if new == old {
+        return file.into();
+    }
+    let lines: String = new.iter().map(|(key, value)| format!("{RECORD}{key} = {value}\n")).collect();
+    without_record(start) + &lines + &without_record(body)
+}
+
+/// The record's entries for the relays of `old` whose name or key `new` lacks.
+pub(crate) fn removals(old: &Directory, new: &Directory) -> Vec<(String, String)> {
+    let entry = |directory: &Directory, id| {
+        let (name, key) = (directory.relay_name(id), directory.member(id)?.exchange_key);
+        Some((
+            format!("removed.{}.{}", serde_json::Value::String(name), fingerprint(key)),
+            id.site.0.to_string(),
+        ))
+    };
+    old.relays().filter_map(|id| entry(old, id).filter(|it| entry(new, id).as_ref() != Some(it))).collect()
+}
+
+/// How the record names a key: by 64 bits of the SHA-256 of its text. A search for a removed key then finds nothing.
+pub(crate) fn fingerprint(key: PublicKey) -> String {
+    let hash = digest(&SHA256, String::from(key).as_bytes());
+    format!("{:016x}", u64::from_be_bytes(*hash.as_ref().first_chunk().expect("32 bytes")))
+}
+
+/// The directories that have an amendment which was also made in `file`, and are not known to be confirmed.
+pub(super) fn unconfirmed(file: &str) -> Vec<Version> {
+    fields(file, UNCONFIRMED).filter_map(Version::parse).collect()
+}
+
+/// The `file` with one more of those.
+pub(super) fn with_unconfirmed(file: &str, version: Version) -> String {
+    let (start, body) = split(file);
+    format!("{start}{UNCONFIRMED}{}\n{body}", version.in_full())
+}
+
+/// The operator's `file`, under the head and the preamble of one that was `published`.
+pub(super) fn rebase(file: &str, published: &str) -> String {
+    with_record(&(split(published).0.to_owned() + &without_record(split(file).1)), record(file))
 }
 
 fn fields<'a>(file: &'a str, name: &'a str) -> impl Iterator<Item = &'a str> {
@@ -74,6 +149,6 @@ pub(super) fn rewrite(
     });
     let issuers: Vec<_> = former_issuers.iter().copied().map(String::from).collect();
     let issuers = (!issuers.is_empty()).then(|| format!("{FORMER_ISSUERS}{}\n", issuers.join(" ")));
-    let body = Head::split(file).1.split_inclusive('\n').skip_while(|line| is_ours(line)).collect();
-    replaces.into_iter().chain(non_voters).chain(former).chain(issuers).chain([body]).collect()
+    let lines: String = replaces.into_iter().chain(non_voters).chain(former).chain(issuers).collect();
+    with_record(&(lines + &without_record(split(file).1)), record(file))
 }

@@ -11,11 +11,11 @@ use directory::{Ballot, Head, Signed, Version, Vote, Voters};
 use wire::{Directory, Identity, PublicKey, RelayId};
 
 use super::voting::{Urls, Votes};
-use super::{Change, Confirmed, PATIENCE, preamble, unconfirmed};
+use super::{Change, Confirmed, Edition, PATIENCE, preamble, unconfirmed};
+use crate::Problem;
 use crate::admin::{Client, in_parallel};
 use crate::document::{self, Document};
 use crate::spread::lease::LEASE;
-use crate::{Listing, Problem};
 
 /// How long a relay has to vote: a connection and a request to the far side of the world. Later attempts allow more.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,32 +43,6 @@ pub(super) enum Attempt {
     /// Another attempt may do better.
     Again(Problem),
     Failed(Problem),
-}
-
-/// A directory's file, and what it says. The version is that of its head, though the text may have been edited since.
-#[derive(Clone)]
-struct Edition {
-    version: Version,
-    file: String,
-    listing: Listing,
-}
-
-impl Edition {
-    fn parse(path: &Path, file: String) -> Result<Self, Problem> {
-        let version = Head::split(&file).0.map(|head| head.version).unwrap_or_default();
-        Ok(Self { version, listing: Listing::parse(path, file.clone())?, file })
-    }
-
-    fn voters(&self) -> Voters {
-        preamble::voters(&self.file, &self.listing.directory)
-    }
-
-    fn amended(&self, change: &Change) -> Self {
-        let mut listing = self.listing.clone();
-        change.amendment.iter().for_each(|amend| amend(&mut listing.directory));
-        let file = if listing == self.listing { self.file.clone() } else { listing.text() };
-        Self { version: self.version, file, listing }
-    }
 }
 
 pub(super) struct Proposal<'a> {
@@ -106,9 +80,9 @@ impl<'a> Proposal<'a> {
         let (mut votes, shown) = self.survey();
         let (is_shown, newest) = (shown.is_some(), shown.unwrap_or_else(|| self.draft.clone()));
         let (known, overrules) = (newest.version.max(self.draft.version), self.change.serial.is_some());
-        let is_own = unconfirmed::has(self.path, self.draft.version, newest.version);
+        let is_own = unconfirmed::has(self.path, &self.draft, newest.version);
         let is_behind = newest.version > self.draft.version && !is_own;
-        if is_behind && !overrules && self.change.amendment.is_none() {
+        if is_behind && !overrules && (self.change.amendment.is_none() || self.change.needs_newest_file) {
             let what = format!(
                 "the fleet has directory {}, which is newer than this file's {}",
                 newest.version, self.draft.version
@@ -143,8 +117,8 @@ impl<'a> Proposal<'a> {
             return Ok(Attempt::Again(contended()));
         }
 
-        let amends_newest = self.change.amendment.is_some() && newest.version == known;
-        let next = if amends_newest { &newest } else { &self.draft }.amended(self.change);
+        let base = self.base(&newest, is_shown)?;
+        let next = base.amended(self.change, base)?.succeeding(&newest);
         if !overrules {
             keeps_cells(&newest.listing.directory, &next.listing.directory)?;
         }
@@ -166,26 +140,52 @@ impl<'a> Proposal<'a> {
         }
         // A file that lacks somebody else's change keeps its old head, so that it still can't be published.
         let takes_head = !is_behind || self.change.amendment.is_none();
-        self.deliver(&signed, [&newest, &next], &voters, &votes, takes_head)
+        self.deliver(&signed, [&newest, base, &next], &voters, &votes, takes_head)
     }
 
-    /// Has the fleet confirm `signed`, which is the `next` directory after the `newest`, and put it in force.
+    /// What the next directory is made from. An amendment takes no edit from the operator's file.
+    fn base<'b>(&'b self, newest: &'b Edition, is_shown: bool) -> Result<&'b Edition, Problem> {
+        let is_ahead = !is_shown || newest.version < self.draft.version;
+        if self.change.amendment.is_none() || is_ahead && Signed::open(&self.draft.file, &self.keys).is_ok() {
+            return Ok(&self.draft);
+        }
+        if is_ahead && !(is_shown && self.precedes_the_first(newest.version)) {
+            return Err(Problem::new(
+                format!(
+                    "no relay shows this file's directory {}, and the file has edits",
+                    self.draft.version
+                ),
+                "publish the file first, or use a copy of the newest directory that has none",
+            ));
+        }
+        Ok(newest)
+    }
+
+    /// Whether the fleet runs on a draft that `meshline fleet` left, and nothing has been published from this file.
+    fn precedes_the_first(&self, newest: Version) -> bool {
+        newest.serial == 0 && self.draft.version.serial <= 1
+    }
+
+    /// Has the fleet confirm `signed`, which is made from `base` to be the `next` directory after the `newest`, and put it
+    /// in force.
     fn deliver(
         &self,
         signed: &Signed,
-        [newest, next]: [&Edition; 2],
+        [newest, base, next]: [&Edition; 3],
         voters: &Voters,
         votes: &Votes,
         takes_head: bool,
     ) -> Result<Attempt, Problem> {
         let (version, answered, overrules) =
             (signed.version(), self.urls.of(votes), self.change.serial.is_some());
-        let draft = self.draft.amended(self.change);
-        if draft.listing != self.draft.listing {
-            draft.listing.write(self.path)?;
-        }
-        if takes_head && version != self.draft.version {
-            unconfirmed::add(self.path, self.draft.version, version)?;
+        let is_noted = takes_head && version != self.draft.version;
+        if self.change.amendment.is_some() && self.confirmed.is_none() {
+            self.update_file(
+                base,
+                |file| if is_noted { preamble::with_unconfirmed(&file, version) } else { file },
+            )?;
+        } else if is_noted {
+            unconfirmed::add(self.path, &self.draft, version)?;
         }
         let url = match self.send(signed, votes) {
             Ok(url) => url,
@@ -197,7 +197,8 @@ impl<'a> Proposal<'a> {
             other => return Ok(other),
         };
         if takes_head {
-            self.save(signed, &draft, next)?;
+            self.update_file(base, |file| preamble::rebase(&file, &confirmed.file))?;
+            unconfirmed::clear(self.path);
         }
         if self.confirmed.is_none() && !(self.change.is_enrolment && only_adds(newest, next)) {
             let running =
@@ -218,7 +219,7 @@ impl<'a> Proposal<'a> {
     /// from a relay and then lost unconfirmed, and so lack a later change with a lower serial.
     fn follows(&self, newest: Version) -> Result<(), Problem> {
         let Edition { version, file, .. } = &self.draft;
-        if newest < *version && preamble::replaces(file).is_some_and(|it| it != newest) {
+        if newest < *version && preamble::replaces(file) != Some(newest) && !self.precedes_the_first(newest) {
             return Err(Problem::new(
                 format!("the fleet has directory {newest}, from which this file's {version} was not made"),
                 "if the relays' disks have gone back, publish the file with --serial; otherwise start from a relay's /v1/directory",
@@ -322,7 +323,8 @@ impl<'a> Proposal<'a> {
         }
     }
 
-    /// A directory in which nothing has changed keeps its version, unless a `rival` has been promised a newer one.
+    /// A directory in which nothing has changed keeps its version, unless the fleet has a newer one, or has promised one to a
+    /// `rival`.
     fn sign(
         &self,
         [newest, next]: [&Edition; 2],
@@ -337,6 +339,7 @@ impl<'a> Proposal<'a> {
             .former_issuers_beside(&next.listing.directory.issuers);
         if let Ok(signed) = Signed::open(&next.file, &self.keys[..1])
             && (serial, rival) == (None, None)
+            && signed.version() >= newest.version
             && next.voters() == *voters
             && former_issuers.iter().all(|key| preamble::former_issuers(&next.file).contains(key))
         {
@@ -347,14 +350,13 @@ impl<'a> Proposal<'a> {
         Signed::new(&text, serial.unwrap_or(rival.unwrap_or(known).serial.saturating_add(1)), &self.publisher)
     }
 
-    /// Gives the operator's `draft` the head that was confirmed, and keeps any edits that were not published.
-    fn save(&self, signed: &Signed, draft: &Edition, published: &Edition) -> Result<(), Problem> {
-        let file = if draft.listing == published.listing {
-            signed.file()
-        } else {
-            format!("{}\n{}", signed.head(), Head::split(&draft.file).1)
-        };
-        document::write_text(self.path, &file).map(|()| unconfirmed::clear(self.path))
+    /// Makes the amendment in the operator's file as it is now, and then has that `stamped`. A file that has meanwhile been
+    /// replaced, or can't take the amendment, is left as it is. Its head then shows that it lacks a change.
+    fn update_file(&self, base: &Edition, stamped: impl Fn(String) -> String) -> Result<(), Problem> {
+        document::update(self.path, |file| {
+            let draft = Edition::parse(self.path, file.into()).ok().filter(|it| it.continues(&self.draft));
+            Ok(draft.and_then(|it| it.amended(self.change, base).ok()).map(|it| stamped(it.file)))
+        })
     }
 
     /// Gives `signed` to the first relay that takes it, and returns its URL.
@@ -385,7 +387,10 @@ impl<'a> Proposal<'a> {
             let Some(short) = votes.short_of_quorum(voters, confirms) else {
                 let (disks, voters, is_joint) =
                     (votes.count(&voters.present, confirms), voters.present.len(), !voters.former.is_empty());
-                return Attempt::Confirmed(Confirmed { version, url, disks, voters, unreached: 0 }, is_joint);
+                return Attempt::Confirmed(
+                    Confirmed { version, file: signed.file(), url, disks, voters, unreached: 0 },
+                    is_joint,
+                );
             };
             let what = format!(
                 "{url} took directory {version}, but it is NOT confirmed: {} of {} voters have it in force and on disk",

@@ -85,11 +85,12 @@ pub fn join(input: &[u8]) {
     let keys = [identity(relay(0, 0)).exchange_key(); 2].map(String::from).join(",");
     std::fs::write(&list, format!("192.0.2.1 london keys={keys} # the first\n")).expect("it has room");
     let options = fleet::Options::default();
-    let registrar = Registrar { list, out, options, token, publish: |_| Ok(true), log: |_| {} };
+    let registrar = Registrar { list, out, options, token, publish: |_, _| Ok(None), log: |_| {} };
     assert_eq!(registrar.answer(input), None);
     if registrar.answer(&seal(&token, &[], input.to_vec())).is_some() {
-        let placed =
-            fleet::write(&registrar.list, &registrar.out, &registrar.options).expect("the list is valid");
+        let placed = fleet::write(&registrar.list, &registrar.out, &registrar.options)
+            .expect("the list is valid")
+            .placed;
         assert!(placed.len() <= 2 && Listing::read(&registrar.out.join("directory.toml")).is_ok());
     }
 }

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use directory::Signed;
 use ureq::Agent;
 use wire::{Identity, Secret};
 
@@ -10,7 +11,7 @@ use super::message::{Answer, Application, Ephemeral, seal};
 use crate::config::DIRECTORY_FILE;
 use crate::fleet::{hosts, make_folder};
 use crate::spread::disk::PROVISIONAL_FILE;
-use crate::{Problem, document, secrets};
+use crate::{Config, Problem, document, secrets};
 
 /// The registrar takes one host at a time, so a host may wait for many others.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -59,22 +60,24 @@ pub fn join(
     match own.open(token, &request, &answer).ok_or_else(|| unanswered("it is not the registrar".into()))? {
         Answer::Refused { what, remedy } => Err(Problem::new(what, remedy)),
         Answer::Admitted { name, files, is_published } => {
-            for (file, text) in
-                files.iter().filter_map(|(file, text)| Some((Path::new(file).file_name()?, text)))
-            {
-                let mut path = out.join(file);
-                // The copy that is there may have a change that this one lacks.
-                if file == DIRECTORY_FILE && !is_published {
-                    if !path.exists() {
-                        write(&path, text)?;
-                    }
-                    path.set_file_name(PROVISIONAL_FILE);
-                }
-                write(&path, text)?;
-            }
+            let files = files.iter().filter_map(|(file, text)| Some((Path::new(file).file_name()?, text)));
+            let (directory, others): (Vec<_>, Vec<_>) = files.partition(|(file, _)| *file == DIRECTORY_FILE);
+            others.into_iter().try_for_each(|(file, text)| write(&out.join(file), text))?;
+            directory.into_iter().try_for_each(|(_, text)| write_directory(out, text, is_published))?;
             Ok((name, is_published))
         }
     }
+}
+
+/// The copy that is there may be the relay's own, and have a change that this `file` lacks.
+fn write_directory(out: &Path, file: &str, is_published: bool) -> Result<(), Problem> {
+    let (path, publishers) = (out.join(DIRECTORY_FILE), Config::read(&out.join("relay.toml"))?.publishers);
+    let version = |file: &str| Signed::open(file, &publishers).ok().map(|it| it.version());
+    let is_newer = version(file) > std::fs::read_to_string(&path).ok().and_then(|it| version(&it));
+    if !path.exists() || is_published && is_newer {
+        write(&path, file)?;
+    }
+    if is_published { Ok(()) } else { write(&out.join(PROVISIONAL_FILE), file) }
 }
 
 fn write(path: &Path, text: &str) -> Result<(), Problem> {

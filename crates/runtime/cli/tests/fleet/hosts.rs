@@ -1,0 +1,126 @@
+//! `meshline fleet`, run again when the list of hosts, the directory or the folders have changed. No relay runs.
+
+use std::fs;
+
+use daemon::Config;
+
+use crate::amending::{edit, file};
+use crate::confirming::edit_hosts;
+use crate::deployment::Deployment;
+
+const THREE: &str = "192.0.2.1 london\n192.0.2.2 london mbps=100\n192.0.2.3 paris\n";
+const STORES: &str = "192.0.2.7 london store=0\n192.0.2.8 london store=0\n192.0.2.9 london store=0\n";
+
+fn plan(hosts: &str, options: &str) -> Deployment {
+    let fleet = Deployment::empty();
+    fs::write(fleet.folder.path().join("hosts"), hosts).unwrap();
+    fleet.run(&format!("fleet hosts {options}"));
+    fleet
+}
+
+/// Whether it succeeded, and what it said, on one line.
+fn run(fleet: &Deployment, options: &str) -> (bool, String) {
+    let said = fleet.attempt(&format!("fleet hosts {options}"));
+    let text = String::from_utf8(said.stderr).unwrap();
+    (said.status.success(), text.split_whitespace().filter(|&it| it != "│").collect::<Vec<_>>().join(" "))
+}
+
+fn config(fleet: &Deployment, relay: &str) -> Config {
+    Config::read(&fleet.file(relay, "relay.toml")).unwrap()
+}
+
+/// Leaves the files as a version left them that kept no record.
+fn forget_the_record(fleet: &Deployment) {
+    fs::remove_file(fleet.shared("hosts.applied")).ok();
+    let text: String = file(fleet).split_inclusive('\n').filter(|it| !it.starts_with("# fleet.")).collect();
+    fs::write(fleet.shared("directory.toml"), text).unwrap();
+}
+
+#[test]
+fn only_what_has_changed_in_the_list_is_applied_and_each_change_is_printed() {
+    for is_of_an_earlier_version in [false, true] {
+        let options = "--relay-mbps 900 --link-mbps 500";
+        let fleet = plan(&format!("{THREE}192.0.2.4 rome\n"), options);
+        if is_of_an_earlier_version {
+            forget_the_record(&fleet);
+        }
+        let edits = [
+            ("mbps = 100.0", "mbps = 40.0 # For now.\nprivate = \"10.0.0.2\""),
+            ("mbps = 900.0", "mbps = 800.0"),
+            ("link_mbps = 500.0", "link_mbps = 50.0"),
+            ("192.0.2.3:7400", "192.0.2.33:7400"),
+        ];
+        edits.iter().for_each(|(from, to)| edit(&fleet, from, to));
+        edit_hosts(&fleet, |hosts| hosts.replace("paris", "paris lanes=2").replace("4 rome", "5 oslo"));
+
+        let (_, said) = run(&fleet, options);
+        assert_eq!(fleet.names(), ["london/0", "london/1", "paris/0", "oslo/0"]);
+        edits.iter().for_each(|(_, to)| assert!(file(&fleet).contains(to), "{to}"));
+        for change in
+            ["paris/0 lanes: 1 -> 2", "rome/0 is removed", "oslo/0 is added", "london/1 keeps mbps=40"]
+        {
+            assert!(said.contains(change), "{said}");
+        }
+    }
+}
+
+#[test]
+fn a_setting_that_has_changed_in_both_files_is_refused_until_they_agree() {
+    let fleet = plan(THREE, "");
+    edit(&fleet, "mbps = 100.0", "mbps = 40.0");
+    edit_hosts(&fleet, |hosts| hosts.replace("mbps=100", "mbps=70"));
+    let (before, (has_succeeded, said)) = (file(&fleet), run(&fleet, ""));
+    assert!(!has_succeeded && said.contains("mbps=40") && file(&fleet) == before, "{said}");
+    edit(&fleet, "mbps = 40.0", "mbps = 70.0");
+    fleet.run("fleet hosts");
+}
+
+#[test]
+fn a_list_whose_past_is_not_known_removes_nobody_and_undoes_nothing() {
+    let fleet = plan(THREE, "");
+    fs::remove_file(fleet.shared("hosts.applied")).ok();
+    edit(&fleet, "mbps = 100.0", "mbps = 40.0");
+    assert!(!run(&fleet, "").0);
+    edit_hosts(&fleet, |hosts| hosts.replace(" mbps=100", "").replace("192.0.2.3 paris", ""));
+    assert!(run(&fleet, "").1.contains("paris/0 has no line"));
+    edit_hosts(&fleet, |hosts| hosts + "192.0.2.3 paris\n");
+    fleet.run("fleet hosts");
+    assert!(fleet.names().len() == 3 && file(&fleet).contains("mbps = 40.0"));
+}
+
+#[test]
+fn new_relays_get_the_fleets_options_and_secrets_and_no_name_that_was_used() {
+    for is_of_an_earlier_version in [false, true] {
+        let fleet = plan(THREE, "--open-admin --turn --state /var/lib/meshline");
+        if is_of_an_earlier_version {
+            forget_the_record(&fleet);
+        }
+        edit_hosts(&fleet, |hosts| hosts.replace("192.0.2.3 paris", ""));
+        fleet.run("fleet hosts");
+        ["london-0", "london-1", "paris-0"]
+            .iter()
+            .for_each(|it| fs::remove_dir_all(fleet.shared(it)).unwrap());
+        edit_hosts(&fleet, |hosts| hosts + "192.0.2.4 paris\n");
+        fs::rename(fleet.shared("turn.secret"), fleet.shared("away")).unwrap();
+        assert!(run(&fleet, "").1.contains("turn.secret is missing"));
+        fs::rename(fleet.shared("away"), fleet.shared("turn.secret")).unwrap();
+        fleet.run("fleet hosts");
+
+        let config = config(&fleet, "paris/1");
+        assert!(config.turn.is_some() && config.directory.starts_with("/var/lib/meshline"));
+        assert_eq!(fleet.url("paris/1"), "http://192.0.2.4:9400");
+    }
+}
+
+#[test]
+fn a_new_proxy_gets_its_cells_limits_though_the_folders_are_gone() {
+    let fleet = plan(&format!("{THREE}{STORES}"), "");
+    fleet.configure("london/0", |config| config.mailbox[0].store.limits.retention_s = 86_400);
+    for (leaver, newcomer, relay) in [("2.1 ", "2.4 ", "london/2"), ("2.2 ", "2.5 ", "london/3")] {
+        edit_hosts(&fleet, |hosts| hosts.replace(leaver, newcomer));
+        fleet.run("fleet hosts");
+        assert_eq!(config(&fleet, relay).mailbox[0].store.limits.retention_s, 86_400);
+        let folders = fs::read_dir(fleet.shared("")).unwrap().map(|it| it.unwrap().path());
+        folders.filter(|it| it.is_dir()).for_each(|it| fs::remove_dir_all(it).unwrap());
+    }
+}

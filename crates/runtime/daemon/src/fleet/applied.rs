@@ -1,0 +1,192 @@
+//! What the list of hosts said when it was last applied. It tells an edit of the list from an edit of the directory: the
+//! common ancestor of a three-way merge.
+//!
+//! A change counts as made only once it is published. Until then it is made again if the operator's file is replaced.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use wire::{Directory, PublicKey, RelayId};
+
+use super::hosts::Host;
+use super::record::Record;
+use super::{at_address, folder, with_key};
+use crate::config::DIRECTORY_FILE;
+use crate::document::{self, Document};
+use crate::{Listing, Problem};
+
+pub(super) const FILE: &str = "hosts.applied";
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Applied {
+    /// Whether it has every line that the list had.
+    pub is_whole: bool,
+    /// What `--link-mbps` said.
+    pub link: Option<Word>,
+    pub lines: Vec<Line>,
+}
+
+/// One relay's line.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Line {
+    /// Its first word, which may be a name.
+    pub host: String,
+    pub address: SocketAddr,
+    pub site: String,
+    /// The name and the key that its relay had.
+    pub relay: String,
+    pub key: PublicKey,
+    pub words: BTreeMap<String, Word>,
+    pub unpublished: Option<Step>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Step {
+    Addition,
+    Removal,
+}
+
+/// What a line said of one setting.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Word {
+    pub said: String,
+    /// What the directory had before, until that change is published.
+    was: Option<String>,
+}
+
+/// The list and the directory have each changed the same setting.
+pub(super) struct Conflict;
+
+impl Word {
+    pub fn new(said: String) -> Self {
+        Self { said, was: None }
+    }
+
+    /// Notes what is `wanted` now, and says whether that must replace what the directory has `now`.
+    pub fn merge(&mut self, wanted: &str, now: &str) -> Result<bool, Conflict> {
+        let is_due = (self.said != wanted || self.was.is_some()) && now != wanted;
+        if is_due && self.said != now && self.was.as_deref() != Some(now) {
+            return Err(Conflict);
+        }
+        if is_due {
+            self.was.get_or_insert(now.into());
+        }
+        self.said = wanted.into();
+        Ok(is_due)
+    }
+
+    fn settle(&mut self, published: &str) {
+        self.was.take_if(|_| self.said == published);
+    }
+}
+
+impl Line {
+    /// The line of `host`, taken to say nothing new of the relay `id`.
+    pub fn new(host: &Host, id: RelayId, directory: &Directory) -> Self {
+        Self {
+            host: host.name.clone(),
+            address: host.address,
+            site: host.site.clone(),
+            relay: directory.relay_name(id),
+            key: directory.member(id).expect("it is listed").exchange_key,
+            words: host.words().map(|(word, said)| (word.into(), Word::new(said))).collect(),
+            unpublished: None,
+        }
+    }
+
+    pub fn is_of(&self, host: &Host) -> bool {
+        (self.address, &self.site) == (host.address, &host.site)
+    }
+
+    /// The relay that it stood for, which may since have been given another address or another key.
+    pub fn find(&self, directory: &Directory) -> Option<RelayId> {
+        let is_same = |&id: &RelayId| directory.relay_name(id) == self.relay;
+        with_key(directory, self.key).or(at_address(directory, self.address).filter(is_same))
+    }
+}
+
+impl Applied {
+    /// That of the fleet in `out`, whose directory has this `listing` and `record`.
+    pub fn read(out: &Path, listing: &Listing, record: &Record) -> Result<Self, Problem> {
+        match Self::stored(out)? {
+            Some(this) => Ok(this),
+            None if record.options.is_none() => Ok(Self::of_an_earlier_version(out, &listing.directory)),
+            None => Ok(Self::default()),
+        }
+    }
+
+    fn stored(out: &Path) -> Result<Option<Self>, Problem> {
+        let path = out.join(FILE);
+        let damaged = |error| Problem::new(format!("{} is damaged: {error}", path.display()), "delete it");
+        let read = || serde_json::from_str(&Document::read(&path)?.text).map_err(damaged);
+        path.exists().then(read).transpose()
+    }
+
+    /// Earlier versions made the whole directory from the list, and left a copy in each folder that has a key. Failing
+    /// that, only the folders show which relays had a line.
+    fn of_an_earlier_version(out: &Path, directory: &Directory) -> Self {
+        let folders = || directory.relays().map(|id| (id, folder(out, directory, id)));
+        // A relay that runs from its folder keeps the fleet's newest directory there.
+        let has_run =
+            folders().any(|(_, it)| it.join(DIRECTORY_FILE).with_added_extension("promise").exists());
+        let mut keyed = folders().filter(|(_, it)| !has_run && it.join("relay.key").exists());
+        let line = |id, directory: &Directory| Line::new(&Host::of(directory, id), id, directory);
+        match keyed.find_map(|(_, it)| Listing::read(&it.join(DIRECTORY_FILE)).ok()) {
+            Some(Listing { directory, .. }) => Self {
+                is_whole: true,
+                link: Some(Word::new(directory.link_rate.as_mbps().to_string())),
+                lines: directory.relays().map(|id| line(id, &directory)).collect(),
+            },
+            None => {
+                let lines = folders().filter(|(_, it)| it.exists()).map(|(id, _)| line(id, directory));
+                let lines = lines.map(|line| Line { words: BTreeMap::new(), ..line }).collect();
+                Self { lines, ..Self::default() }
+            }
+        }
+    }
+
+    pub fn write(&self, out: &Path) -> Result<(), Problem> {
+        document::write_text(&out.join(FILE), &serde_json::to_string(self).expect("it is plain data"))
+    }
+
+    /// The addresses that the hosts' names had. A name is looked up only once, so that DNS moves no relay.
+    pub fn addresses(&self) -> BTreeMap<String, SocketAddr> {
+        let lines = self.lines.iter().filter(|it| it.unpublished != Some(Step::Removal));
+        lines.map(|it| (it.host.clone(), it.address)).collect()
+    }
+
+    /// Takes those changes for made that a published `directory` has.
+    pub fn settle(&mut self, directory: &Directory) {
+        self.link.iter_mut().for_each(|it| it.settle(&directory.link_rate.as_mbps().to_string()));
+        let is_settled = |it: &Line| it.unpublished.is_none() && it.words.values().all(|it| it.was.is_none());
+        self.lines.retain_mut(|line| {
+            if is_settled(line) {
+                return true;
+            }
+            let Some(id) = line.find(directory) else { return line.unpublished != Some(Step::Removal) };
+            line.unpublished.take_if(|it| *it == Step::Addition);
+            for (word, published) in Host::of(directory, id).words() {
+                line.words.get_mut(word).into_iter().for_each(|it| it.settle(&published));
+            }
+            true
+        });
+    }
+}
+
+/// Notes that the fleet has confirmed this `file`, which was published from the directory at `path`.
+pub fn note_published(path: &Path, file: &str) -> Result<(), Problem> {
+    let out = document::folder_of(path);
+    let Some(mut applied) = Applied::stored(out)? else { return Ok(()) };
+    applied.settle(&Listing::parse(path, file.into())?.directory);
+    applied.write(out)
+}
+
+/// Forgets the lines of a list that is gone, so that a new one removes nobody.
+pub(super) fn forget_if_gone(applied: &mut Applied, list: &Path) {
+    if fs::exists(list).is_ok_and(|it| !it) {
+        applied.lines.clear();
+    }
+}

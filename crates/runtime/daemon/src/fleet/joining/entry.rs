@@ -1,0 +1,104 @@
+//! The amendment that lists one host, or gives it a new key. It touches no other relay.
+
+use std::cell::RefCell;
+use std::path::Path;
+
+use wire::{Directory, RelayId, Secret};
+
+use crate::fleet::applied::{Line, Word};
+use crate::fleet::hosts::Host;
+use crate::fleet::record::{Defaults, Record};
+use crate::fleet::{Options, at_address, cells, merge, numbering};
+use crate::publish::Edition;
+use crate::{Listing, Problem};
+
+pub(super) struct Entry<'a> {
+    pub host: &'a Host,
+    /// Whether it may take the place of a relay with other keys.
+    pub replaces: bool,
+    /// Its earlier line in the list of hosts.
+    pub line: Option<Line>,
+    /// The operator's file, whose unpublished relays keep their names, and its record.
+    pub draft: (&'a Directory, &'a Record),
+    pub defaults: &'a Defaults,
+    pub given: &'a Options,
+    pub out: &'a Path,
+    /// What came of the last amendment of the fleet's directory.
+    pub outcome: RefCell<Option<Outcome>>,
+}
+
+pub(super) struct Outcome {
+    /// The directory that was amended.
+    pub base: Edition,
+    pub listing: Listing,
+    /// The host's new line.
+    pub line: Line,
+}
+
+impl Entry<'_> {
+    /// Enters the host in `listing`, under the name that it has or gets in the `fleet`.
+    pub fn amend(&self, fleet: &Edition, listing: &mut Listing) -> Result<(), Problem> {
+        let (record, old) = (Record::read(&fleet.file)?, listing.clone());
+        let id = self.id((&fleet.listing.directory, &record))?;
+        let line = match old.directory.member(id) {
+            Some(member) if member.address == self.host.address => {
+                let host = Host { keys: None, ..self.host.clone() };
+                let mut line = merge::update(&mut listing.directory, id, &host, self.line.clone())?;
+                // Its keys are the one thing that a join always names.
+                let listed = Host::of(&old.directory, id);
+                if listed.keys != self.host.keys {
+                    let keys = listed.words().filter(|(word, _)| *word == "keys");
+                    line.words.extend(keys.map(|(word, it)| (word.into(), Word::new(it))));
+                }
+                merge::update(&mut listing.directory, id, self.host, Some(line))?
+            }
+            None if fleet.listing.directory.member(id).is_none() => {
+                let line = merge::add(listing, id, self.host, &Secret([0; 32]), self.defaults, self.given);
+                cells::add_proxies_where_short(&mut listing.directory, &[id], self.draft.1);
+                line
+            }
+            _ => {
+                return Err(Problem::new(
+                    "this file has changed that relay",
+                    "start from a relay's /v1/directory",
+                ));
+            }
+        };
+        numbering::choose_neighbours(&mut listing.directory, &old.directory);
+        listing.check()?;
+        // A later attempt may find the amendment of an earlier one.
+        let mut outcome = self.outcome.borrow_mut();
+        if old == fleet.listing {
+            let line = outcome.take().map(|it| it.line).filter(|it| it.relay == line.relay).unwrap_or(line);
+            *outcome = Some(Outcome { base: fleet.clone(), listing: listing.clone(), line });
+        }
+        Ok(())
+    }
+
+    fn id(&self, fleet @ (directory, record): (&Directory, &Record)) -> Result<RelayId, Problem> {
+        let (Host { address, site, .. }, draft) = (self.host, self.draft.0);
+        let keys = self.host.keys.expect("a host that joins has made its keys");
+        [fleet, self.draft].iter().try_for_each(|(it, record)| record.check_key(keys[0], it))?;
+        let is_unpublished = |&id: &RelayId| {
+            let site = directory.site_named(draft.site_name(id.site));
+            directory.member(id).is_none()
+                && !record.has_used(&draft.relay_name(id))
+                && site.map_or(!directory.sites.contains_key(&id.site), |it| it == id.site)
+        };
+        let drafted = at_address(draft, *address).filter(is_unpublished).map(|id| (id, draft));
+        let Some((id, directory)) = at_address(directory, *address).map(|id| (id, directory)).or(drafted)
+        else {
+            return numbering::unused(site, &[fleet, self.draft], self.out);
+        };
+        let listed = Host::of(directory, id);
+        if listed.keys != Some(keys) && !self.replaces {
+            let remedy = "give --replace if that relay has lost its key, or else another address";
+            return Err(Problem::new(format!("{address} is listed already, with other keys"), remedy));
+        }
+        if listed.site != *site {
+            let what = format!("{address} is listed already, as {}", directory.relay_name(id));
+            return Err(Problem::new(what, "name that site, or remove that relay first"));
+        }
+        Ok(id)
+    }
+}

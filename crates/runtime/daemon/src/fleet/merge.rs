@@ -1,0 +1,217 @@
+//! Makes in the directory the changes that have been made in the list of hosts, and no others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use wire::{Directory, Identity, Member, Rate, RelayId, Secret, Site};
+
+use super::applied::{Applied, Conflict, Line, Step, Word};
+use super::furnish::admin_url;
+use super::hosts::Host;
+use super::record::{Defaults, Record};
+use super::{DEFAULT_RATE, Options, numbering};
+use crate::document::Document;
+use crate::{Listing, Problem, secrets};
+
+/// One run of `meshline fleet`.
+pub(super) struct Merge<'a> {
+    pub list: &'a Document,
+    pub out: &'a Path,
+    pub given: &'a Options,
+    pub record: &'a Record,
+    /// The fleet's options, before this run and after it.
+    pub defaults: [&'a Defaults; 2],
+    pub listing: &'a mut Listing,
+    /// The new relays, each with its private key unless the host has made its own.
+    pub newcomers: Vec<(RelayId, Option<Secret>)>,
+    /// Where the list and the directory differ, and are left so.
+    pub notes: Vec<String>,
+}
+
+impl Merge<'_> {
+    /// Applies what has changed since `applied`, and brings that up to date.
+    pub fn run(&mut self, hosts: &[Host], applied: &mut Applied) -> Result<(), Problem> {
+        let lines = std::mem::take(&mut applied.lines).into_iter();
+        let mut earlier: BTreeMap<_, _> = lines.map(|it| ((it.address, it.site.clone()), it)).collect();
+        let (mut lined, before) = (BTreeSet::new(), self.listing.directory.clone());
+        let addresses: BTreeMap<_, _> =
+            before.relays().filter_map(|id| Some((before.member(id)?.address, id))).collect();
+        for host in hosts {
+            let line = earlier.remove(&(host.address, host.site.clone()));
+            let listed = addresses.get(&host.address).filter(|id| before.site_name(id.site) == host.site);
+            let id = listed.copied().or_else(|| line.as_ref()?.find(&before));
+            lined.extend(id);
+            applied.lines.push(self.apply(host, id, line)?);
+        }
+        for line in earlier.into_values() {
+            if let Some(id) = line.find(&self.listing.directory).filter(|id| !lined.contains(id)) {
+                remove(&mut self.listing.directory, id);
+            }
+            if line.find(&self.listing.directory).is_none_or(|id| !lined.contains(&id)) {
+                applied.lines.push(Line { unpublished: Some(Step::Removal), ..line });
+            }
+        }
+        let directory = &self.listing.directory;
+        for id in before.relays().filter(|&id| !lined.contains(&id) && directory.member(id).is_some()) {
+            let (name, Host { address, site, .. }) = (before.relay_name(id), Host::of(&before, id));
+            let remedy = format!("add the line `{address} {site}`, or take the relay out of directory.toml");
+            if !applied.is_whole {
+                return Err(Problem::new(format!("{name} has no line, and may never have had one"), remedy));
+            }
+            self.notes.push(format!("{name} has had no line, and is STILL LISTED: {remedy}."));
+        }
+        applied.is_whole = true;
+        self.apply_link_rate(&mut applied.link)
+    }
+
+    /// Applies the line of `host`, which was `line` before, and stands for the relay `id`.
+    fn apply(&mut self, host: &Host, id: Option<RelayId>, line: Option<Line>) -> Result<Line, Problem> {
+        let here = |it: Problem| self.list.problem_at(host.line.clone(), &it, it.remedy());
+        let is_gone = |line: &Line| match line.unpublished {
+            Some(Step::Addition) => self.record.former_owner(line.key, &self.listing.directory).is_some(),
+            step => step.is_none(),
+        };
+        match (id, line) {
+            (Some(id), line) => {
+                let directory = &mut self.listing.directory;
+                let host = self.given.spelled_out(host, line.as_ref(), self.defaults[0]);
+                let key = directory.member(id).expect("it was found").exchange_key;
+                let line = update(directory, id, &host, line).map_err(here)?;
+                if line.key != key {
+                    self.record
+                        .check_key(line.key, &Directory::new(BTreeMap::new(), Rate::ZERO))
+                        .map_err(here)?;
+                }
+                let differences = host.words().filter_map(|(word, said)| {
+                    let (_, now) = Host::of(directory, id).words().find(|it| it.0 == word)?;
+                    (said != now).then(|| format!("{} keeps {word}={now} from the directory.", line.relay))
+                });
+                self.notes.extend(differences);
+                Ok(line)
+            }
+            (None, Some(line)) if is_gone(&line) => {
+                let (relay, host) = (&line.relay, &host.name);
+                self.notes.push(format!(
+                    "{relay} was removed from the directory, and stays so: take out the line of {host}."
+                ));
+                Ok(line)
+            }
+            (None, _) => {
+                let (directory, key) = (&self.listing.directory, secrets::random());
+                host.keys.iter().try_for_each(|it| self.record.check_key(it[0], directory)).map_err(here)?;
+                let id =
+                    numbering::unused(&host.site, &[(directory, self.record)], self.out).map_err(here)?;
+                self.newcomers.push((id, host.keys.is_none().then_some(key)));
+                Ok(add(self.listing, id, host, &key, self.defaults[1], self.given))
+            }
+        }
+    }
+
+    fn apply_link_rate(&mut self, word: &mut Option<Word>) -> Result<(), Problem> {
+        let rate = &mut self.listing.directory.link_rate;
+        let said = word.as_ref().and_then(|it| it.said.parse().ok()).map(Rate::from_mbps);
+        let Some(wanted) = self.given.link_rate.or(said) else { return Ok(()) };
+        let [text, now] = [wanted, *rate].map(|it| it.as_mbps().to_string());
+        match word.get_or_insert(Word::new(now.clone())).merge(&text, &now) {
+            Ok(true) => *rate = wanted,
+            Ok(false) if text == now => {}
+            Ok(false) => self.notes.push(format!("The fleet keeps link_mbps={now} from the directory.")),
+            Err(Conflict) => {
+                let what =
+                    format!("--link-mbps has changed to {text}, and the directory's link_mbps to {now}");
+                return Err(Problem::new(what, "make them agree"));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Options {
+    /// The line of a known `host`, with what these options say for it. One that the fleet had `before` is nothing new.
+    fn spelled_out(&self, host: &Host, line: Option<&Line>, before: &Defaults) -> Host {
+        let has_said = |word| line.is_some_and(|it| it.words.contains_key(word));
+        let rate = self.relay_rate.filter(|it| has_said("mbps") || before.relay_mbps != Some(it.as_mbps()));
+        let lanes = self.lanes.filter(|&it| has_said("lanes") || before.lanes != Some(it));
+        Host { rate: host.rate.or(rate), lanes: host.lanes.or(lanes), ..host.clone() }
+    }
+}
+
+/// Lists `host` as the relay `id`, with this private `key` unless it has its own. Returns its line.
+pub(super) fn add(
+    listing: &mut Listing,
+    id: RelayId,
+    host: &Host,
+    key: &Secret,
+    defaults: &Defaults,
+    given: &Options,
+) -> Line {
+    let rate = host.rate.or(defaults.relay_mbps.map(Rate::from_mbps));
+    let host = Host { rate, lanes: host.lanes.or(defaults.lanes), ..host.clone() };
+    let site =
+        listing.directory.sites.entry(id.site).or_insert_with(|| Site::new(&host.site, BTreeMap::new()));
+    // A site that has a place keeps it.
+    let is_new = site.relays.is_empty();
+    let position = host.position.or(given.atlas.get(&host.site).copied().filter(|_| is_new));
+    let position =
+        position.filter(|_| is_new || site.position == Default::default()).unwrap_or(site.position);
+    site.relays.insert(id.index, Member::new(host.address, &Identity::new(key), DEFAULT_RATE));
+    host.words().for_each(|(word, _)| host.set(word, site, id.index));
+    site.position = position;
+    listing.admin.extend(admin_url(&host, defaults).map(|url| (id, url)));
+    Line { unpublished: Some(Step::Addition), ..Line::new(&host, id, &listing.directory) }
+}
+
+/// Gives the relay `id` what `host` says and its earlier `line` did not. Returns the new line.
+pub(super) fn update(
+    directory: &mut Directory,
+    id: RelayId,
+    host: &Host,
+    line: Option<Line>,
+) -> Result<Line, Problem> {
+    let (listed, name) = (BTreeMap::from_iter(Host::of(directory, id).words()), directory.relay_name(id));
+    let (mut words, unpublished) = line.map(|it| (it.words, it.unpublished)).unwrap_or_default();
+    let is_known = !words.is_empty();
+    for (word, wanted) in host.words() {
+        let now = &listed[word];
+        let verdict = match words.get_mut(word) {
+            Some(said) => said.merge(&wanted, now),
+            None if is_known => {
+                words.entry(word.into()).or_insert(Word::new(now.clone())).merge(&wanted, now)
+            }
+            // Nothing shows which of the two has changed. A line that is silent leaves it to the directory.
+            None if wanted.is_empty() || wanted == *now => {
+                words.insert(word.into(), Word::new(wanted.clone()));
+                Ok(false)
+            }
+            None => Err(Conflict),
+        };
+        let conflict = |Conflict| {
+            let what = format!(
+                "{name} has {word}={wanted} here, and {word}={now} in the directory, which may be newer"
+            );
+            Problem::new(what, "make them agree, by editing this line or directory.toml")
+        };
+        if verdict.map_err(conflict)? {
+            host.set(word, directory.sites.get_mut(&id.site).expect("it is listed"), id.index);
+        }
+    }
+    Ok(Line {
+        words,
+        unpublished: unpublished.filter(|it| *it == Step::Addition),
+        ..Line::new(host, id, directory)
+    })
+}
+
+/// Takes out a relay, and its site if that has no other.
+fn remove(directory: &mut Directory, id: RelayId) {
+    let relays = &mut directory.sites.get_mut(&id.site).expect("it is listed").relays;
+    relays.remove(&id.index);
+    if relays.is_empty() {
+        directory.sites.remove(&id.site);
+        let remains = |&(a, b): &_| a != id.site && b != id.site;
+        directory.links.retain(|link, _| remains(link));
+        directory.prices.retain(|link, _| remains(link));
+        directory.risks.values_mut().for_each(|links| links.retain(remains));
+        directory.risks.retain(|_, links| !links.is_empty());
+    }
+}

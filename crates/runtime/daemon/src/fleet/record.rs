@@ -1,0 +1,148 @@
+//! What the directory records for the commands alone: removed relays, the fleet's options, and its cells' stores.
+//!
+//! It is TOML in the comments of the [preamble](crate::publish::preamble), since a relay of an earlier version refuses a
+//! key that it does not know.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use mailbox::Limits;
+use serde::{Deserialize, Serialize};
+use wire::{CellId, Directory, PublicKey, Rate, SiteId};
+
+use super::{Options, folder};
+use crate::publish::preamble;
+use crate::{Config, Listing, Problem, secrets};
+
+#[derive(Clone, Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Record {
+    /// By each name that a relay has had, the fingerprints of the keys that it no longer has, and its site.
+    removed: BTreeMap<String, BTreeMap<String, SiteId>>,
+    /// A fleet that an earlier version wrote has none.
+    pub options: Option<Defaults>,
+    /// The etcd cells, including those that were retired.
+    pub cell: BTreeMap<CellId, Store>,
+}
+
+/// What a new relay gets.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct Defaults {
+    /// It has another name in the file, so that a search for `mbps` finds only capacities that are in force.
+    #[serde(rename = "relay_megabits")]
+    pub relay_mbps: Option<f64>,
+    pub lanes: Option<u8>,
+    pub open_admin: bool,
+    pub turn: bool,
+    pub state: Option<PathBuf>,
+}
+
+/// What a new proxy must know of its cell.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Store {
+    /// Each node's client address, and its site.
+    pub nodes: [(SocketAddr, String); 3],
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+impl Record {
+    /// The record in a directory's `file`.
+    pub fn read(file: &str) -> Result<Self, Problem> {
+        let text: String =
+            preamble::record(file).into_iter().map(|(key, it)| format!("{key} = {it}\n")).collect();
+        toml::from_str(&text).map_err(|error| {
+            let what = format!("the directory's `# fleet.` lines are wrong: {}", error.message());
+            Problem::new(what, "correct them; docs/directory.md describes them")
+        })
+    }
+
+    /// The `file` with this record's options and cells.
+    pub fn written_into(&self, file: &str) -> String {
+        fn inline(value: &impl Serialize) -> Option<String> {
+            Some(toml::Value::try_from(value).ok()?.to_string())
+        }
+        let cells = self.cell.iter().map(|(id, store)| (format!("cell.{}", id.0), inline(store)));
+        let options = self.options.iter().map(|it| ("options".into(), inline(it)));
+        preamble::with_record(file, options.chain(cells).filter_map(|(key, value)| Some((key, value?))))
+    }
+
+    /// Whether a relay has been removed that had this `name`, or has had its key replaced.
+    pub fn has_used(&self, name: &str) -> bool {
+        self.removed.contains_key(name)
+    }
+
+    /// The sites of those relays.
+    pub fn used_sites(&self) -> impl Iterator<Item = SiteId> {
+        self.removed.values().flat_map(|keys| keys.values().copied())
+    }
+
+    /// The name of the relay that had `key`, if that was taken out of the `directory` and has not been put back.
+    pub fn former_owner(&self, key: PublicKey, directory: &Directory) -> Option<&str> {
+        let fingerprint = preamble::fingerprint(key);
+        let (name, _) = self.removed.iter().find(|(_, keys)| keys.contains_key(&fingerprint))?;
+        super::with_key(directory, key).is_none().then_some(name)
+    }
+
+    /// Refuses such a key, which may have been stolen.
+    pub fn check_key(&self, key: PublicKey, directory: &Directory) -> Result<(), Problem> {
+        self.former_owner(key, directory).map_or(Ok(()), |name| {
+            let what = format!("this key was {name}'s, and has been removed from the fleet");
+            Err(Problem::new(what, "delete the host's relay.key, and let it join with a new one"))
+        })
+    }
+
+    /// The fleet's options. If they were never recorded, they are those that its relays were written with.
+    pub fn defaults(&self, Listing { directory, admin }: &Listing, out: &Path) -> Defaults {
+        self.options.clone().unwrap_or_else(|| {
+            let config = |id| Config::read(&folder(out, directory, id).join("relay.toml")).ok();
+            let Some(config) = directory.relays().find_map(config) else {
+                let is_far = |&id| directory.member(id).is_some_and(|it| !it.address.ip().is_loopback());
+                return Defaults { open_admin: admin.keys().any(is_far), ..Defaults::default() };
+            };
+            Defaults {
+                open_admin: config.admin.token_file.is_some(),
+                turn: config.turn.is_some(),
+                state: config.directory.parent().filter(|it| *it != Path::new("")).map(Into::into),
+                ..Defaults::default()
+            }
+        })
+    }
+}
+
+impl Defaults {
+    /// These, under the options that a command was `given`.
+    pub fn under(&self, given: &Options) -> Self {
+        Self {
+            relay_mbps: given.relay_rate.map(Rate::as_mbps).or(self.relay_mbps),
+            lanes: given.lanes.or(self.lanes),
+            open_admin: given.open_admin || self.open_admin,
+            turn: given.turn || self.turn,
+            state: given.state.clone().or(self.state.clone()),
+        }
+    }
+
+    /// The files in the fleet's folder that hold the secrets of these options.
+    fn secrets(&self) -> impl Iterator<Item = &'static str> {
+        let files =
+            [("admin.key", self.open_admin), ("metrics.key", self.open_admin), ("turn.secret", self.turn)];
+        files.into_iter().filter_map(|(file, is_used)| is_used.then_some(file))
+    }
+
+    /// Makes the secrets that the fleet did not use `before`. One that it did use is never made again.
+    pub fn make_secrets(&self, before: &Self, out: &Path) -> Result<(), Problem> {
+        let mut new = self.secrets().filter(|file| !before.secrets().any(|it| it == *file));
+        new.try_for_each(|file| secrets::read_or_create(&out.join(file)).map(drop))
+    }
+
+    /// Checks that a new relay can be given its secrets.
+    pub fn check_secrets(&self, out: &Path) -> Result<(), Problem> {
+        let mut paths = self.secrets().chain(["fleet.key"]).map(|file| out.join(file));
+        paths.find(|path| !path.exists()).map_or(Ok(()), |path| {
+            let what = format!("{} is missing, and new relays need it", path.display());
+            Err(Problem::new(what, "put a copy back: it must be the one that the fleet has"))
+        })
+    }
+}

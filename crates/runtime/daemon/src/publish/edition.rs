@@ -1,0 +1,50 @@
+//! One version of a directory's file: the fleet's, or the operator's.
+
+use std::path::Path;
+
+use directory::{Head, Version, Voters};
+
+use super::{Change, preamble};
+use crate::{Listing, Problem};
+
+/// A directory's file, and what it says.
+#[derive(Clone)]
+pub struct Edition {
+    /// That of its head, though the text may have been edited since.
+    pub version: Version,
+    /// Its text.
+    pub file: String,
+    /// What that says.
+    pub listing: Listing,
+}
+
+impl Edition {
+    pub(crate) fn parse(path: &Path, file: String) -> Result<Self, Problem> {
+        let version = Head::split(&file).0.map(|head| head.version).unwrap_or_default();
+        Ok(Self { version, listing: Listing::parse(path, file.clone())?, file })
+    }
+
+    pub(super) fn voters(&self) -> Voters {
+        preamble::voters(&self.file, &self.listing.directory)
+    }
+
+    /// This, with the amendment that `change` makes in the `fleet`'s directory.
+    pub(crate) fn amended(&self, change: &Change, fleet: &Self) -> Result<Self, Problem> {
+        let mut listing = self.listing.clone();
+        change.amendment.iter().try_for_each(|amend| amend(fleet, &mut listing))?;
+        Ok(Self { version: self.version, file: listing.edited_into(&self.file, &self.listing), listing })
+    }
+
+    /// This, with all that the record of the `old` directory has, and with the relays that it takes out of that.
+    pub(super) fn succeeding(self, old: &Self) -> Self {
+        let removals = preamble::removals(&old.listing.directory, &self.listing.directory);
+        let record = preamble::record(&old.file).into_iter().chain(preamble::record(&self.file));
+        Self { file: preamble::with_record(&self.file, record.chain(removals)), ..self }
+    }
+
+    /// Whether this is the `earlier` file of the operator's, with no more than edits.
+    pub(super) fn continues(&self, earlier: &Self) -> bool {
+        self.version == earlier.version
+            && preamble::unconfirmed(&self.file).starts_with(&preamble::unconfirmed(&earlier.file))
+    }
+}
