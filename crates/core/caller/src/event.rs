@@ -141,6 +141,8 @@ pub struct Summary {
     /// Whether, at the end, it was sure to have every message that the other party saw acknowledged, and a cell
     /// knew that.
     pub settled: bool,
+    /// How many of this party's own messages were not acknowledged at the end. They may never arrive.
+    pub unacknowledged: u64,
 }
 
 /// Why something was not sent.

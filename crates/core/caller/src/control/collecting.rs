@@ -168,10 +168,17 @@ impl Collecting {
         self.has_missed(incoming) && self.is_expiry_reported
     }
 
-    /// Fetches if the owner `insists` or there is another reason to, and returns when to look again.
-    pub fn fetch(&mut self, now: Instant, incoming: &Incoming, insists: bool, post: &mut Post) -> Instant {
+    /// Fetches if the owner `insists` or there is another reason to, or after a while if that `is_advised`. Returns when
+    /// to look again.
+    pub fn fetch(
+        &mut self,
+        now: Instant,
+        incoming: &Incoming,
+        (insists, is_advised): (bool, bool),
+        post: &mut Post,
+    ) -> Instant {
         let is_urgent = insists || self.is_owing || self.is_unchecked || self.is_behind(incoming);
-        if !is_urgent && !incoming.lacks_offered() {
+        if !is_urgent && !is_advised {
             self.timer = None;
             return Instant::NEVER;
         }

@@ -36,8 +36,10 @@ const STREAMS_KEPT: usize = 1_024;
 /// What the mailbox has shown so far.
 #[derive(Default)]
 pub struct Findings {
-    /// The least that it has promised.
-    pub assurance: Assurance,
+    /// It is one file. That acknowledges none of the call's messages, so none waits for it without end.
+    pub has_one_copy: bool,
+    /// It may have lost mail. It is used just as before, but its word no longer acknowledges or settles anything.
+    may_have_lost: bool,
     /// It has taken a put without vouching for it.
     has_carried: bool,
     /// This party's record is that of another call with the same name. So this one has none, and can store nothing.
@@ -83,10 +85,9 @@ pub struct Findings {
 }
 
 impl Findings {
-    /// Whether nothing is gained by waiting for the mailbox: it acknowledges none of this call's messages, or it may
-    /// have lost them anyway.
-    pub fn acknowledges_nothing(&self) -> bool {
-        self.assurance != Assurance::Replicated
+    /// Whether it is sure to have all that it was ever given.
+    pub fn vouches(&self) -> bool {
+        !self.has_one_copy && !self.may_have_lost
     }
 
     /// Whether the mail in the range that is being read is taken for another call's. One copy of it could be damaged.
@@ -96,11 +97,8 @@ impl Findings {
 
     /// Whether it is sure to hold nothing more that was, or ever will be, acknowledged.
     pub fn has_everything(&self) -> bool {
-        match self.assurance {
-            Assurance::Replicated => self.is_drained && !self.has_unreadable && !self.has_low_numbers,
-            Assurance::OneCopy => !self.has_low_numbers,
-            Assurance::Unknown => false,
-        }
+        let has_no_more = self.has_one_copy || self.is_drained && !self.has_unreadable;
+        has_no_more && !self.may_have_lost && !self.has_low_numbers
     }
 }
 
@@ -114,6 +112,8 @@ struct Snapshot {
     theirs: Option<Record>,
     /// Our record was this incarnation's.
     is_ours: bool,
+    /// It was an earlier version than this incarnation knows of.
+    is_behind: bool,
     /// No incarnation of this party had written a record.
     is_vacant: bool,
     /// Nor had one of the other party.
@@ -160,16 +160,12 @@ impl Control {
     }
 
     pub fn handle_assurance(&mut self, assurance: Assurance, events: &mut Events) {
-        if assurance == Assurance::Replicated || self.findings.assurance == Assurance::Unknown {
-            return;
-        }
-        self.findings.assurance = assurance;
+        self.findings.has_one_copy |= assurance == Assurance::OneCopy;
         // A fetch may never be answered, and nothing that it could show was acknowledged.
         if assurance == Assurance::OneCopy && std::mem::take(&mut self.collecting.is_in_doubt) {
             self.collecting.is_unchecked = false;
         }
-        if assurance == Assurance::Unknown {
-            self.outgoing.disown_earlier();
+        if assurance == Assurance::Unknown && !std::mem::replace(&mut self.findings.may_have_lost, true) {
             events.push_back(Event::ControlFailed(ControlError::Forgotten));
         }
     }
@@ -270,7 +266,7 @@ impl Control {
         }
         if self.incoming.handle_fragment(if former::contains(at) { base } else { stream }, fragment) {
             self.collecting.handle_news(now);
-            (self.owes_note, self.patient_until) = (true, now + WAIT_FOR_MAILBOX);
+            (self.owes_note, self.reads_earlier_until) = (true, now + WAIT_FOR_MAILBOX);
         }
         self.collecting.handle_number(now, number, &self.incoming);
     }
@@ -313,7 +309,7 @@ impl Control {
         if let Some(theirs) = theirs.as_ref().filter(|it| it.goodbye.is_some()) {
             findings.closed_stream = findings.closed_stream.max(theirs.stream);
         }
-        if is_news && findings.assurance == Assurance::OneCopy {
+        if is_news && findings.has_one_copy {
             findings.inherited = highest;
             // The answer's fragments have come before it.
             self.incoming.drop_unread();
@@ -324,7 +320,8 @@ impl Control {
             record.as_ref().map_or(mail::version_before_record(highest), |it| it.version)
         };
         findings.has_low_numbers |= version(&records.theirs, highest) >= mail::FIRST_NUMBER;
-        if !is_ours_foreign && self.recorder.handle_read(version(&records.own, own_highest), ours.as_ref()) {
+        let own_version = version(&records.own, own_highest);
+        if !is_ours_foreign && self.recorder.handle_read(own_version, ours.as_ref()) {
             self.heed_own_record(now, events);
         }
         // Mail without a record that we can read is another call's, or a web page's.
@@ -340,6 +337,7 @@ impl Control {
             expired,
             theirs,
             is_ours: ours.as_ref().is_some_and(|it| it.mark == self.outgoing.mark),
+            is_behind: !is_ours_foreign && self.recorder.is_beyond(own_version),
             is_vacant,
             is_peer_vacant: records.theirs.is_none(),
             is_closed: is_ours_foreign || ours.is_some_and(|it| it.goodbye.is_some()),
@@ -411,11 +409,13 @@ impl Control {
             self.meet_origin(now, theirs.stream, theirs.origin, has_answered, events);
         }
         self.is_peer_unproven &= !snapshot.is_peer_vacant || self.peer_origin.is_some();
-        if snapshot.is_peer_vacant && !self.findings.acknowledges_nothing() {
+        if snapshot.is_peer_vacant && self.findings.vouches() {
             // Nothing can have gone directly, and the answer has shown what was stored.
             self.release(now, events);
         }
-        if snapshot.is_ours || snapshot.is_vacant {
+        if storing::is_audit(&self.outgoing, snapshot.from) {
+            self.outgoing.close_earlier(self.findings.vouches());
+        } else if snapshot.is_ours || snapshot.is_vacant {
             self.check.handle_answer(&mut self.outgoing, snapshot.from);
         }
         match Fence::after(&self.outgoing, snapshot.from) {
@@ -423,18 +423,24 @@ impl Control {
                 self.outgoing.check_through(number);
                 self.fence.pass(number);
                 if snapshot.is_peer_open
-                    && !self.findings.acknowledges_nothing()
+                    && self.findings.vouches()
                     && !self.findings.has_carried
                     && !self.findings.is_peer_alien
                 {
                     self.outgoing.ack_through(number);
                 }
             }
-            Some(_) => self.recorder.doubt(),
+            Some(_) => _ = self.recorder.doubt(),
             None => {}
         }
-        self.begin_latest(now, events);
+        if self.has_nothing_earlier() {
+            self.incoming.begin(self.incoming.latest, events);
+        }
         self.collecting.handle_fetched(now, snapshot.highest, &self.incoming);
+        if self.findings.may_have_lost && snapshot.is_behind && self.recorder.doubt() {
+            // The answer is late, or the store has gone back. The next will show which.
+            self.collecting.owe();
+        }
         if self.hand_over(events) {
             self.read_on(now, &snapshot, events);
         }
@@ -490,10 +496,13 @@ impl Control {
             let next = if next > reading { next } else { slot::beyond(reading) };
             self.incoming.begin(next.min(recorded), events);
             self.collecting.reset();
-            self.patient_until = now + WAIT_FOR_MAILBOX;
+            self.reads_earlier_until = now + WAIT_FOR_MAILBOX;
             is_dry = is_exhausted;
         } else if is_dry {
             self.collecting.handle_dry(wanted, snapshot.highest);
+        } else if !self.collecting.has_missed(&self.incoming) && !self.collecting.is_damaged() {
+            // The mailbox answers, and has more.
+            self.reads_earlier_until = now + WAIT_FOR_MAILBOX;
         }
         if self.incoming.stream() != reading {
             // Another call's mail can lie before this one's.
@@ -537,7 +546,7 @@ impl Control {
     /// call that has mail there.
     pub(super) fn cannot_record(&self) -> bool {
         let Findings { is_ours_foreign, is_full, is_read, .. } = self.findings;
-        is_ours_foreign || is_full && is_read && self.findings.acknowledges_nothing()
+        is_ours_foreign || is_full && is_read && self.findings.has_one_copy
     }
 
     /// The slot up to which the next message need not wait for the record.
@@ -611,6 +620,9 @@ impl Control {
         if self.findings.is_ours_foreign || !self.succession.is_saved {
             return Instant::NEVER;
         }
+        if self.goodbye.is_some() {
+            self.recorder.make_way_for_goodbye(now);
+        }
         if self.recorder.is_idle() && self.is_record_behind() {
             // Or the message after that would wait for two writes.
             let until = self.findings.recorded_at + WAIT_FOR_APP;
@@ -641,9 +653,7 @@ impl Control {
 
     /// Whether the mailbox could acknowledge the messages of a later incarnation.
     pub(super) fn needs_checks(&self) -> bool {
-        self.mailbox != Mailbox::Absent
-            && !self.findings.acknowledges_nothing()
-            && !self.findings.is_ours_foreign
+        self.mailbox != Mailbox::Absent && !self.findings.has_one_copy && !self.findings.is_ours_foreign
     }
 
     fn is_denied(&self) -> bool {
@@ -683,6 +693,9 @@ impl Control {
         if self.needs_checks() && (present || self.outgoing.has_untold()) {
             deadline = deadline.min(self.check.send(now, &self.outgoing, post));
         }
+        if self.outgoing.awaits_audit() {
+            deadline = deadline.min(self.audit.send(now, &self.outgoing, post));
+        }
         let is_closed = self.findings.is_ours_foreign && self.goodbye.is_some()
             || self.own_record().is_some_and(|record| record.goodbye.is_some());
         let is_done = self.findings.is_drained && self.incoming.is_closed();
@@ -690,12 +703,10 @@ impl Control {
         let insists = !is_done
             && (!present || self.findings.is_peer_alien || self.incoming.stream() < self.incoming.latest)
             || is_closed && !self.findings.is_drained;
-        deadline.min(self.keep_record(now, post)).min(self.collecting.fetch(
-            now,
-            &self.incoming,
-            insists,
-            post,
-        ))
+        // The other party waits for our record to name our stream, and a store that has gone back no longer does.
+        let is_advised = self.incoming.lacks_offered() || self.is_peer_behind && self.needs_checks();
+        deadline = deadline.min(self.keep_record(now, post));
+        deadline.min(self.collecting.fetch(now, &self.incoming, (insists, is_advised), post))
     }
 
     /// Whether the mailbox can do no more for this party's messages and its goodbye.
@@ -711,7 +722,7 @@ impl Control {
     /// Whether there is no more to wait for from the mailbox, and the record says all that it should.
     pub(super) fn has_collected_all(&self) -> bool {
         let is_recorded = self.findings.is_ours_foreign || !self.is_record_behind();
-        let has_no_need = self.findings.assurance == Assurance::OneCopy && self.incoming.is_closed();
+        let has_no_need = self.findings.has_one_copy && self.incoming.is_closed();
         has_no_need
             || is_recorded && (self.findings.is_drained || self.collecting.has_given_up(&self.incoming))
     }

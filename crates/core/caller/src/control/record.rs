@@ -170,6 +170,12 @@ impl Recorder {
         (self.writing, self.retry) = (Some((record, None)), Backoff::default());
     }
 
+    /// Gives up a write that has no goodbye, instead of sending it again: edges drop those of a party that is denied.
+    /// The next write replaces the same version, so the store takes only one of the two.
+    pub fn make_way_for_goodbye(&mut self, now: Instant) {
+        self.writing.take_if(|(record, _)| record.goodbye.is_none() && self.retry.is_due(now));
+    }
+
     /// Sends the write if it is due, and returns when to try again.
     pub fn send(&mut self, now: Instant, post: &mut Post) -> Instant {
         let (Some(version), Some((record, stamp))) = (self.version, &mut self.writing) else {
@@ -207,9 +213,14 @@ impl Recorder {
         true
     }
 
-    /// Makes it believe the next fetch.
-    pub fn doubt(&mut self) {
-        self.is_in_doubt = true;
+    /// Whether the mailbox is taken to hold a later version than this.
+    pub fn is_beyond(&self, version: u64) -> bool {
+        self.version > Some(version)
+    }
+
+    /// Makes it believe the next fetch, and returns whether it would not have.
+    pub fn doubt(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_in_doubt, true)
     }
 
     /// Waits for a store that has no space.

@@ -27,6 +27,9 @@ const FENCE: u64 = 1 << 62;
 /// Marks a check, which is a fetch of the same kind. The low bits hold the label, and how many messages the stream had then.
 const CHECK: u64 = FENCE + slot::LAST_STORED;
 
+/// Marks an audit, which is a check with a count that no stream reaches.
+const AUDIT: u64 = slot::STREAM_SLOTS - 1;
+
 /// Stands for `stream` in 33 bits. Its number in the mailbox would not do, since that lacks half of the mark.
 fn label(stream: Slot) -> u64 {
     (slot::turn(stream) * 0x9E37_79B9 + u64::from(slot::writer(stream))) % (1 << 33) * slot::STREAM_SLOTS
@@ -75,6 +78,32 @@ impl Check {
     pub fn hurry(&mut self) {
         self.retry = Backoff::default();
     }
+}
+
+/// The read that shows whether the mailbox had lost anything when the receiver finished our earlier streams.
+///
+/// A receipt names one message. Only if the mailbox still vouches afterwards has the receiver had those before it too.
+#[derive(Default)]
+pub struct Audit {
+    retry: Backoff,
+}
+
+impl Audit {
+    /// Sends it if it is due, and returns when to retry.
+    pub fn send(&mut self, now: Instant, outgoing: &Outgoing, post: &mut Post) -> Instant {
+        let Some(stream) = outgoing.stream else { return Instant::NEVER };
+        if self.retry.is_due(now) {
+            let pauses =
+                post.mail(now, Request::fetch(CHECK + label(stream) + AUDIT), self.retry.was_tried());
+            self.retry.tried(now, pauses);
+        }
+        self.retry.at
+    }
+}
+
+/// Whether the fetch `from` this slot was the audit of our stream.
+pub fn is_audit(outgoing: &Outgoing, from: u64) -> bool {
+    labelled(outgoing, CHECK, from) == Some(AUDIT)
 }
 
 /// The latest fence that was answered, and the retry timer for the next.

@@ -118,3 +118,50 @@ fn a_call_in_which_nobody_speaks_is_not_lost() {
     world.run(ms(90_000));
     assert_eq!(reasons(&world), [None, None]);
 }
+
+#[test]
+fn a_sender_that_has_hung_up_stays_while_its_receiver_works_through_stored_messages() {
+    let mut world = World::new(2, true, 1);
+    (world.options.linger, world.apps[B].pace) = (ms(5_000), Some(ms(1)));
+    world.join(A);
+    (0..200).for_each(|number| world.send(A, &[number]));
+    world.run(ms(4_000));
+    world.join(B);
+    world.run(ms(1_000));
+    (200..250).for_each(|number| world.send(A, &[number]));
+    world.hang_up(A);
+    world.run(ms(60_000));
+    assert_eq!(world.apps[B].messages().len(), 250);
+    assert_eq!(world.apps[A].ended().map(|it| it.unacknowledged), Some(0));
+}
+
+#[test]
+fn a_party_that_leaves_with_messages_unacknowledged_says_so() {
+    let mut world = World::talking(2);
+    (world.apps[B].caller, world.store.down) = (None, true);
+    (0..3).for_each(|number| world.send(A, &[number]));
+    world.hang_up(A);
+    world.run(world.options.linger + ms(100));
+    assert_eq!(world.apps[A].ended().map(|it| it.unacknowledged), Some(3));
+}
+
+#[test]
+fn a_party_that_is_denied_as_it_writes_its_record_says_goodbye_and_collects_the_rest() {
+    for after in (0..200).step_by(20) {
+        let mut world = World::new(2, true, 1);
+        world.apps[B].pace = Some(ms(1));
+        world.join(A);
+        (0..50).for_each(|number| world.send(A, &[number]));
+        world.run(ms(3_000));
+        world.join(B);
+        world.run(ms(1_000 + after));
+        // The edge drops its writes before it says why.
+        world.apps[B].lacks_store = true;
+        world.run(ms(200));
+        world.deny(B);
+        world.apps[B].lacks_store = false;
+        world.run(ms(20_000));
+        assert_eq!(world.apps[B].messages().len(), 50, "{after} ms");
+        assert!(world.apps.iter().all(|app| app.ended().is_some_and(|it| it.settled)), "{after} ms");
+    }
+}

@@ -31,6 +31,8 @@ enum Stores {
     Replicated,
     /// Replicated, until it loses its disks.
     Doomed,
+    /// Replicated, until a long power cut puts it in doubt. It keeps all its mail.
+    Doubted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -96,7 +98,10 @@ struct History {
     paused: [Option<(usize, App)>; 2],
     /// Every state that each party has had on its disk, and whose it was.
     backups: [Vec<(usize, Checkpoint)>; 2],
-    store_backup: Store,
+    /// A copy of the store, and when it was taken.
+    store_backup: (Store, Instant),
+    /// Each time that the store went back: to when, and from when.
+    losses: Vec<(Instant, Instant)>,
     /// Each message's sender and time.
     sent: Vec<(usize, Instant)>,
     /// Parties that have ever restarted without their latest state, or had two incarnations at once.
@@ -118,7 +123,7 @@ impl History {
         Self::with_stores(seed, is_split, is_loud, seeds, None)
     }
 
-    /// If it is given stores, every message goes to them.
+    /// If it is given one file, every message goes there.
     fn with_stores(
         seed: u64,
         is_split: bool,
@@ -139,12 +144,12 @@ impl History {
         world.weather =
             Weather { delay: ms(20), jitter: ms(random.random_range(0..200)), loss, duplication: 0.1 };
         (world.options.linger, world.options.is_first_join) = (ms(12_000), random.random_bool(0.2));
-        world.options.always_store = random.random_bool(0.05) || only.is_some();
+        world.options.always_store = random.random_bool(0.05) || only == Some(Stores::OneCopy);
         if stores == Stores::OneCopy {
             world.store.assurance = Assurance::OneCopy;
         }
         let (lives, running, paused, backups, sent, is_forgetful, calms) = Default::default();
-        let store_backup = world.store.clone();
+        let store_backup = (world.store.clone(), Instant::default());
         let mut history = Self {
             world,
             random,
@@ -154,6 +159,7 @@ impl History {
             paused,
             backups,
             store_backup,
+            losses: Vec::new(),
             sent,
             is_forgetful,
             calms,
@@ -307,13 +313,19 @@ impl History {
                 self.world.edges.values_mut().for_each(|edge| edge.mood = mood);
             }
             182..186 => self.world.start_relay(self.world.ranked(party)),
-            186..190 => self.store_backup = self.world.store.clone(),
+            186..190 => self.store_backup = (self.world.store.clone(), self.world.now),
             190..195 if matches!(self.stores, Stores::OneCopy | Stores::Doomed) => {
                 self.say(format_args!("the store's disk is old, or else empty: {is_on}"));
-                self.world.store = if is_on { self.store_backup.clone() } else { Store::default() };
+                let (store, taken) = if is_on { self.store_backup.clone() } else { Default::default() };
+                self.world.store = store;
+                self.losses.push((taken, self.world.now));
                 let is_one_copy = self.stores == Stores::OneCopy;
                 self.world.store.assurance =
                     if is_one_copy { Assurance::OneCopy } else { Assurance::Unknown };
+            }
+            190..195 if self.stores == Stores::Doubted => {
+                self.say(format_args!("the store is in doubt"));
+                self.world.store.assurance = Assurance::Unknown;
             }
             195..200 => self.calm(),
             200..230 => self.pause_or_wake(party),
@@ -387,7 +399,7 @@ impl History {
                 assert!(self.has_ended(party), "party {party} never ends");
             }
             let is_settled = self.lives[self.running[party]].settled_at().is_some();
-            assert!(is_settled || self.has_lost_disks(), "party {party} can't settle though all is well");
+            assert!(is_settled || self.is_in_doubt(), "party {party} can't settle though all is well");
             if self.random.random_bool(0.3) {
                 self.start(party, State::Missing);
                 self.run(4_000);
@@ -414,8 +426,23 @@ impl History {
         }
     }
 
-    fn has_lost_disks(&self) -> bool {
+    fn is_in_doubt(&self) -> bool {
         self.world.store.assurance == Assurance::Unknown
+    }
+
+    /// Whether there is a cell that has kept all that it was given, even if it can't vouch for that.
+    fn has_sound_cell(&self) -> bool {
+        !matches!(self.stores, Stores::Absent | Stores::OneCopy) && self.losses.is_empty()
+    }
+
+    /// Whether the cell has lost anything that was written after `time`.
+    fn has_lost_since(&self, time: Instant) -> bool {
+        self.stores == Stores::Doomed && self.losses.iter().any(|&(_, from)| time <= from)
+    }
+
+    /// Whether the store can have lost a message that was acknowledged at this time.
+    fn may_have_lost(&self, id: Id, acked_at: Instant) -> bool {
+        self.losses.iter().any(|&(to, from)| to < acked_at && self.sent[id as usize].1 <= from)
     }
 
     /// Judges what `party` got, and returns how many of the other's messages were acknowledged.
@@ -426,7 +453,7 @@ impl History {
             .any(|(_, event)| matches!(event, Event::ControlFailed(ControlError::StaleState)));
         // Only the other party's state can show that one which was resumed is the latest.
         // A cell's record does as well.
-        let needs_proof = |it: &Life| it.has_resumed && self.stores != Stores::Replicated;
+        let needs_proof = |it: &Life| it.has_resumed && !self.has_sound_cell();
         let is_unproven = of(party).any(needs_proof) && of(1 - party).any(|it| it.state == State::Missing);
         assert!(
             self.is_forgetful[party] || is_unproven || !is_told_old,
@@ -450,18 +477,18 @@ impl History {
                     "message {id} came twice in a life"
                 );
                 let was_stored = acked.get(&id).is_some_and(|&acked_at| acked_at < first_at);
-                let is_safe = self.stores == Stores::Replicated;
+                let is_safe = self.has_sound_cell();
                 let mut ends =
                     of(party).filter(|it| it.got().contains(&(first_at, id))).filter_map(Life::settled_at);
-                let is_recorded =
-                    (was_stored || is_safe) && ends.any(|end| end < life.born) && !self.has_lost_disks();
+                let is_recorded = (was_stored || is_safe)
+                    && ends.any(|end| end < life.born && !self.has_lost_since(first_at));
                 assert!(!is_recorded, "message {id} came again after its receiver had ended settled");
                 // Its sender has had the receipt, and the mailbox knows.
                 let was_known = self.calms.iter().any(|&(from, to)| first_at < from && to < life.born);
                 assert!(!(was_known && is_safe), "message {id} came again long after its receipt");
             }
         }
-        if self.stores == Stores::Replicated {
+        if self.has_sound_cell() {
             self.judge_repeats(party, &got, |place| all[place].1);
         }
 
@@ -477,7 +504,7 @@ impl History {
                 .collect();
             assert!(lacking.is_empty(), "party {party} ended settled without the acknowledged {lacking:?}");
         }
-        for life in of(1 - party).filter(|_| !self.has_lost_disks()) {
+        for life in of(1 - party) {
             for (at, id) in life.own(|it| if let Event::Delivered { seq } = it { Some(*seq) } else { None }) {
                 assert!(has_by(&id, at), "message {id} was said to be delivered, and was not");
             }
@@ -485,11 +512,19 @@ impl History {
         if matches!(self.stores, Stores::Absent | Stores::OneCopy) {
             assert!(acked.iter().all(|(id, &at)| has_by(id, at)), "only a receipt can acknowledge here");
         }
-        if !self.has_lost_disks() {
-            assert!(acked.keys().all(|id| got.contains_key(id)), "an acknowledged message was lost");
-            self.judge_order(&acked, &got);
+        let is_warned = of(party)
+            .flat_map(|life| &life.events)
+            .any(|(_, event)| *event == Event::ControlFailed(ControlError::Forgotten));
+        for (&id, &at) in acked.iter().filter(|(id, _)| !got.contains_key(id)) {
+            assert!(
+                self.may_have_lost(id, at),
+                "the acknowledged message {id} was lost, though a copy was left"
+            );
+            assert!(is_warned, "party {party} was not told that message {id} may be lost");
         }
-        if self.stores == Stores::Replicated {
+        acked.retain(|id, _| got.contains_key(id));
+        self.judge_order(&acked, &got);
+        if self.has_sound_cell() {
             self.judge_succession(1 - party, &acked);
             self.judge_carried(1 - party, &acked, &got);
         }
@@ -524,7 +559,7 @@ impl History {
             } else if let &Event::ControlFailed(ControlError::AlreadyDelivered { seq }) = event {
                 let senders = self.lives.iter().filter(|it| it.party != life.party);
                 let named = senders.filter_map(|it| Some(got.get(it.sent.get(seq as usize - 1)?)?.0));
-                let is_ordered = self.stores == Stores::Replicated;
+                let is_ordered = self.has_sound_cell();
                 known = named.filter(|&place| Some(place) > known || !is_ordered).min();
                 assert!(known.is_some(), "`AlreadyDelivered` goes back to message {seq}");
             }
@@ -547,7 +582,10 @@ impl History {
         for (earlier, &acked_at) in acked {
             for later in acked.keys().filter(|&later| later > earlier) {
                 let (life, sent_at) = self.sent[*later as usize];
-                if acked_at < sent_at || self.lives[life].sent.contains(earlier) {
+                // A backup can bring a message back that was on no disk when the later one came.
+                let is_back = self.may_have_lost(*earlier, acked_at)
+                    && self.losses.iter().any(|it| (got[later].1..=got[earlier].1).contains(&it.1));
+                if (acked_at < sent_at || self.lives[life].sent.contains(earlier)) && !is_back {
                     assert!(got[earlier].0 < got[later].0, "message {later} overtook {earlier}");
                 }
             }
@@ -619,6 +657,34 @@ fn nothing_that_was_acknowledged_is_lost_repeated_or_reordered() {
 #[test]
 fn nor_is_it_while_replaced_incarnations_run_on_in_a_split_network() {
     play_all(true);
+}
+
+/// The cell is put in doubt more often here, with all, some or none of its mail.
+#[test]
+fn nor_is_it_if_a_copy_is_left_in_a_cell_that_is_in_doubt() {
+    let chosen = seeds("0..1500");
+    let (count, mut acked, mut broken) = (chosen.clone().count(), 0, Vec::new());
+    for seed in chosen {
+        let stores = if seed % 4 < 2 { Stores::Doubted } else { Stores::Doomed };
+        let mut history = History::with_stores(seed, seed % 2 == 1, count == 1, Vec::new(), Some(stores));
+        let play = || {
+            for _ in 0..history.random.random_range(5..40) {
+                history.step_of(|kind| match kind {
+                    0..6 => 186,
+                    6..12 => 190,
+                    _ => kind,
+                });
+            }
+            history.finish();
+            history.judge(A) + history.judge(B)
+        };
+        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(play)) {
+            Ok(more) => acked += more,
+            Err(_) => broken.push(seed),
+        }
+    }
+    assert!(broken.is_empty(), "the promise broke with {} seeds: {broken:?}", broken.len());
+    assert!(count < 1_000 || acked > 5 * count, "{acked} acknowledged");
 }
 
 /// Seeds whose incarnations have different marks, which all have the same tag.

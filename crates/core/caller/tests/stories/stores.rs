@@ -1,6 +1,6 @@
 //! Stores that have one copy, or that have lost their disks.
 
-use meshline_caller::{ControlError, Event};
+use meshline_caller::{ControlError, EndReason, Event};
 use wire::mail::Assurance;
 
 use crate::edge::Store;
@@ -79,6 +79,70 @@ fn a_store_that_may_have_lost_mail_is_reported_and_neither_acknowledges_nor_sett
 #[should_panic(expected = "an acknowledged message is delivered")]
 fn known_issue_mail_that_was_only_on_lost_disks_is_not_delivered() {
     assert_eq!(lost_with_every_disk().apps[B].messages(), [b"ring"], "an acknowledged message is delivered");
+}
+
+fn delivered(world: &World, party: usize) -> Vec<u64> {
+    world.apps[party].pick(|event| if let Event::Delivered { seq } = event { Some(*seq) } else { None })
+}
+
+/// Three messages of A's are acknowledged, and A is started again with its state. Then the cell goes down, and B joins.
+fn joining_while_the_cell_is_down() -> World {
+    let mut world = World::new(2, true, 1);
+    (world.apps[A].durable, world.apps[B].pace) = (true, Some(ms(600)));
+    world.join(A);
+    (1..=3).for_each(|number| world.send(A, &[number]));
+    world.run(ms(2_000));
+    assert_eq!(world.apps[A].acked(), 3);
+    world.join(A);
+    world.run(ms(2_000));
+    world.store.down = true;
+    world.join(B);
+    world.send(A, &[4]);
+    world.run(ms(5_000));
+    world
+}
+
+#[test]
+fn a_cell_that_is_in_doubt_delivers_what_it_has_before_a_later_stream() {
+    let mut world = joining_while_the_cell_is_down();
+    (world.store.down, world.store.assurance, world.store_queue) = (false, Assurance::Unknown, ms(1_500));
+    world.run(ms(30_000));
+    assert_eq!(world.apps[B].messages(), [[1], [2], [3], [4]]);
+    assert!(world.apps.iter().all(|app| app.saw(&FORGOTTEN)) && world.apps[A].acked() == 4);
+}
+
+#[test]
+fn messages_of_an_earlier_stream_are_called_delivered_only_if_the_cell_has_lost_nothing() {
+    for is_lost in [false, true] {
+        let mut world = joining_while_the_cell_is_down();
+        if is_lost {
+            world.store = Store { assurance: Assurance::Unknown, ..Store::default() };
+        }
+        world.store.down = false;
+        world.run(ms(15_000));
+        let expected = if is_lost { vec![4] } else { vec![1, 2, 3, 4] };
+        assert!(world.apps[B].messages().iter().map(|it| u64::from(it[0])).eq(expected.clone()));
+        assert_eq!(delivered(&world, A), expected);
+        assert!(world.apps.iter().all(|app| app.saw(&FORGOTTEN) == is_lost));
+    }
+}
+
+#[test]
+fn one_file_that_answers_delivers_all_of_an_earlier_stream_however_long_that_takes() {
+    let mut world = World::new(2, true, 1);
+    world.store.assurance = Assurance::OneCopy;
+    world.join(A);
+    (0..100).for_each(|number| world.send(A, &[number]));
+    world.run(ms(3_000));
+    world.join(A);
+    world.send(A, &[100]);
+    world.hang_up(A);
+    world.run(ms(5_000));
+    world.apps[B].pace = Some(ms(200));
+    world.join(B);
+    world.run(ms(40_000));
+    assert!(world.apps[B].messages().into_iter().eq((0..=100).map(|number| vec![number])));
+    assert_eq!(world.apps[B].ended().map(|it| it.reason), Some(EndReason::PeerHungUp));
 }
 
 /// The price of the check, without which acknowledged messages can come out of order.
