@@ -30,6 +30,8 @@ pub struct AdmissionState {
     pub epoch: Epoch,
     pub ticket: Option<Ticket>,
     pub hung_up: bool,
+    /// An edge has answered with something other than that the token has expired.
+    pub was_let_in: bool,
     /// The last edge was left because it had failed.
     pub is_failover: bool,
     pub refusal: Option<Refusal>,
@@ -38,6 +40,8 @@ pub struct AdmissionState {
     edge_since: u32,
     /// The move count and revision of the current edge's latest status.
     latest: Option<(u32, u32)>,
+    /// That status said that the token has expired.
+    is_expired_here: bool,
     /// `Some` if that status answers the current epoch, and `Some(true)` if the answer is final.
     answer: Option<bool>,
     retry: Backoff,
@@ -62,11 +66,13 @@ impl AdmissionState {
             epoch: Epoch { incarnation, moves: 0 },
             ticket,
             hung_up: false,
+            was_let_in: false,
             is_failover: false,
             refusal: None,
             placement: None,
             edge_since: 0,
             latest: None,
+            is_expired_here: false,
             answer: None,
             retry: Backoff::default(),
             video,
@@ -146,11 +152,22 @@ impl AdmissionState {
     }
 
     /// Handles the edge's notice that it has no state for us. One comes for each packet in flight, and one `Attach`
-    /// answers them all. No edge keeps state for a party that is denied, and attaching again would never end.
+    /// answers them all. No edge keeps state for a party whose token is void, and attaching again would never end.
     pub fn detached(&mut self, now: Instant) {
-        if self.is_attached() && self.refusal.is_none_or(|refusal| refusal.reason != Reason::Denied) {
+        let is_denied = self.refusal.is_some_and(|refusal| refusal.reason == Reason::Denied);
+        if self.is_attached() && !is_denied && !self.is_collecting_after_expiry() {
             self.start_epoch_at_new_edge(now);
         }
+    }
+
+    /// Whether it is leaving, and needs its edge only for the mailbox, which an expired token can still reach.
+    fn is_collecting_after_expiry(&self) -> bool {
+        self.hung_up && self.ticket.is_none() && self.is_expired_here
+    }
+
+    /// Whether it may yet turn out that the party has not joined, because its token has expired.
+    pub fn is_outside(&self) -> bool {
+        self.is_open() && !self.was_let_in
     }
 
     /// Resets the `Attach` backoff, because the edge is reachable again.
@@ -212,6 +229,8 @@ impl Attachment {
             return;
         }
         admission.latest = order;
+        admission.is_expired_here = matches!(state, State::Refused(Refusal { reason: Reason::Expired, .. }));
+        admission.was_let_in |= !admission.is_expired_here;
         if epoch == admission.epoch {
             let is_final = admission.hung_up
                 || matches!(&state, State::Admitted { video, .. } if admission.video.is_answered_by(video));
@@ -241,7 +260,9 @@ impl Attachment {
             State::Refused(refusal) if admission.is_open() && refusal.reason != Reason::Expired => {
                 admission.refusal = Some(refusal);
             }
-            State::Refused(refusal) if admission.refusal != Some(refusal) => {
+            State::Refused(refusal)
+                if admission.refusal != Some(refusal) && !admission.is_collecting_after_expiry() =>
+            {
                 self.note_rejection(now, index, refusal.reason)
             }
             State::Admitted { .. } | State::Waiting | State::Refused(_) => {}
@@ -266,9 +287,10 @@ impl Attachment {
         };
         let agrees = |edge: &&Edge| edge.refused == Some(reason);
         let is_final = match reason {
-            // One edge that finds the token expired may only have a wrong clock.
+            // One edge that finds the token expired may only have a wrong clock, so its word alone ends no call.
             Reason::Expired => {
-                self.candidates.iter().filter(agrees).count() > 1 || now - since >= SECOND_OPINION
+                self.candidates.iter().filter(agrees).count() >= self.candidates.len().min(2)
+                    || !self.admission.was_let_in && now - since >= SECOND_OPINION
             }
             _ => self.candidates.iter().filter(|edge| edge.distance == 0).all(|edge| agrees(&edge)),
         };

@@ -15,7 +15,7 @@ use super::outgoing::Outgoing;
 use super::record::{Goodbye, Record};
 use super::slot::{self, Slot};
 use super::storing::{self, Fence};
-use super::{Control, Envelopes, Mailbox, Post, WAIT_FOR_MAILBOX};
+use super::{Control, Envelopes, Mailbox, Post, Stage, WAIT_FOR_MAILBOX};
 use crate::event::{ControlError, Event, Events};
 
 /// How long the next write of the record waits for the app to deal with the message that the last one let through.
@@ -68,6 +68,8 @@ pub struct Findings {
     is_full: bool,
     /// The other party's record has a goodbye.
     is_theirs_closed: bool,
+    /// It has held nothing more for us, at some time since this incarnation began to wind down.
+    pub is_dry: bool,
     /// After our goodbye was recorded, it held nothing more for us.
     is_drained: bool,
     /// This party's record was once written from another state, which this incarnation does not have.
@@ -508,6 +510,7 @@ impl Control {
             // Another call's mail can lie before this one's.
             self.findings.strange = 0;
         }
+        self.findings.is_dry |= is_dry;
         self.findings.is_drained |= is_dry && snapshot.is_closed;
         if let Some(goodbye) = snapshot.theirs.as_ref().and_then(|theirs| theirs.goodbye) {
             let after = if goodbye.is_denial() && is_dry { 0 } else { goodbye.after };
@@ -670,6 +673,23 @@ impl Control {
         self.outgoing.safe(self.own_record().map_or(Cursor::default(), |record| record.delivered))
     }
 
+    /// Reads the mailbox once, and returns when to try again.
+    pub(super) fn look_in_mailbox(&mut self, now: Instant, post: &mut Post) -> Instant {
+        if self.mailbox == Mailbox::Absent || self.findings.is_read {
+            return Instant::NEVER;
+        }
+        self.collecting.fetch(now, &self.incoming, (true, false), post)
+    }
+
+    /// Whether this party has joined before, and has mail to collect or a goodbye to answer. Absent until the mailbox
+    /// has answered.
+    pub fn has_mail_to_settle(&self) -> Option<bool> {
+        let has_joined = self.recorder.stored.is_some() || self.succession.inherited > 0;
+        let has_mail = self.incoming.has_unread() || self.collecting.is_behind(&self.incoming);
+        let is_known = self.findings.is_read || self.mailbox == Mailbox::Absent;
+        is_known.then_some(has_joined && (has_mail || self.findings.is_theirs_closed))
+    }
+
     /// Sends what is due to the mailbox, and returns when more will be.
     pub(super) fn use_mailbox(&mut self, now: Instant, present: bool, post: &mut Post) -> Instant {
         if self.mailbox == Mailbox::Absent {
@@ -702,7 +722,8 @@ impl Control {
         // A party whose notes can't be read can only store its messages.
         let insists = !is_done
             && (!present || self.findings.is_peer_alien || self.incoming.stream() < self.incoming.latest)
-            || is_closed && !self.findings.is_drained;
+            || is_closed && !self.findings.is_drained
+            || self.stage == Stage::WindingDown && !self.findings.is_dry;
         // The other party waits for our record to name our stream, and a store that has gone back no longer does.
         let is_advised = self.incoming.lacks_offered() || self.is_peer_behind && self.needs_checks();
         deadline = deadline.min(self.keep_record(now, post));
@@ -712,8 +733,8 @@ impl Control {
     /// Whether the mailbox can do no more for this party's messages and its goodbye.
     pub(super) fn has_stored_all(&self) -> bool {
         let Findings { is_ours_foreign, is_theirs_closed, .. } = self.findings;
-        let last = self.outgoing.written.number;
-        self.fence.passed.max(self.outgoing.acked.number) == last
+        let withheld = if self.has_closed() { 0 } else { self.outgoing.withheld() };
+        self.fence.passed.max(self.outgoing.acked.number) >= self.outgoing.written.number - withheld
             || is_ours_foreign
             || is_theirs_closed
             || self.is_denied()
@@ -723,7 +744,7 @@ impl Control {
     pub(super) fn has_collected_all(&self) -> bool {
         let is_recorded = self.findings.is_ours_foreign || !self.is_record_behind();
         let has_no_need = self.findings.has_one_copy && self.incoming.is_closed();
-        has_no_need
-            || is_recorded && (self.findings.is_drained || self.collecting.has_given_up(&self.incoming))
+        let is_empty = if self.has_closed() { self.findings.is_drained } else { self.findings.is_dry };
+        has_no_need || is_recorded && (is_empty || self.collecting.has_given_up(&self.incoming))
     }
 }

@@ -28,6 +28,8 @@ pub struct Fleet {
     pub locations: [Option<(RelayId, Option<RelayId>)>; 2],
     pub hung_up: [bool; 2],
     pub denied: [bool; 2],
+    /// Only a ticket lets such a party in, but it can still use the mailbox.
+    pub expired: [bool; 2],
     pub packets: Vec<Packet>,
     pub requests: Vec<(Party, Request)>,
     /// The proxy that each party last asked, and one that passes nothing on.
@@ -208,6 +210,13 @@ impl Edge {
             Up::Attach { .. } if self.mood == Mood::Elsewhere && !client.admitted => {
                 self.tell(now, id, &Down::Elsewhere)
             }
+            Up::Attach { epoch, ticket: None, .. }
+                if fleet.expired[client.party as usize] && client.epoch.is_none() =>
+            {
+                let state = State::Refused(Refusal { reason: Reason::Expired, retry_after: Span::ZERO });
+                self.revision += 1;
+                self.tell(now, id, &Down::Status { epoch, revision: self.revision, state });
+            }
             Up::Attach { epoch, standby, ticket, hung_up, .. } => {
                 (client.epoch, client.admitted) = (Some(epoch), client.admitted || ticket.is_some());
                 fleet.locations[client.party as usize] = Some((self.id, standby));
@@ -223,6 +232,9 @@ impl Edge {
             }
             Up::Mail { request, .. } if fleet.denied[client.party as usize] && !request.is_parting() => {}
             Up::Mail { request, attempt } => {
+                if client.epoch.is_none() && fleet.expired[client.party as usize] {
+                    fleet.locations[client.party as usize] = Some((self.id, None));
+                }
                 fleet.proxies[client.party as usize] = attempt;
                 fleet
                     .requests

@@ -165,3 +165,28 @@ fn a_party_that_is_denied_as_it_writes_its_record_says_goodbye_and_collects_the_
         assert!(world.apps.iter().all(|app| app.ended().is_some_and(|it| it.settled)), "{after} ms");
     }
 }
+
+#[test]
+fn an_incarnation_that_is_lost_does_not_hang_up_the_call() {
+    for is_store_down in [false, true] {
+        let mut world = World::new(2, true, 1);
+        world.apps[A].durable = true;
+        let mut world = world.joined();
+        (world.apps[A].offline, world.store.down) = (true, is_store_down);
+        let first = world.apps[A].pause();
+        world.replaced.push(first);
+        world.apps[A].address.set_port(6_000);
+        world.join(A);
+        world.run(ms(61_000));
+        world.replaced[0].offline = !is_store_down;
+        world.run(ms(6_000));
+        let first = &mut world.replaced[0];
+        assert!(first.ended().is_some_and(|it| !it.settled));
+        if !is_store_down {
+            first.offline = false;
+            first.start(world.now, world.options.clone(), [9; 32]);
+        }
+        world.run(ms(10_000));
+        assert!(world.apps[B].ended().is_none() && !world.apps[B].saw(&Event::PeerHungUp), "{is_store_down}");
+    }
+}

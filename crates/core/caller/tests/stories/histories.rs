@@ -512,7 +512,27 @@ impl History {
         if matches!(self.stores, Stores::Absent | Stores::OneCopy) {
             assert!(acked.iter().all(|(id, &at)| has_by(id, at)), "only a receipt can acknowledge here");
         }
-        let is_warned = of(party)
+        self.judge_losses(party, &acked, &got);
+        acked.retain(|id, _| got.contains_key(id));
+        self.judge_order(&acked, &got);
+        if self.has_sound_cell() {
+            self.judge_succession(1 - party, &acked);
+            self.judge_carried(1 - party, &acked, &got);
+        }
+        acked.len()
+    }
+
+    /// An acknowledged message fails to come only if no copy of it was left, and then its receiver is told.
+    fn judge_losses(
+        &self,
+        party: usize,
+        acked: &BTreeMap<Id, Instant>,
+        got: &BTreeMap<Id, (usize, Instant)>,
+    ) {
+        let is_warned = self
+            .lives
+            .iter()
+            .filter(|life| life.party == party)
             .flat_map(|life| &life.events)
             .any(|(_, event)| *event == Event::ControlFailed(ControlError::Forgotten));
         for (&id, &at) in acked.iter().filter(|(id, _)| !got.contains_key(id)) {
@@ -522,13 +542,6 @@ impl History {
             );
             assert!(is_warned, "party {party} was not told that message {id} may be lost");
         }
-        acked.retain(|id, _| got.contains_key(id));
-        self.judge_order(&acked, &got);
-        if self.has_sound_cell() {
-            self.judge_succession(1 - party, &acked);
-            self.judge_carried(1 - party, &acked, &got);
-        }
-        acked.len()
     }
 
     /// Of the messages that one incarnation was the first to get, another gets at most one again.

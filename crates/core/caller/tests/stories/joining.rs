@@ -152,3 +152,67 @@ fn a_new_caller_waits_for_a_home_that_is_busy_but_not_for_ever() {
         assert!(is_abroad(&world));
     }
 }
+
+/// B has joined and gone, and A has left it fifty messages. B's token has expired since.
+fn with_mail_for_an_expired_token(is_durable: bool, has_hung_up: bool) -> World {
+    let mut world = World::new(2, true, 1);
+    (world.apps[B].durable, world.apps[B].pace) = (is_durable, Some(ms(1)));
+    world.join(B);
+    world.run(ms(2_000));
+    world.edges.values_mut().for_each(|edge| edge.mood = Mood::Undecided);
+    world.apps[B].caller = None;
+    world.join(A);
+    (0..50).for_each(|number| world.send(A, &[number]));
+    if has_hung_up {
+        world.hang_up(A);
+    }
+    world.run(ms(5_000));
+    assert_eq!(world.apps[A].acked(), 50);
+    world.set_expired(B, true);
+    world
+}
+
+#[test]
+fn a_party_that_has_a_record_collects_its_mail_after_its_token_has_expired() {
+    for (is_durable, has_hung_up) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = with_mail_for_an_expired_token(is_durable, has_hung_up);
+        world.join(B);
+        world.run(ms(10_000));
+        assert!(world.apps[B].messages().into_iter().eq((0..50).map(|number| vec![number])));
+        let end = world.apps[B].ended().map(|it| (it.reason, it.settled));
+        assert_eq!(end, Some((EndReason::Refused, has_hung_up)));
+        if !has_hung_up {
+            // It has said no goodbye, so a token that is minted again is of use.
+            world.set_expired(B, false);
+            world.edges.values_mut().for_each(|edge| edge.mood = Mood::Willing);
+            world.join(B);
+            world.run(ms(3_000));
+            world.send(A, b"again");
+            world.run(ms(3_000));
+            assert_eq!((world.apps[B].messages().len(), world.apps[A].ended()), (51, None));
+        }
+    }
+}
+
+#[test]
+fn an_expired_token_writes_nothing_unless_it_has_a_record_and_mail() {
+    for has_record in [false, true] {
+        let mut world = World::new(2, true, 1);
+        world.join(A);
+        if has_record {
+            world.join(B);
+        } else {
+            world.send(A, b"ring");
+        }
+        world.run(ms(2_000));
+        let (before, _elsewhere) = (world.store.clone(), world.apps[B].pause());
+        world.set_expired(B, true);
+        world.join(B);
+        world.run(ms(1_000));
+        assert_eq!(
+            world.apps[B].ended().map(|it| (it.reason, it.settled)),
+            Some((EndReason::Refused, false))
+        );
+        assert!(world.store.holds_the_same(&before) && world.apps[B].messages().is_empty());
+    }
+}

@@ -180,6 +180,11 @@ impl World {
         self.fleet.denied[party] = true;
     }
 
+    /// Lets the token of `party` expire, or mints it again.
+    pub fn set_expired(&mut self, party: usize, is_expired: bool) {
+        self.fleet.expired[party] = is_expired;
+    }
+
     /// The store proxy that `party` last asked.
     pub fn proxy(&self, party: usize) -> u8 {
         self.fleet.proxies[party]
