@@ -157,7 +157,7 @@ pub enum SendError {
     /// A request for more video than the token allows.
     #[error("the token allows at most {} kbit/s of video", .0.0)]
     OverLimit(VideoRate),
-    /// Back-pressure: try again after the next [`Event::Acked`].
+    /// Back-pressure: try again later. Receipts make room even while a cell is down, when no [`Event::Acked`] comes.
     #[error("too many control messages are waiting to be acknowledged")]
     Full,
     /// See [`ControlError::StaleState`].

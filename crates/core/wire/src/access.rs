@@ -139,6 +139,9 @@ pub enum Down {
         /// Its key for handshakes.
         key: PublicKey,
     },
+    /// "You joined before your token expired." Until the call is admitted, this goes in the place of the ticket, and
+    /// lets the party go on waiting at another edge.
+    Joined(Ticket),
 }
 
 /// How far a relay is cut off from the others, least first.
@@ -244,6 +247,9 @@ pub enum Bottleneck {
 
 /// A token's expiry is the last moment to join. An admitted call may go on for a day after it.
 pub const LONGEST_CALL_S: u64 = 24 * 3_600;
+
+/// How long a party waits for the other to join, even beyond its token's expiry: far longer than any phone rings.
+pub const LONGEST_WAIT_S: u64 = 600;
 
 /// The RTT above which a fallback site is far. Failover to it is always audible, and any queue makes packets late, so
 /// video waits until there is known to be capacity for it beside everyone's audio.

@@ -225,6 +225,9 @@ enum MeshlineStatus meshline_next_event(const struct MeshlineCall *call,
 // How many messages the party had sent before it restarted, by its state file. It sends later ones again.
 uint64_t meshline_sent_before(const struct MeshlineCall *call);
 
+// How many of those were acknowledged. No event comes for them, even if the app had yet to take it.
+uint64_t meshline_acked_before(const struct MeshlineCall *call);
+
 // Which incarnation of the other party wrote the message that was just taken. With the message's number this
 // identifies it, so an app can tell when one comes again after a restart.
 uint32_t meshline_message_stream(const struct MeshlineCall *call);

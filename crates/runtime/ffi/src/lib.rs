@@ -190,6 +190,12 @@ pub extern "C" fn meshline_sent_before(call: Option<&Call>) -> u64 {
     call.and_then(|call| call.call.resumed_from()).map_or(0, sdk::Checkpoint::sent)
 }
 
+/// How many of those were acknowledged. No event comes for them, even if the app had yet to take it.
+#[unsafe(no_mangle)]
+pub extern "C" fn meshline_acked_before(call: Option<&Call>) -> u64 {
+    call.and_then(|call| call.call.resumed_from()).map_or(0, sdk::Checkpoint::acked)
+}
+
 /// Which incarnation of the other party wrote the message that was just taken. With the message's number this
 /// identifies it, so an app can tell when one comes again after a restart.
 #[unsafe(no_mangle)]

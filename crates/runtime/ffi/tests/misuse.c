@@ -30,5 +30,6 @@ int main(int argc, char **argv) {
   meshline_quality(NULL);
   meshline_hang_up(NULL);
   assert(meshline_summary(NULL).received == 0 && meshline_sent_before(NULL) == 0);
+  assert(meshline_acked_before(NULL) == 0);
   meshline_free(call);
 }

@@ -21,6 +21,8 @@ pub struct Inner {
     pub must_save: bool,
     /// The last try to write the state file failed, so it may lack a message that the app has had.
     pub cannot_save: bool,
+    /// A message waits for room in the send window.
+    pub awaits_room: bool,
     /// The call has ended, or was dropped.
     pub over: bool,
 }
@@ -67,8 +69,9 @@ impl Shared {
     /// Wraps a caller that was made at [`START`].
     pub fn new(caller: Caller, waker: mio::Waker) -> Self {
         let (media, events) = Default::default();
-        let (admitted, must_save, cannot_save, over) = Default::default();
-        let inner = Mutex::new(Inner { caller, media, events, admitted, must_save, cannot_save, over });
+        let (admitted, must_save, cannot_save, awaits_room, over) = Default::default();
+        let inner =
+            Mutex::new(Inner { caller, media, events, admitted, must_save, cannot_save, awaits_room, over });
         Self { inner, origin: uptime(), media_came: Condvar::new(), news_came: Condvar::new(), waker }
     }
 
@@ -134,6 +137,9 @@ impl Shared {
                 inner.events.extend(for_the_app(event));
                 news = true;
             }
+        }
+        if inner.awaits_room && !inner.caller.is_control_full() {
+            (inner.awaits_room, news) = (false, true);
         }
         if media || inner.over {
             // This bounds the queue of an app that takes no media.

@@ -176,3 +176,18 @@ fn a_state_file_of_the_librarys_former_version_is_read() {
     b.send_message(b"hello").unwrap();
     assert_eq!(next_message(&a), (1, b"hello".to_vec()));
 }
+
+#[test]
+fn receipts_wake_a_sender_whose_window_is_full_while_the_cell_is_down() {
+    let fleet = Fleet::with_cells([(wire::CellId(0), wire::Cell { proxies: Vec::new() })].into());
+    let config = Config { is_first_join: true, ..Config::default() };
+    let [a, b] = fleet.call("call").map(|credential| Call::join(&credential, config.clone()).unwrap());
+    assert!(a.is_admitted_within(PATIENCE));
+    std::thread::scope(|scope| {
+        scope.spawn(|| (0..9).try_for_each(|_| a.send_message(&[7; MAX_MESSAGE]).map(drop)));
+        let events = std::iter::from_fn(|| b.next_event(PATIENCE));
+        let count = events.filter(|event| matches!(event, Event::Message { .. })).take(9).count();
+        a.hang_up();
+        assert_eq!(count, 9);
+    });
+}

@@ -29,6 +29,8 @@ pub const RETRY_AFTER: Span = Span::from_secs(5);
 pub struct AdmissionState {
     pub epoch: Epoch,
     pub ticket: Option<Ticket>,
+    /// What it shows instead until the call is admitted: see [`wire::access::Down::Joined`].
+    pub joined: Option<Ticket>,
     pub hung_up: bool,
     /// An edge has answered with something other than that the token has expired.
     pub was_let_in: bool,
@@ -65,6 +67,7 @@ impl AdmissionState {
         Self {
             epoch: Epoch { incarnation, moves: 0 },
             ticket,
+            joined: None,
             hung_up: false,
             was_let_in: false,
             is_failover: false,
@@ -199,7 +202,7 @@ impl Attachment {
         let attach = Up::Attach {
             epoch: admission.epoch,
             standby: self.standby.map(|index| self.candidates[index].hint.id),
-            ticket: admission.ticket.clone(),
+            ticket: admission.ticket.as_ref().or(admission.joined.as_ref()).cloned(),
             hung_up: admission.hung_up,
             video: admission.video.request,
             last_mile: self.last_mile,

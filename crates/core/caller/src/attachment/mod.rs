@@ -210,6 +210,7 @@ impl Attachment {
             Down::Status { .. } => self.tell(now, index, &Up::StandBy { epoch: self.admission.epoch }),
             Down::Detached if from_edge => self.admission.detached(now),
             Down::Detached => {}
+            Down::Joined(proof) if from_edge => self.admission.joined = Some(proof),
             Down::Elsewhere => self.note_rejection(now, index, Reason::Capacity),
             Down::Prefer(sibling) if from_edge => self.prefer(now, sibling),
             Down::FallbackSite(site) if from_edge => self.fall_back_to(now, site),
@@ -231,6 +232,7 @@ impl Attachment {
             Down::GoHome if from_edge => self.sent_home_until = now + STAY_AWAY_FOR,
             Down::Prefer(_)
             | Down::GoHome
+            | Down::Joined(_)
             | Down::FallbackSite(_)
             | Down::Failing(_)
             | Down::Resized { .. }

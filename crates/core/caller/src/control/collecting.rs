@@ -126,7 +126,7 @@ impl Collecting {
     }
 
     /// Handles a fragment with the number `at` that failed to decrypt. If it is wanted, the next fetch goes to another
-    /// proxy and another copy.
+    /// copy.
     pub fn handle_damage(&mut self, at: u64, incoming: &Incoming, events: &mut Events) {
         if slot::stored(incoming.wanted()) != at {
             return;
@@ -192,7 +192,9 @@ impl Collecting {
         if timer.is_due(now) {
             let fetch = Request::Fetch { from, copy: self.copy };
             self.copy_since.get_or_insert(now);
-            let pauses = post.mail(now, fetch, self.unanswered || self.damaged > 0);
+            // Each proxy counts the copies from its own nearest, so all are asked for at one before the next is tried.
+            let has_tried_all = self.damaged >= DAMAGED_ANSWERS && self.copy.is_multiple_of(DAMAGED_ANSWERS);
+            let pauses = post.mail(now, fetch, self.unanswered || has_tried_all);
             timer.tried(now, pauses);
             self.unanswered = true;
         }

@@ -365,6 +365,9 @@ impl Control {
         }
         let is_declared_first = own.is_some_and(|own| slot::turn(own) == slot::DECLARED_FIRST);
         self.succession.meet(record.stream, own, self.succession.is_recorded || is_declared_first);
+        // Only a later incarnation can know our mark, even if the answer to our own write never came.
+        let mark = self.outgoing.mark;
+        self.succession.is_superseded |= record.origin == mark || record.replaced.contains(&mark);
         if self.is_superseded() {
             return;
         }
@@ -391,7 +394,6 @@ impl Control {
             self.goodbye.get_or_insert(refusal);
             if own.is_none() {
                 // No message may follow a goodbye. Those that were carried over came before it.
-                let mark = self.outgoing.mark;
                 self.restart_outgoing(now, |writer| writer != mark, events);
             }
         }
@@ -458,7 +460,10 @@ impl Control {
             let given = Some(self.findings.given).filter(|&it| slot::stored(it) == at);
             slot::among(at, given.into_iter().chain([recorded]).chain(shown.copied()).chain([reading]))
         });
-        let is_exhausted = highest < wanted || snapshot.highest < slot::stored(wanted);
+        let goodbye = snapshot.theirs.as_ref().and_then(|theirs| theirs.goodbye);
+        // Beyond the last message there is only the goodbye's own fragment, and the record says as much as that.
+        let is_finished = reading == recorded && goodbye.is_some_and(|it| it.after < wanted);
+        let is_exhausted = is_finished || highest < wanted || snapshot.highest < slot::stored(wanted);
         let is_about_wanted = !is_exhausted && snapshot.from == slot::stored(wanted);
         let may_be_repeat = self.may_be_repeat(wanted);
         let is_beyond = next > 0 && slot::stream_of(next) > reading;
@@ -512,7 +517,10 @@ impl Control {
         }
         self.findings.is_dry |= is_dry;
         self.findings.is_drained |= is_dry && snapshot.is_closed;
-        if let Some(goodbye) = snapshot.theirs.as_ref().and_then(|theirs| theirs.goodbye) {
+        if let Some(goodbye) = goodbye {
+            if self.collecting.has_given_up(&self.incoming) {
+                self.peer_leaving.get_or_insert(goodbye.refusal);
+            }
             let after = if goodbye.is_denial() && is_dry { 0 } else { goodbye.after };
             self.incoming.close(after, goodbye.refusal, events);
         }

@@ -182,3 +182,23 @@ fn a_hang_up_while_the_store_is_down_does_not_cut_off_what_an_earlier_incarnatio
         assert_eq!(world.apps[B].ended().map(|summary| summary.settled), Some(is_collected));
     }
 }
+
+#[test]
+fn an_incarnation_that_missed_the_answer_to_its_first_write_is_superseded_too() {
+    let mut world = World::new(1, true, 1);
+    world.join(A);
+    world.join(B);
+    while world.store.records[B].is_none() {
+        world.run(ms(1));
+    }
+    world.apps[B].offline = true;
+    let first = world.apps[B].pause();
+    world.replaced.push(first);
+    world.apps[B].address.set_port(6_000);
+    world.join(B);
+    world.run(ms(5_000));
+    world.replaced[0].offline = false;
+    world.run(ms(10_000));
+    assert_eq!(world.replaced[0].ended().map(|it| it.reason), Some(EndReason::Superseded));
+    assert_eq!(world.apps[B].ended(), None);
+}

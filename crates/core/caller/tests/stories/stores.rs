@@ -275,3 +275,57 @@ fn a_receiver_that_can_not_read_an_earlier_versions_mail_does_not_end_settled() 
         assert_eq!(world.apps[B].ended().map(|it| it.settled), Some(!has_mail), "{sender_is_upgraded}");
     }
 }
+
+#[test]
+fn a_goodbye_that_has_expired_is_no_lost_message_and_ends_the_call_even_behind_one() {
+    for is_one_missed in [false, true] {
+        let mut world = World::new(2, true, 1);
+        world.apps[B].durable = true;
+        let mut world = world.joined();
+        world.send(A, b"one");
+        world.run(ms(1_000));
+        world.apps[B].caller = None;
+        world.run(ms(4_000));
+        if is_one_missed {
+            world.send(A, b"two");
+        }
+        world.hang_up(A);
+        world.run(ms(5_000));
+        world.store.fragments[A].values_mut().for_each(Vec::clear);
+        world.join(B);
+        world.run(ms(10_000));
+        let end = world.apps[B].ended().map(|it| (it.reason, it.settled));
+        assert_eq!(end, Some((EndReason::PeerHungUp, !is_one_missed)));
+        assert_eq!(world.apps[B].saw(&Event::ControlFailed(ControlError::Expired { seq: 2 })), is_one_missed);
+    }
+}
+
+/// Each proxy counts the copies from its own nearest, so a change of both could name the same one again.
+#[test]
+fn every_copy_of_a_damaged_fragment_is_asked_for_at_one_proxy() {
+    let mut world = World::new(2, true, 1);
+    world.join(A);
+    world.send(A, b"ring");
+    world.run(ms(2_000));
+    (world.apps[A].caller, world.store.damaged) = (None, vec![(0, 1), (1, 1)]);
+    world.join(B);
+    world.run(ms(10_000));
+    assert_eq!((world.apps[B].messages().len(), world.proxy(B)), (1, 0));
+}
+
+#[test]
+fn two_parties_that_both_wait_for_an_echo_do_not_answer_each_other_without_end() {
+    let mut world = World::new(2, true, 1);
+    world.apps.iter_mut().for_each(|app| (app.durable, app.pace, app.talks) = (true, Some(ms(1)), false));
+    let mut world = world.joined();
+    world.store.down = true;
+    (0..6).for_each(|number| world.send(number % 2, b"burst"));
+    world.run(ms(5_000));
+    let before = world.bytes;
+    world.run(ms(10_000));
+    let kbps = (world.bytes - before) * 8 / 10_000;
+    assert!(kbps < 10, "{kbps} kbit/s");
+    world.store.down = false;
+    world.run(ms(5_000));
+    assert_eq!(world.apps.each_ref().map(|app| app.acked()), [3, 3]);
+}

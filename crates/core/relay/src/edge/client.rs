@@ -3,7 +3,7 @@
 //! Until the caller attaches, this relay is its standby: it delivers packets that reach it, and has no call leg.
 
 use trunk::AccessId;
-use wire::access::{Down, Epoch, Greeting, Reason, Refusal, State, Ticket, Up, VideoRequest};
+use wire::access::{Down, Epoch, Greeting, LONGEST_WAIT_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
 use wire::reception::Sample;
 use wire::{BaseRtt, Claims, IceClaims, Instant, Kind, LIFETIME, MAX_SEALED, RelayId, Span, VideoRate, mail};
 
@@ -301,8 +301,12 @@ impl ClientSession {
     ) {
         if self.call_leg.is_none() {
             let admission = ticket.and_then(|ticket| cx.edge_state.seal.open(ticket, self.pass.leg));
-            cx.out.counters.bad_tickets += u64::from(ticket.is_some() && admission.is_none());
-            if let Some(reason) = self.objection(cx, admission.is_some()) {
+            let Pass { leg, expires, .. } = self.pass;
+            let has_joined = admission.is_none()
+                && ticket.is_some_and(|proof| cx.edge_state.seal.proves_joining(proof, leg, expires));
+            cx.out.counters.bad_tickets += u64::from(ticket.is_some() && admission.is_none() && !has_joined);
+            let may_wait = has_joined && cx.unix_time() < expires.saturating_add(LONGEST_WAIT_S);
+            if let Some(reason) = self.objection(cx, admission.is_some() || may_wait) {
                 return self.refuse(cx, reason);
             }
             cx.out.counters.strays += u64::from(self.pass.is_stray);
@@ -334,6 +338,16 @@ impl ClientSession {
             call_leg.recorder.note_account(account);
             call_leg.on_attach(cx, epoch, standby, hung_up);
             call_leg.on_video_request(cx, video);
+            let Pass { leg, expires, .. } = self.pass;
+            let may_outwait_token = cx.unix_time() + LONGEST_WAIT_S >= expires;
+            if call_leg.stage == Stage::Waiting
+                && may_outwait_token
+                && self.token.is_some()
+                && ticket.is_none()
+            {
+                let proof = cx.edge_state.seal.prove_joining(leg, expires);
+                cx.out.tell_caller(self.id, Down::Joined(proof));
+            }
         }
         self.tell_keys(cx);
         if cx.edge_state.is_draining {

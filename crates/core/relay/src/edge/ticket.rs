@@ -71,6 +71,19 @@ impl TicketSealer {
         Ticket(bytes)
     }
 
+    /// Proof that `leg` joined in time, with a token that `expires` then. It is only a tag, so it is no ticket.
+    pub fn prove_joining(&self, leg: Leg, expires: u64) -> Ticket {
+        Ticket(hmac::sign(&self.0[0], &Self::joining(leg, expires)).as_ref().to_vec())
+    }
+
+    pub fn proves_joining(&self, proof: &Ticket, leg: Leg, expires: u64) -> bool {
+        self.0.iter().any(|key| hmac::verify(key, &Self::joining(leg, expires), &proof.0).is_ok())
+    }
+
+    fn joining(leg: Leg, expires: u64) -> Vec<u8> {
+        wire::encode(&("joined", leg, expires))
+    }
+
     /// What `ticket` says, if a relay of this fleet wrote it for `leg`.
     pub fn open(&self, ticket: &Ticket, leg: Leg) -> Option<TicketContents> {
         let (body, tag) = ticket.0.split_last_chunk::<TAG>()?;

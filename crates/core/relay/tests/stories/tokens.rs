@@ -218,3 +218,23 @@ fn a_flood_of_handshakes_from_one_host_delays_no_other_caller() {
     }
     assert!(world.status(edge).trunk_counters.turned_away > 10_000);
 }
+
+#[test]
+fn a_party_that_joined_in_time_may_wait_at_another_edge_for_ten_minutes_after_its_token_expires() {
+    let mut world = three_sites(100.0);
+    let ([ringing, _], [other, _]) =
+        (world.mint(VideoRate::NONE, [0, 1]), world.mint(VideoRate::NONE, [0, 1]));
+    let first = attach(&mut world, relay(0, 0), &ringing.token, None);
+    let proof = world.rogue(first).messages().find_map(|down| match down {
+        wire::access::Down::Joined(proof) => Some(proof),
+        _ => None,
+    });
+    let is_let_in = |world: &mut attack::World, token| {
+        let moved = attach(world, relay(0, 1), token, proof.clone());
+        matches!(world.rogue(moved).state(), Some(State::Waiting))
+    };
+    world.run(Span::from_secs(62));
+    assert!(is_let_in(&mut world, &ringing.token) && !is_let_in(&mut world, &other.token));
+    world.run(Span::from_secs(600));
+    assert!(!is_let_in(&mut world, &ringing.token));
+}

@@ -1,5 +1,6 @@
 //! The smallest fleet there is: one real relay on a loopback socket, on a thread of the test.
 
+use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::sync::Arc;
 use std::thread;
@@ -7,8 +8,8 @@ use std::time::Duration;
 
 use relay::{Relay, Setup};
 use wire::{
-    Credential, Directory, Identity, Instant, Invitation, Issuer, MAX_DATAGRAM, Member, Outbox, Rate,
-    RelayId, Secret, Site, SiteId, Span, VideoRate,
+    Cell, CellId, Credential, Directory, Identity, Instant, Invitation, Issuer, MAX_DATAGRAM, Member, Outbox,
+    Rate, RelayId, Secret, Site, SiteId, Span, VideoRate,
 };
 
 /// The relay runs for as long as it shares the directory with this.
@@ -19,12 +20,17 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn start() -> Self {
+        Self::with_cells(Default::default())
+    }
+
+    /// No store is run, so any cell is down.
+    pub fn with_cells(cells: BTreeMap<CellId, Cell>) -> Self {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         let (identity, issuer) = (Identity::new(&Secret([1; 32])), Issuer::new(&Secret([2; 32])));
         let (address, rate) = (socket.local_addr().unwrap(), Rate::from_mbps(100.0));
         let site = Site::new("here", [(0, Member::new(address, &identity, rate))].into());
         let (sites, issuers) = ([(SiteId(0), site)].into(), vec![issuer.public_key()]);
-        let directory = Arc::new(Directory { issuers, ..Directory::new(sites, rate) });
+        let directory = Arc::new(Directory { issuers, cells, ..Directory::new(sites, rate) });
         let setup = Setup {
             lane: Default::default(),
             id: RelayId::default(),
