@@ -733,7 +733,7 @@ impl Control {
             || is_closed && !self.findings.is_drained
             || self.stage == Stage::WindingDown && !self.findings.is_dry;
         // The other party waits for our record to name our stream, and a store that has gone back no longer does.
-        let is_advised = self.incoming.lacks_offered() || self.is_peer_behind && self.needs_checks();
+        let is_advised = self.incoming.lacks_offered() || self.is_peer_behind();
         deadline = deadline.min(self.keep_record(now, post));
         deadline.min(self.collecting.fetch(now, &self.incoming, (insists, is_advised), post))
     }

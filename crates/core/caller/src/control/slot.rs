@@ -58,6 +58,11 @@ pub fn turn(slot: Slot) -> u64 {
     (slot / STREAM / HALF / HALF) as u64
 }
 
+/// Whether `stream` has a later turn than `slot`, and one that says that nothing was stored before it.
+pub fn is_first_after(slot: Slot, stream: Slot) -> bool {
+    turn(slot) < turn(stream) && turn(stream) <= FOUND_FIRST
+}
+
 /// The mark of the incarnation that writes `slot`.
 pub fn writer(slot: Slot) -> u32 {
     ((slot / STREAM) as u32).rotate_left(16)
