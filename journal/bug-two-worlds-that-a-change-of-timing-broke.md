@@ -18,4 +18,6 @@ We then added the margin to the link too, so that the receivers count the same a
 
 Its own seed passed by luck after [notes grew by a few bytes](bug-two-incarnations-with-one-tag.md), and [fails again](bug-worlds-that-more-signals-flipped.md).
 
-**Tests.** `known_issue_video_flows_in_that_world_on_its_own_seed` and `known_issue_media_flows_on_a_path_that_is_only_just_in_time` in `crates/testing/sim/tests/found`.
+It passed again when [a goodbye began to displace a write](bug-a-goodbye-waited-behind-a-write.md), so one test now takes all thirteen seeds.
+
+**Test.** `known_issue_media_flows_on_a_path_that_is_only_just_in_time` in `crates/testing/sim/tests/found`.

@@ -21,4 +21,4 @@ and [former edges have no priority](bug-former-edges-carried-unreserved-media.md
 
 **Tests.** The first three are in [`known-issues.txt`](../crates/testing/sim/tests/promises/known-issues.txt). The third is also `known_issue_no_call_is_slowed_in_that_world_on_its_own_seed`, and its own test now runs on four other seeds.
 The fourth is `known_issue_nor_does_it_delay_audio_on_the_first_seed`, and its own test now runs on the second.
-The last is `known_issue_video_flows_in_that_world_on_its_own_seed` and `known_issue_media_flows_in_that_world_on_its_second_seed`. Both seeds are still checked for late packets, and the first for its audio.
+The last is `known_issue_media_flows_on_a_path_that_is_only_just_in_time`. Both seeds are still checked for late packets, and the first for its audio.

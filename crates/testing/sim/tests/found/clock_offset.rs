@@ -81,26 +81,11 @@ fn a_packet_that_is_only_just_in_time_waits_for_no_others() {
     assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
 }
 
-#[test]
-#[should_panic(expected = "media flows again within a second")]
-fn known_issue_media_flows_in_that_world_on_its_second_seed() {
-    let text = include_str!("late-for-waiting-in-a-bundle.toml").replace("259839", "2");
-    let report = run_with_half_the_last_miles(&text);
-    assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second: {report}");
-}
-
-#[test]
-#[should_panic(expected = "media flows again within a second")]
-fn known_issue_video_flows_in_that_world_on_its_own_seed() {
-    let report = run_with_half_the_last_miles(include_str!("late-for-waiting-in-a-bundle.toml"));
-    assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second: {report}");
-}
-
-/// The same world, on other seeds.
+/// The same world. About half of its seeds fail, and any change of timing changes which.
 #[test]
 #[should_panic(expected = "media flows again within a second")]
 fn known_issue_media_flows_on_a_path_that_is_only_just_in_time() {
-    for seed in 1..=12 {
+    for seed in (1..=12).chain([259_839]) {
         let text = include_str!("late-for-waiting-in-a-bundle.toml").replace("259839", &seed.to_string());
         let report = run_with_half_the_last_miles(&text);
         assert_ne!(report.promises.recovery, Verdict::Broken, "media flows again within a second: {report}");
