@@ -18,3 +18,5 @@ What it was for, that a slow reader holds nobody up, is now asked of the whole p
 all 600 are acknowledged to their sender, and audio flows both ways. Both parties are then killed, and the receiver's next life prints the rest, each once.
 
 **What is given up.** Beyond 256 unread messages, the acknowledgements come from the mailbox. In a fleet without one they wait for the reader too.
+
+**Since then.** A line in a pipe [no longer counts as delivered](bug-connect-called-unread-lines-delivered.md), so a pipe holds one message at a time.

@@ -115,8 +115,10 @@ async def unread(testbed, loadgen):
     call.b.reader.stuck = True
     for _ in range(16):
         call.a.say()
-    held = await until(lambda: any(event["seq"] == 16 for event in call.a.saw("delivered")), 3)
-    testbed.verdicts.expect("P55: a pipe holds 16 unread messages", held, call.name)
+    held = await until(lambda: call.a.acked() == 16, 3)
+    testbed.verdicts.expect("P55: 16 unread messages are acknowledged", held, call.name)
+    await asyncio.sleep(1)
+    testbed.verdicts.expect("P53: a message that is unread is not delivered", not call.a.saw("delivered"), call.name)
     for _ in range(2000):
         call.a.say()
     await asyncio.sleep(10)
@@ -166,18 +168,23 @@ async def no_room_to_print(testbed, loadgen):
     testbed.verdicts.expect("P55: a call goes on after its output's disk was full", call.a.acked() == len(call.a.said), call.name)
 
 
-async def reader_gone(testbed, loadgen):
-    """The reader has read everything, and dies. Later messages must wait for the next incarnation."""
+async def reader_gone(testbed, loadgen, unread=0):
+    """The reader dies, with so many messages `unread`. Those and later ones must wait for the next incarnation."""
     call = await book(testbed, loadgen, pipe)
     reader, nothing = call.b.reader, os.open(os.devnull, os.O_RDONLY)
     await asyncio.sleep(1)
+    reader.stuck = True
+    for _ in range(unread):
+        call.a.say()
+    await asyncio.sleep(1 if unread else 0)
+    reader.stuck = False
     os.dup2(nothing, reader.ours), os.close(nothing)
     for _ in range(5):
         call.a.say()
     await asyncio.sleep(2)
     await call.b.kill()
     call.b.revive()
-    await until(lambda: len(call.b.saw("control")) == 5, 5)
+    await until(lambda: len(call.b.saw("control")) == 5 + unread, 5)
     await loadgen.withdraw(call)
     judge_control(call.a, call.b, testbed.verdicts)
 
@@ -193,6 +200,7 @@ async def slow_readers(testbed):
         outputs = [pipe, pipe, unix_socket, file, appended_file] * 2
         killed = asyncio.gather(*(killed_behind(testbed, loadgen, output) for output in outputs))
         others = [story(testbed, loadgen) for story in (unread, backlog_first, no_room_to_print, reader_gone)]
+        others.append(reader_gone(testbed, loadgen, unread=5))
         cuts, *_ = await asyncio.gather(killed, strike(), *others)
     testbed.verdicts.hold("own: kills cut some lines short, as they were meant to", [], sum(cuts))
 

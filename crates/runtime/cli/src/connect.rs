@@ -1,14 +1,16 @@
 //! `meshline connect`
 
-use std::io::{self, BufRead, Write};
+use std::io::{self, BufRead, BufReader, Write};
+use std::mem::ManuallyDrop;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use connect::{Bridge, Ports, Printer};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use connect::{Bridge, Input, Ports, Printer};
 use sdk::{Call, Config, EndReason, Event, Placement, Quality, Stream, VideoRate};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -18,9 +20,12 @@ use crate::{Exit, Outcome};
 /// How often the round trip and the loss are printed.
 const QUALITY_EVERY: Duration = Duration::from_secs(2);
 
+/// In bytes. Even if each needs an escape, the line is shorter than `PIPE_BUF`.
+const LONGEST_COMPLAINT: usize = 600;
+
 #[derive(clap::Args)]
 #[command(
-    after_help = "Reads one JSON object a line: {\"send\": \"text\"}, {\"video_kbps\": 900} or {\"hangup\": true}. \
+    after_help = "Reads one JSON object a line: {\"send\": \"text\"}, {\"send_base64\": \"CJYB\"}, {\"video_kbps\": 900} or {\"hangup\": true}. \
     The end of input hangs up too. Prints one event a line; see docs/clients.md."
 )]
 pub struct Args {
@@ -30,13 +35,13 @@ pub struct Args {
     #[arg(long, value_name = "PORT")]
     audio_in: u16,
     /// The other party's audio is sent to this port at 127.0.0.1
-    #[arg(long, value_name = "PORT")]
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     audio_out: u16,
     /// Likewise for video
     #[arg(long, value_name = "PORT", requires = "video_out")]
     video_in: Option<u16>,
     /// Likewise for video
-    #[arg(long, value_name = "PORT", requires = "video_in")]
+    #[arg(long, value_name = "PORT", requires = "video_in", value_parser = clap::value_parser!(u16).range(1..))]
     video_out: Option<u16>,
     /// The video rate to reserve at first; 0 begins as audio [default: the most that the token allows]
     #[arg(long, value_name = "KBPS")]
@@ -56,6 +61,8 @@ pub struct Args {
 #[serde(deny_unknown_fields)]
 struct Command {
     send: Option<String>,
+    #[serde(default, deserialize_with = "from_base64")]
+    send_base64: Option<Vec<u8>>,
     video_kbps: Option<VideoRate>,
     #[serde(default)]
     jointly: bool,
@@ -63,9 +70,14 @@ struct Command {
     hangup: bool,
 }
 
+fn from_base64<'de, D: Deserializer<'de>>(text: D) -> Result<Option<Vec<u8>>, D::Error> {
+    BASE64_STANDARD.decode(String::deserialize(text)?).map(Some).map_err(serde::de::Error::custom)
+}
+
 struct Session {
     call: Call,
     bridge: Bridge,
+    printer: Mutex<Printer>,
 }
 
 impl Args {
@@ -83,32 +95,37 @@ impl Args {
             video: self.video_kbps.map(VideoRate),
             is_first_join: self.first_join,
         };
-        let session = Arc::new(Session { call: Call::join(&credential, config)?, bridge });
-        let resumed = session.call.resumed_from();
-        let printer =
-            self.state.map(|state| Printer::open(&state, &session.call, io::stdout())).transpose()?;
-        if let Some((saved, printer)) = resumed.zip(printer.as_ref()) {
-            let (sent, acked, received) =
-                (saved.sent(), saved.acked(), printer.unrecorded().unwrap_or(saved.received()));
-            print(&json!({"event": "resumed", "sent": sent, "acked": acked, "received": received}))?;
-        }
+        let call = Call::join(&credential, config)?;
+        let printer = Printer::open(self.state.as_deref(), &call, io::stdout())?.into();
+        let session = Arc::new(Session { call, bridge, printer });
 
+        // `resumed` comes first, but nothing else waits for the reader to take it.
+        let (mut printer, Session { call, bridge, .. }) = (session.printer(), &*session);
         // These two threads can't be interrupted, so they end with the process.
         let (for_input, for_signals) = (session.clone(), session.clone());
         thread::spawn(move || for_input.obey_input());
         thread::spawn(move || for_signals.obey_signals(signals));
-        let Session { call, bridge } = &*session;
         thread::scope(|scope| {
             let _closing = Closing(bridge);
             scope.spawn(|| bridge.carry_input(call));
             scope.spawn(|| bridge.carry_output(call).unwrap_or_else(|error| give_up(&error.to_string())));
-            session.report_events(printer);
+            if let Some(saved) = call.resumed_from() {
+                let (sent, acked, received) =
+                    (saved.sent(), saved.acked(), printer.unrecorded().unwrap_or(saved.received()));
+                let resumed = json!({"event": "resumed", "sent": sent, "acked": acked, "received": received});
+                printer.print(&line(&resumed)).unwrap_or_else(|error| cannot_print(&error));
+            }
+            drop(printer);
+            session.report_events();
         });
 
-        let summary = call.summary();
+        let mut summary = call.summary();
+        summary.received -= bridge.too_large();
         let mut ended = tagged("ended", json!(summary));
         ended["stale_input"] = bridge.stale_input().into();
-        print(&ended)?;
+        ended["too_large_dropped"] = bridge.too_large().into();
+        // The lock is never released, so that no complaint about the input follows.
+        ManuallyDrop::new(session.printer()).finish(&line(&ended))?;
         let has_hung_up = matches!(summary.reason, EndReason::HungUp | EndReason::PeerHungUp);
         Ok(Exit::passed(has_hung_up && summary.settled))
     }
@@ -124,23 +141,45 @@ impl Drop for Closing<'_> {
 }
 
 impl Session {
+    fn printer(&self) -> MutexGuard<'_, Printer> {
+        self.printer.lock().expect("nothing panics while printing")
+    }
+
+    /// Prints an event in one write, so that a reader never sees half a line from a process that was killed.
+    fn print(&self, event: &Value) -> io::Result<()> {
+        self.printer().print(&line(event))
+    }
+
+    fn complain(&self, message: &str) {
+        // It may quote a line of input, and only a short write to a pipe is never split.
+        let message = &message[..message.floor_char_boundary(LONGEST_COMPLAINT)];
+        // Standard output that is broken is noticed at the next event.
+        self.print(&complaint(message)).ok();
+    }
+
     fn obey_input(&self) {
-        for line in io::stdin().lock().split(b'\n').map_while(Result::ok) {
+        for line in BufReader::new(Input).split(b'\n') {
+            // A hang-up can't be undone, so only the end of input is one.
+            let line = line.unwrap_or_else(|error| give_up(&format!("cannot read standard input ({error})")));
             match serde_json::from_slice::<Command>(&line) {
-                Ok(Command { send, video_kbps, jointly, hangup }) => {
+                Ok(Command { send: Some(_), send_base64: Some(_), .. }) => {
+                    self.complain("nothing was sent: give each message a line of its own");
+                }
+                Ok(Command { send, send_base64, video_kbps, jointly, hangup }) => {
                     let request = if jointly { Call::request_video_jointly } else { Call::request_video };
                     if let Some(Err(error)) = video_kbps.map(|video| request(&self.call, video)) {
-                        complain(&format!("the rate was not asked for: {error}"));
+                        self.complain(&format!("the rate was not asked for: {error}"));
                     }
-                    if let Some(Err(error)) = send.map(|text| self.call.send_message(text.as_bytes())) {
-                        complain(&format!("the message was not sent: {error}"));
+                    let body = send.map(String::into_bytes).or(send_base64);
+                    if let Some(Err(error)) = body.map(|body| self.call.send_message(&body)) {
+                        self.complain(&format!("the message was not sent: {error}"));
                     }
                     if hangup {
                         break;
                     }
                 }
                 Err(_) if line.trim_ascii().is_empty() => {}
-                Err(error) => complain(&format!(
+                Err(error) => self.complain(&format!(
                     "{error}; write {{\"send\": \"text\"}}, {{\"video_kbps\": 900}} or {{\"hangup\": true}}"
                 )),
             }
@@ -162,19 +201,16 @@ impl Session {
     }
 
     /// Prints events until the call is over.
-    fn report_events(&self, mut printer: Option<Printer>) {
+    fn report_events(&self) {
         let (mut next_quality, mut reported) = (Instant::now() + QUALITY_EVERY, Quality::default());
         while let Some(event) = self.next_event(&mut next_quality, &mut reported) {
             let seq = if let Event::Message { seq, .. } = event { Some(seq) } else { None };
-            let printed = describe(event, &self.call).map(|event| match printer.as_mut().zip(seq) {
-                Some((printer, seq)) => {
-                    printer.print(&mut io::stdout().lock(), &self.call, seq, line(&event).as_bytes())
-                }
-                None => print(&event),
+            let printed = describe(event, &self.call).map(|event| match seq {
+                Some(seq) => self.printer().deliver(&self.call, seq, &line(&event)),
+                None => self.print(&event),
             });
-            // Exit, since taking another event would count this one as delivered.
             if let Some(Err(error)) = printed {
-                give_up(&format!("cannot write to standard output ({error}); keep reading it until `ended`"));
+                cannot_print(&error);
             }
         }
     }
@@ -193,7 +229,7 @@ impl Session {
                 // Standard output that is broken is noticed at the next event.
                 if let Some(quality) = self.call.quality() {
                     let loss = quality.loss_since(&std::mem::replace(reported, quality));
-                    print(&describe_quality(Quality { loss, ..quality })).ok();
+                    self.print(&describe_quality(Quality { loss, ..quality })).ok();
                 }
             }
         }
@@ -230,8 +266,11 @@ fn describe(event: Event, call: &Call) -> Option<Value> {
         Event::Acked(seq) => json!({"event": "acked", "seq": seq}),
         Event::Delivered(seq) => json!({"event": "delivered", "seq": seq}),
         Event::Message { seq, body } => {
-            let (stream, body) = (call.stream_in_hand(), String::from_utf8_lossy(&body));
-            json!({"event": "control", "stream": stream, "seq": seq, "body": body})
+            let (key, body) = match String::from_utf8(body) {
+                Ok(text) => ("body", text),
+                Err(other) => ("body_base64", BASE64_STANDARD.encode(other.as_bytes())),
+            };
+            json!({"event": "control", "stream": call.stream_in_hand(), "seq": seq, key: body})
         }
         Event::ControlFailed(error) => complaint(&error.to_string()),
         Event::SaveFailed(error) => {
@@ -259,20 +298,15 @@ fn give_up(message: &str) -> ! {
     std::process::exit(2)
 }
 
-fn complain(message: &str) {
-    // Standard output that is broken is noticed at the next event.
-    print(&complaint(message)).ok();
-}
-
-/// Prints an event in one write, so that a reader never sees half a line from a process that was killed.
-fn print(event: &Value) -> io::Result<()> {
-    io::stdout().write_all(line(event).as_bytes())
+/// Exits, since taking another event would count the last one as delivered.
+fn cannot_print(error: &io::Error) -> ! {
+    give_up(&format!("cannot write to standard output ({error}); keep reading it until `ended`"))
 }
 
 /// Formats an event as one line of JSON, with its kind first for human readers.
-fn line(event: &Value) -> String {
+fn line(event: &Value) -> Vec<u8> {
     let mut fields: Vec<_> = event.as_object().into_iter().flatten().collect();
     fields.sort_by_key(|(key, _)| *key != "event");
     let fields: Vec<_> = fields.iter().map(|(key, value)| format!("{key:?}: {value}")).collect();
-    format!("{{{}}}\n", fields.join(", "))
+    format!("{{{}}}\n", fields.join(", ")).into_bytes()
 }

@@ -16,6 +16,9 @@ use crate::outlet::Outlet;
 /// Receive buffer size: several packet lifetimes of video, including the kernel's overhead.
 const BUFFER_BYTES: usize = 2 << 20;
 
+/// The most that a UDP datagram holds over IPv4. The libraries can send a little more.
+const LARGEST_DATAGRAM: usize = 65_507;
+
 /// One stream's ports, at 127.0.0.1.
 #[derive(Clone, Copy, Debug)]
 pub struct Ports {
@@ -36,6 +39,7 @@ pub struct Bridge {
     intake: Mutex<Intake>,
     closed: AtomicBool,
     stale: AtomicU64,
+    too_large: AtomicU64,
 }
 
 struct Intake {
@@ -68,6 +72,7 @@ impl Bridge {
             intake: intake.into(),
             closed: false.into(),
             stale: 0.into(),
+            too_large: 0.into(),
         })
     }
 
@@ -117,13 +122,21 @@ impl Bridge {
     pub fn carry_output(&self, call: &Call) -> Result<(), Error> {
         let mut outlet = Outlet::open().map_err(Error::System)?;
         while let Some(packet) = call.next_media(None) {
-            if let Some((ports, _)) = self.inputs.iter().find(|(ports, _)| ports.stream == packet.stream)
-                && !outlet.send(ports.output, &packet.payload, packet.due())
-            {
+            let Some((ports, _)) = self.inputs.iter().find(|(ports, _)| ports.stream == packet.stream) else {
+                continue;
+            };
+            if packet.payload.len() > LARGEST_DATAGRAM {
+                self.too_large.fetch_add(1, Ordering::Relaxed);
+            } else if !outlet.send(ports.output, &packet.payload, packet.due()) {
                 call.count_as_late();
             }
         }
         Ok(())
+    }
+
+    /// How many of the other party's packets were too large for a datagram.
+    pub fn too_large(&self) -> u64 {
+        self.too_large.load(Ordering::Relaxed)
     }
 
     /// How many datagrams grew too old at the input ports, before admission or while this process was paused.

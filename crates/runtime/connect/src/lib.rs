@@ -3,12 +3,16 @@
 
 mod arrival;
 mod bridge;
+mod input;
 mod outlet;
+mod output;
 mod printer;
+mod watcher;
 
 use std::io;
 
 pub use bridge::{Bridge, Ports};
+pub use input::Input;
 pub use printer::Printer;
 
 /// Why a [`Bridge`] could not be set up.

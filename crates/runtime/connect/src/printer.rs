@@ -1,28 +1,39 @@
-//! Exactly-once output: prints a message and records that it did, atomically even if the process is killed.
+//! Exactly-once output: prints a message, waits until the app has it, and records both, even if the process is killed.
 //!
 //! Writing a line and then recording it are two system calls. But `sendfile` reports its progress by writing to the
-//! caller's memory before it returns, and that memory can be a mapped file, which outlives the process.
+//! caller's memory before it returns, and that memory can be a mapped file, which outlives the process. A [`Watcher`]
+//! records whether a line that was left in a pipe is then read.
 
-use std::fs::{File, OpenOptions};
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::os::unix::fs::OpenOptionsExt;
+use std::ffi::OsStr;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use nix::errno::Errno;
-use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::mman::{MapFlags, ProtFlags, mmap};
 use sdk::{Call, Error, MessageStreamId};
 
-/// The default capacity of a pipe, for ordinary writes.
-const USUAL_BACKLOG: libc::c_int = 64 << 10;
+use crate::output::Output;
+use crate::watcher::Watcher;
 
-/// Progress of the last output line, memory-mapped from the file `STATE.printed`.
+/// Looks at what the last incarnation's watcher says, and the pause between them. It may have been killed too.
+const WATCHER_TRIES: (u32, Duration) = (200, Duration::from_millis(5));
+
+/// Ends a line that was cut short. Wherever the cut was, the result is not JSON.
+const CUT_SHORT: &[u8] = b" (cut short)\n";
+
+/// In [`Progress::pending`]: handing the line over has failed, and no watcher may say otherwise.
+const FAILED: u64 = u64::MAX;
+
+/// Progress of the last message's line, memory-mapped from the file `STATE.printed`.
 #[repr(C)]
 struct Progress {
     seq: AtomicU64,
@@ -34,38 +45,65 @@ struct Progress {
     origin: AtomicU64,
     /// One more than the size of the output before the line, if that is a file; else 0.
     place: AtomicU64,
+    /// The incarnation that waits for the app to have the line; 0 once it has.
+    pending: AtomicU64,
+    /// [`Output::identity`], until the next incarnation has seen whether the line was cut.
+    output: AtomicU64,
+    /// The output's path, if it is a file, up to a zero.
+    path: [AtomicU8; 2_048],
 }
 
 impl Progress {
-    /// `sendfile` can't append, so a kill may have come between a plain write and its record. But a file can be read back.
-    fn look_in(&self, out: BorrowedFd) {
-        let (len, Some(start)) = (self.len.load(SeqCst), self.place.load(SeqCst).checked_sub(1)) else {
-            return;
-        };
-        if self.printed.load(SeqCst) == len || size_of_file(out).is_none() {
-            return;
+    fn is_written(&self) -> bool {
+        let len = self.len.load(SeqCst);
+        len > 0 && self.printed.load(SeqCst) == len
+    }
+
+    fn is_with_the_app(&self) -> bool {
+        self.is_written() && self.pending.load(SeqCst) == 0
+    }
+
+    /// Waits until the app has the line that `incarnation` wrote, and records that.
+    fn hand_over(&self, out: &Output, incarnation: u64) -> io::Result<()> {
+        let handed = out.hand_over(|| self.pending.load(SeqCst) == incarnation);
+        // The system reports a failed write to only one sync, so the watcher must not try again.
+        let outcome = if handed.is_ok() { 0 } else { FAILED };
+        self.pending.compare_exchange(incarnation, outcome, SeqCst, SeqCst).ok();
+        handed
+    }
+
+    fn wait_for_watcher(&self) {
+        let is_awaited = |_: &u32| self.is_written() && !matches!(self.pending.load(SeqCst), 0 | FAILED);
+        (0..WATCHER_TRIES.0).take_while(is_awaited).for_each(|_| std::thread::sleep(WATCHER_TRIES.1));
+    }
+
+    /// Looks in a file for a line that is not known to be on its disk, and puts it there.
+    fn look_in(&self, path: &Path) -> io::Result<()> {
+        let Some(mut place) = self.place.load(SeqCst).checked_sub(1) else { return Ok(()) };
+        if self.len.load(SeqCst) == 0 || self.is_with_the_app() || !fs::metadata(path)?.is_file() {
+            return Ok(());
         }
-        let Ok(mut file) = File::open(format!("/proc/self/fd/{}", out.as_raw_fd())) else { return };
-        let mut rest = Vec::new();
-        file.seek(SeekFrom::Start(start)).and_then(|_| file.read_to_end(&mut rest)).ok();
+        let mut file = OpenOptions::new().read(true).write(true).open(path)?;
+        file.seek(SeekFrom::Start(place))?;
+        let (mut rest, mut line) = (BufReader::new(&file), Vec::new());
         // Other programs may have appended lines too.
-        if rest
-            .split_inclusive(|&byte| byte == b'\n')
-            .any(|line| fingerprint(line) == self.fingerprint.load(SeqCst))
-        {
-            self.printed.store(len, SeqCst);
+        while rest.read_until(b'\n', &mut line)? > 0 {
+            if fingerprint(&line) == self.fingerprint.load(SeqCst) {
+                // After a failed sync the line can be read, though no later sync would write it.
+                file.write_all_at(&line, place)?;
+                file.sync_data()?;
+                self.printed.store(line.len() as u64, SeqCst);
+                self.pending.store(0, SeqCst);
+                break;
+            }
+            place += std::mem::take(&mut line).len() as u64;
         }
+        Ok(())
     }
 }
 
 fn fingerprint(line: &[u8]) -> u64 {
     u64::from_le_bytes(*digest(&SHA256, line).as_ref().first_chunk().expect("32 bytes"))
-}
-
-/// The size of `out`, if it is an ordinary file.
-fn size_of_file(out: BorrowedFd) -> Option<u64> {
-    let metadata = File::from(out.try_clone_to_owned().ok()?).metadata().ok()?;
-    metadata.is_file().then_some(metadata.len())
 }
 
 /// Identifies a message. The number alone does not, since a sender that restarts without its state reuses numbers.
@@ -75,94 +113,161 @@ struct Label {
     seq: u64,
 }
 
-/// Prints the messages of a call that has a state file.
+/// Prints the events of a call.
 pub struct Printer {
+    out: Output,
+    /// Without a state file it is only in memory.
     progress: &'static Progress,
-    /// A message that the last incarnation printed but did not save in the state file, with its fingerprint. The call
-    /// will deliver it again, and it must not be printed twice.
+    incarnation: u64,
+    /// A message that the last incarnation began to print but did not save in the state file, with its fingerprint. The
+    /// call will deliver it again, and it must not be printed twice.
     repeat: Option<(Label, u64)>,
+    /// The output ends in the middle of a line.
+    is_cut: bool,
+    watcher: Option<Watcher>,
 }
 
 impl Printer {
-    /// Opens the file beside the `state` with which the `call` was joined. Lines will go to `out`.
-    pub fn open(state: &Path, call: &Call, out: impl AsFd) -> Result<Self, Error> {
-        let path = state.with_added_extension("printed");
+    /// Lines will go to `out`. If the `call` was joined with a `state` file, this opens the file beside that.
+    pub fn open(state: Option<&Path>, call: &Call, out: impl AsFd) -> Result<Self, Error> {
+        let out = Output::new(out.as_fd()).map_err(Error::System)?;
+        let Some(state) = state else {
+            // SAFETY: any bits make a `Progress`.
+            return Ok(Self::after(out, Box::leak(Box::new(unsafe { std::mem::zeroed() })), |_| None));
+        };
+        let path = fs::canonicalize(state).as_deref().unwrap_or(state).with_added_extension("printed");
         let progress = map(&path).map_err(|error| Error::State { path, what: error.to_string() })?;
-        progress.look_in(out.as_fd());
         let received = |origin| call.resumed_from().map(|saved| saved.received_in(origin));
-        Ok(Self::after(progress, received))
+        Self::after(out, progress, received).watched().map_err(Error::System)
     }
 
     /// Resumes from `progress`.
     /// `received` gives the state file's position in a message stream, if there was a state file.
-    fn after(progress: &'static Progress, received: impl FnOnce(MessageStreamId) -> Option<u64>) -> Self {
+    fn after(
+        out: Output,
+        progress: &'static Progress,
+        received: impl FnOnce(MessageStreamId) -> Option<u64>,
+    ) -> Self {
+        // `sendfile` can't append, so a kill may also have come between a plain write and its record.
+        let former: Vec<_> =
+            progress.path.iter().map(|it| it.load(SeqCst)).take_while(|&it| it != 0).collect();
+        for path in [OsStr::from_bytes(&former), out.link().as_ref()] {
+            progress.look_in(path.as_ref()).ok();
+        }
         let [seq, fingerprint, len, printed, origin] =
             [&progress.seq, &progress.fingerprint, &progress.len, &progress.printed, &progress.origin]
                 .map(|field| field.load(SeqCst));
+        let is_cut = match out.size() {
+            Some(size) => {
+                let mut last = [b'\n'];
+                let read =
+                    File::open(out.link()).and_then(|it| it.read_at(&mut last, size.saturating_sub(1)));
+                read.is_ok() && last != [b'\n']
+            }
+            None => (1..len).contains(&printed) && progress.output.load(SeqCst) == out.identity(),
+        };
         let origin = origin as MessageStreamId;
         let received = received(origin);
         if received.is_none() {
             progress.len.store(0, SeqCst);
         }
-        let is_unrecorded = len > 0 && printed == len && received.is_some_and(|received| seq > received);
-        Self { progress, repeat: is_unrecorded.then_some((Label { origin, seq }, fingerprint)) }
+        let is_unrecorded = len > 0 && received.is_some_and(|received| seq > received);
+        let repeat = is_unrecorded.then_some((Label { origin, seq }, fingerprint));
+        let mut incarnation = [0; 8];
+        aws_lc_rs::rand::fill(&mut incarnation).expect("the system has a source of randomness");
+        let incarnation = u64::from_le_bytes(incarnation).clamp(1, FAILED - 1);
+        Self { out, progress, incarnation, repeat, is_cut, watcher: None }
     }
 
-    /// The number of the last message printed, if the state file does not record it.
+    fn watched(mut self) -> io::Result<Self> {
+        let (out, progress, incarnation) = (&self.out, self.progress, self.incarnation);
+        let finish = || {
+            if progress.is_written() && progress.pending.load(SeqCst) == incarnation {
+                progress.hand_over(out, incarnation).ok();
+            }
+        };
+        // SAFETY: it only uses atomics, and methods of `Output` that make system calls.
+        self.watcher = Some(unsafe { Watcher::start(out.file.as_raw_fd(), finish) }?);
+        Ok(self)
+    }
+
+    /// The number of the last message that the app has, if the state file does not record it.
     pub fn unrecorded(&self) -> Option<u64> {
-        self.repeat.map(|(label, _)| label.seq)
+        let (label, _) = self.repeat?;
+        self.progress.wait_for_watcher();
+        self.progress.is_with_the_app().then_some(label.seq)
     }
 
-    /// Writes the `line` for message `seq`, which was just taken from the `call`, unless the last incarnation did.
-    /// It waits for a reader who is far behind.
-    pub fn print(
-        &mut self,
-        out: &mut (impl Write + AsFd),
-        call: &Call,
-        seq: u64,
-        line: &[u8],
-    ) -> io::Result<()> {
-        self.print_once(out, Label { origin: call.stream_in_hand().unwrap_or_default(), seq }, line)
+    /// Writes a `line` that is not a message.
+    pub fn print(&mut self, line: &[u8]) -> io::Result<()> {
+        if std::mem::take(&mut self.is_cut) {
+            self.out.write(CUT_SHORT)?;
+            self.progress.output.store(0, SeqCst);
+        }
+        self.out.write(line).inspect_err(|_| self.is_cut = true)
     }
 
-    fn print_once(&mut self, out: &mut (impl Write + AsFd), label: Label, line: &[u8]) -> io::Result<()> {
-        let (fingerprint, size) = (fingerprint(line), size_of_file(out.as_fd()));
-        if self.repeat.take_if(|last| *last == (label, fingerprint)).is_some() {
+    /// Writes the `line` for message `seq`, which was just taken from the `call`, unless the app has it from the last
+    /// incarnation. It returns once the app has it.
+    pub fn deliver(&mut self, call: &Call, seq: u64, line: &[u8]) -> io::Result<()> {
+        self.deliver_once(Label { origin: call.stream_in_hand().unwrap_or_default(), seq }, line)
+    }
+
+    /// Writes the last `line`.
+    pub fn finish(&mut self, line: &[u8]) -> io::Result<()> {
+        self.watcher = None;
+        self.print(line)
+    }
+
+    fn deliver_once(&mut self, label: Label, line: &[u8]) -> io::Result<()> {
+        self.print(&[])?;
+        // Once the app has read this incarnation's earlier lines, it has finished with the last one's.
+        self.out.make_room(line.len())?;
+        // The record is about to be that of another line, so this is the last look at it.
+        if self.unrecorded().is_none() {
+            self.repeat = None;
+        }
+        if self.repeat.take_if(|last| *last == (label, fingerprint(line))).is_some() {
             return Ok(());
         }
-        let (progress, len) = (self.progress, line.len() as u64);
+        self.write_recorded(label, line)?;
+        self.progress.hand_over(&self.out, self.incarnation)
+    }
+
+    fn write_recorded(&mut self, label: Label, line: &[u8]) -> io::Result<()> {
+        let (progress, len, size) = (self.progress, line.len() as u64, self.out.size());
         progress.len.store(0, SeqCst);
+        let path = size.and_then(|_| fs::read_link(self.out.link()).ok()).unwrap_or_default();
+        let path = path.as_os_str().as_bytes().iter().chain([&0]);
+        progress.path.iter().zip(path).for_each(|(field, &byte)| field.store(byte, SeqCst));
         for (field, value) in [
+            (&progress.pending, self.incarnation),
             (&progress.seq, label.seq),
             (&progress.origin, label.origin.into()),
-            (&progress.fingerprint, fingerprint),
+            (&progress.fingerprint, fingerprint(line)),
             (&progress.printed, 0),
             (&progress.place, size.map_or(0, |size| size + 1)),
+            (&progress.output, self.out.identity()),
             (&progress.len, len),
         ] {
             field.store(value, SeqCst);
         }
         // `sendfile` does not support every kind of output. The rest is written normally, which reports any real
         // failure.
-        self.send(out.as_fd(), line).ok();
-        out.write_all(&line[progress.printed.load(SeqCst) as usize..])?;
+        self.send(line).ok();
+        self.out.write(&line[progress.printed.load(SeqCst) as usize..])?;
         progress.printed.store(len, SeqCst);
-        if size.is_some() {
-            // A receipt follows, so the line must survive a power cut.
-            out.flush()?;
-            File::from(out.as_fd().try_clone_to_owned()?).sync_data()?;
-        }
         Ok(())
     }
 
-    fn send(&self, out: BorrowedFd, line: &[u8]) -> io::Result<()> {
+    fn send(&self, line: &[u8]) -> io::Result<()> {
         // A new file for each line, since a pipe keeps references to its pages.
         let mut source = File::from(memfd_create("line", MFdFlags::MFD_CLOEXEC)?);
         source.write_all(line)?;
-        let (printed, len) = (&self.progress.printed, line.len());
+        let (out, printed, len) = (&self.out.file, &self.progress.printed, line.len());
         while printed.load(SeqCst) < len as u64 {
-            wait_until_writable(out);
-            // SAFETY: both descriptors are open, and `printed` is 64 bits that only this thread uses.
+            self.out.wait_until_writable();
+            // SAFETY: both descriptors are open, and `printed` is 64 bits that only this thread changes.
             let sent = unsafe {
                 libc::sendfile64(out.as_raw_fd(), source.as_raw_fd(), printed.as_ptr().cast(), len)
             };
@@ -174,23 +279,6 @@ impl Printer {
         }
         Ok(())
     }
-}
-
-/// Returns when `out` can take more.
-///
-/// A line from `sendfile` takes a whole page of a pipe, which starts with sixteen. So that a reader who is a little
-/// behind does not hold up the call's messages, the pipe grows, as far as the system allows.
-fn wait_until_writable(out: BorrowedFd) {
-    let is_writable = |timeout| poll(&mut [PollFd::new(out, PollFlags::POLLOUT)], timeout) != Ok(0);
-    if is_writable(PollTimeout::ZERO) {
-        return;
-    }
-    if backlog(out) < USUAL_BACKLOG
-        && let Ok(size) = fcntl(out, FcntlArg::F_GETPIPE_SZ)
-    {
-        fcntl(out, FcntlArg::F_SETPIPE_SZ(size.saturating_mul(2))).ok();
-    }
-    is_writable(PollTimeout::NONE);
 }
 
 /// Maps the file. It is never unmapped: it is one page, and a process has only one.
@@ -207,96 +295,112 @@ fn map(path: &Path) -> io::Result<&'static Progress> {
     Ok(unsafe { mmap(None, size, access, MapFlags::MAP_SHARED, &file, 0)?.cast().as_ref() })
 }
 
-/// The bytes in a pipe that its reader has yet to take.
-fn backlog(out: BorrowedFd) -> libc::c_int {
-    let mut waiting = 0;
-    // SAFETY: this request writes one `int`, or fails.
-    unsafe { libc::ioctl(out.as_raw_fd(), libc::FIONREAD, &raw mut waiting) };
-    waiting
-}
-
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
+    use std::os::unix::net::UnixStream;
+
     use super::*;
 
     fn label(origin: MessageStreamId, seq: u64) -> Label {
         Label { origin, seq }
     }
 
+    fn incarnation(folder: &Path, out: impl AsFd, received: Option<u64>) -> Printer {
+        Printer::after(Output::new(out.as_fd()).unwrap(), map(&folder.join("printed")).unwrap(), |_| received)
+    }
+
+    /// A pipe, and what is read from it until it closes.
+    fn read_pipe() -> (io::PipeWriter, std::thread::JoinHandle<String>) {
+        let (reader, writer) = io::pipe().unwrap();
+        (writer, std::thread::spawn(|| io::read_to_string(reader).unwrap()))
+    }
+
+    fn appended(folder: &Path) -> File {
+        OpenOptions::new().append(true).create(true).open(folder.join("out")).unwrap()
+    }
+
     #[test]
     fn the_kernel_itself_records_a_line_and_the_next_incarnation_does_not_print_it_again() {
-        let (folder, (reader, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
-        let incarnation =
-            |received| Printer::after(map(&folder.path().join("printed")).unwrap(), |_| received);
+        let (folder, (writer, read)) = (tempfile::tempdir().unwrap(), read_pipe());
+        let incarnation = |received| incarnation(folder.path(), &writer, received);
         let mut first = incarnation(None);
-        first.print_once(&mut writer, label(7, 1), b"one\n").unwrap();
+        first.deliver_once(label(7, 1), b"one\n").unwrap();
         first.progress.printed.store(0, SeqCst);
         assert_eq!(incarnation(Some(0)).unrecorded(), None);
-        first.send(writer.as_fd(), b"ONE\n").unwrap();
+        first.send(b"ONE\n").unwrap();
         assert_eq!([Some(0), Some(1)].map(|received| incarnation(received).unrecorded()), [Some(1), None]);
 
-        let mut second = incarnation(Some(0));
-        second.print_once(&mut writer, label(7, 1), b"one\n").unwrap();
-        drop(writer);
-        assert_eq!(io::read_to_string(reader).unwrap(), "one\nONE\n");
+        incarnation(Some(0)).deliver_once(label(7, 1), b"one\n").unwrap();
+        drop((first, writer));
+        assert_eq!(read.join().unwrap(), "one\nONE\n");
     }
 
     #[test]
     fn a_line_that_was_appended_but_not_recorded_is_found_in_the_file() {
         let folder = tempfile::tempdir().unwrap();
-        let mut out = OpenOptions::new().append(true).create(true).open(folder.path().join("out")).unwrap();
-        let progress = map(&folder.path().join("printed")).unwrap();
-        let mut first = Printer::after(progress, |_| None);
-        first.print_once(&mut out, label(7, 1), b"same\n").unwrap();
-        first.print_once(&mut out, label(7, 2), b"same\n").unwrap();
+        let out = appended(folder.path());
+        let mut first = incarnation(folder.path(), &out, None);
+        first.deliver_once(label(7, 1), b"same\n").unwrap();
+        first.deliver_once(label(7, 2), b"same\n").unwrap();
         for (size, unrecorded) in [(10, Some(2)), (9, None), (5, None)] {
             out.set_len(size).unwrap();
-            progress.printed.store(0, SeqCst);
-            progress.look_in(out.as_fd());
-            assert_eq!(Printer::after(progress, |_| Some(1)).unrecorded(), unrecorded);
+            first.progress.printed.store(0, SeqCst);
+            assert_eq!(incarnation(folder.path(), &out, Some(1)).unrecorded(), unrecorded);
+        }
+    }
+
+    /// As after a failed sync or a power cut. The next incarnation may print to another file.
+    #[test]
+    fn a_line_that_was_not_synced_counts_only_if_it_is_still_in_its_file() {
+        for (size, unrecorded) in [(4, Some(1)), (0, None)] {
+            let folder = tempfile::tempdir().unwrap();
+            let out = appended(folder.path());
+            incarnation(folder.path(), &out, None).write_recorded(label(7, 1), b"one\n").unwrap();
+            out.set_len(size).unwrap();
+            assert_eq!(
+                incarnation(folder.path(), tempfile::tempfile().unwrap(), Some(0)).unrecorded(),
+                unrecorded
+            );
         }
     }
 
     /// A sender that resumes goes on with its numbers, under a mark that the receiver's state file does not know.
     #[test]
     fn the_first_message_of_a_sender_that_resumed_is_not_printed_again() {
-        let (folder, (_reader, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
-        let progress = map(&folder.path().join("printed")).unwrap();
-        Printer::after(progress, |_| None).print_once(&mut writer, label(8, 1_090), b"line\n").unwrap();
-        assert_eq!(Printer::after(progress, |_| Some(0)).unrecorded(), Some(1_090));
-    }
-
-    /// A pipe that refuses the plain writes after which a kill would repeat a line.
-    struct OnlySentTo(io::PipeWriter);
-
-    impl Write for OnlySentTo {
-        fn write(&mut self, _: &[u8]) -> io::Result<usize> {
-            Err(io::Error::other("a line was written without being recorded"))
-        }
-
-        fn flush(&mut self) -> io::Result<()> {
-            Ok(())
-        }
-    }
-
-    impl AsFd for OnlySentTo {
-        fn as_fd(&self) -> BorrowedFd<'_> {
-            self.0.as_fd()
-        }
+        let (folder, (writer, _)) = (tempfile::tempdir().unwrap(), read_pipe());
+        incarnation(folder.path(), &writer, None).deliver_once(label(8, 1_090), b"line\n").unwrap();
+        assert_eq!(incarnation(folder.path(), &writer, Some(0)).unrecorded(), Some(1_090));
     }
 
     #[test]
-    fn lines_are_recorded_as_they_are_printed_however_far_behind_the_reader_is() {
-        let (folder, (reader, writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
-        let mut printer = Printer::after(map(&folder.path().join("printed")).unwrap(), |_| None);
-        let mut out = OnlySentTo(writer);
-        let mut print = |seq| printer.print_once(&mut out, label(7, seq), &[b'.'; 40]).unwrap();
+    fn the_kernel_records_the_longest_line_and_a_pipe_takes_it_whole() {
+        let (folder, (_reader, writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+        let (printer, line) = (incarnation(folder.path(), &writer, None), [b'.'; 100_000]);
+        printer.out.make_room(line.len()).unwrap();
+        printer.send(&line).unwrap();
+        assert_eq!(printer.progress.printed.load(SeqCst), 100_000);
+    }
 
-        // Nobody is reading yet. Anyone may make a pipe of 256 pages.
-        (0..250).for_each(&mut print);
-        let reading = std::thread::spawn(|| io::read_to_string(reader).unwrap());
-        (250..5_000).for_each(&mut print);
-        drop(out);
-        assert_eq!(reading.join().unwrap(), ".".repeat(5_000 * 40));
+    #[test]
+    fn a_line_that_was_cut_short_is_ended_once_and_only_in_the_output_that_has_it() {
+        let (folder, (mut ours, theirs)) = (tempfile::tempdir().unwrap(), UnixStream::pair().unwrap());
+        let mut first = incarnation(folder.path(), &theirs, None);
+        first.write_recorded(label(7, 1), b"{}").unwrap();
+        first.progress.len.store(3, SeqCst);
+        let (other, read) = read_pipe();
+        incarnation(folder.path(), other, Some(0)).print(b"[]\n").unwrap();
+        assert_eq!(read.join().unwrap(), "[]\n");
+
+        (0..2).for_each(|_| incarnation(folder.path(), &theirs, Some(0)).print(b"[]\n").unwrap());
+        drop((first, theirs));
+        let mut text = String::new();
+        ours.read_to_string(&mut text).unwrap();
+        assert_eq!(text, "{} (cut short)\n[]\n[]\n");
+
+        appended(folder.path()).write_all(b"{}").unwrap();
+        (0..2)
+            .for_each(|_| incarnation(folder.path(), appended(folder.path()), None).print(b"[]\n").unwrap());
+        assert_eq!(fs::read_to_string(folder.path().join("out")).unwrap(), text);
     }
 }

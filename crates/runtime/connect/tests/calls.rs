@@ -41,25 +41,24 @@ fn a_bridge_carries_media_for_an_app_that_takes_no_events() {
 fn the_first_message_of_each_incarnation_of_its_sender_is_printed_once() {
     let (fleet, folder) = (Fleet::start(), tempfile::tempdir().unwrap());
     let ([for_a, for_b], state) = (fleet.call("call"), folder.path().join("b"));
-    let (reader, mut writer) = std::io::pipe().unwrap();
+    let output = tempfile::NamedTempFile::new().unwrap();
     let receiver = || {
         let call =
             Call::join(&for_b, Config { state_file: Some(state.clone()), ..Config::default() }).unwrap();
-        (Printer::open(&state, &call, &reader).unwrap(), call)
+        (Printer::open(Some(&state), &call, output.as_file()).unwrap(), call)
     };
     let (mut printer, mut b) = receiver();
     for _ in 0..2 {
         let a = Call::join(&for_a, Config::default()).unwrap();
         a.send_message(b"ring\n").unwrap();
         let (seq, body) = next_message(&b);
-        printer.print(&mut writer, &b, seq, &body).unwrap();
+        printer.deliver(&b, seq, &body).unwrap();
         drop(b);
 
         (printer, b) = receiver();
         let (seq, body) = next_message(&b);
-        printer.print(&mut writer, &b, seq, &body).unwrap();
+        printer.deliver(&b, seq, &body).unwrap();
         b.next_event(Some(Duration::ZERO));
     }
-    drop(writer);
-    assert_eq!(std::io::read_to_string(reader).unwrap(), "ring\nring\n");
+    assert_eq!(std::fs::read_to_string(&output).unwrap(), "ring\nring\n");
 }

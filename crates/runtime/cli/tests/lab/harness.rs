@@ -141,6 +141,14 @@ impl Lab {
         self.credentials_with(from, to, &[])
     }
 
+    /// The same within London, in files that no other call's replace unless it has this `name`.
+    pub fn credentials_named(&self, name: &str) -> [PathBuf; 2] {
+        self.credentials("london", "london").map(|file| {
+            let own = self.dir.join(format!("{name}-{}", file.file_name().unwrap().display()));
+            std::fs::rename(file, &own).map(|()| own).unwrap()
+        })
+    }
+
     /// The same, with more `flags` for `meshline lab call`.
     pub fn credentials_with(&self, from: &str, to: &str, flags: &[&str]) -> [PathBuf; 2] {
         self.cluster();
@@ -169,13 +177,17 @@ impl Party {
 
     /// A party whose app does not read what it prints.
     pub fn unread(credential: &Path, flags: &[&str]) -> Self {
+        Self::printing_to(credential, flags, Stdio::piped())
+    }
+
+    pub fn printing_to(credential: &Path, flags: &[&str], output: Stdio) -> Self {
         let bind = || UdpSocket::bind("127.0.0.1:0").unwrap();
         let port = |socket: &UdpSocket| socket.local_addr().unwrap().port();
         let socket = bind();
         socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
         let audio_in = port(&bind());
         let mut command = meshline();
-        command.arg("connect").arg(credential).args(flags).stdin(Stdio::piped()).stdout(Stdio::piped());
+        command.arg("connect").arg(credential).args(flags).stdin(Stdio::piped()).stdout(output);
         command.args(["--audio-in", &audio_in.to_string(), "--audio-out", &port(&socket).to_string()]);
         Self { process: Running(command.spawn().unwrap()), events: channel().1, socket, audio_in }
     }

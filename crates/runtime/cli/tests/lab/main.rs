@@ -4,11 +4,13 @@
 //! seconds to happen in; how fast it happens is checked in virtual time.
 
 mod browsers;
+mod bytes;
 mod chromium;
 mod connect;
 mod dashboard;
 mod harness;
 mod pages;
+mod readers;
 mod records;
 mod run;
 mod up;

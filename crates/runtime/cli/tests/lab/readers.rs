@@ -1,0 +1,209 @@
+//! `meshline connect`, and an app that is slow, dies, or shares its input and output.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::process::Stdio;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::{Value, json};
+
+use crate::harness::{Lab, Party, Running, eventually, meshline, take_turn};
+
+/// Makes the app's end of an output, and `connect`'s.
+type Output = fn() -> (OwnedFd, OwnedFd);
+
+const PIPE: Output = || io::pipe().map(|(ours, theirs)| (ours.into(), theirs.into())).unwrap();
+const UNIX: Output = || UnixStream::pair().map(|(ours, theirs)| (ours.into(), theirs.into())).unwrap();
+const TCP: Output = || {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let theirs = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    (listener.accept().unwrap().0.into(), theirs.into())
+};
+const FILE: Output = || {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    (file.reopen().unwrap().into(), file.into_file().into())
+};
+
+fn start(credential: &Path, input: impl Into<Stdio>, output: impl Into<Stdio>) -> Running {
+    let mut command = meshline();
+    command.arg("connect").arg(credential).args(["--audio-in", "0", "--audio-out", "9", "--state"]);
+    command.arg(credential.with_extension("state")).stderr(Stdio::null());
+    Running(command.stdin(input).stdout(output).spawn().unwrap())
+}
+
+/// The next whole line, without reading ahead. `None` at the end of the output.
+fn next_line(from: &mut File) -> Option<Value> {
+    let (mut line, mut byte) = (Vec::new(), [0]);
+    while byte != [b'\n'] {
+        from.read_exact(&mut byte).ok()?;
+        line.extend(byte);
+    }
+    Some(serde_json::from_slice(&line).unwrap())
+}
+
+fn next_of(kind: &str, from: &mut File) -> Option<Value> {
+    std::iter::from_fn(|| next_line(from)).find(|event| event["event"] == kind)
+}
+
+fn next_message(from: &mut File) -> Option<u64> {
+    next_of("control", from)?["seq"].as_u64()
+}
+
+/// Kills a process and its children, as the end of a container does.
+fn kill_all(process: &mut Running) {
+    let pid = process.0.id();
+    let children = std::fs::read_dir("/proc").unwrap().flatten().filter(|it| {
+        let status = std::fs::read_to_string(it.path().join("status")).unwrap_or_default();
+        status.contains(&format!("\nPPid:\t{pid}\n"))
+    });
+    for child in children.filter_map(|it| it.file_name().to_str()?.parse().ok()) {
+        kill(Pid::from_raw(child), Signal::SIGKILL).unwrap();
+    }
+    process.0.kill().unwrap();
+}
+
+/// Runs `connect` once, until it or its reader dies. Returns the messages that the app has read.
+fn live_and_die(credential: &Path, output: Output, round: u64) -> Vec<u64> {
+    let (ours, theirs) = output();
+    let (mut ours, mut b) = (File::from(ours), start(credential, Stdio::piped(), theirs));
+    if ours.metadata().unwrap().is_file() {
+        // A file outlives its reader, so only `connect` can die.
+        let text = || std::fs::read_to_string(format!("/proc/{}/fd/1", b.0.id())).unwrap();
+        eventually("a message", || text().contains("control").then_some(()));
+        sleep(Duration::from_micros(round * 370));
+        if round % 2 == 0 {
+            kill_all(&mut b)
+        } else {
+            b.0.kill().unwrap()
+        }
+        b.0.wait().unwrap();
+        return std::iter::from_fn(|| next_message(&mut ours)).collect();
+    }
+    let mut got: Vec<_> = (0..1 + round % 3).map(|_| next_message(&mut ours).unwrap()).collect();
+    sleep(Duration::from_millis(round * 37 % 150));
+    match round % 4 {
+        0 => {
+            drop(ours);
+            assert_eq!(b.0.wait().unwrap().code(), Some(2));
+        }
+        1 => b.0.kill().unwrap(),
+        2 => {
+            // A message that the app has only just read would come again, so this waits for some later line.
+            eventually("another line", || has_unread(&ours).then_some(()));
+            kill_all(&mut b);
+        }
+        _ => {
+            b.0.kill().and_then(|()| b.0.wait()).unwrap();
+            sleep(Duration::from_millis(round * 5));
+            got.extend(std::iter::from_fn(|| next_message(&mut ours)));
+        }
+    }
+    got
+}
+
+fn has_unread(output: &File) -> bool {
+    poll(&mut [PollFd::new(output.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(1)
+}
+
+#[test]
+fn whoever_dies_and_when_the_app_reads_each_message_once() {
+    const MESSAGES: u64 = 200;
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    thread::scope(|scope| {
+        for (name, output) in [("pipe", PIPE), ("unix", UNIX), ("tcp", TCP), ("file", FILE)] {
+            let [for_a, for_b] = lab.credentials_named(name);
+            scope.spawn(move || {
+                let (mut a, mut got) = (Party::connect(&for_a, &[]), Vec::new());
+                (0..MESSAGES).for_each(|_| a.command(r#"{"send": "text"}"#));
+                for round in 0..20 {
+                    if got.last() < Some(&(MESSAGES / 2)) {
+                        got.extend(live_and_die(&for_b, output, round));
+                    }
+                }
+                assert_eq!(got, (1..=got.len() as u64).collect::<Vec<_>>(), "on a {name}");
+            });
+        }
+    });
+}
+
+#[test]
+fn a_message_is_not_delivered_until_it_is_read() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let [for_a, for_b] = lab.credentials("london", "london");
+    let (mut a, mut b) = (Party::connect(&for_a, &[]), Party::unread(&for_b, &[]));
+    a.command(r#"{"send": "text"}"#);
+    a.event("acked");
+    sleep(Duration::from_secs(2));
+    assert_eq!(a.events.try_iter().find(|event| event["event"] == "delivered"), None);
+    b.start_reading();
+    a.event("delivered");
+}
+
+/// A supervisor gives each run the same output, and its reader is stuck.
+#[test]
+fn a_party_that_resumes_carries_media_though_it_can_print_nothing() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let [for_a, for_b] = lab.credentials("london", "london");
+    let (a, (ours, theirs)) = (Party::connect(&for_a, &[]), UnixStream::pair().unwrap());
+    let output = || OwnedFd::from(theirs.try_clone().unwrap());
+    let (mut ours, first) = (File::from(OwnedFd::from(ours)), start(&for_b, Stdio::piped(), output()));
+    next_of("admitted", &mut ours).unwrap();
+    drop(first);
+    // Another program fills it, and leaves it non-blocking.
+    theirs.set_nonblocking(true).unwrap();
+    while (&theirs).write(b"{}\n").is_ok() {}
+
+    let state = for_b.with_extension("state");
+    let b = Party::printing_to(&for_b, &["--state", state.to_str().unwrap()], output().into());
+    a.reaches(&b, 0..400);
+    b.reaches(&a, 0..400);
+    next_of("resumed", &mut ours).unwrap();
+}
+
+#[test]
+fn input_that_is_non_blocking_is_no_hang_up_and_nothing_is_printed_after_ended() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let [for_a, for_b] = lab.credentials("london", "london");
+    let (mut ours, theirs) = UnixStream::pair().unwrap();
+    theirs.set_nonblocking(true).unwrap();
+    let (mut a, mut b) = (start(&for_a, OwnedFd::from(theirs), Stdio::piped()), Party::connect(&for_b, &[]));
+    let lines = BufReader::new(a.0.stdout.take().unwrap()).lines();
+    let last_line = thread::spawn(|| lines.last().unwrap().unwrap());
+    b.event("admitted");
+    writeln!(ours, "{}", json!({"send": "still here"})).unwrap();
+    assert_eq!(b.event("control")["body"], "still here");
+
+    b.command(r#"{"hangup": true}"#);
+    thread::spawn(move || while ours.write_all(&b"?\n".repeat(100)).is_ok() {});
+    assert!(last_line.join().unwrap().starts_with(r#"{"event": "ended""#));
+}
+
+#[test]
+fn media_can_not_be_sent_to_port_zero() {
+    let output =
+        meshline().args(["connect", "a.json", "--audio-in", "0", "--audio-out", "0"]).output().unwrap();
+    assert!(
+        output.status.code() == Some(2) && String::from_utf8_lossy(&output.stderr).contains("--audio-out")
+    );
+}
+
+/// A forwarder stands for the other host's kernel, which takes what comes and keeps it for an app that is busy.
+#[test]
+#[should_panic(expected = "a message is delivered only once the app has it")]
+fn known_issue_a_line_counts_as_delivered_though_its_reader_on_another_host_has_not_read_it() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let ([for_a, for_b], (far_kernel, theirs)) = (lab.credentials("london", "london"), TCP());
+    let (mut a, _b) = (Party::connect(&for_a, &[]), start(&for_b, Stdio::piped(), theirs));
+    let (_app, mut kept) = io::pipe().unwrap();
+    thread::spawn(move || io::copy(&mut File::from(far_kernel), &mut kept));
+    a.command(r#"{"send": "text"}"#);
+    assert!(a.event("delivered")["seq"] != 1, "a message is delivered only once the app has it");
+}

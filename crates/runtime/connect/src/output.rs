@@ -1,0 +1,169 @@
+//! Standard output, and the test of whether the app has what was written to it.
+
+use std::fs::{File, Metadata};
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::time::{Duration, Instant};
+
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+
+/// The kernel tells nobody when a pipe becomes empty, so that is polled, at intervals that grow between these two.
+const LOOK_EVERY: (Duration, Duration) = (Duration::from_micros(20), Duration::from_millis(10));
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Pipe,
+    /// A socket. A reader that leaves bytes unread resets it, which shows as one of these flags.
+    Socket(PollFlags),
+    /// A TCP socket, with its own port and the reader's.
+    Tcp(u16, u16),
+    File,
+    /// A terminal or another device. It has a line as soon as that is written.
+    Device,
+}
+
+/// Where lines go. Only [`Output::new`] allocates, so a forked process may use the rest.
+pub struct Output {
+    pub file: File,
+    kind: Kind,
+}
+
+impl Output {
+    pub fn new(out: BorrowedFd) -> io::Result<Self> {
+        let file = File::from(out.try_clone_to_owned()?);
+        let (metadata, socket) = (file.metadata()?, TcpStream::from(out.try_clone_to_owned()?));
+        let kind = if let (Ok(ours), Ok(theirs)) = (socket.local_addr(), socket.peer_addr()) {
+            Kind::Tcp(ours.port(), theirs.port())
+        } else if metadata.file_type().is_socket() {
+            // Reading a socket clears its error.
+            let input = io::stdin().as_fd().try_clone_to_owned().and_then(|it| File::from(it).metadata());
+            let is_read = input.is_ok_and(|input| identity(&input) == identity(&metadata));
+            Kind::Socket(if is_read { PollFlags::POLLERR | PollFlags::POLLHUP } else { PollFlags::POLLERR })
+        } else if metadata.file_type().is_fifo() {
+            Kind::Pipe
+        } else if metadata.is_file() {
+            Kind::File
+        } else {
+            Kind::Device
+        };
+        Ok(Self { file, kind })
+    }
+
+    /// Tells this pipe, socket or file from others.
+    pub fn identity(&self) -> u64 {
+        self.file.metadata().map_or(0, |it| identity(&it))
+    }
+
+    /// Its size, if it is an ordinary file.
+    pub fn size(&self) -> Option<u64> {
+        self.file.metadata().ok().filter(Metadata::is_file).map(|it| it.len())
+    }
+
+    /// A name by which it can be opened again.
+    pub fn link(&self) -> String {
+        format!("/proc/self/fd/{}", self.file.as_raw_fd())
+    }
+
+    /// Writes all of `bytes`, even if some process has made the output non-blocking.
+    pub fn write(&self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            match (&self.file).write(bytes) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(written) => bytes = &bytes[written..],
+                Err(error) if is_transient(&error) => self.wait_until_writable(),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn wait_until_writable(&self) {
+        poll(&mut [PollFd::new(self.file.as_fd(), PollFlags::POLLOUT)], PollTimeout::NONE).ok();
+    }
+
+    /// Waits for the reader to take the earlier lines, and grows a pipe to hold `len` bytes. A kill then cuts no line in
+    /// it, and a reader that reads ahead gets no message while it is busy with an earlier line.
+    pub fn make_room(&self, len: usize) -> io::Result<()> {
+        let len = len.try_into().unwrap_or(libc::c_int::MAX);
+        if fcntl(&self.file, FcntlArg::F_GETPIPE_SZ).is_ok_and(|size| size < len) {
+            fcntl(&self.file, FcntlArg::F_SETPIPE_SZ(len)).ok();
+        }
+        if self.kind == Kind::File { Ok(()) } else { self.hand_over(|| true) }
+    }
+
+    /// Returns once the app has all that was written: a file is synced, or the reader has read it. It fails if that
+    /// can no longer happen, or is no longer wanted.
+    pub fn hand_over(&self, is_wanted: impl Fn() -> bool) -> io::Result<()> {
+        let (began, broken) = (Instant::now(), PollFlags::POLLERR | PollFlags::POLLHUP);
+        loop {
+            // A socket's queue is also emptied by a reset, so that is looked for afterwards. A pipe keeps its bytes.
+            let (is_empty, has_failed) = match self.kind {
+                Kind::Device => return Ok(()),
+                Kind::File => return self.file.sync_data(),
+                Kind::Pipe => {
+                    let has_no_reader = self.shows(broken);
+                    let is_empty = self.queued(libc::FIONREAD) == 0;
+                    (is_empty, has_no_reader && !is_empty)
+                }
+                Kind::Socket(reset) => (self.queued(libc::TIOCOUTQ) == 0, self.shows(reset)),
+                Kind::Tcp(ours, theirs) => (
+                    self.queued(libc::TIOCOUTQ) == 0 && !waits_on_this_host(ours, theirs),
+                    self.shows(broken),
+                ),
+            };
+            if has_failed || !is_wanted() {
+                return Err(io::ErrorKind::BrokenPipe.into());
+            } else if is_empty {
+                return Ok(());
+            }
+            std::thread::sleep((began.elapsed() / 8).clamp(LOOK_EVERY.0, LOOK_EVERY.1));
+        }
+    }
+
+    fn shows(&self, flags: PollFlags) -> bool {
+        let mut watched = [PollFd::new(self.file.as_fd(), PollFlags::empty())];
+        while poll(&mut watched, PollTimeout::ZERO) == Err(nix::Error::EINTR) {}
+        watched[0].revents().is_some_and(|shown| shown.intersects(flags))
+    }
+
+    fn queued(&self, request: libc::Ioctl) -> libc::c_int {
+        let mut bytes = 0;
+        // SAFETY: both requests that are used write one `int`, or fail.
+        unsafe { libc::ioctl(self.file.as_raw_fd(), request, &raw mut bytes) };
+        bytes
+    }
+}
+
+/// Whether a call that failed so can simply be made again, once its descriptor is ready.
+pub fn is_transient(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted)
+}
+
+fn identity(metadata: &Metadata) -> u64 {
+    metadata.dev().rotate_left(32) ^ metadata.ino()
+}
+
+/// Whether the far end of a TCP connection is on this host, with bytes unread. TCP acknowledges them all the same.
+fn waits_on_this_host(ours: u16, theirs: u16) -> bool {
+    let has_unread = |row: &str| {
+        // The row's number, the local address and port, the remote ones, the state, and the two queues.
+        let mut fields =
+            row.split_whitespace().map(|it| u32::from_str_radix(it.rsplit(':').next()?, 16).ok());
+        let [_, local, remote, _, unread] = std::array::from_fn(|_| fields.next().flatten());
+        [local, remote] == [Some(theirs.into()), Some(ours.into())] && unread > Some(0)
+    };
+    ["/proc/net/tcp", "/proc/net/tcp6"].into_iter().flat_map(File::open).any(|mut table| {
+        // A read gives whole rows, up to a page.
+        let mut rows = [0; 64 << 10];
+        while let Ok(len @ 1..) = table.read(&mut rows) {
+            if str::from_utf8(&rows[..len]).is_ok_and(|rows| rows.lines().any(has_unread)) {
+                return true;
+            }
+        }
+        false
+    })
+}

@@ -1,0 +1,27 @@
+# `connect` called lines delivered that its reader had not read
+
+Status: mended, but for a reader on another host, for which no fix is possible without a receipt from the app
+
+**Found by** a tester.
+
+**How it showed.** A reader died with lines in its pipe. The sender had been told `delivered` for 100 messages. The app got 1 of 101, and the call ended `settled`.
+
+**Cause.** A line counted as dealt with once it was in the pipe, which held 256.
+
+**Fix.** `connect` prints one message, and waits until the pipe or socket is empty. It asks the kernel for the queue of a TCP reader on the same host, and syncs a file, now also without `--state`.
+
+That leaves a line that is in the pipe when `connect` is killed. Its reader may yet read it, or may die too, and the next run has another pipe.
+
+| option | verdict |
+|---|---|
+| count it as read | lost if both die |
+| print it again | repeated at nearly every kill behind a slow reader |
+| hold back its last byte until the rest is read | every kill cuts a line, and a reader that sleeps between reads still loses it |
+| have the app confirm each message | exact, but every app must change |
+| leave a process that holds the pipe, and records what becomes of the line | chosen. If it is killed too, the line is printed again: one repeat, and no loss |
+
+TCP tells a sender only what the far kernel has, so a reader on another host that dies loses what waits there. Such an app should run `connect` on its own host.
+
+**Cost.** A slow reader holds up receipts at once, so more goes through the mailbox, and `connect` does not end until its messages are read. With `--state` there is a second process. A kill of both can repeat the last message. `FILE.printed` has grown; earlier ones are still read.
+
+**Tests.** `whoever_dies_and_when_the_app_reads_each_message_once` and `a_message_is_not_delivered_until_it_is_read` (lab). The story `reader_gone` now also leaves messages unread. The story `unread` demanded `delivered` for 16 unread messages, which was the bug: it now demands `acked`, and no `delivered`. The printer's test of 250 unread lines went for the same reason. Expected to fail: `known_issue_a_line_counts_as_delivered_though_its_reader_on_another_host_has_not_read_it` (lab).
