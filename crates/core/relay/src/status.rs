@@ -32,6 +32,7 @@ impl Relay {
         self.draining_since.is_none()
             && !self.isolation.is_total()
             && !parts.view.is_catching_up
+            && self.now < parts.view.current_until
             && (!parts.view.lane.is_first() || is_warm())
     }
 

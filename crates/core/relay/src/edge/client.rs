@@ -92,6 +92,10 @@ impl ClientSession {
         Self::new(id, Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray })
     }
 
+    pub fn set_user(&mut self, user: wire::UserId) {
+        self.pass.user = Some(user);
+    }
+
     pub fn new(id: AccessId, pass: Pass) -> Self {
         Self {
             id,
@@ -318,7 +322,10 @@ impl ClientSession {
                 // A WebRTC party that is sent away never returns, not even in a failure. It can wait for the lease.
                 return match cx.webrtc.legs.contains_key(&self.id) {
                     true => cx.out.tell_caller(self.id, Down::Detached),
-                    false => self.send_away(cx),
+                    false => {
+                        cx.out.counters.refused += 1;
+                        self.send_away(cx)
+                    }
                 };
             }
             let overheard = self.overheard.take().map(|leg_state| *leg_state);

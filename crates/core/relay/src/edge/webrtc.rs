@@ -3,7 +3,7 @@
 use trunk::AccessId;
 use wire::access::Up;
 use wire::reception::Sample;
-use wire::{IceClaims, Instant, Leg, MAX_SEALED};
+use wire::{IceClaims, Instant, Leg, MAX_SEALED, UserId};
 
 use super::client::Stay;
 use super::{ClientSession, Edge};
@@ -16,6 +16,13 @@ impl Edge {
         parts.webrtc.legs.insert(id, claims.leg);
         self.register(now, parts, ClientSession::of_webrtc(parts, id, claims));
         self.on_proof(now, parts, id);
+    }
+
+    /// Its pass is from its first credential, which may have named another user.
+    pub fn on_webrtc_denial(&mut self, now: Instant, parts: &mut Parts, leg: Leg, user: UserId) {
+        if let Some(id) = session_of(parts, leg) {
+            self.with(now, parts, id, |client, _| client.set_user(user));
+        }
     }
 
     pub fn on_webrtc_signal(&mut self, now: Instant, parts: &mut Parts, leg: Leg, signal: Up) {

@@ -129,3 +129,26 @@ fn a_token_for_another_fleet_with_the_same_issuer_gets_no_answer() {
         assert_eq!(world.rogue(caller).is_connected(), is_honoured, "{audience:?}");
     }
 }
+
+/// The backend mints the party's credential again: for another user, or now with a user.
+#[test]
+fn a_webrtc_user_who_came_with_a_second_credential_is_denied() {
+    for first in [Some("ada"), None] {
+        let mut world = three_sites(100.0);
+        let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+        let of =
+            |user: Option<&str>| attack::with_ice(amended(&credential, |it| it.sub = user.map(Into::into)));
+        let (earlier, bob) = (world.browse(&of(first)), world.browse(&attack::with_ice(for_bob)));
+        world.run(Span::from_secs(3));
+        world.kill(earlier);
+        let eve = world.browse(&of(Some("eve")));
+        world.run(Span::from_secs(5));
+        let heard = |world: &mut World| [eve, bob].map(|it| world.browser(it).heard[0]);
+        assert!(heard(&mut world)[0] > 0, "the second credential does not work");
+
+        deny(&mut world, Denied { users: [UserId::named("eve")].into(), ..Denied::default() });
+        let before = heard(&mut world);
+        world.run(ms(500));
+        assert_eq!(heard(&mut world), before, "a denied user's media stops within a second");
+    }
+}

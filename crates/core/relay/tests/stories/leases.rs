@@ -53,3 +53,16 @@ fn a_relay_that_had_no_lease_when_a_call_began_takes_it_over_in_a_failure() {
         assert!(lost <= 2 * PACKETS_A_SECOND, "{lost} were lost; WebRTC: {is_webrtc}, {lapsed:?}");
     }
 }
+
+#[test]
+fn a_relay_without_a_lease_is_not_ready_and_counts_the_callers_that_it_sends_away() {
+    let mut world = World::new(directory(&[2], 20.0));
+    let now = world.now;
+    lease(&mut world, &LONDON, now);
+    world.call(VideoRate::NONE, [0, 0]);
+    world.run(Span::from_secs(2));
+    assert!(LONDON.iter().all(|&it| !world.relay(it).is_ready()));
+    assert!(world.total(|status| status.counters.refused as usize) > 0);
+    lease(&mut world, &LONDON, Instant::NEVER);
+    assert!(LONDON.iter().all(|&it| world.relay(it).is_ready()));
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use attack::{Handle, Replicas, World, address, directory, identity, publisher, relay, signed};
 use directory::{Ballot, Head, Message, Replica, Signed, Stage, Status, Voters};
-use wire::{Instant, RelayId, ShortVersion, Span, VideoRate};
+use wire::{Instant, RelayId, ShortVersion, SiteId, Span, VideoRate};
 
 use crate::ms;
 
@@ -393,6 +393,45 @@ fn relays_of_a_large_fleet_notice_a_cut_within_the_time_that_a_publisher_allows(
         world.run(meshline_relay::time_to_notice_a_cut(&world.directory));
         assert!(!few.iter().any(|&id| has_half(&mut world, id)), "a relay that is cut off keeps its lease");
         assert!(most.iter().all(|&id| has_half(&mut world, id)));
+    }
+}
+
+/// Such a part of a site has a leader, but may have no gateway to measure a link. Rome is reached only by way of Paris.
+#[test]
+fn no_minority_of_a_fleet_with_large_sites_keeps_its_lease() {
+    let mut fleet = directory(&[12, 12, 12], 100.0);
+    fleet.links.insert((SiteId(0), SiteId(2)), wire::Rate::ZERO);
+    let mut world = World::new(fleet);
+    let all: Vec<_> = world.directory.relays().collect();
+    let voters = all.iter().copied().collect();
+    let has_half =
+        |world: &mut World, id| world.relay(id).voters_out_of_reach(&voters).len() * 2 <= all.len();
+    // Each relay looks four times a second, as its daemon does.
+    let run = |world: &mut World, span: Span| {
+        for _ in 0..span.0.div_ceil(ms(250).0) {
+            all.iter().for_each(|&id| _ = has_half(world, id));
+            world.run(ms(250));
+        }
+    };
+    for seed in 0..60_u64 {
+        // So many relays of each site, picked at random.
+        let counts = [[2, 0, 0], [0, 2, 0], [0, 0, 3], [12, 2, 0], [0, 3, 12], [4, 5, 4]][seed as usize % 6];
+        let mut shuffled = all.clone();
+        shuffled.sort_by_key(|it| (it.site, it.weight(seed + 1)));
+        let few: Vec<_> =
+            shuffled.chunks(12).zip(counts).flat_map(|(site, count)| site[..count].to_vec()).collect();
+        let cut = |world: &mut World, is_cut| {
+            let most = all.iter().filter(|it| !few.contains(it));
+            most.for_each(|&a| few.iter().for_each(|&b| world.sever(address(a), address(b), is_cut)));
+        };
+        assert!(all.iter().all(|&id| has_half(&mut world, id)), "a relay has no lease before cut {seed}");
+        cut(&mut world, true);
+        let allowed = meshline_relay::time_to_notice_a_cut(&world.directory);
+        run(&mut world, allowed);
+        let kept: Vec<_> = few.iter().filter(|&&id| has_half(&mut world, id)).collect();
+        assert!(kept.is_empty(), "{kept:?} of {few:?} keep their lease, in cut {seed}");
+        cut(&mut world, false);
+        run(&mut world, Span::from_secs(12));
     }
 }
 

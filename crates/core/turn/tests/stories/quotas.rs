@@ -144,6 +144,17 @@ fn a_user_who_is_denied_loses_every_allocation_and_gets_no_other() {
     assert_eq!(allocate(&mut world, "eve", LONDON, 4).err(), Some(401));
 }
 
+#[test]
+fn a_refresh_that_is_read_in_the_same_turn_as_a_denial_revives_nothing() {
+    let mut world = World::lone(Rules::default());
+    let mut eve = allocate(&mut world, "eve", LONDON, 1).unwrap();
+    let host = world.host(LONDON);
+    std::sync::Arc::make_mut(&mut host.settings.directory).denied.users.insert(wire::UserId::named("eve"));
+    host.server.follow(host.settings.clone());
+    assert_eq!(eve.refresh(&mut world, 600), Err(401));
+    assert_eq!(world.host(LONDON).server.population().allocations, 0);
+}
+
 /// Each worker reads the clock before it takes the lock that they share, so the times under that lock are not in order.
 #[test]
 fn a_worker_whose_clock_reading_is_a_moment_behind_the_others_does_no_harm() {

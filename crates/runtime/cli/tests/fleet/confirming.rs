@@ -267,6 +267,40 @@ fn a_relay_that_is_alone_confirms_nothing_until_the_operator_overrules_the_rest(
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
 }
 
+/// By its own directory it is still half of the voters.
+#[test]
+fn no_later_command_vouches_for_a_relay_that_was_overruled() {
+    let mut fleet = start(&["london", "paris"]);
+    fleet.stop("paris/0", SIGKILL);
+    for command in ["deny --user eve --serial 7", "deny --user mallory"] {
+        let said = fleet.run(command);
+        assert!(said.contains("NOT in force") && !said.contains("start no calls"), "{said}");
+    }
+}
+
+/// It is of a version that knows neither ballots nor leases, and has refused the directory.
+#[test]
+fn a_denial_fails_while_a_relay_that_can_not_vote_shows_an_older_directory() {
+    let mut fleet = start(&["london", "paris", "rome"]);
+    let shown = std::sync::Arc::new(std::sync::Mutex::new(in_force(&fleet, "rome/0")));
+    fleet.stop("rome/0", SIGKILL);
+    let server = tiny_http::Server::http(fleet.url("rome/0").trim_start_matches("http://")).unwrap();
+    let served = shown.clone();
+    std::thread::spawn(move || {
+        for request in server.incoming_requests() {
+            let is_known = (request.method(), request.url()) == (&tiny_http::Method::Get, "/v1/directory");
+            let response = tiny_http::Response::from_string(&*served.lock().unwrap());
+            request.respond(response.with_status_code(if is_known { 200 } else { 404 })).ok();
+        }
+    });
+    let denied = fleet.attempt("deny --user eve");
+    let said = String::from_utf8_lossy(&denied.stderr);
+    assert!(!denied.status.success() && said.contains("NOT"), "{said}");
+
+    *shown.lock().unwrap() = in_force(&fleet, "london/0");
+    assert!(!fleet.run("deny --user eve").contains("not reached"));
+}
+
 #[test]
 fn one_tunnel_is_enough_to_hear_from_the_other_disks() {
     let mut fleet = start(&["london", "paris", "rome"]);

@@ -122,6 +122,29 @@ fn the_first_relay_returns_with_a_directory_that_lists_nobody_else() {
     assert!(fleet.admits("london/0", "ada"));
 }
 
+/// Its only seed is dead, and is the first of every other relay's silent neighbours.
+#[test]
+fn a_relay_that_returns_with_its_first_directory_is_offered_the_newest_though_another_is_silent() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+    fleet.leave_home();
+    fleet.start();
+    let (copy, hosts) = (fleet.file("paris/0", "directory.toml"), fleet.folder.path().join("hosts"));
+    let (first, seeds) = (fs::read_to_string(&copy).unwrap(), vec![fleet.url("london/0")]);
+    let more = ["rome", "madrid", "berlin"].map(|site| format!("{} {site}\n", ipv4())).concat();
+    fs::write(&hosts, fs::read_to_string(&hosts).unwrap() + &more).unwrap();
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+    fleet.start();
+    fleet.run("deny --user eve");
+
+    ["london/0", "paris/0"].iter().for_each(|it| _ = fleet.stop(it, SIGKILL));
+    fleet.configure("paris/0", |config| config.seeds = seeds);
+    fs::write(copy, first).unwrap();
+    fleet.spawn("paris/0");
+    eventually("it has caught up", || fleet.admin("paris/0").is_ready());
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("paris/0", user)), [false, true]);
+}
+
 #[test]
 fn a_relay_that_has_no_copy_and_can_store_none_runs_with_that_of_its_seeds() {
     let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
@@ -195,6 +218,21 @@ fn starts_a_call(fleet: &Deployment, relay: &str, user: &str) -> bool {
 fn sees(party: &sdk::Call, is_it: impl FnMut(sdk::Event) -> bool) -> bool {
     let deadline = Instant::now() + 2 * LONG_ENOUGH;
     std::iter::from_fn(|| party.next_event(Some(deadline.checked_duration_since(Instant::now())?))).any(is_it)
+}
+
+/// It is cut off the moment that it has caught up, before its first renewal.
+#[test]
+fn a_relay_that_has_never_held_a_lease_starts_no_call() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
+    fleet.start();
+    fleet.stop("london/0", SIGKILL);
+    fleet.spawn("london/0");
+    let problem = || fleet.admin("london/0").status().map(|it| it.directory.problem.unwrap_or_default());
+    while !problem().is_ok_and(|it| !it.contains("serves nobody")) {}
+    ["paris/0", "rome/0"].iter().for_each(|it| fleet.signal(it, SIGSTOP));
+    sleep(LONG_ENOUGH + LONG_ENOUGH / 2);
+    assert!(!starts_a_call(&fleet, "london/0", "ada"), "it has a lease without end");
+    assert!(!fleet.admin("london/0").is_ready());
 }
 
 #[test]

@@ -205,5 +205,6 @@ fn start(lane: wire::Lane, plan: &Plan, services: &Services) -> Relay {
     };
     let mut relay = Relay::new(services.clock.now(), setup);
     relay.set_catching_up(true);
+    relay.set_current_until(Instant::default());
     relay
 }

@@ -64,8 +64,17 @@ pub struct Confirmed {
     pub disks: usize,
     /// How many voters there are.
     pub voters: usize,
-    /// How many relays were not seen to have it in force. They start no calls until they do.
-    pub unreached: usize,
+    /// The relays that were not seen to have it in force.
+    pub unreached: Unreached,
+}
+
+/// How many relays were not seen to have a directory in force.
+#[derive(Clone, Copy, Default)]
+pub struct Unreached {
+    /// Those that start no calls until they have it.
+    pub voters: usize,
+    /// Those that were overruled, now or earlier, or have never voted. Their own directory may let them keep a lease.
+    pub others: usize,
 }
 
 /// Keeps other commands out of the folder of the directory at `path`, until the result is dropped.

@@ -1,7 +1,7 @@
 //! One attempt to replace the fleet's directory: learn the newest, get promises, publish, and wait for disks.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 use std::thread::sleep;
@@ -11,7 +11,7 @@ use directory::{Ballot, Head, Signed, Version, Vote, Voters};
 use wire::{Directory, Identity, PublicKey, RelayId};
 
 use super::voting::{Urls, Votes};
-use super::{Change, Confirmed, Edition, PATIENCE, preamble, unconfirmed};
+use super::{Change, Confirmed, Edition, PATIENCE, Unreached, preamble, unconfirmed};
 use crate::Problem;
 use crate::admin::{Client, in_parallel};
 use crate::document::{self, Document};
@@ -208,7 +208,11 @@ impl<'a> Proposal<'a> {
                 directory::time_to_announce(relay::most_neighbours(it)) + relay::time_to_notice_a_cut(it)
             });
             match self.outwait_leases(signed, &running, &answered, voters, (old.max(new) + LEASE).into()) {
-                Ok(unreached) => confirmed.unreached = unreached,
+                Ok(unreached) => {
+                    let voted = if overrules { BTreeSet::new() } else { newest.voters().all() };
+                    let voters = unreached.intersection(&voted).count();
+                    confirmed.unreached = Unreached { voters, others: unreached.len() - voters };
+                }
                 Err(problem) => return Ok(Attempt::Failed(problem)),
             }
         }
@@ -388,7 +392,14 @@ impl<'a> Proposal<'a> {
                 let (disks, voters, is_joint) =
                     (votes.count(&voters.present, confirms), voters.present.len(), !voters.former.is_empty());
                 return Attempt::Confirmed(
-                    Confirmed { version, file: signed.file(), url, disks, voters, unreached: 0 },
+                    Confirmed {
+                        version,
+                        file: signed.file(),
+                        url,
+                        disks,
+                        voters,
+                        unreached: Unreached::default(),
+                    },
                     is_joint,
                 );
             };
@@ -416,7 +427,7 @@ impl<'a> Proposal<'a> {
     }
 
     /// Waits until the relays that may be `running` have `signed` in force, or those that lack it have stopped starting
-    /// calls, as they do by the time that `leases_end`. Returns how many those are.
+    /// calls, as they do by the time that `leases_end`. Returns those.
     fn outwait_leases(
         &self,
         signed: &Signed,
@@ -424,25 +435,31 @@ impl<'a> Proposal<'a> {
         answered: &Urls,
         voters: &Voters,
         leases_end: Duration,
-    ) -> Result<usize, Problem> {
+    ) -> Result<BTreeSet<RelayId>, Problem> {
         let (began, ballot) = (Instant::now(), Ballot::new(Version::default(), &self.publisher));
         let (version, mut was_given) = (signed.version(), false);
         let has_it = |vote: &Vote| vote.in_force.max(vote.kept) >= version;
         loop {
             let is_last = began.elapsed() >= leases_end;
             let votes = answered.ask(&ballot, self.timeout());
-            let unreached = running.len() - votes.count(running, has_it);
+            let mut unreached = running - &votes.iter().filter(|it| has_it(it)).map(|it| it.relay).collect();
+            // A relay that is too old to vote has no lease either.
+            let silent = unreached.iter().filter(|it| is_last && !votes.cast.contains_key(it));
+            let shown = self.shown_without_a_vote(silent.copied());
+            unreached.retain(|relay| shown.get(relay).is_none_or(|&it| it < version));
             // The others have had their time to hear of it only if most voters have had it all along.
             let is_known = votes.short_of_quorum(voters, has_it).is_none();
-            // A relay that has it and can't read it keeps its lease.
-            let is_refused =
-                votes.count(&voters.present, |it| it.has_caught_up && it.held >= version && !has_it(it)) > 0;
-            if unreached == 0 || is_last && is_known && !is_refused {
+            // In an earlier version, a relay that has it and can't read it keeps its lease.
+            let is_refused = votes.count(running, |it| it.has_caught_up && it.held >= version && !has_it(it))
+                > 0
+                || shown.values().any(|&it| it < version);
+            if unreached.is_empty() || is_last && is_known && !is_refused {
                 return Ok(unreached);
             }
             if began.elapsed() >= leases_end + PATIENCE {
                 let what = format!(
-                    "directory {version} is confirmed, but it may NOT be in force at {unreached} relays"
+                    "directory {version} is confirmed, but it may NOT be in force at {} relays",
+                    unreached.len()
                 );
                 return Err(Problem::new(
                     what,
@@ -455,6 +472,19 @@ impl<'a> Proposal<'a> {
             }
             sleep(POLL.max(began.elapsed() / 8));
         }
+    }
+
+    /// The directory in force at each of the `relays` that is too old to vote. One that it does not show counts as none.
+    fn shown_without_a_vote(&self, relays: impl Iterator<Item = RelayId>) -> BTreeMap<RelayId, Version> {
+        let timeout = self.timeout();
+        let ask = |(relay, url): (RelayId, &String)| {
+            let client =
+                Some(Client::new(url, None).with_timeout(timeout)).filter(Client::predates_ballots)?;
+            let file = client.with_timeout(FILE_TIMEOUT).directory(Version::default()).ok().flatten();
+            Some((relay, file.and_then(|it| Some(Head::split(&it).0?.version)).unwrap_or_default()))
+        };
+        let urls = relays.filter_map(|relay| Some((relay, self.urls.listed.get(&relay)?)));
+        in_parallel(urls.collect(), ask).into_iter().flatten().collect()
     }
 }
 

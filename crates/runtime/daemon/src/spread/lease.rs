@@ -1,4 +1,4 @@
-//! The lease under which a running relay starts calls and makes TURN allocations. It runs out by itself, so a relay that
+//! The lease under which a running relay starts calls and makes TURN allocations. It begins expired and runs out by itself, so a relay that
 //! wakes from a pause, or is cut off from most others, starts none until it has checked its directory again.
 
 use std::sync::Arc;
@@ -49,12 +49,13 @@ pub(crate) async fn keep(node: Arc<Node>) {
     }
 }
 
-/// Renews the lease as of the last look, unless the relay may lack a change, or has a directory to put in force.
+/// Renews the lease as of the last look, unless the relay may lack a change, or holds a directory that is not in
+/// force. One that it can't read may deny anybody.
 pub(super) fn renew(node: &Node, state: &mut State) {
     let until = state.lease.looked + LEASE;
     if until > state.lease.until
         && state.replica.is_current()
-        && state.applied == state.replica.held().version()
+        && state.in_force == state.replica.held().version()
     {
         state.lease.until = until;
         node.lanes.iter().for_each(|it| it.offer(move |lane, _| lane.relay.set_current_until(until)));

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use directory::{Head, Signed, Version};
 use tokio::time::sleep;
+use wire::RelayId;
 
 use super::disk;
 use crate::admin::Client;
@@ -55,15 +56,27 @@ pub(crate) async fn consult(node: Arc<Node>) {
     }
 }
 
-/// Offers the directory to the first neighbour that is silent. A fleet's first relay has no seeds, and may return with a
-/// directory that lists nobody else.
+/// Offers the directory to each silent neighbour in turn. A fleet's first relay has no seeds, another's may all be gone,
+/// and either may return with a directory that lists nobody else.
 pub(crate) async fn offer(node: Arc<Node>) {
+    // The first relay may take itself for the whole fleet, and soon serve, so it does not wait for its turn.
+    let first = |silent: Vec<RelayId>| silent.into_iter().min();
+    let mut last = None;
+    let in_turn = |mut silent: Vec<RelayId>| {
+        silent.sort();
+        last = silent.into_iter().skip(1).min_by_key(|&it| (Some(it) <= last, it));
+        last
+    };
+    tokio::join!(offer_to(&node, first), offer_to(&node, in_turn));
+}
+
+async fn offer_to(node: &Node, mut pick: impl FnMut(Vec<RelayId>) -> Option<RelayId>) {
     loop {
         sleep(OFFER_EVERY).await;
         let silent =
             node.lanes.first().ask(|lane, _| lane.relay.silent_neighbours()).await.unwrap_or_default();
         let settings = node.settings();
-        let Some(url) = silent.iter().min().and_then(|it| settings.listing.admin.get(it)).cloned() else {
+        let Some(url) = pick(silent).and_then(|it| settings.listing.admin.get(&it)).cloned() else {
             continue;
         };
         let offer = move || {

@@ -106,6 +106,7 @@ impl Turn {
             let mut server =
                 Server::new(clock.now(), clock.unix().as_secs(), plan, commons.clone(), random());
             server.set_catching_up(true);
+            server.set_current_until(Instant::default());
             Worker::start(server, sockets, clock, workers[usize::from(number)].clone(), orders)?;
         }
         Ok(Some(Self { workers, tls, service }))
