@@ -31,7 +31,7 @@ fn join(credential: &Path) -> Call {
 
 enum Client {
     Connect(Party),
-    Rust(Call),
+    Rust(Box<Call>),
 }
 
 impl Client {
@@ -68,7 +68,7 @@ fn any_bytes_go_between_connect_rust_and_c_unchanged() {
     assert!(cc.args(["-lpthread", "-ldl", "-lm", "-o"]).arg(&echo).status().unwrap().success());
 
     let kinds: [fn(&Path) -> Client; 2] =
-        [|it| Client::Connect(Party::connect(it, &[])), |it| Client::Rust(join(it))];
+        [|it| Client::Connect(Party::connect(it, &[])), |it| Client::Rust(join(it).into())];
     // Long messages are paced, so the calls run together. `None` is the C program.
     std::thread::scope(|scope| {
         let pairs =

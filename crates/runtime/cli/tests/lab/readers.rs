@@ -79,7 +79,7 @@ fn live_and_die(credential: &Path, output: Output, round: u64) -> Vec<u64> {
         let text = || std::fs::read_to_string(format!("/proc/{}/fd/1", b.0.id())).unwrap();
         eventually("a message", || text().contains("control").then_some(()));
         sleep(Duration::from_micros(round * 370));
-        if round % 2 == 0 {
+        if round.is_multiple_of(2) {
             kill_all(&mut b)
         } else {
             b.0.kill().unwrap()
