@@ -2,6 +2,8 @@
 //!
 //! One file can't tell that it is an old copy of itself. So it carries messages, and acknowledges none.
 
+use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -63,6 +65,15 @@ impl Embedded {
     }
 
     fn open_file(&mut self) -> Result<Database, redb::Error> {
+        // A file that redb began on a full disk has no header, and could never be opened. So it gets its name last.
+        let path =
+            fs::read_link(&self.path).map_or(self.path.clone(), |target| self.path.with_file_name(target));
+        if !path.try_exists()? {
+            let draft = path.with_added_extension("new");
+            _ = fs::remove_file(&draft);
+            drop(Database::create(&draft)?);
+            fs::rename(draft, path)?;
+        }
         let database = Database::create(&self.path)?;
         let clock = match database.begin_read()?.open_table(CLOCK) {
             Err(redb::TableError::TableDoesNotExist(_)) => None,
@@ -140,10 +151,15 @@ impl Embedded {
         work: impl FnOnce(&Database, u64) -> Result<T, redb::Error>,
     ) -> Result<T, redb::Error> {
         let was_open = self.database.is_some();
-        let outcome = self.database.take().map_or_else(|| self.open_file(), Ok).and_then(|database| {
+        let run = || {
+            let database = self.database.take().map_or_else(|| self.open_file(), Ok)?;
             let output = work(&database, self.clock())?;
             self.database = Some(database);
             Ok(output)
+        };
+        // redb panics at some kinds of damage. Nothing of it outlives that, since the file is closed.
+        let outcome = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| {
+            Err(redb::Error::Corrupted("move the file away, and a new one is made".into()))
         });
         if let Err(error) = &outcome
             && (std::mem::replace(&mut self.failure, error.to_string()) != self.failure || was_open)

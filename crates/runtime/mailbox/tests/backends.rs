@@ -505,3 +505,25 @@ async fn a_file_that_a_wrong_clock_dated_in_the_future_serves_new_calls() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_damaged_file_is_a_failure_until_it_is_moved_away() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, mail) = (dir.path().join("mail.redb"), fragment(1, "mail"));
+    let mailbox = Mailbox::open(&Config::redb(&path)).unwrap();
+    insist_on_all((0..10).map(|call| (mailbox.clone(), sender(call), Request::put(largest(1))))).await;
+    let sound = std::fs::read(&path).unwrap();
+    drop(mailbox);
+    let pages = sound.chunks(4_096).enumerate().filter(|(_, page)| page.iter().any(|&byte| byte != 0));
+    for (page, _) in pages {
+        let mut damaged = sound.clone();
+        damaged[4_096 * page..][..4_096].fill(0);
+        std::fs::write(&path, damaged).unwrap();
+        let mailbox = Mailbox::open(&Config::redb(&path)).unwrap();
+        let put = Request::put(mail.clone());
+        if mailbox.answer(sender(0).other(), put.clone()).await != [mail.carried()] {
+            std::fs::remove_file(&path).unwrap();
+            assert_eq!(insist(&mailbox, sender(0), put).await, [mail.carried()], "page {page}");
+        }
+    }
+}

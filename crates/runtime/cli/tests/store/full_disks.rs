@@ -46,6 +46,21 @@ fn a_cell_on_full_file_systems_says_so_hands_out_its_mail_and_recovers() {
 }
 
 #[test]
+fn a_file_that_was_first_made_on_a_full_file_system_works_once_there_is_space() {
+    let rig = on_small_disks();
+    let mut filler = File::create(inside(&rig, 0, "filler")).unwrap();
+    let mut fill = || _ = std::io::copy(&mut std::io::repeat(1), &mut filler);
+    fill();
+    wait_until("the store to give up its reserve", || !inside(&rig, 0, "reserve").exists());
+    fill();
+    let mailbox = Mailbox::open(&mailbox::Config::redb(inside(&rig, 0, "mail.redb"))).unwrap();
+    let put = || ask_all(&mailbox, [(sender(0), Request::put(fragment(0, 1)))]).remove(0);
+    assert_eq!(put(), [Reply::Rejected(1, Rejection::DiskFull)]);
+    filler.set_len(0).unwrap();
+    assert_eq!(put(), [fragment(0, 1).carried()]);
+}
+
+#[test]
 fn a_store_whose_reserve_is_taken_too_goes_on_serving() {
     let mut rig = on_small_disks();
     // The store looks at its disk four times a second.

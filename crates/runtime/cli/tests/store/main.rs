@@ -2,6 +2,7 @@
 
 mod forgetful_quorum;
 mod full_disks;
+mod hung_node;
 mod lifecycle;
 mod losses;
 mod mid_rejoin;

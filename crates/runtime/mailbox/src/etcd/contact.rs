@@ -7,13 +7,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Endpoint;
 
 use super::Client;
+use super::proto::Range;
+use crate::job::REQUEST_TIMEOUT;
+use crate::keys;
 
 /// Polling interval: one etcd heartbeat, since nothing changes faster.
 const POLL: Duration = Duration::from_millis(100);
+/// How often a node is asked for a read that needs its leader.
+const PROBE: Duration = Duration::from_millis(500);
 /// Timeout of a poll: twice the longest RTT on Earth, and less than an election takes.
 pub const SLOWEST_ANSWER: Duration = Duration::from_millis(800);
 
@@ -76,10 +81,28 @@ fn choose(terms: &Terms, rank: usize) -> Option<Choice> {
     Some(((0..terms.len()).filter(|&node| terms[node] == Some(latest)).cycle().nth(rank)?, latest))
 }
 
+/// Whether the node's last read went unanswered for as long as a request lives. One whose disk has hung, or whose leader
+/// can't hear it, goes on naming that leader in its status.
+pub fn watch_for_hangs(client: Client) -> watch::Receiver<bool> {
+    let (news, is_hung) = watch::channel(false);
+    tokio::spawn(async move {
+        while !news.is_closed() {
+            let next = Instant::now() + PROBE;
+            news.send_replace(
+                timeout(REQUEST_TIMEOUT, client.range(Range::of(keys::HISTORY))).await.is_err(),
+            );
+            sleep_until(next).await;
+        }
+    });
+    is_hung
+}
+
 async fn poll(node: usize, client: Client, news: watch::Sender<Terms>) {
+    let is_hung = watch_for_hangs(client.clone());
     while !news.is_closed() {
         let status = timeout(SLOWEST_ANSWER, client.status()).await.ok().and_then(Result::ok);
-        let term = status.filter(|status| status.is_serving()).map(|status| status.term);
+        let term =
+            status.filter(|status| status.is_serving() && !*is_hung.borrow()).map(|status| status.term);
         news.send_if_modified(|terms| std::mem::replace(&mut terms[node], term) != term);
         sleep(POLL).await;
     }

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 pub use client::{Client, endpoints, url};
 use confirm::{Opinions, Reading, read};
+pub use contact::watch_for_hangs;
 use contact::{Contact, Nodes};
 use expiry::{Group, Groups};
 use history::SKEW_S;

@@ -77,7 +77,7 @@ pub struct Invitation {
 /// The status of a store node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreStatus {
-    /// It is a voter, and knows a leader.
+    /// It is a voter, knows a leader, and answers reads.
     pub serving: bool,
     /// It is the leader.
     pub leader: bool,

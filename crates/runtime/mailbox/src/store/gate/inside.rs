@@ -181,7 +181,7 @@ impl StartupGate {
     /// Publishes how etcd is doing.
     fn note(&mut self, status: Option<&NodeStatus>) {
         let store_status = status.map_or_else(StoreStatus::default, |status| StoreStatus {
-            serving: status.is_serving(),
+            serving: status.is_serving() && !*self.is_hung.borrow(),
             leader: status.is_leader(),
             bytes: status.file_bytes,
             used_bytes: status.used_bytes,
