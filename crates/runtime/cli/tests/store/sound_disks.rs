@@ -196,6 +196,7 @@ fn a_snapshot_and_its_sender_do_not_outvote_the_sound_copy() {
     rig.start(damaged);
     rig.settle();
     (0..3).for_each(|place| assert_eq!(count_lost(&rig.proxy(place, 1), &[(1, 1)].into()), 0));
+    assert!(!log(&rig, sound).contains("disks were lost"), "a store that has stood back is no lost disk");
 }
 
 #[test]
@@ -222,4 +223,95 @@ fn a_cell_beyond_its_quota_comes_back_from_a_long_power_cut() {
     start_all(&mut rig);
     rig.settle();
     assert_eq!(count_lost(&rig.proxy(0, 3), &[(1, 1)].into()), 0);
+}
+
+/// One round of [`random_faults_cost_no_sound_copy`]. It has one bad disk at most, and ends with all three started.
+fn break_things(rig: &mut Rig, fragments: &mut Fragments, round: u64, mut draw: impl FnMut(u64) -> usize) {
+    let on_all = (1_000 + round, 1);
+    store(&rig.proxy(0, 3), &[on_all].into());
+    (0..3).for_each(|place| assert_eq!(count_lost(&rig.proxy(place, 1), &[on_all].into()), 0));
+    fragments.insert(on_all);
+    if draw(2) == 0 {
+        let (laggard, on_two) = (draw(3), (1_000 + round, 2));
+        rig.crash(laggard, Disk::Kept);
+        lengthen_log(rig, (laggard + 1) % 3, [32, 400, 400, 6_000][draw(4)]);
+        store(&rig.proxy(laggard, 3), &[on_two].into());
+        fragments.insert(on_two);
+    }
+    (0..3).for_each(|place| rig.crash(place, Disk::Kept));
+    let (bad, fault) = (draw(3), ["none", "empty", "old", "garbled", "foreign"][draw(5)]);
+    match fault {
+        "empty" => rig.crash(bad, Disk::Empty),
+        "old" => rig.crash(bad, Disk::Old),
+        "garbled" => fs::write(file(rig, bad, "member/snap/db"), [7; 65_536]).unwrap(),
+        "foreign" => {
+            rig.crash(bad, Disk::Empty);
+            run(Command::new("cp").arg("-a").args([&rig.dir.path().join("foreign"), &file(rig, bad, "")]));
+        }
+        _ => {}
+    }
+    let outage = Duration::from_secs(3 * draw(2) as u64);
+    println!("round {round}: disk {bad}: {fault}; off for {outage:?}");
+    sleep(outage);
+    start_all(rig);
+    for _ in 0..draw(5) {
+        sleep(Duration::from_millis(draw(2_000) as u64));
+        let (place, trouble) = (draw(3), ["crash", "pause", "slow", "killed"][draw(4)]);
+        println!("  store {place}: {trouble}");
+        if trouble == "pause" {
+            rig.cell.pause(place);
+            sleep(Duration::from_millis(draw(2_000) as u64));
+        }
+        rig.crash(place, Disk::Kept);
+        // The folder is searched while its store is stopped.
+        let has_it = is_in(&file(rig, place, ""), &fragment(on_all.0, on_all.1).body);
+        assert!(has_it || place == bad && fault != "none", "a sound disk has lost an acknowledged fragment");
+        File::create(order(rig, place, trouble)).unwrap();
+        rig.start(place);
+        sleep(Duration::from_millis(draw(1_000) as u64));
+        fs::remove_file(order(rig, place, trouble)).unwrap();
+    }
+}
+
+/// Whether any file at or under `path` holds these bytes.
+fn is_in(path: &std::path::Path, bytes: &[u8]) -> bool {
+    match fs::read_dir(path) {
+        Ok(folder) => folder.flatten().any(|entry| is_in(&entry.path(), bytes)),
+        Err(_) if path.ends_with("db") || path.extension() == Some("wal".as_ref()) => {
+            let file = fs::read(path).unwrap();
+            (0..file.len()).any(|at| file[at] == bytes[0] && file[at..].starts_with(bytes))
+        }
+        Err(_) => false,
+    }
+}
+
+/// Short and long outages with a long log, bad disks, and starts that are slow or broken off. `STORE_SEED` and
+/// `STORE_ROUNDS` pick another run, or a longer one.
+#[test]
+fn random_faults_cost_no_sound_copy() {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
+    let (seed, rounds) = (setting("STORE_SEED", 1), setting("STORE_ROUNDS", 3));
+    let mut state = seed;
+    let mut draw = |below| {
+        state = mix(state, seed);
+        (state % below) as usize
+    };
+    let mut rig = rig(2);
+    leave_mail(&rig);
+    rig.crash(0, Disk::Kept);
+    fs::rename(file(&rig, 0, ""), rig.dir.path().join("foreign")).unwrap();
+    (1..3).for_each(|place| rig.crash(place, Disk::Empty));
+    start_all(&mut rig);
+    rig.settle();
+    lengthen_log(&rig, 0, 10_500);
+    (0..3).for_each(|place| rig.back_up(place));
+    let mut fragments = Fragments::new();
+    for round in 0..rounds {
+        break_things(&mut rig, &mut fragments, round, &mut draw);
+        rig.settle();
+        // Mail is kept for ten minutes, and a long run takes more.
+        fragments.retain(|&(call, _)| call + 5 > 1_000 + round);
+        (0..3).for_each(|place| assert_eq!(count_lost(&rig.proxy(place, 1), &fragments), 0));
+        rig.back_up(draw(3));
+    }
 }

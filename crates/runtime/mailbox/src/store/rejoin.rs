@@ -37,10 +37,8 @@ pub fn when_identifiers_are_new() -> Instant {
     Instant::now() + (Duration::from_secs(1) - Duration::from_nanos(into_second.into()))
 }
 
-/// Removes the node's old membership, and adds it again as a learner. Its own etcd must be stopped. After a crash at
-/// any step, the whole can safely be repeated.
-pub async fn enrol(others: [&Client; 2], peer_url: &str) -> Result<Learner, Status> {
-    let cell = others[0];
+/// Removes the node's membership, if it has one. Its own etcd must be stopped.
+pub async fn resign(cell: &Client, peer_url: &str) -> Result<(), Status> {
     // This also proves that both have votes, so the removal can't leave a cell of one.
     prove_unneeded(cell).await?;
     for member in step(cell.members()).await? {
@@ -48,6 +46,14 @@ pub async fn enrol(others: [&Client; 2], peer_url: &str) -> Result<Learner, Stat
             step(cell.remove(member.id)).await?;
         }
     }
+    Ok(())
+}
+
+/// Removes the node's old membership, and adds it again as a learner. After a crash at any step, the whole can safely be
+/// repeated.
+pub async fn enrol(others: [&Client; 2], peer_url: &str) -> Result<Learner, Status> {
+    let cell = others[0];
+    resign(cell, peer_url).await?;
     let id = step(cell.add_learner(peer_url.into())).await?;
     // etcd asks either of the others which membership is its own, so both must know.
     step(async {

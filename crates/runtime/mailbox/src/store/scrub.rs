@@ -104,20 +104,20 @@ impl Scrubber {
 
     /// Returns once the other two nodes have the same database, so that a snapshot of either is sound.
     pub async fn until_others_agree(&self) {
-        let mut differences = 0;
+        let mut has_differed = false;
         loop {
             let began = Instant::now();
-            match self.hashes(self.others.each_ref()).await {
-                Some([one, other]) if one == other => return,
-                Some(_) if differences == 1 => {
-                    differences += 1;
+            if let Some([one, other]) = self.hashes(self.others.each_ref()).await {
+                if one == other {
+                    return;
+                }
+                if std::mem::replace(&mut has_differed, true) {
                     warn!(
                         "the databases of the other two stores differ, so this one copies neither: \
                          if you know which is damaged, stop that store, move its data_dir away, and start it"
                     );
+                    sleep(self.config.election() * FIRST).await;
                 }
-                Some(_) => differences += 1,
-                None => {}
             }
             self.rest(began).await;
         }

@@ -29,6 +29,8 @@ impl StartupGate {
             let mut has_log = self.keeps_disk(&lenders).await?;
             if !has_log {
                 self.wait_for_room().await?;
+                // Without its vote, this empty disk and one that is lost do not look like two lost disks.
+                rejoin::resign(&self.clients[lenders[0]], &self.own_url()).await.map_err(io::Error::other)?;
                 has_log = self.start_over(&lenders).await?;
             }
             if !has_log {
