@@ -137,9 +137,12 @@ async fn amend(client: &Client, change: impl Fn(u64, u64) -> Option<(u64, u64)>)
         if value == text {
             return Ok(());
         }
-        // Another gate or proxy may record a later loss meanwhile.
+        // Another gate or proxy may record a later loss meanwhile. And if this node's value is damaged, the others keep theirs.
         let put = Operation::Put(Put { key: keys::HISTORY.into(), value: value.into() });
-        let unchanged = Compare::unchanged(keys::HISTORY.into(), entry.map_or(0, |entry| entry.mod_revision));
+        let unchanged = match entry {
+            Some(entry) => Compare::holds(keys::HISTORY.into(), entry.value.clone()),
+            None => Compare::unchanged(keys::HISTORY.into(), 0),
+        };
         if client.transact(Txn::new(Some(unchanged), [put])).await?.succeeded {
             return Ok(());
         }

@@ -8,13 +8,15 @@ use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use super::Config;
 use crate::{note, unix_time};
 
 /// A write sets a file's `ctime` and `mtime` together. If they differ by more than this, a tool has set the `mtime`.
 const ONE_WRITE: Duration = Duration::from_millis(100);
+/// A running store writes `held` each second, so it has not changed a folder that is newer than that by this much.
+const ONE_RENEWAL: Duration = Duration::from_secs(2);
 /// The `mtime` that the file `origin` is given, in seconds since 1970. A copy that keeps no times changes it.
 const ORIGIN_MTIME: u64 = 1_000_000_000;
 
@@ -32,9 +34,10 @@ impl Config {
     pub(super) fn is_disk_stale(&self) -> bool {
         let is_young = |[held]: [u64; 1]| unix_time().abs_diff(held) < self.longest_outage_s;
         let is_original = |held: Metadata| {
-            let changed = UNIX_EPOCH + Duration::new(held.ctime() as u64, held.ctime_nsec() as u32);
+            let written = held.modified().unwrap_or(UNIX_EPOCH);
             // Earlier versions wrote no `origin`.
-            held.modified().is_ok_and(|written| changed <= written + ONE_WRITE)
+            changed(&held) <= written + ONE_WRITE
+                && fs::metadata(self.member_dir()).is_ok_and(|data| changed(&data) <= written + ONE_RENEWAL)
                 && (!self.origin().exists() || self.has_own_origin())
         };
         // A witness that can't be read or kept up to date says nothing against a restore.
@@ -68,6 +71,10 @@ impl Config {
     pub(super) fn forget_age(&self) {
         _ = fs::remove_file(self.held());
     }
+}
+
+fn changed(file: &Metadata) -> SystemTime {
+    UNIX_EPOCH + Duration::new(file.ctime() as u64, file.ctime_nsec() as u32)
 }
 
 /// When a file was made, in nanoseconds, or else its inode number, which a copy may happen to get too.
@@ -125,6 +132,7 @@ mod tests {
             "cp -r backup/. store-0",
             "tar -C backup -c . | tar -C store-0 -x",
             "rm store-0/held",
+            "sleep 2; rm -r store-0/member; mv backup/member store-0",
         ] {
             let dir = tempfile::tempdir().unwrap();
             let (config, _) = used(&dir);
