@@ -154,6 +154,15 @@ fn the_one_file_mailbox_is_warned_of_and_is_retired_by_a_cell() {
 }
 
 #[test]
+fn a_file_that_an_earlier_version_listed_comes_to_say_that_it_is_one() {
+    let folder = TempDir::new().unwrap();
+    let mut listing = run(&folder, THREE).unwrap();
+    listing.directory.one_file.clear();
+    listing.write(&folder.path().join("out/directory.toml")).unwrap();
+    assert!(run(&folder, THREE).unwrap().directory.one_file.contains(&CellId(0)));
+}
+
+#[test]
 fn a_cell_keeps_its_addresses_its_number_and_two_proxies() {
     let (folder, hosts) = (TempDir::new().unwrap(), format!("{THREE}{STORES}"));
     let mut listing = run(&folder, &hosts).unwrap();
