@@ -69,7 +69,7 @@ enum Command {
     /// On a new host: make its key, join the fleet, and write its configuration
     Join(join::Args),
     /// Sign the directory and give it to one relay, from which it spreads to all
-    Publish(publish::Args),
+    Publish(publish::Command),
     /// End calls and shut users out, by publishing a directory that lists them
     Deny(deny::Args),
     /// Write the two parties' credentials for a new call

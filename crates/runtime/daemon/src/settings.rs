@@ -105,6 +105,13 @@ impl Settings {
 
     /// What the directory expects of this relay that its configuration does not provide. The relay runs all the same.
     pub(crate) fn misfit(&self) -> Option<String> {
+        if !self.signed.head().is_signed_by(&self.config.publishers) {
+            return Some(format!(
+                "directory {} is in force, but none of the `publishers` signed it, so this relay could not restart (publish it \
+                 with the new key)",
+                self.signed.version()
+            ));
+        }
         let problem = self.check_fit().err()?;
         Some(format!(
             "directory {} is in force, but does not fit: {}",

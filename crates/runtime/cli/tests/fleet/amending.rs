@@ -47,7 +47,7 @@ fn join_changes_nothing_else(fleet: &Deployment) -> String {
 }
 
 /// Makes the disks of these relays refuse a directory, until the result is called.
-fn break_disks(fleet: &Deployment, relays: &[&str]) -> impl FnOnce() + use<> {
+pub fn break_disks(fleet: &Deployment, relays: &[&str]) -> impl FnOnce() + use<> {
     let obstacles: Vec<_> = relays.iter().map(|it| fleet.file(it, "directory.toml.new")).collect();
     obstacles.iter().for_each(|it| eventually("it is not writing", || fs::create_dir(it).is_ok()));
     move || obstacles.iter().for_each(|it| fs::remove_dir(it).unwrap())

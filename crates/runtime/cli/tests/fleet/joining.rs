@@ -13,7 +13,7 @@ use crate::conversation::Conversation;
 use crate::deployment::{Deployment, eventually, ipv4};
 
 /// A running `meshline enrol`, and the arguments of the command that it printed.
-pub struct Registrar(Child, pub String);
+pub struct Registrar(pub Child, pub String);
 
 impl Registrar {
     fn start(fleet: &Deployment) -> Self {
@@ -21,7 +21,11 @@ impl Registrar {
     }
 
     pub fn with(fleet: &Deployment, options: &str) -> Self {
-        let mut command = fleet.command(&format!("enrol hosts {options} --listen 127.0.0.1:0"));
+        Self::at(fleet, &format!("hosts {options}"))
+    }
+
+    pub fn at(fleet: &Deployment, arguments: &str) -> Self {
+        let mut command = fleet.command(&format!("enrol {arguments} --listen 127.0.0.1:0"));
         let (mut child, mut line) = (command.stdout(Stdio::piped()).spawn().unwrap(), String::new());
         BufReader::new(child.stdout.take().unwrap()).read_line(&mut line).unwrap();
         Self(child, line.trim().strip_prefix("meshline ").unwrap().into())

@@ -20,9 +20,14 @@ const MOST_HEADER_BYTES: usize = 16 * 1_024;
 
 /// Serves `router` for ever.
 pub(crate) async fn serve(listener: TcpListener, router: Router) {
+    serve_at_most(MOST_CONNECTIONS, listener, router).await;
+}
+
+/// The same, with another limit on connections.
+pub(crate) async fn serve_at_most(most: usize, listener: TcpListener, router: Router) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MOST_HEADER_BYTES);
-    let mut connections = BoundedTasks::new(MOST_CONNECTIONS);
+    let mut connections = BoundedTasks::new(most);
     loop {
         let (stream, from) = tcp::accept(&listener).await;
         let service = TowerToHyperService::new(router.clone());

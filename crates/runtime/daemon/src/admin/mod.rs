@@ -15,6 +15,6 @@ pub use client::Client;
 pub use console::Console;
 pub(crate) use console::in_parallel;
 pub use guard::{is_loopback, token_of};
-pub(crate) use listener::serve;
+pub(crate) use listener::{serve, serve_at_most};
 pub use report::*;
 pub(crate) use server::router;

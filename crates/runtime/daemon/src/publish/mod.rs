@@ -20,7 +20,7 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use directory::{Head, Signed, Version};
+use directory::{Head, Signed, Version, Voters};
 use wire::Identity;
 
 pub use self::edition::Edition;
@@ -91,21 +91,28 @@ pub fn lock(path: &Path) -> Result<File, Problem> {
 /// it may be in force all the same.
 pub fn publish(path: &Path, change: &Change) -> Result<Result<Confirmed, Problem>, Problem> {
     let (mut began, mut joint) = (Instant::now(), None::<Confirmed>);
-    // A change of voters takes two directories. The second only drops the former voters, once they have confirmed the first.
+    // A change of voters takes two directories. The second drops the former voters, once they have confirmed the first.
+    // If the change removes any of them, it waits for the second. Otherwise it is in the first.
+    let (mut demoted, mut is_first_try) = (None, true);
     let nothing = Change { amendment: Some(&|_, _| Ok(())), to: change.to.clone(), ..Change::default() };
     loop {
         let (change, confirmed) = joint.as_ref().map_or((change, None), |it| (&nothing, Some(it.version)));
         let unreached = joint.as_ref().map(|it| it.unreached);
-        match Proposal::new(path, change, began.elapsed(), confirmed)?.attempt()? {
+        match Proposal::new(path, change, began.elapsed(), [confirmed, demoted])?.attempt()? {
             Attempt::Confirmed(it, has_former_voters) => {
                 let confirmed = Confirmed { unreached: unreached.unwrap_or(it.unreached), ..it };
                 if !has_former_voters {
                     return Ok(Ok(confirmed));
                 }
-                (began, joint) = (Instant::now(), Some(confirmed));
+                (began, joint, is_first_try) = (Instant::now(), Some(confirmed), true);
                 continue;
             }
-            Attempt::Again(_) if began.elapsed() < PATIENCE => {}
+            Attempt::Demoted(version) => {
+                (began, demoted, is_first_try) = (Instant::now(), Some(version), true);
+                continue;
+            }
+            // One survey of a large or slow fleet can take all that time.
+            Attempt::Again(_) if is_first_try || began.elapsed() < PATIENCE => is_first_try = false,
             Attempt::Again(problem) | Attempt::Failed(problem) => return Ok(Err(problem)),
         }
         // Two publishers that were in each other's way must not try again together.
@@ -124,6 +131,20 @@ pub fn sign(path: &Path, serial: Option<u64>) -> Result<Signed, Problem> {
     let signed = Signed::new(text, serial.unwrap_or(next), &publisher);
     document::write_text(path, &signed.file())?;
     Ok(signed)
+}
+
+/// Signs the directory at `path` in place, as one that overrules all others. No relay is asked, so it is in force only where
+/// it is copied to.
+pub fn sign_to_overrule(path: &Path, serial: u64) -> Result<Version, Problem> {
+    let (draft, publisher) = (Edition::parse(path, Document::read(path)?.text)?, publisher(path)?);
+    let (voters, issuers) =
+        (Voters { former: Default::default(), ..draft.voters() }, preamble::former_issuers(&draft.file));
+    let signed = Signed::new(
+        &preamble::rewrite(&draft.file, None, &draft.listing.directory, &voters, &issuers),
+        serial,
+        &publisher,
+    );
+    document::write_text(path, &signed.file()).map(|()| signed.version())
 }
 
 /// The directory at `path`, for a new relay to start with. If it is yet to be published it gets serial 0, so that it can

@@ -75,6 +75,11 @@ pub(crate) fn removals(old: &Directory, new: &Directory) -> Vec<(String, String)
     old.relays().filter_map(|id| entry(old, id).filter(|it| entry(new, id).as_ref() != Some(it))).collect()
 }
 
+/// The record's key for a publisher's `key` that has been replaced.
+pub(super) fn former_publisher(key: PublicKey) -> String {
+    format!("former_publisher.{}", fingerprint(key))
+}
+
 /// How the record names a key: by 64 bits of the SHA-256 of its text. A search for a removed key then finds nothing.
 pub(crate) fn fingerprint(key: PublicKey) -> String {
     let hash = digest(&SHA256, String::from(key).as_bytes());
@@ -116,11 +121,16 @@ pub(crate) fn former_issuers(file: &str) -> Vec<PublicKey> {
     words.filter_map(|word| PublicKey::try_from(word.to_owned()).ok()).collect()
 }
 
+/// A relay's name as one word. Spaces part the names in a line, so they are percent-encoded (RFC 3986).
+fn word(directory: &Directory, id: RelayId) -> String {
+    directory.relay_name(id).replace(' ', "%20").replace('\n', "%0A")
+}
+
 /// The relays whose disks count: all that `file` lists, except those that no publisher has yet heard from.
 pub(crate) fn voters(file: &str, directory: &Directory) -> Voters {
     let left_out: BTreeSet<_> = fields(file, NON_VOTERS).flat_map(|it| it.split(' ')).collect();
     let present: BTreeSet<_> =
-        directory.relays().filter(|&id| !left_out.contains(&*directory.relay_name(id))).collect();
+        directory.relays().filter(|&id| !left_out.contains(&*word(directory, id))).collect();
     let relay = |word: &str| {
         let (site, index) = word.split_once('/')?;
         Some(RelayId { site: SiteId(site.parse().ok()?), index: index.parse().ok()? })
@@ -139,7 +149,7 @@ pub(super) fn rewrite(
     former_issuers: &[PublicKey],
 ) -> String {
     let left_out = directory.relays().filter(|id| !voters.present.contains(id));
-    let left_out: Vec<_> = left_out.map(|id| directory.relay_name(id)).collect();
+    let left_out: Vec<_> = left_out.map(|id| word(directory, id)).collect();
     let replaces = replaces.map(|it| format!("{REPLACES}{}\n", it.in_full()));
     let non_voters = (!left_out.is_empty()).then(|| format!("{NON_VOTERS}{}\n", left_out.join(" ")));
     let former = voters.former.iter().map(|set| {

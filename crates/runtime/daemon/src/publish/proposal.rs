@@ -40,6 +40,8 @@ const POLL: Duration = Duration::from_millis(25);
 pub(super) enum Attempt {
     /// With whether the directory still names former voters.
     Confirmed(Confirmed, bool),
+    /// The relays that the change removes are no longer voters. The change itself remains to be made.
+    Demoted(Version),
     /// Another attempt may do better.
     Again(Problem),
     Failed(Problem),
@@ -52,6 +54,8 @@ pub(super) struct Proposal<'a> {
     spent: Duration,
     /// The directory that this command has confirmed, if it remains only to drop that one's former voters.
     confirmed: Option<Version>,
+    /// The one that it has confirmed before its change, to demote the voters that the change removes.
+    demoted: Option<Version>,
     publisher: Identity,
     /// The publisher's key, and the one in `publisher.pub`, which differs while one replaces the other.
     keys: Vec<PublicKey>,
@@ -65,7 +69,7 @@ impl<'a> Proposal<'a> {
         path: &'a Path,
         change: &'a Change,
         spent: Duration,
-        confirmed: Option<Version>,
+        [confirmed, demoted]: [Option<Version>; 2],
     ) -> Result<Self, Problem> {
         let (draft, publisher) = (Edition::parse(path, Document::read(path)?.text)?, super::publisher(path)?);
         let earlier = fs::read_to_string(path.with_file_name("publisher.pub")).ok();
@@ -73,10 +77,11 @@ impl<'a> Proposal<'a> {
         let keys = [publisher.signing_key()].into_iter().chain(earlier).collect();
         let named = change.to.iter().map(|url| url.trim_end_matches('/').into()).collect();
         let urls = Urls { listed: draft.listing.admin.clone(), named };
-        Ok(Self { path, change, spent, confirmed, publisher, keys, draft, urls })
+        Ok(Self { path, change, spent, confirmed, demoted, publisher, keys, draft, urls })
     }
 
     pub fn attempt(mut self) -> Result<Attempt, Problem> {
+        let began = Instant::now();
         let (mut votes, shown) = self.survey();
         let (is_shown, newest) = (shown.is_some(), shown.unwrap_or_else(|| self.draft.clone()));
         let (known, overrules) = (newest.version.max(self.draft.version), self.change.serial.is_some());
@@ -93,14 +98,15 @@ impl<'a> Proposal<'a> {
             ));
         }
         let mut old_voters = newest.voters();
-        if overrules || self.confirmed == Some(newest.version) {
+        if overrules || [self.confirmed, self.demoted].contains(&Some(newest.version)) {
             old_voters.former.clear();
         }
         // A relay that claims a newer one and can't show it is not believed, and not counted.
         let is_credible = |vote: &Vote| is_shown && vote.held <= newest.version;
         if let Some(set) = votes.short_of_quorum(&old_voters, is_credible).filter(|_| !overrules) {
             let problem = votes.problem.take();
-            let problem = too_few(&votes, set, problem);
+            let problem =
+                if is_shown || votes.cast.is_empty() { too_few(&votes, set, problem) } else { unshown() };
             return Ok(if votes.cast.is_empty() {
                 Attempt::Failed(problem)
             } else {
@@ -109,11 +115,12 @@ impl<'a> Proposal<'a> {
         }
         if !overrules {
             self.follows(newest.version)?;
+            self.check_key(&newest)?;
         }
         let ballots = votes.iter().map(|vote| &vote.promised);
         let rival =
             ballots.filter(|it| it.version > known && it.is_signed_by(&self.keys)).map(|it| it.version).max();
-        if rival.is_some() && !overrules && self.spent < GIVE_WAY {
+        if rival.is_some() && !overrules && self.spent + began.elapsed() < GIVE_WAY {
             return Ok(Attempt::Again(contended()));
         }
 
@@ -123,6 +130,13 @@ impl<'a> Proposal<'a> {
             keeps_cells(&newest.listing.directory, &next.listing.directory)?;
         }
         let voters = self.next_voters(&newest, &old_voters, &next, &votes);
+        // A relay that is no longer listed has neither trunks nor a URL, so its vote must not be needed by then.
+        let is_listed = |it: &Edition, id: &RelayId| it.listing.directory.member(*id).is_some();
+        let demotes =
+            voters.former.iter().flatten().any(|id| is_listed(&newest, id) && !is_listed(&next, id))
+                && voters.present.iter().all(|id| is_listed(&newest, id))
+                && self.change.amendment.is_none();
+        let next = self.noting_the_former_key(if demotes { newest.clone() } else { next }, &newest);
         let signed = self.sign([&newest, &next], &voters, known, rival);
         let (version, answered) = (signed.version(), self.urls.of(&votes));
         let ballot = Ballot::new(version, &self.publisher);
@@ -140,7 +154,27 @@ impl<'a> Proposal<'a> {
         }
         // A file that lacks somebody else's change keeps its old head, so that it still can't be published.
         let takes_head = !is_behind || self.change.amendment.is_none();
-        self.deliver(&signed, [&newest, base, &next], &voters, &votes, takes_head)
+        self.deliver(&signed, [&newest, base, &next], &voters, &votes, (takes_head, demotes))
+    }
+
+    /// Refuses to sign with a key that has been replaced. The relays are about to stop believing it, and could not restart.
+    fn check_key(&self, newest: &Edition) -> Result<(), Problem> {
+        let is_former =
+            preamble::record(&newest.file).contains_key(&preamble::former_publisher(self.keys[0]));
+        if is_former && Signed::open(&newest.file, &self.keys[..1]).is_err() {
+            let what = format!("the fleet has replaced this {}", super::KEY_FILE);
+            return Err(Problem::new(what, "get the new key from whoever made it"));
+        }
+        Ok(())
+    }
+
+    /// The `next` directory, with a note of the key in `publisher.pub` if this replaces that as the signer of the `newest`.
+    fn noting_the_former_key(&self, next: Edition, newest: &Edition) -> Edition {
+        let is_signer =
+            |key: &&PublicKey| Head::split(&newest.file).0.is_some_and(|it| it.is_signed_by(&[**key]));
+        let former = self.keys.iter().filter(|&&it| it != self.keys[0]).filter(is_signer);
+        let entries = former.map(|&key| (preamble::former_publisher(key), "true".into()));
+        Edition { file: preamble::with_record(&next.file, entries), ..next }
     }
 
     /// What the next directory is made from. An amendment takes no edit from the operator's file.
@@ -174,7 +208,7 @@ impl<'a> Proposal<'a> {
         [newest, base, next]: [&Edition; 3],
         voters: &Voters,
         votes: &Votes,
-        takes_head: bool,
+        (takes_head, demotes): (bool, bool),
     ) -> Result<Attempt, Problem> {
         let (version, answered, overrules) =
             (signed.version(), self.urls.of(votes), self.change.serial.is_some());
@@ -199,6 +233,9 @@ impl<'a> Proposal<'a> {
         if takes_head {
             self.update_file(base, |file| preamble::rebase(&file, &confirmed.file))?;
             unconfirmed::clear(self.path);
+        }
+        if demotes {
+            return Ok(Attempt::Demoted(version));
         }
         if self.confirmed.is_none() && !(self.change.is_enrolment && only_adds(newest, next)) {
             let running =
@@ -264,16 +301,22 @@ impl<'a> Proposal<'a> {
         (Signed::open(&file, &self.keys).is_ok() || is_own()).then(|| Edition::parse(self.path, file).ok())?
     }
 
-    /// Those that answer now, and those that voted before. A silent relay with a new key is a new relay, and one that the
-    /// operator overrules must answer before it votes again.
+    /// Those that voted before, and those that have caught up with the `old` directory, which shows that they reach the
+    /// voters. A voter that is silent is left out if it gets a new key, or if the operator overrules it.
     fn next_voters(&self, old: &Edition, old_voters: &Voters, next: &Edition, votes: &Votes) -> Voters {
         if self.confirmed.is_some() {
             return old_voters.clone();
         }
         let (overrules, listed) = (self.change.serial.is_some(), || next.listing.directory.relays());
-        let stays = |id| !overrules && old_voters.present.contains(&id) && key(old, id) == key(next, id);
-        let present: BTreeSet<_> = listed().filter(|&id| votes.cast.contains_key(&id) || stays(id)).collect();
-        let present = if present.is_empty() { listed().collect() } else { present };
+        let (answers, has_same_key) =
+            (|id: &_| votes.cast.contains_key(id), |&id: &_| key(old, id) == key(next, id));
+        let stays =
+            |id: &_| old_voters.present.contains(id) && (answers(id) || !overrules && has_same_key(id));
+        let is_current = |(vote, _): &(Vote, String)| vote.has_caught_up && vote.held >= old.version;
+        let joins = |id: &_| votes.cast.get(id).is_some_and(is_current) && has_same_key(id);
+        let choices: [BTreeSet<_>; 2] =
+            [listed().filter(|id| stays(id) || joins(id)).collect(), listed().filter(answers).collect()];
+        let present = choices.into_iter().find(|it| !it.is_empty()).unwrap_or_else(|| listed().collect());
         Voters {
             former: old_voters.sets().filter(|&it| !overrules && *it != present).cloned().collect(),
             present,
@@ -541,6 +584,13 @@ fn too_few(votes: &Votes, voters: &BTreeSet<RelayId>, cause: Option<Problem>) ->
             voters.len()
         ),
         "start them, name more relays with --to, or overrule them with --serial",
+    )
+}
+
+fn unshown() -> Problem {
+    Problem::new(
+        "nothing was published: no relay has sent a directory that publisher.key or publisher.pub verifies",
+        "if the publisher's key has been changed, get the new one; otherwise run this again",
     )
 }
 

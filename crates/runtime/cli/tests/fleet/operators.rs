@@ -1,0 +1,238 @@
+//! Two operators change a running fleet at random, from folders that go back in time or lose their parts. Their commands are
+//! killed, and so are relays. After each step the directory in force differs by exactly what the step named.
+//!
+//! `MESHLINE_OPERATORS=SEED,STEPS` runs another history.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
+
+use daemon::Listing;
+use nix::sys::signal::Signal::SIGKILL;
+use wire::{Member, Rate, RelayId, Secret, UserId};
+
+use crate::confirming::{copy_the_folder, in_force, start};
+use crate::deployment::{Deployment, eventually, ipv4, succeed};
+use crate::joining::Registrar;
+
+/// The relays that run. Those that are added later never do.
+const VOTERS: [&str; 3] = ["london/0", "london/1", "paris/0"];
+
+struct World {
+    fleet: Deployment,
+    /// What the fleet should have.
+    model: Listing,
+    /// Every name that has been given out.
+    names: Vec<String>,
+    dice: Secret,
+    /// The folder of the operator whose turn it is. Its list of hosts is in there too.
+    office: &'static str,
+}
+
+fn member(listing: &mut Listing, id: RelayId) -> &mut Member {
+    listing.directory.sites.get_mut(&id.site).unwrap().relays.get_mut(&id.index).unwrap()
+}
+
+impl World {
+    fn roll(&mut self, sides: usize) -> usize {
+        self.dice = self.dice.derive(b"next");
+        usize::from(u16::from_be_bytes([self.dice.0[0], self.dice.0[1]])) % sides
+    }
+
+    fn path(&self, file: &str) -> PathBuf {
+        self.fleet.folder.path().join(self.office).join(file)
+    }
+
+    fn held(&self) -> Listing {
+        let mut listing = Listing::parse("directory", in_force(&self.fleet, VOTERS[0])).unwrap();
+        // These follow from the capacities.
+        listing.directory.sites.values_mut().for_each(|site| site.spread = 1);
+        listing
+    }
+
+    fn fetch(&self) {
+        fs::write(self.path("directory.toml"), in_force(&self.fleet, VOTERS[0])).unwrap();
+    }
+
+    /// Runs a command to its end, perhaps after a try that is killed.
+    fn run(&mut self, arguments: &str) -> Result<(), String> {
+        if self.roll(3) == 0 {
+            let mut child =
+                self.fleet.command(arguments).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+            sleep(Duration::from_millis(self.roll(80) as u64));
+            child.kill().and_then(|()| child.wait()).unwrap();
+        }
+        let said = self.fleet.attempt(arguments);
+        said.status.success().then_some(()).ok_or(String::from_utf8(said.stderr).unwrap())
+    }
+
+    /// Makes an `edit` and publishes it. If the file is behind, it does so again in the fleet's.
+    fn publish(&mut self, edit: impl Fn(&mut Self) -> bool) -> bool {
+        let publish = format!("publish --directory {}/directory.toml", self.office);
+        if edit(self) && self.run(&publish).map_err(|said| assert!(said.contains("newer"), "{said}")).is_ok()
+        {
+            return true;
+        }
+        self.fetch();
+        edit(self) && self.run(&publish).map(|()| true).unwrap()
+    }
+
+    fn merge(&mut self) -> bool {
+        self.run(&format!("fleet {0}/hosts --out {0}", self.office)).is_ok()
+    }
+
+    fn any_relay(&mut self, first: usize) -> Option<RelayId> {
+        let directory = &self.model.directory;
+        let (voters, others): (Vec<_>, Vec<_>) =
+            directory.relays().partition(|&id| VOTERS.contains(&&*directory.relay_name(id)));
+        let relays = [voters, others].concat().split_off(first);
+        relays.get(self.roll(relays.len().max(1))).copied()
+    }
+
+    /// Takes the relay at `address` into the model as the fleet has it. It must have a new name.
+    fn expect_relay(&mut self, address: SocketAddr) {
+        let held = self.held();
+        let id = held
+            .directory
+            .relays()
+            .find(|&id| held.directory.member(id).unwrap().address == address)
+            .unwrap();
+        assert!(!self.names.contains(&held.directory.relay_name(id)));
+        self.names.push(held.directory.relay_name(id));
+        self.model
+            .directory
+            .sites
+            .get_mut(&id.site)
+            .unwrap()
+            .relays
+            .insert(id.index, held.directory.member(id).unwrap().clone());
+        self.model.admin.insert(id, held.admin[&id].clone());
+    }
+
+    fn deny(&mut self) {
+        let (user, undo) = (format!("user-{}", self.roll(4)), self.roll(3) == 0);
+        let flag = if undo { "--undo" } else { "" };
+        self.run(&format!("deny {flag} --user {user} --directory {}/directory.toml", self.office)).unwrap();
+        let (users, user) = (&mut self.model.directory.denied.users, UserId::named(&user));
+        _ = if undo { users.remove(&user) } else { users.insert(user) };
+    }
+
+    /// A new host joins, or the one that is the relay `id` gets a new key.
+    fn join(&mut self, id: Option<RelayId>) {
+        let registrar = Registrar::at(&self.fleet, &format!("{0}/hosts --out {0}", self.office));
+        let site = id.map_or("paris", |id| self.model.directory.site_name(id.site));
+        let address = id.map_or(ipv4(), |id| self.model.directory.member(id).unwrap().address);
+        let flag = if id.is_some() { "--replace" } else { "" };
+        let join = format!("{} {flag} --out homes/{} {address} {site}", registrar.1, ipv4());
+        if self.run(&join).is_err() {
+            self.fetch();
+            self.run(&join).unwrap();
+        }
+        let Some(id) = id else { return self.expect_relay(address) };
+        let (new, old) = (member(&mut self.held(), id).clone(), member(&mut self.model, id));
+        assert_ne!(old.exchange_key, new.exchange_key);
+        (old.exchange_key, old.signing_key) = (new.exchange_key, new.signing_key);
+    }
+
+    fn edit_the_directory(&mut self) {
+        let (id, rate, which) =
+            (self.any_relay(0).unwrap(), Rate::from_mbps(500.0 + self.roll(400) as f64), self.roll(3));
+        let (address, is_voter) = (ipv4(), VOTERS.contains(&&*self.model.directory.relay_name(id)));
+        let edit = |listing: &mut Listing| match which {
+            0 => listing.directory.link_rate = rate,
+            1 if !is_voter => member(listing, id).address = address,
+            _ => member(listing, id).rate = rate,
+        };
+        assert!(self.publish(|this| {
+            let mut listing = Listing::read(&this.path("directory.toml")).unwrap();
+            let is_listed = listing.directory.member(id).is_some();
+            is_listed.then(|| edit(&mut listing)).is_some()
+                && listing.write(&this.path("directory.toml")).is_ok()
+        }));
+        edit(&mut self.model);
+    }
+
+    /// Adds a line, changes one, or takes one out. A conflict must change nothing, and the line is then put back.
+    fn edit_the_list(&mut self) {
+        let which = self.roll(3);
+        let Some(id) = self.any_relay(if which == 2 { VOTERS.len() } else { 0 }) else { return };
+        let (before, mbps, new) =
+            (fs::read_to_string(self.path("hosts")).unwrap(), 100 + self.roll(300), ipv4());
+        let start = format!("{} ", member(&mut self.model, id).address);
+        let Some(line) = before.lines().find(|it| it.starts_with(&start)) else { return };
+        let after = match which {
+            0 => format!("{before}{new} london\n"),
+            1 => before.replace(line, &format!("{} mbps={mbps}", line.split(" mbps=").next().unwrap())),
+            _ => before.replace(line, ""),
+        };
+        if after == before {
+            return;
+        }
+        fs::write(self.path("hosts"), after).unwrap();
+        if !self.publish(Self::merge) {
+            fs::write(self.path("hosts"), before).unwrap();
+            self.merge();
+            return;
+        }
+        match which {
+            0 => self.expect_relay(new),
+            1 => member(&mut self.model, id).rate = Rate::from_mbps(mbps as f64),
+            _ => {
+                self.model.directory.sites.get_mut(&id.site).unwrap().relays.remove(&id.index);
+                self.model.admin.remove(&id);
+            }
+        }
+    }
+
+    /// Backs the folder up, restores it, or loses its relays' folders.
+    fn disturb_the_folder(&mut self) {
+        let (office, backup) =
+            (self.path(""), self.fleet.folder.path().join(format!("{}.backup", self.office)));
+        let copy = |from: &PathBuf, to: &PathBuf| {
+            fs::remove_dir_all(to).ok();
+            succeed(Command::new("cp").arg("-rT").args([from, to]));
+        };
+        match self.roll(4) {
+            0 => copy(&office, &backup),
+            1 => fs::read_dir(office).unwrap().for_each(|it| _ = fs::remove_dir_all(it.unwrap().path())),
+            _ if backup.exists() => copy(&backup, &office),
+            _ => copy(&office, &backup),
+        }
+    }
+
+    fn crash_a_relay(&mut self) {
+        let relay = VOTERS[self.roll(VOTERS.len())];
+        self.fleet.stop(relay, SIGKILL);
+        self.fleet.spawn(relay);
+        eventually("it is back", || self.fleet.admin(relay).is_ready());
+    }
+}
+
+#[test]
+fn each_step_changes_exactly_what_it_names() {
+    let chosen = std::env::var("MESHLINE_OPERATORS").unwrap_or("1,24".into());
+    let (seed, steps) = chosen.split_once(',').unwrap();
+    let fleet = start(&["london", "london", "paris"]);
+    fs::copy(fleet.folder.path().join("hosts"), fleet.shared("hosts")).unwrap();
+    copy_the_folder(&fleet, "other");
+    let (model, names, dice) = (fleet.listing(), fleet.names(), Secret([0; 32]).derive(seed.as_bytes()));
+    let mut world = World { fleet, model, names, dice, office: "fleet" };
+    for step in 0..steps.parse().unwrap() {
+        world.office = ["fleet", "other"][world.roll(2)];
+        let action = world.roll(11);
+        println!("step {step}: action {action} in {}", world.office);
+        match action {
+            0 => world.deny(),
+            1 => world.join(None),
+            2 => world.any_relay(VOTERS.len()).into_iter().for_each(|id| world.join(Some(id))),
+            3 | 4 => world.edit_the_directory(),
+            5..=7 => world.edit_the_list(),
+            8 | 9 => world.disturb_the_folder(),
+            _ => world.crash_a_relay(),
+        }
+        assert_eq!(world.held().text(), world.model.text(), "after step {step}");
+    }
+}
