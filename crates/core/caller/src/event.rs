@@ -194,6 +194,15 @@ pub enum ControlError {
         /// Its number.
         seq: u64,
     },
+    /// The other party joined again without its state while a mailbox of one file did not answer, so its new messages
+    /// went ahead of those that it had left there. These are not delivered. The mailbox has not acknowledged any of them.
+    #[error(
+        "the other party's messages from {seq} on, from before it restarted, were passed over while the mailbox was down"
+    )]
+    PassedOver {
+        /// The number of the first.
+        seq: u64,
+    },
     /// No copy that the mailbox gave of a message could be opened. It is asked for again, and none after it is delivered meanwhile.
     #[error("the other party's message {seq} is damaged in the mailbox; it is being asked for again")]
     Damaged {

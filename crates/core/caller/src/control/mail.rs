@@ -168,6 +168,7 @@ impl Control {
             self.collecting.is_unchecked = false;
         }
         if assurance == Assurance::Unknown && !std::mem::replace(&mut self.findings.may_have_lost, true) {
+            self.outgoing.store_again();
             events.push_back(Event::ControlFailed(ControlError::Forgotten));
         }
     }
@@ -238,6 +239,7 @@ impl Control {
             self.findings.has_unreadable |= envelopes.is_authentic(envelope);
             return self.collecting.handle_damage(number, &self.incoming, events);
         };
+        self.review.handle_fragment(at, &fragment, &self.incoming, events);
         let stream = slot::stream_of(at);
         if number == slot::stored(self.incoming.wanted()) {
             self.findings.given = at;
@@ -323,7 +325,11 @@ impl Control {
         };
         findings.has_low_numbers |= version(&records.theirs, highest) >= mail::FIRST_NUMBER;
         let own_version = version(&records.own, own_highest);
+        let is_behind = !is_ours_foreign && self.recorder.is_beyond(own_version);
         if !is_ours_foreign && self.recorder.handle_read(own_version, ours.as_ref()) {
+            if is_behind && self.findings.may_have_lost {
+                self.outgoing.store_again();
+            }
             self.heed_own_record(now, events);
         }
         // Mail without a record that we can read is another call's, or a web page's.
@@ -339,7 +345,7 @@ impl Control {
             expired,
             theirs,
             is_ours: ours.as_ref().is_some_and(|it| it.mark == self.outgoing.mark),
-            is_behind: !is_ours_foreign && self.recorder.is_beyond(own_version),
+            is_behind: is_behind && self.recorder.is_beyond(own_version),
             is_vacant,
             is_peer_vacant: records.theirs.is_none(),
             is_closed: is_ours_foreign || ours.is_some_and(|it| it.goodbye.is_some()),
@@ -422,6 +428,7 @@ impl Control {
         } else if snapshot.is_ours || snapshot.is_vacant {
             self.check.handle_answer(&mut self.outgoing, snapshot.from);
         }
+        self.review.handle_fetched(snapshot.from);
         match Fence::after(&self.outgoing, snapshot.from) {
             Some(number) if snapshot.is_ours => {
                 self.outgoing.check_through(number);
@@ -721,6 +728,7 @@ impl Control {
         if self.needs_checks() && (present || self.outgoing.has_untold()) {
             deadline = deadline.min(self.check.send(now, &self.outgoing, post));
         }
+        deadline = deadline.min(self.review.send(now, post));
         if self.outgoing.awaits_audit() {
             deadline = deadline.min(self.audit.send(now, &self.outgoing, post));
         }
@@ -742,7 +750,8 @@ impl Control {
     pub(super) fn has_stored_all(&self) -> bool {
         let Findings { is_ours_foreign, is_theirs_closed, .. } = self.findings;
         let withheld = if self.has_closed() { 0 } else { self.outgoing.withheld() };
-        self.fence.passed.max(self.outgoing.acked.number) >= self.outgoing.written.number - withheld
+        let last = self.outgoing.written.number - withheld;
+        self.fence.passed.max(self.outgoing.acked.number) >= last && self.outgoing.unrestored() == 0
             || is_ours_foreign
             || is_theirs_closed
             || self.is_denied()

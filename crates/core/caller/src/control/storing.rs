@@ -142,7 +142,7 @@ impl Fence {
     /// Resets the retry timers, because the mailbox is reachable again.
     pub fn hurry(&mut self, stream: &mut Outgoing) {
         self.retry = Backoff::default();
-        stream.unacked_mut().for_each(|pending| pending.put = Backoff::default());
+        stream.unsure_mut().for_each(|pending| pending.put = Backoff::default());
     }
 }
 
@@ -152,7 +152,7 @@ pub fn put(now: Instant, outgoing: &mut Outgoing, only_retries: bool, post: &mut
     let (claim, last, mut next, mut highest) = (outgoing.claim(), outgoing.released(), Instant::NEVER, 0);
     let last =
         if only_retries { last.min(outgoing.put_through.saturating_sub(slot::stored(stream))) } else { last };
-    let ready = outgoing.unacked_mut().take_while(|pending| pending.fragment.number <= last);
+    let ready = outgoing.unsure_mut().take_while(|pending| pending.fragment.number <= last);
     for pending in ready.filter(|pending| !pending.stored).take(PUTS_IN_FLIGHT) {
         if pending.put.is_due(now) {
             if post.opens_at(now) > now {
@@ -192,7 +192,7 @@ pub fn handle_rejection(now: Instant, stream: &mut Outgoing, slot: u64, why: Rej
 
 /// Tells the sender of a rejection, once for each message.
 pub fn report_rejection(stream: &mut Outgoing, seq: u64, why: Rejection, events: &mut Events) {
-    let fragments = stream.unacked_mut().filter(|it| it.fragment.seq == seq);
+    let fragments = stream.unsure_mut().filter(|it| it.fragment.seq == seq);
     let is_news = fragments.fold(false, |is_news, it| is_news | !std::mem::replace(&mut it.rejected, true));
     if is_news && seq > stream.acked.seq {
         events.push_back(Event::ControlFailed(ControlError::Rejected { seq, why }));

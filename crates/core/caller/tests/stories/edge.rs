@@ -28,6 +28,8 @@ pub struct Fleet {
     pub locations: [Option<(RelayId, Option<RelayId>)>; 2],
     pub hung_up: [bool; 2],
     pub denied: [bool; 2],
+    /// Until then, edges do not tell a party unasked that it is denied.
+    pub sweeps_at: Instant,
     /// Only a ticket lets such a party in, but it can still use the mailbox.
     pub expired: [bool; 2],
     pub packets: Vec<Packet>,
@@ -179,6 +181,8 @@ impl Edge {
             let Some(client) = self.clients.get(&id) else { return };
             if payload[0] == Kind::Signal as u8 {
                 self.handle_signal(now, id, wire::decode(&payload[1..]).unwrap(), fleet);
+            } else if fleet.denied[client.party as usize] && now < fleet.sweeps_at {
+                continue;
             } else if client.epoch.is_none() || fleet.denied[client.party as usize] {
                 self.tell(now, id, &Down::Detached);
             } else if client.admitted || payload[0] == Kind::Control as u8 {
@@ -211,7 +215,9 @@ impl Edge {
                 self.tell(now, id, &Down::Elsewhere)
             }
             Up::Attach { epoch, ticket: None, .. }
-                if fleet.expired[client.party as usize] && client.epoch.is_none() =>
+                if fleet.expired[client.party as usize]
+                    && !fleet.denied[client.party as usize]
+                    && client.epoch.is_none() =>
             {
                 let state = State::Refused(Refusal { reason: Reason::Expired, retry_after: Span::ZERO });
                 self.revision += 1;
@@ -252,7 +258,10 @@ impl Edge {
             if self.mood == Mood::Elsewhere && connected && !std::mem::replace(&mut client.dismissed, true) {
                 self.tell(now, id, &Down::Elsewhere);
             } else if fleet.denied[client.party as usize] {
-                if client.epoch.is_some() && !std::mem::replace(&mut client.dismissed, true) {
+                if client.epoch.is_some()
+                    && now >= fleet.sweeps_at
+                    && !std::mem::replace(&mut client.dismissed, true)
+                {
                     self.tell_status(now, id, fleet);
                 }
             } else if self.mood == Mood::Willing

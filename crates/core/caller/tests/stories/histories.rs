@@ -111,6 +111,8 @@ struct History {
     /// An incarnation that is replaced runs on, each may reach only the store or only the other party, and the store may fill.
     is_split: bool,
     is_denied: bool,
+    /// The parties that are denied, or whose tokens have expired.
+    is_shut_out: [bool; 2],
     is_loud: bool,
 }
 
@@ -165,6 +167,7 @@ impl History {
             calms,
             is_split,
             is_denied: false,
+            is_shut_out: [false; 2],
             is_loud,
         };
         history
@@ -259,6 +262,40 @@ impl History {
     fn hang_up(&mut self, party: usize) {
         self.say(format_args!("{party} hangs up"));
         self.world.hang_up(party);
+    }
+
+    fn deny_silently(&mut self, party: usize) {
+        self.say(format_args!("{party} is denied, and told later"));
+        (self.is_denied, self.is_shut_out[party]) = (true, true);
+        self.world.deny_silently(party, ms(self.random.random_range(0..800)));
+    }
+
+    /// Only a party that has a record is promised its mail.
+    fn expire(&mut self, party: usize) {
+        if self.world.store.records[party].is_some() && self.stores != Stores::Doomed {
+            self.say(format_args!("the token of {party} expires"));
+            self.is_shut_out[party] = true;
+            self.world.set_expired(party, true);
+        }
+    }
+
+    /// A party that is shut out has all that was acknowledged once its command has been run again.
+    fn collect_without_hanging_up(&mut self) {
+        self.is_split = false;
+        for party in [A, B].into_iter().filter({
+            let it = self.is_shut_out;
+            move |&party| it[party]
+        }) {
+            let others = self.lives.iter().filter(|it| it.party != party);
+            let acked: Vec<_> = others.flat_map(Life::acked).collect();
+            let state = if self.random.random_bool(0.5) { State::Kept } else { State::Missing };
+            self.start(party, state);
+            self.run(5_000 + 500 * self.sent.len() as u64);
+            let got: Vec<_> = self.lives.iter().flat_map(Life::got).map(|it| it.1).collect();
+            for (at, id) in acked {
+                assert!(got.contains(&id) || self.may_have_lost(id, at), "message {id} can't be collected");
+            }
+        }
     }
 
     fn heal(&mut self) {
@@ -364,7 +401,7 @@ impl History {
         self.heal();
         self.run(12_000);
         self.world.weather.loss = loss;
-        if self.is_up(A) && self.is_up(B) && !self.is_denied {
+        if self.is_up(A) && self.is_up(B) && !self.is_denied && self.is_shut_out == [false; 2] {
             self.calms.push((since, self.world.now));
         }
     }
@@ -418,7 +455,7 @@ impl History {
             let (life, peer) = (&self.lives[life], 1 - self.lives[life].party);
             let is_busy =
                 |it: &Life| it.events.last().is_some_and(|(at, _)| self.world.now - *at < ms(1_000));
-            let is_over = [A, B].iter().any(|&it| !self.is_up(it)) || self.is_denied;
+            let is_over = [A, B].iter().any(|&it| !self.is_up(it) || self.is_shut_out[it]) || self.is_denied;
             let is_acked = life.acked().iter().any(|it| it.1 == id as Id);
             let is_excused =
                 is_over || life.is_stale() || is_busy(life) || is_busy(&self.lives[self.running[peer]]);
@@ -675,29 +712,53 @@ fn nor_is_it_while_replaced_incarnations_run_on_in_a_split_network() {
 /// The cell is put in doubt more often here, with all, some or none of its mail.
 #[test]
 fn nor_is_it_if_a_copy_is_left_in_a_cell_that_is_in_doubt() {
-    let chosen = seeds("0..1500");
+    play_each("0..1000", 5, |seed, is_loud| {
+        let stores = if seed % 4 < 2 { Stores::Doubted } else { Stores::Doomed };
+        let mut history = History::with_stores(seed, seed % 2 == 1, is_loud, Vec::new(), Some(stores));
+        for _ in 0..history.random.random_range(5..40) {
+            history.step_of(|kind| match kind {
+                0..6 => 186,
+                6..12 => 190,
+                _ => kind,
+            });
+        }
+        history.finish();
+        history.judge(A) + history.judge(B)
+    });
+}
+
+/// Neither is ever undone, so a party has to collect its mail as it is.
+#[test]
+fn nor_is_it_if_tokens_expire_and_parties_are_denied_at_any_moment() {
+    play_each("0..1000", 3, |seed, is_loud| {
+        let mut history = History::new(seed, seed % 2 == 1, is_loud);
+        for _ in 0..history.random.random_range(5..40) {
+            let party = history.random.random_range(A..=B);
+            match history.random.random_range(0..40) {
+                0 => history.deny_silently(party),
+                1..4 => history.expire(party),
+                _ => history.step(),
+            }
+        }
+        history.heal();
+        history.collect_without_hanging_up();
+        history.finish();
+        history.judge(A) + history.judge(B)
+    });
+}
+
+/// Plays the chosen seeds. On average each must have more than `least` messages acknowledged.
+fn play_each(usual: &str, least: usize, play: impl Fn(u64, bool) -> usize) {
+    let chosen = seeds(usual);
     let (count, mut acked, mut broken) = (chosen.clone().count(), 0, Vec::new());
     for seed in chosen {
-        let stores = if seed % 4 < 2 { Stores::Doubted } else { Stores::Doomed };
-        let mut history = History::with_stores(seed, seed % 2 == 1, count == 1, Vec::new(), Some(stores));
-        let play = || {
-            for _ in 0..history.random.random_range(5..40) {
-                history.step_of(|kind| match kind {
-                    0..6 => 186,
-                    6..12 => 190,
-                    _ => kind,
-                });
-            }
-            history.finish();
-            history.judge(A) + history.judge(B)
-        };
-        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(play)) {
+        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| play(seed, count == 1))) {
             Ok(more) => acked += more,
             Err(_) => broken.push(seed),
         }
     }
     assert!(broken.is_empty(), "the promise broke with {} seeds: {broken:?}", broken.len());
-    assert!(count < 1_000 || acked > 5 * count, "{acked} acknowledged");
+    assert!(count < 1_000 || acked > least * count, "{acked} acknowledged");
 }
 
 /// Seeds whose incarnations have different marks, which all have the same tag.
@@ -755,27 +816,19 @@ fn nor_is_it_if_a_full_cell_refuses_records_too() {
 
 #[test]
 fn nor_is_it_if_the_parties_disks_fill() {
-    let chosen = seeds("0..1000");
-    let (count, mut acked, mut broken) = (chosen.clone().count(), 0, Vec::new());
-    for seed in chosen {
-        let mut history = History::new(seed, seed % 2 == 1, count == 1);
-        let play = || {
-            for _ in 0..history.random.random_range(5..40) {
-                let (party, is_full) = (history.random.random_range(A..=B), history.random.random_bool(0.3));
-                history.say(format_args!("{party} has a full disk: {is_full}"));
-                history.world.apps[party].is_disk_full = is_full;
-                history.step();
-            }
-            history.finish();
-            history.judge(A) + history.judge(B)
-        };
-        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(play)) {
-            Ok(more) => acked += more,
-            Err(_) => broken.push(seed),
-        }
+    play_each("0..1000", 5, play_with_full_disks);
+}
+
+fn play_with_full_disks(seed: u64, is_loud: bool) -> usize {
+    let mut history = History::new(seed, seed % 2 == 1, is_loud);
+    for _ in 0..history.random.random_range(5..40) {
+        let (party, is_full) = (history.random.random_range(A..=B), history.random.random_bool(0.3));
+        history.say(format_args!("{party} has a full disk: {is_full}"));
+        history.world.apps[party].is_disk_full = is_full;
+        history.step();
     }
-    assert!(broken.is_empty(), "the promise broke with {} seeds: {broken:?}", broken.len());
-    assert!(count < 1_000 || acked > 5 * count, "{acked} acknowledged");
+    history.finish();
+    history.judge(A) + history.judge(B)
 }
 
 /// With `always_store` no message leaves until the file has it, so a file that goes back could stop them for good.

@@ -329,3 +329,42 @@ fn two_parties_that_both_wait_for_an_echo_do_not_answer_each_other_without_end()
     world.run(ms(5_000));
     assert_eq!(world.apps.each_ref().map(|app| app.acked()), [3, 3]);
 }
+
+#[test]
+fn what_is_passed_over_while_one_file_is_down_is_reported() {
+    for (has_mail, is_durable) in [(false, false), (true, false), (true, true)] {
+        let mut world = World::new(2, true, 1);
+        (world.store.assurance, world.apps[A].durable) = (Assurance::OneCopy, is_durable);
+        let mut world = world.joined();
+        world.apps[B].offline = true;
+        if has_mail {
+            world.send(A, b"first");
+        }
+        world.run(ms(4_000));
+        (world.store.down, world.apps[B].offline) = (true, false);
+        world.join(A);
+        world.send(A, b"second");
+        world.run(ms(8_000));
+        world.store.down = false;
+        world.run(ms(3_000));
+        assert_eq!(world.apps[B].messages().len(), 1 + usize::from(is_durable));
+        let is_reported = world.apps[B].saw(&Event::ControlFailed(ControlError::PassedOver { seq: 1 }));
+        assert_eq!(is_reported, has_mail && !is_durable);
+    }
+}
+
+#[test]
+fn a_sender_stores_again_what_a_cell_may_have_lost() {
+    let mut world = World::new(2, true, 1);
+    world.join(A);
+    (1..=3).for_each(|number| world.send(A, &[number]));
+    world.run(ms(2_000));
+    world.store = Store { assurance: Assurance::Unknown, ..Store::default() };
+    world.send(A, &[4]);
+    world.hang_up(A);
+    world.run(ms(10_000));
+    assert!(world.apps[A].ended().is_some());
+    world.join(B);
+    world.run(ms(5_000));
+    assert_eq!(world.apps[B].messages(), [[1], [2], [3], [4]]);
+}

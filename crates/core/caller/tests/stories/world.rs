@@ -180,6 +180,11 @@ impl World {
         self.fleet.denied[party] = true;
     }
 
+    /// Has the edges act on a denial, which they tell the party of only at their next sweep.
+    pub fn deny_silently(&mut self, party: usize, span: Span) {
+        (self.fleet.denied[party], self.fleet.sweeps_at) = (true, self.now + span);
+    }
+
     /// Lets the token of `party` expire, or mints it again.
     pub fn set_expired(&mut self, party: usize, is_expired: bool) {
         self.fleet.expired[party] = is_expired;
