@@ -368,3 +368,20 @@ fn a_sender_stores_again_what_a_cell_may_have_lost() {
     world.run(ms(5_000));
     assert_eq!(world.apps[B].messages(), [[1], [2], [3], [4]]);
 }
+
+#[test]
+#[should_panic(expected = "a cell delivers all that it has")]
+fn known_issue_mail_behind_a_lost_fragment_is_not_delivered_once_its_sender_is_gone() {
+    let mut world = World::new(2, true, 1);
+    world.join(A);
+    (1..=3).for_each(|number| world.send(A, &[number]));
+    world.run(ms(2_000));
+    world.apps[A].caller = None;
+    let second = world.store.slot(A, 2);
+    world.store.fragments[A].remove(&second);
+    world.store.assurance = Assurance::Unknown;
+    world.join(B);
+    world.run(ms(10_000));
+    assert!(world.apps[B].saw(&FORGOTTEN));
+    assert_eq!(world.apps[B].messages(), [[1], [3]], "a cell delivers all that it has");
+}
