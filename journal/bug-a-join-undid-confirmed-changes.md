@@ -13,3 +13,4 @@ Other testers saw a join strike off running relays, list a stolen key again, put
 **What is left.** An old `hosts` beside a new `hosts.applied` can't be told from an edit. Its changes are printed, and nothing is published until the operator does so.
 
 **Tests.** In `cli/tests/fleet/amending.rs`: `a_join_undoes_no_published_edit_and_publishes_no_other`, `an_old_list_of_hosts_undoes_nothing_…`, `a_join_that_is_refused_…` and `a_change_of_the_list_is_made_again_…`. In `hosts.rs`: the first three.
+`operators.rs` has two operators act at random against a model. It found that a `meshline fleet` which was killed between its two writes took its change for published (`a_run_that_stopped_halfway_…`).

@@ -124,3 +124,40 @@ fn a_new_proxy_gets_its_cells_limits_though_the_folders_are_gone() {
         folders.filter(|it| it.is_dir()).for_each(|it| fs::remove_dir_all(it).unwrap());
     }
 }
+
+#[test]
+fn a_cell_that_was_never_published_is_added_again_with_the_same_files() {
+    let fleet = plan(THREE, "");
+    let (theirs, stores) = (file(&fleet), STORES.replace("store=0", "store=1"));
+    edit_hosts(&fleet, |hosts| format!("{hosts}{stores}192.0.2.4 london\n192.0.2.5 london\n"));
+    fleet.run("fleet hosts");
+    let state = || (fleet.listing(), fs::read(fleet.shared("store-1-0/cell-1.pem")).unwrap());
+    let before = state();
+    fs::write(fleet.shared("directory.toml"), theirs).unwrap();
+    fleet.run("fleet hosts");
+    assert_eq!(state(), before);
+}
+
+#[test]
+fn a_new_relay_gets_a_turn_secret_of_any_text() {
+    let fleet = plan(THREE, "--turn");
+    fs::write(fleet.shared("turn.secret"), "from another server\n").unwrap();
+    edit_hosts(&fleet, |hosts| hosts + "192.0.2.4 paris\n");
+    fleet.run("fleet hosts --turn");
+    assert_eq!(fs::read_to_string(fleet.file("paris/1", "turn.secret")).unwrap(), "from another server\n");
+}
+
+/// As if it had been killed between its two writes.
+#[test]
+fn a_run_that_stopped_halfway_loses_no_change_when_the_file_is_then_replaced() {
+    let fleet = plan(THREE, "");
+    let (theirs, applied) = (file(&fleet), fs::read(fleet.shared("hosts.applied")).unwrap());
+    edit_hosts(&fleet, |hosts| hosts.replace("mbps=100", "mbps=70") + "192.0.2.4 paris\n");
+    fleet.run("fleet hosts");
+    let wanted = fleet.listing();
+    fs::write(fleet.shared("hosts.applied"), applied).unwrap();
+    fleet.run("fleet hosts");
+    fs::write(fleet.shared("directory.toml"), theirs).unwrap();
+    fleet.run("fleet hosts");
+    assert_eq!(fleet.listing(), wanted);
+}

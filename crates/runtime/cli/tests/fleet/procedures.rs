@@ -173,6 +173,23 @@ fn more_hosts_can_wait_to_join_than_an_admin_port_takes() {
 }
 
 #[test]
+fn undoing_a_change_undoes_no_denial_and_says_what_it_does() {
+    let fleet = start(&["london"]);
+    let old = file(&fleet);
+    edit(&fleet, "link_mbps = 1000.0", "link_mbps = 500.0");
+    fleet.run("publish");
+    fleet.run("deny --user eve");
+    let undone = format!("{}\n{}", file(&fleet).lines().next().unwrap(), old.split_once('\n').unwrap().1);
+    fs::write(fleet.shared("directory.toml"), undone).unwrap();
+    let said = String::from_utf8(fleet.attempt("publish").stderr).unwrap();
+    assert!(denies(in_force(&fleet, "london/0"), "eve") && file(&fleet) == in_force(&fleet, "london/0"));
+    assert!(said.contains("link_mbps: 500.0 -> 1000.0") && said.contains("keeps denials"), "{said}");
+
+    fleet.run(&format!("deny --undo --user {:016x}", wire::UserId::named("eve").0));
+    assert!(!denies(in_force(&fleet, "london/0"), "eve"));
+}
+
+#[test]
 fn systemd_never_gives_up_on_a_relay_or_a_store() {
     for unit in ["relay", "store"].map(|it| repository(&format!("deploy/debian/meshline-{it}.service"))) {
         let unit = fs::read_to_string(unit).unwrap();

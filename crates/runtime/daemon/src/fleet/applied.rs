@@ -3,13 +3,13 @@
 //!
 //! A change counts as made only once it is published. Until then it is made again if the operator's file is replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use wire::{Directory, PublicKey, RelayId};
+use wire::{CellId, Directory, PublicKey, RelayId};
 
 use super::hosts::Host;
 use super::record::Record;
@@ -27,6 +27,9 @@ pub(super) struct Applied {
     /// What `--link-mbps` said.
     pub link: Option<Word>,
     pub lines: Vec<Line>,
+    /// The cells that have been founded, and are yet to be published.
+    #[serde(default)]
+    pub new_cells: BTreeSet<CellId>,
 }
 
 /// One relay's line.
@@ -71,8 +74,9 @@ impl Word {
         if is_due && self.said != now && self.was.as_deref() != Some(now) {
             return Err(Conflict);
         }
-        if is_due {
-            self.was.get_or_insert(now.into());
+        // A file that has the change already may have it only as a draft.
+        if self.said != wanted {
+            self.was.get_or_insert(self.said.clone());
         }
         self.said = wanted.into();
         Ok(is_due)
@@ -139,6 +143,7 @@ impl Applied {
                 is_whole: true,
                 link: Some(Word::new(directory.link_rate.as_mbps().to_string())),
                 lines: directory.relays().map(|id| line(id, &directory)).collect(),
+                new_cells: BTreeSet::new(),
             },
             None => {
                 let lines = folders().filter(|(_, it)| it.exists()).map(|(id, _)| line(id, directory));
@@ -161,6 +166,7 @@ impl Applied {
     /// Takes those changes for made that a published `directory` has.
     pub fn settle(&mut self, directory: &Directory) {
         self.link.iter_mut().for_each(|it| it.settle(&directory.link_rate.as_mbps().to_string()));
+        self.new_cells.retain(|id| !directory.cells.contains_key(id));
         let is_settled = |it: &Line| it.unpublished.is_none() && it.words.values().all(|it| it.was.is_none());
         self.lines.retain_mut(|line| {
             if is_settled(line) {

@@ -1,6 +1,6 @@
 //! Generates mailbox cells. Three hosts that are marked `store=CELL` make one etcd cell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -63,11 +63,12 @@ pub(super) fn learn(record: &mut Record, stores: &[Host], directory: &Directory,
     }
 }
 
-/// Adds to `directory` the cells of `stores` that it lacks, which it returns, and proxies to those that have too few.
+/// Adds to `directory` the cells of `stores` that it lacks, and proxies to those that have too few. Returns the cells that
+/// need folders: one that is `unpublished` has them already, and its stores may be running.
 /// Proxies are chosen from `new_relays`, since the configuration of an existing relay is never rewritten.
 pub(super) fn found<'a>(
     (list, stores): (&Document, &'a [Host]),
-    new_relays: &[RelayId],
+    (new_relays, unpublished): (&[RelayId], &mut BTreeSet<CellId>),
     old: &Directory,
     directory: &mut Directory,
     record: &mut Record,
@@ -83,6 +84,8 @@ pub(super) fn found<'a>(
         };
         let cell = ListedCell { id, nodes };
         let was_founded = record.cell.contains_key(&id) || (0..3).any(|node| cell.folder(out, node).exists());
+        let is_added_again =
+            unpublished.contains(&id) && !record.cell.contains_key(&id) && !cell.has_moved(record, old, out);
         if is_one_file(id, old, out) {
             return problem("is already somewhere else", "give the new cell another number");
         } else if old.cells.contains_key(&id) {
@@ -90,7 +93,7 @@ pub(super) fn found<'a>(
                 let remedy = "keep its addresses; to move a cell, add a new one and retire this one";
                 return problem("was founded at other addresses", remedy);
             }
-        } else if was_founded && !old.sites.is_empty() {
+        } else if was_founded && !is_added_again && !old.sites.is_empty() {
             // Tokens name a cell by its number alone.
             return problem("was retired", "take its lines out, or give a new cell another number");
         } else if choose_proxies(&cell.store(), directory, new_relays).is_empty() {
@@ -100,7 +103,8 @@ pub(super) fn found<'a>(
             directory.retiring.extend(old.cells.keys().filter(|&&other| is_one_file(other, old, out)));
             directory.cells.insert(id, Cell { proxies: Vec::new() });
             record.cell.insert(id, cell.store());
-            cells.push(cell);
+            unpublished.insert(id);
+            cells.extend((!is_added_again).then_some(cell));
         }
     }
     add_proxies_where_short(directory, new_relays, record);

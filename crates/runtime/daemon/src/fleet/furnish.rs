@@ -9,6 +9,7 @@ use super::hosts::{Host, RELAY_PORT, local_ip};
 use super::record::{Defaults, Record};
 use super::{cells, folder, make_folder};
 use crate::admin::token_of;
+use crate::document::Document;
 use crate::{
     ADMIN_PORT, Certificate, Config, Listing, Problem, Proxy, TcpConfig, TurnConfig, publish, secrets,
 };
@@ -60,7 +61,9 @@ pub(super) fn furnish(
     let tls = tls.map(|_| Certificate { cert: "fullchain.pem".into(), key: "privkey.pem".into() });
     config.tcp = host.tcp_port.map(|port| TcpConfig { listen: vec![(config.listen.ip(), port).into()], tls });
     if options.turn {
-        copy("turn.secret".as_ref(), shared("turn.secret")?)?;
+        // It may be any text.
+        let secret = Document::read(&out.join("turn.secret"))?.text;
+        secrets::write_durably(&folder.join("turn.secret"), secret.strip_suffix('\n').unwrap_or(&secret))?;
         config.turn = Some(TurnConfig::new((config.listen.ip(), TURN_PORT).into(), "turn.secret"));
     }
     let cells = directory.cells.iter().filter(|(_, cell)| cell.proxies.contains(&id));

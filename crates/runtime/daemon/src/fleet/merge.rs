@@ -96,15 +96,27 @@ impl Merge<'_> {
                 ));
                 Ok(line)
             }
-            (None, _) => {
-                let (directory, key) = (&self.listing.directory, secrets::random());
+            (None, line) => {
+                let directory = &self.listing.directory;
                 host.keys.iter().try_for_each(|it| self.record.check_key(it[0], directory)).map_err(here)?;
                 let id =
                     numbering::unused(&host.site, &[(directory, self.record)], self.out).map_err(here)?;
+                let (id, key) =
+                    line.and_then(|it| self.as_before(&it, host, id)).unwrap_or((id, secrets::random()));
                 self.newcomers.push((id, host.keys.is_none().then_some(key)));
                 Ok(add(self.listing, id, host, &key, self.defaults[1], self.given))
             }
         }
+    }
+
+    /// The id and the key for a `line` whose addition was never published. Its host may have its files already, so it keeps
+    /// its name if that is still free. Otherwise it would be `unused`.
+    fn as_before(&self, line: &Line, host: &Host, unused: RelayId) -> Option<(RelayId, Secret)> {
+        let id = RelayId { index: line.relay.rsplit_once('/')?.1.parse().ok()?, ..unused };
+        let file = self.out.join(line.relay.replace('/', "-")).join("relay.key");
+        let key = if host.keys.is_some() { secrets::random() } else { secrets::read(&file).ok()? };
+        let is_free = self.listing.directory.member(id).is_none() && !self.record.has_used(&line.relay);
+        (line.unpublished == Some(Step::Addition) && is_free).then_some((id, key))
     }
 
     fn apply_link_rate(&mut self, word: &mut Option<Word>) -> Result<(), Problem> {
@@ -169,7 +181,8 @@ pub(super) fn update(
     line: Option<Line>,
 ) -> Result<Line, Problem> {
     let (listed, name) = (BTreeMap::from_iter(Host::of(directory, id).words()), directory.relay_name(id));
-    let (mut words, unpublished) = line.map(|it| (it.words, it.unpublished)).unwrap_or_default();
+    let (mut words, unpublished) =
+        line.map_or((BTreeMap::new(), Some(Step::Addition)), |it| (it.words, it.unpublished));
     let is_known = !words.is_empty();
     for (word, wanted) in host.words() {
         let now = &listed[word];

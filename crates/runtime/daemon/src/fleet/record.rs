@@ -133,8 +133,10 @@ impl Defaults {
 
     /// Makes the secrets that the fleet did not use `before`. One that it did use is never made again.
     pub fn make_secrets(&self, before: &Self, out: &Path) -> Result<(), Problem> {
-        let mut new = self.secrets().filter(|file| !before.secrets().any(|it| it == *file));
-        new.try_for_each(|file| secrets::read_or_create(&out.join(file)).map(drop))
+        let new = self.secrets().filter(|file| !before.secrets().any(|it| it == *file));
+        new.map(|file| out.join(file))
+            .filter(|path| !path.exists())
+            .try_for_each(|it| secrets::create(&it).map(drop))
     }
 
     /// Checks that a new relay can be given its secrets.

@@ -28,10 +28,17 @@ impl Edition {
         preamble::voters(&self.file, &self.listing.directory)
     }
 
-    /// This, with the amendment that `change` makes in the `fleet`'s directory.
+    /// This, with the amendment that `change` makes in the `fleet`'s directory. Without one it gets the fleet's denials, which
+    /// only an amendment or an overruling takes away.
     pub(crate) fn amended(&self, change: &Change, fleet: &Self) -> Result<Self, Problem> {
         let mut listing = self.listing.clone();
-        change.amendment.iter().try_for_each(|amend| amend(fleet, &mut listing))?;
+        if let Some(amend) = change.amendment {
+            amend(fleet, &mut listing)?;
+        } else if change.serial.is_none() {
+            let (denied, kept) = (&mut listing.directory.denied, &fleet.listing.directory.denied);
+            denied.calls.extend(&kept.calls);
+            denied.users.extend(&kept.users);
+        }
         Ok(Self { version: self.version, file: listing.edited_into(&self.file, &self.listing), listing })
     }
 

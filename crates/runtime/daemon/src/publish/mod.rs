@@ -58,6 +58,8 @@ pub struct Confirmed {
     pub version: Version,
     /// Its file.
     pub file: String,
+    /// In words, what the operator's file has changed. An amendment leaves this empty.
+    pub changes: Vec<String>,
     /// The relay that was given it.
     pub url: String,
     /// How many voters had it in force and on disk.
@@ -97,10 +99,12 @@ pub fn publish(path: &Path, change: &Change) -> Result<Result<Confirmed, Problem
     let nothing = Change { amendment: Some(&|_, _| Ok(())), to: change.to.clone(), ..Change::default() };
     loop {
         let (change, confirmed) = joint.as_ref().map_or((change, None), |it| (&nothing, Some(it.version)));
-        let unreached = joint.as_ref().map(|it| it.unreached);
         match Proposal::new(path, change, began.elapsed(), [confirmed, demoted])?.attempt()? {
             Attempt::Confirmed(it, has_former_voters) => {
-                let confirmed = Confirmed { unreached: unreached.unwrap_or(it.unreached), ..it };
+                let confirmed = match joint.take() {
+                    Some(Confirmed { unreached, changes, .. }) => Confirmed { unreached, changes, ..it },
+                    None => it,
+                };
                 if !has_former_voters {
                     return Ok(Ok(confirmed));
                 }

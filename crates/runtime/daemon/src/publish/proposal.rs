@@ -88,14 +88,7 @@ impl<'a> Proposal<'a> {
         let is_own = unconfirmed::has(self.path, &self.draft, newest.version);
         let is_behind = newest.version > self.draft.version && !is_own;
         if is_behind && !overrules && (self.change.amendment.is_none() || self.change.needs_newest_file) {
-            let what = format!(
-                "the fleet has directory {}, which is newer than this file's {}",
-                newest.version, self.draft.version
-            );
-            return Err(Problem::new(
-                what,
-                "make your change in a copy of a relay's /v1/directory, or overrule that with --serial",
-            ));
+            return Err(behind(newest.version, self.draft.version));
         }
         let mut old_voters = newest.voters();
         if overrules || [self.confirmed, self.demoted].contains(&Some(newest.version)) {
@@ -125,7 +118,8 @@ impl<'a> Proposal<'a> {
         }
 
         let base = self.base(&newest, is_shown)?;
-        let next = base.amended(self.change, base)?.succeeding(&newest);
+        let fleet = if self.change.amendment.is_some() { base } else { &newest };
+        let next = base.amended(self.change, fleet)?.succeeding(&newest);
         if !overrules {
             keeps_cells(&newest.listing.directory, &next.listing.directory)?;
         }
@@ -154,7 +148,7 @@ impl<'a> Proposal<'a> {
         }
         // A file that lacks somebody else's change keeps its old head, so that it still can't be published.
         let takes_head = !is_behind || self.change.amendment.is_none();
-        self.deliver(&signed, [&newest, base, &next], &voters, &votes, (takes_head, demotes))
+        self.deliver(&signed, [&newest, fleet, &next], &voters, &votes, (takes_head, demotes))
     }
 
     /// Refuses to sign with a key that has been replaced. The relays are about to stop believing it, and could not restart.
@@ -200,12 +194,12 @@ impl<'a> Proposal<'a> {
         newest.serial == 0 && self.draft.version.serial <= 1
     }
 
-    /// Has the fleet confirm `signed`, which is made from `base` to be the `next` directory after the `newest`, and put it
-    /// in force.
+    /// Has the fleet confirm `signed`, which is the `next` directory after the `newest`, and put it in force. The operator's
+    /// file is amended as the `fleet`'s was.
     fn deliver(
         &self,
         signed: &Signed,
-        [newest, base, next]: [&Edition; 3],
+        [newest, fleet, next]: [&Edition; 3],
         voters: &Voters,
         votes: &Votes,
         (takes_head, demotes): (bool, bool),
@@ -214,10 +208,9 @@ impl<'a> Proposal<'a> {
             (signed.version(), self.urls.of(votes), self.change.serial.is_some());
         let is_noted = takes_head && version != self.draft.version;
         if self.change.amendment.is_some() && self.confirmed.is_none() {
-            self.update_file(
-                base,
-                |file| if is_noted { preamble::with_unconfirmed(&file, version) } else { file },
-            )?;
+            self.update_file(fleet, |file| {
+                if is_noted { preamble::with_unconfirmed(&file, version) } else { file }
+            })?;
         } else if is_noted {
             unconfirmed::add(self.path, &self.draft, version)?;
         }
@@ -231,8 +224,11 @@ impl<'a> Proposal<'a> {
             other => return Ok(other),
         };
         if takes_head {
-            self.update_file(base, |file| preamble::rebase(&file, &confirmed.file))?;
+            self.update_file(fleet, |file| preamble::rebase(&file, &confirmed.file))?;
             unconfirmed::clear(self.path);
+        }
+        if self.change.amendment.is_none() {
+            confirmed.changes = self.changes(newest, next);
         }
         if demotes {
             return Ok(Attempt::Demoted(version));
@@ -397,19 +393,28 @@ impl<'a> Proposal<'a> {
         Signed::new(&text, serial.unwrap_or(rival.unwrap_or(known).serial.saturating_add(1)), &self.publisher)
     }
 
+    /// What the operator's file has changed, to make the `next` directory from the `newest`, and what it has not.
+    fn changes(&self, newest: &Edition, next: &Edition) -> Vec<String> {
+        let changes =
+            next.listing.changes_from(&newest.listing).into_iter().map(|it| format!("Changed: {it}"));
+        let kept = "The fleet keeps denials that the file lacked. `meshline deny --undo` takes them away.";
+        let has_kept = next.listing.directory.denied != self.draft.listing.directory.denied;
+        changes.chain(has_kept.then(|| kept.into())).collect()
+    }
+
     /// Makes the amendment in the operator's file as it is now, and then has that `stamped`. A file that has meanwhile been
     /// replaced, or can't take the amendment, is left as it is. Its head then shows that it lacks a change.
-    fn update_file(&self, base: &Edition, stamped: impl Fn(String) -> String) -> Result<(), Problem> {
+    fn update_file(&self, fleet: &Edition, stamped: impl Fn(String) -> String) -> Result<(), Problem> {
         document::update(self.path, |file| {
             let draft = Edition::parse(self.path, file.into()).ok().filter(|it| it.continues(&self.draft));
-            Ok(draft.and_then(|it| it.amended(self.change, base).ok()).map(|it| stamped(it.file)))
+            Ok(draft.and_then(|it| it.amended(self.change, fleet).ok()).map(|it| stamped(it.file)))
         })
     }
 
     /// Gives `signed` to the first relay that takes it, and returns its URL.
     fn send(&self, signed: &Signed, votes: &Votes) -> Result<String, Problem> {
         let (file, mut first_problem) = (signed.file(), None);
-        let mut listed: Vec<_> = self.draft.listing.admin.iter().collect();
+        let mut listed: Vec<_> = self.urls.listed.iter().collect();
         listed.sort_by_key(|&(relay, _)| (!votes.cast.contains_key(relay), relay.index));
         let listed = listed.into_iter().map(|(_, url)| url).filter(|_| self.urls.named.is_empty());
         for url in self.urls.named.iter().chain(listed) {
@@ -438,6 +443,7 @@ impl<'a> Proposal<'a> {
                     Confirmed {
                         version,
                         file: signed.file(),
+                        changes: Vec::new(),
                         url,
                         disks,
                         voters,
@@ -584,6 +590,13 @@ fn too_few(votes: &Votes, voters: &BTreeSet<RelayId>, cause: Option<Problem>) ->
             voters.len()
         ),
         "start them, name more relays with --to, or overrule them with --serial",
+    )
+}
+
+fn behind(newest: Version, own: Version) -> Problem {
+    Problem::new(
+        format!("the fleet has directory {newest}, which is newer than this file's {own}"),
+        "make your change in a copy of a relay's /v1/directory, or overrule that with --serial",
     )
 }
 

@@ -1,0 +1,11 @@
+# The guide's steps for browsers stopped each relay
+
+Status: mended, in the guide
+
+**How it showed.** A tester followed "Browsers" in the deployment guide. The relay exited when it was restarted.
+
+**Cause.** The restart came before the step that brings the certificate.
+
+**Fix.** It now comes after.
+
+**Tests.** None: the program is unchanged.

@@ -1,0 +1,13 @@
+# Undoing a change undid every later denial
+
+Status: mended
+
+**How it showed.** A tester changed a capacity, denied a user, and put the old contents back by the runbook. `publish` said nothing, and the user was admitted.
+
+**Cause.** The runbook's step keeps the file's head, which was the only guard.
+
+**Fix.** `publish` keeps the fleet's denials, puts them back in the file, and says so. It also prints each change that it makes.
+
+**What is left.** Old contents still list again a relay or an issuer that was removed since, as undoing that removal must. It is printed, and the runbook warns of it.
+
+**Tests.** In `cli/tests/fleet/procedures.rs`: `undoing_a_change_undoes_no_denial_and_says_what_it_does`.
