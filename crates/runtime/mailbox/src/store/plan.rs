@@ -59,8 +59,9 @@ pub fn candidates(mut disks: [Disk<'_>; 3]) -> [Option<&Log>; 3] {
     if let [place] = unfit[..]
         && let Some(log) = logs[place]
     {
-        // What was acknowledged is on a second disk, even if this one did not yet know. That may be one that is lost.
-        let are_all_there = others(place).iter().all(|&other| disks[other].log.is_some());
+        // What was acknowledged is on a second disk, even if this one did not yet know. With three voters that may be one that is lost.
+        let are_all_there =
+            log.voters.len() < 3 || others(place).iter().all(|&other| disks[other].log.is_some());
         let needed = if are_all_there { log.committed } else { (log.term, log.index) };
         let can_stand_in = |other: &Log| {
             other.voters.contains(&other.member) && other.term >= needed.0 && other.index >= needed.1
@@ -230,6 +231,8 @@ mod tests {
         assert!(counts([None, Some(&behind)], &[0]));
         assert!(counts([Some(&behind), Some(&behind)], &[0]));
         assert!(counts([Some(&level), None], &[0]), "its last entry may have been acknowledged");
+        let [unfit, level] = [unfit, level].map(|log| Log { voters: [1, 2].into(), ..log });
+        assert!(!counted([Some(&unfit), Some(&level), None], [1; 3], &[0])[0]);
     }
 
     #[test]

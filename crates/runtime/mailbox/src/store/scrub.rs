@@ -39,6 +39,8 @@ pub struct Scrubber {
     pub gates: [String; 2],
     pub tls: Option<TlsConnector>,
     pub report: watch::Sender<Report>,
+    /// Whether this node's last start ended before it served.
+    pub has_failed: bool,
 }
 
 impl Scrubber {
@@ -94,7 +96,7 @@ impl Scrubber {
         }
         for gate in &self.gates {
             let report = port::ask(gate, self.tls.as_ref()).await;
-            if !report.is_ok_and(|(report, _)| report.store_status.serving && !report.is_copy) {
+            if !report.is_ok_and(|(report, _)| report.visit().is_none() && !report.is_copy) {
                 warn!("the other two databases are not like this one, but one may be a copy of the other");
                 return None;
             }
@@ -109,6 +111,10 @@ impl Scrubber {
             let began = Instant::now();
             if let Some([one, other]) = self.hashes(self.others.each_ref()).await {
                 if one == other {
+                    // A node applies no write while it hashes, so an etcd that keeps failing must not keep them at it.
+                    if self.has_failed {
+                        sleep(began.elapsed() * REST_PER_COMPARISON).await;
+                    }
                     return;
                 }
                 if std::mem::replace(&mut has_differed, true) {
@@ -208,7 +214,7 @@ impl Scrubber {
         let Some(wal) = read(disk).await else { return false };
         for gate in &self.gates {
             let Ok((report, lender)) = port::ask(gate, self.tls.as_ref()).await else { continue };
-            if report.cell != self.config.cell || !report.store_status.serving {
+            if report.cell != self.config.cell || report.visit().is_some() {
                 continue;
             }
             // Within one history nothing acknowledged is lost. After a loss, any entry may be one that was.
