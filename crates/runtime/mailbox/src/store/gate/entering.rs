@@ -8,7 +8,7 @@ use tracing::{info, warn};
 use super::{Entry, GLANCE, StartupGate};
 use crate::store::node::Start;
 use crate::store::report::Phase;
-use crate::store::wal::Wal;
+use crate::store::wal::{NO_MEMBERSHIP, Wal};
 use crate::store::{copy, rejoin};
 
 /// A gap in bytes that etcd can close by itself in a few RTTs, despite its retransmissions.
@@ -103,7 +103,9 @@ impl StartupGate {
 
     /// Updates the log, and returns whether the node can start from its disk.
     async fn keeps_disk(&self, lenders: &[usize]) -> io::Result<bool> {
-        Ok(!self.doubts_disk && self.read_log().is_ok() && self.catch_up(lenders).await?)
+        // A log with no membership was copied after the doubted disk had been set aside.
+        let is_sound = self.read_log().is_ok_and(|wal| !self.doubts_disk || wal.log.member == NO_MEMBERSHIP);
+        Ok(is_sound && self.catch_up(lenders).await?)
     }
 
     /// Sets the disk aside, and copies a new log. Returns whether there is one now: if not, etcd must send a snapshot.
