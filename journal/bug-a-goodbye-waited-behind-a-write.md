@@ -8,4 +8,6 @@ Status: mended
 
 **Fix.** When a write without a goodbye is due again, the goodbye takes its place. Both name the same version, so the store takes one.
 
-**Test.** `a_party_that_is_denied_as_it_writes_…` and `nor_is_it_if_tokens_expire_and_parties_are_denied_…` (the caller's stories).
+The other party could also miss that goodbye, if a message before it waited for an echo that could no longer come. It now writes its record in that case.
+
+**Test.** `a_party_learns_of_the_others_denial_…`, `a_party_that_is_denied_as_it_writes_…` and `nor_is_it_if_tokens_expire_and_parties_are_denied_…` (the caller's stories).

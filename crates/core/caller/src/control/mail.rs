@@ -624,8 +624,10 @@ impl Control {
             self.collecting.highest.max(self.may_be_stored()),
             [self.incoming.saved.cursor.slot, record.received.cursor.slot],
         );
+        // No echo may come once either party is leaving.
+        let is_ending = self.findings.is_theirs_closed || self.stage == Stage::WindingDown;
         let took_stored = record.received.cursor.last != self.incoming.saved.cursor.last
-            && (goodbye.is_some() || record.received.cursor.slot < stored);
+            && (goodbye.is_some() || is_ending && self.was_held_up || record.received.cursor.slot < stored);
         record.goodbye != goodbye
             || passes_stored
             || passes_end

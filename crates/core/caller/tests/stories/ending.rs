@@ -205,3 +205,17 @@ fn known_issue_a_party_that_joins_again_after_a_settled_end_can_be_handed_more()
     world.run(ms(10_000));
     assert_eq!(world.apps[A].acked(), 0, "nothing is acknowledged after its receiver has ended settled");
 }
+
+/// The echo that the next message waits for can't come, and the goodbye follows that message.
+#[test]
+fn a_party_learns_of_the_others_denial_though_its_last_messages_wait_their_turn() {
+    let mut world = World::new(2, true, 1);
+    world.apps[A].pace = Some(ms(1));
+    let mut world = world.joined();
+    (0..5).for_each(|number| world.send(B, &[number]));
+    world.run(ms(60));
+    world.deny(B);
+    world.run(ms(10_000));
+    assert_eq!(world.apps[A].messages().len(), 5);
+    assert_eq!(world.apps[A].ended().map(|it| (it.reason, it.settled)), Some((EndReason::PeerHungUp, true)));
+}
