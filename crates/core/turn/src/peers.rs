@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use wire::SiteId;
 
 use crate::Settings;
@@ -53,6 +53,8 @@ pub struct Peers {
     /// The IP address of this server's allocations.
     pub own: IpAddr,
     fleet: FxHashMap<IpAddr, SiteId>,
+    /// The relays' private and IPv6 addresses, which have no relayed ports.
+    others: FxHashSet<IpAddr>,
     ports: RangeInclusive<u16>,
     allowed: Vec<IpNet>,
     denied: Vec<IpNet>,
@@ -61,9 +63,11 @@ pub struct Peers {
 impl Peers {
     pub fn new(Settings { relay, directory, rules, .. }: &Settings) -> Self {
         let ip = |relay| directory.member(relay).expect("the relay is in the directory").address.ip();
+        let members = directory.sites.values().flat_map(|site| site.relays.values());
         Self {
             own: ip(*relay),
             fleet: directory.relays().map(|relay| (ip(relay), relay.site)).collect(),
+            others: members.flat_map(|it| [it.private, it.ipv6.map(IpAddr::V6)]).flatten().collect(),
             ports: rules.ports.0..=rules.ports.1,
             allowed: rules.allow_peers.clone(),
             denied: rules.deny_peers.clone(),
@@ -75,6 +79,7 @@ impl Peers {
             Some(&site) if self.ports.contains(&peer.port()) => Way::Overlay(site),
             // The relays' other ports would take a client's packets for another relay's, or loop them.
             Some(_) if !self.is_allowed(peer.ip()) => Way::Forbidden,
+            None if self.others.contains(&peer.ip()) && !self.is_allowed(peer.ip()) => Way::Forbidden,
             _ if self.is_open(peer.ip()) => Way::Direct,
             _ => Way::Forbidden,
         }

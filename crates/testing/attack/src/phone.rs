@@ -18,6 +18,8 @@ pub struct Phone {
     pub caller: Caller,
     /// Where its media goes, once it is admitted.
     pub placement: Option<Placement>,
+    /// What it last asked to have saved, if it is durable.
+    pub saved: Option<caller::Checkpoint>,
     /// Whether it was refused.
     pub is_refused: bool,
     /// The video that it was last told it may send. It takes no notice.
@@ -48,6 +50,7 @@ impl Phone {
         Self {
             caller,
             placement: None,
+            saved: None,
             is_refused: false,
             allowed: VideoRate::NONE,
             answers: Vec::new(),
@@ -98,6 +101,7 @@ impl Phone {
                 Event::Rate(allowed) => self.allowed = allowed.video,
                 Event::VideoGranted(_) | Event::VideoRefused(_) => self.answers.push(event),
                 Event::OverRate { packets } => self.over_rate += u64::from(packets),
+                Event::Save => self.saved = Some(self.caller.checkpoint()),
                 Event::Media { payload, .. } => self.hear(now, &payload),
                 _ => {}
             }

@@ -62,6 +62,25 @@ fn known_issue_a_webrtc_credential_is_void_once_its_fleet_secret_is_removed() {
     assert!(connects(&mut world, parties), "a credential is good until it expires");
 }
 
+/// The call has outlived its token, and has had no message that would have its state saved.
+#[test]
+fn a_party_resumes_from_its_state_after_the_fleet_secret_has_been_rotated() {
+    let (mut world, none) = (three_sites(100.0), VideoRate::NONE);
+    let [for_a, for_b] = world.mint(none, [1, 0]);
+    let a = world.join_with(&for_a, none, caller::Options { durable: true, ..Default::default() });
+    world.join(&for_b, none);
+    world.run(Span::from_secs(3));
+    set_secrets(&mut world, &[NEXT_KEY, attack::FLEET_SECRET]);
+    world.run(Span::from_secs(90));
+    set_secrets(&mut world, &[NEXT_KEY]);
+
+    let saved = world.phone(a).saved.take().unwrap();
+    world.kill(a);
+    let a = world.resume(&for_a, none, saved);
+    world.run(Span::from_secs(3));
+    assert!(world.phone(a).has_heard(), "the call was lost");
+}
+
 #[test]
 fn a_call_outlives_its_issuer_and_a_restart_of_every_relay() {
     let mut world = three_sites(100.0);

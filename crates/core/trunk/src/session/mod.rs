@@ -198,13 +198,17 @@ pub struct Session {
     disowned: Option<u64>,
 }
 
+/// The most of a handshake that counts as its round trip. The rest may be a pause, and a trunk whose round trip seems longer
+/// than it remembers its datagrams is never found silent. Half of this is still over a packet's lifetime.
+const LONGEST_HANDSHAKE: Span = Span::from_secs(1);
+
 impl Session {
     /// Completes the initiator's session: its hello was sent at `hello_sent`, and the welcome has arrived `now`.
     pub fn welcomed(mut self, now: Instant, hello_sent: Instant) -> Self {
         // The welcome counts as datagram 0, so that our first acknowledgement gives the peer an RTT sample.
         self.receipts.see(now, 0);
         self.receipts.fill(0);
-        self.rtt = RoundTrip::at_most(now - hello_sent);
+        self.rtt = RoundTrip::at_most((now - hello_sent).min(LONGEST_HANDSHAKE));
         self.flight.confirmed = hello_sent;
         self
     }

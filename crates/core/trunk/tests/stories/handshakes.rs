@@ -87,6 +87,23 @@ fn a_caller_whose_edge_restarted_is_told_that_the_trunk_is_closed() {
     assert!(!rig.send(NEAR, 100));
 }
 
+/// The pause falls between its hello and the welcome, and outlasts the edge's offer.
+#[test]
+fn a_caller_that_was_paused_in_its_handshake_finds_the_trunk_dead() {
+    for pause in [6_000, 20_000] {
+        let mut rig = Rig::dialling(path(40), 1);
+        rig.run(ms(10));
+        rig.pause(NEAR, ms(pause));
+        rig.run(ms(pause + 100));
+        assert!(rig.health(NEAR) == Health::Good, "the welcome was not read");
+        rig.run(ms(6_000));
+        assert!(
+            is_closed(&rig, NEAR) || rig.health(NEAR) >= Health::Silent,
+            "a dead trunk counts as healthy"
+        );
+    }
+}
+
 #[test]
 fn both_ends_give_up_after_thirty_silent_seconds() {
     let mut rig = Rig::access(path(20), 1);

@@ -108,6 +108,19 @@ fn private_peers_are_forbidden_however_they_are_written() {
 }
 
 #[test]
+fn a_relays_private_address_is_not_reached_though_it_is_in_a_public_range() {
+    let (mut world, lane) = (World::lone(Rules::default()), address("93.184.0.9:7400"));
+    let host = world.host(LONDON);
+    let sites = &mut std::sync::Arc::make_mut(&mut host.settings.directory).sites;
+    sites.values_mut().flat_map(|site| site.relays.values_mut()).for_each(|it| it.private = Some(lane.ip()));
+    host.server.follow(host.settings.clone());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    user.permit(&mut world, lane).unwrap();
+    user.send(&mut world, lane, b"hello");
+    assert_eq!(world.host(LONDON).server.counters().sent_direct, 0);
+}
+
+#[test]
 fn each_limit_gives_its_standard_error() {
     let mut world = World::lone(Rules { allocations: 3, allocations_per_user: 2, ..Rules::default() });
     let mut first = User::allocated(&mut world, LONDON, 1);

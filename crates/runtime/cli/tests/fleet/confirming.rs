@@ -267,6 +267,22 @@ fn a_relay_that_is_alone_confirms_nothing_until_the_operator_overrules_the_rest(
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
 }
 
+#[test]
+fn a_relay_whose_directory_is_moved_by_a_reload_keeps_its_denials() {
+    let mut fleet = start(&["london"]);
+    let first = in_force(&fleet, "london/0");
+    fleet.run("deny --user eve");
+    let moved = fleet.file("london/0", "new-disk/directory.toml");
+    fs::create_dir(moved.parent().unwrap()).unwrap();
+    fleet.configure("london/0", |config| config.directory = moved.clone());
+    eventually("it is written there", || moved.exists());
+
+    fleet.stop("london/0", SIGKILL);
+    fs::write(fleet.file("london/0", "directory.toml"), first).unwrap();
+    fleet.start();
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
+}
+
 /// By its own directory it is still half of the voters.
 #[test]
 fn no_later_command_vouches_for_a_relay_that_was_overruled() {

@@ -1,9 +1,10 @@
 //! The relay's copy of the directory on disk, with which it can find its neighbours when it starts.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use directory::{Ballot, Signed};
+use wire::CellId;
 
 use crate::config::DIRECTORY_FILE;
 use crate::document::{self, Document};
@@ -43,6 +44,23 @@ pub fn read(document: &Document, config: &Config) -> Result<Signed, Problem> {
 /// Replaces the copy that the relay keeps.
 pub fn write(config: &Config, file: &str) -> Result<(), Problem> {
     document::write_text(&config.directory, file)
+}
+
+/// Where a proxy remembers how far its `cell` had come.
+pub fn mark_file(directory: &Path, cell: CellId) -> PathBuf {
+    directory.with_file_name(format!("cell-{}.mark", cell.0))
+}
+
+/// Copies those files from beside the `former` place of the directory. The running proxies go on writing to the old ones.
+pub fn copy_marks(config: &Config, former: &Path) -> Result<(), Problem> {
+    for cell in config.mailbox.iter().map(|proxy| proxy.cell) {
+        let (from, to) = (mark_file(former, cell), mark_file(&config.directory, cell));
+        if from.exists() && !to.exists() {
+            let copied = fs::copy(&from, &to).and_then(|_| fs::File::open(&to)?.sync_all());
+            copied.map_err(|error| Problem::io("write", &to, &error))?;
+        }
+    }
+    Ok(())
 }
 
 /// The last ballot that the relay promised. Its signature is yet to be checked.

@@ -22,7 +22,17 @@ const RETRY: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run(node: Arc<Node>) {
     let (spread, mut stored_promise) = (&node.spread, Version::default());
+    let mut place = node.settings().config.directory.clone();
     loop {
+        let former = std::mem::replace(&mut place, node.settings().config.directory.clone());
+        if former != place {
+            // A reload has moved it, and the next start will read only what is there.
+            stored_promise = Version::default();
+            spread.state().forget_disk();
+            if let Err(problem) = write(&node, move |config| disk::copy_marks(config, &former)).await {
+                report(&node, &problem.in_full());
+            }
+        }
         let (promised, (version, file), stored) = {
             let state = spread.state();
             (state.replica.promised().clone(), state.valid.clone(), state.stored)

@@ -11,6 +11,7 @@ mod streams;
 mod worker;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
@@ -44,12 +45,22 @@ struct WorkerHandle {
     orders: mpsc::Sender<Order>,
     bell: Arc<Bell>,
     turns: Turns,
+    /// When the lease on the directory ends. It is no order, since clients can keep that queue full.
+    lease: Arc<AtomicU64>,
 }
 
 impl WorkerHandle {
     async fn tell(&self, order: impl FnOnce(&mut Worker, Instant) + Send + 'static) {
         self.orders.send(Box::new(order)).await.ok();
         self.bell.ring();
+    }
+
+    fn renew(&self, until: Instant) {
+        self.lease.store(until.0, Ordering::Relaxed);
+    }
+
+    fn current_until(&self) -> Instant {
+        Instant(self.lease.load(Ordering::Relaxed))
     }
 
     /// Queues an order without waiting. It is dropped if the queue is full.
@@ -84,7 +95,7 @@ impl Turn {
         for _ in 0..lanes::cores(settings).min(lanes.iter().count()) {
             let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
             let bell = Arc::new(Bell::new().map_err(Problem::exhausted)?);
-            workers.push(WorkerHandle { orders, bell, turns: Turns::default() });
+            workers.push(WorkerHandle { orders, bell, turns: Turns::default(), lease: Arc::default() });
             to_obey.push(waiting);
         }
         let workers: Arc<[_]> = workers.into();
@@ -106,7 +117,6 @@ impl Turn {
             let mut server =
                 Server::new(clock.now(), clock.unix().as_secs(), plan, commons.clone(), random());
             server.set_catching_up(true);
-            server.set_current_until(Instant::default());
             Worker::start(server, sockets, clock, workers[usize::from(number)].clone(), orders)?;
         }
         Ok(Some(Self { workers, tls, service }))
@@ -131,7 +141,7 @@ impl Turn {
 
     /// Renews the lease on the directory.
     pub fn set_current_until(&self, until: Instant) {
-        self.workers.iter().for_each(|it| it.offer(move |worker, _| worker.server.set_current_until(until)));
+        self.workers.iter().for_each(|it| it.renew(until));
     }
 
     /// Passes on a reading of the wall clock, which was taken `at` that time.
@@ -180,5 +190,20 @@ fn plan(settings: &Settings, config: &TurnConfig, keys: &Keys) -> turn::Settings
         fleet_secrets: settings.fleet_secrets.clone(),
         shared_secrets: keys.shared_secrets.clone(),
         rules: config.rules.clone(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lease_begins_expired_and_is_renewed_though_clients_keep_the_queue_full() {
+        let ((orders, _waiting), bell) = (mpsc::channel(WAITING_ORDERS), Bell::new().unwrap().into());
+        let handle = WorkerHandle { orders, bell, turns: Turns::default(), lease: Arc::default() };
+        assert_eq!(handle.current_until(), Instant(0));
+        (0..WAITING_ORDERS).for_each(|_| handle.offer(|_, _| ()));
+        handle.renew(Instant(7));
+        assert_eq!(handle.current_until(), Instant(7));
     }
 }

@@ -16,17 +16,31 @@ use crate::tcp::{self, Accepted, Acceptor, Arrival, Expiry, Protocol, Service, T
 /// Length of a client's send queue: a key frame, or 300 ms of video. When it is full, new messages are dropped.
 const WAITING_MESSAGES: usize = 64;
 
+/// Further places that only answers may take, since a client does not repeat a request over TCP (RFC 8489, section 6.2.2).
+const WAITING_ANSWERS: usize = 64;
+
+/// A message, and when it expires.
+type Expiring = (Vec<u8>, Instant);
+
 /// The worker's handle to a connection. Dropping it closes the connection.
 pub(super) struct Connection {
-    messages: mpsc::Sender<(Vec<u8>, Instant)>,
+    messages: mpsc::Sender<Expiring>,
     _hold: oneshot::Sender<()>,
     /// It had no allocation at the last sweep.
     pub was_idle: bool,
 }
 
 impl Connection {
+    /// With what there is to write to it, and a signal of its being dropped.
+    fn new() -> (Self, mpsc::Receiver<Expiring>, oneshot::Receiver<()>) {
+        let ((messages, to_write), (hold, let_go)) =
+            (mpsc::channel(WAITING_MESSAGES + WAITING_ANSWERS), oneshot::channel());
+        (Self { messages, _hold: hold, was_idle: false }, to_write, let_go)
+    }
+
     pub fn send(&self, message: &[u8], expires: Instant) {
-        if let Ok(place) = self.messages.try_reserve() {
+        let has_room = expires == Instant::NEVER || self.messages.capacity() > WAITING_ANSWERS;
+        if has_room && let Ok(place) = self.messages.try_reserve() {
             place.send((message.to_vec(), expires));
         }
     }
@@ -56,8 +70,7 @@ async fn serve(mut acceptor: Acceptor, workers: Arc<[WorkerHandle]>, clock: Cloc
     for (number, worker_handle) in (0..).zip(workers.iter().cycle()) {
         let Some(Accepted { from, stream, arrival, expiry }) = acceptor.next().await else { return };
         let client = Client { address: from, connection: Some(number) };
-        let ((messages, to_write), (hold, let_go)) = (mpsc::channel(WAITING_MESSAGES), oneshot::channel());
-        let connection = Connection { messages, _hold: hold, was_idle: false };
+        let (connection, to_write, let_go) = Connection::new();
         worker_handle.tell(move |worker, _| worker.connect(client, connection)).await;
         let worker_handle = worker_handle.clone();
         tokio::spawn(async move {
@@ -75,7 +88,7 @@ async fn converse(
     (clock, arrival, expiry): (Clock, Arrival, Expiry),
     client: Client,
     worker_handle: &WorkerHandle,
-    mut to_write: mpsc::Receiver<(Vec<u8>, Instant)>,
+    mut to_write: mpsc::Receiver<Expiring>,
 ) -> io::Result<()> {
     let (reader, mut writer) = tokio::io::split(stream);
     let write = async {
@@ -111,5 +124,19 @@ async fn read(
                 worker.server.handle_client(now, arrived, client, &message, &mut worker.sockets)
             })
             .await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_is_queued_behind_any_amount_of_media() {
+        let (connection, mut to_write, _) = Connection::new();
+        (0..1_000).for_each(|_| connection.send(b"media", Instant(1)));
+        connection.send(b"answer", Instant::NEVER);
+        let queued: Vec<_> = std::iter::from_fn(|| to_write.try_recv().ok()).collect();
+        assert_eq!((queued.len(), &queued.last().unwrap().0[..]), (WAITING_MESSAGES + 1, &b"answer"[..]));
     }
 }

@@ -15,7 +15,6 @@ use crate::Problem;
 use crate::clock::Clock;
 use crate::lanes::Beat;
 use crate::udp::{Bell, Inbox, Sender, Socket, Waiter};
-use crate::watchdog::Turns;
 
 /// How much of each kind of input is taken in one turn, so that a flood of one leaves time for the others.
 const ORDERS_IN_A_TURN: usize = 256;
@@ -51,16 +50,17 @@ impl Worker {
         server: Server,
         sockets: Sockets,
         clock: Clock,
-        WorkerHandle { bell, turns, .. }: WorkerHandle,
+        handle: WorkerHandle,
         orders: mpsc::Receiver<Order>,
     ) -> Result<(), Problem> {
         let (newcomers, now) = (VecDeque::new(), clock.now());
         let worker = Self { server, sockets, newcomers, next_sweep: now, clock };
         let thread = std::thread::Builder::new().name("turn".into());
-        thread.spawn(move || worker.run(&bell, &turns, orders)).map(drop).map_err(Problem::exhausted)
+        thread.spawn(move || worker.run(&handle, orders)).map(drop).map_err(Problem::exhausted)
     }
 
-    fn run(mut self, bell: &Bell, turns: &Turns, mut orders: mpsc::Receiver<Order>) -> ! {
+    fn run(mut self, handle: &WorkerHandle, mut orders: mpsc::Receiver<Order>) -> ! {
+        let WorkerHandle { bell, turns, .. } = handle;
         let (listener, epoll) = (self.sockets.listener.clone(), self.sockets.epoll.clone());
         let mut waiter = Waiter::new([bell.as_fd(), listener.as_fd(), epoll.0.as_fd()]);
         // One byte more than the largest payload, so that an oversized datagram can be detected.
@@ -75,6 +75,7 @@ impl Worker {
             }
             waiter.wait((due - self.clock.now()).into());
             let began = self.clock.now();
+            self.server.set_current_until(handle.current_until());
             let mut received = 0;
             if waiter.has_input(0) {
                 received += self.obey(bell, &mut orders) + self.read_lanes();
