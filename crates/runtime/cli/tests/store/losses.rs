@@ -9,16 +9,16 @@ use wire::mail::{Assurance, Validity};
 
 use super::*;
 
-fn quick(config: Config) -> Config {
+pub fn quick(config: Config) -> Config {
     Config { election_ms: 200, ..config }
 }
 
-fn witnessed(config: Config) -> Config {
+pub fn witnessed(config: Config) -> Config {
     Config { witness: Some(config.data_dir.with_extension("served")), ..quick(config) }
 }
 
 /// The token of a call that is placed now.
-fn token() -> Validity {
+pub fn token() -> Validity {
     Validity { since: std::time::UNIX_EPOCH.elapsed().unwrap().as_secs(), lasts_s: 3_600, overdue_s: 0 }
 }
 
@@ -36,7 +36,7 @@ fn ask(proxy: &Mailbox, asker: Leg, token: Validity, request: Request) -> Vec<Re
 }
 
 /// Places `call`, and has its first fragment acknowledged.
-fn ring(proxy: &Mailbox, call: u64) -> Validity {
+pub fn ring(proxy: &Mailbox, call: u64) -> Validity {
     let token = token();
     assert_eq!(
         ask(proxy, sender(call), token, Request::put(fragment(call, 1))),
@@ -46,7 +46,7 @@ fn ring(proxy: &Mailbox, call: u64) -> Validity {
 }
 
 /// Whether the receiver of `call` gets its first fragment, and what it is told of the rest.
-fn collect(proxy: &Mailbox, call: u64, token: Validity) -> (bool, Assurance) {
+pub fn collect(proxy: &Mailbox, call: u64, token: Validity) -> (bool, Assurance) {
     let replies = ask(proxy, sender(call).other(), token, Request::fetch(1));
     let Some(&Reply::Fetched { found, assurance, .. }) = replies.last() else { panic!("{replies:?}") };
     (found, assurance)
@@ -128,13 +128,13 @@ fn a_proxy_remembers_that_a_restored_cell_had_come_further_and_tells_the_others(
 }
 
 /// A proxy with a disk.
-fn remembering(cell: &LocalCell, rig: &Rig) -> Mailbox {
+pub fn remembering(cell: &LocalCell, rig: &Rig) -> Mailbox {
     Mailbox::open_remembering(&mailbox::Config::etcd(cell.endpoints(0)), Some(rig.dir.path().join("mark")))
         .unwrap()
 }
 
 /// Waits until that proxy has saved what it knows in this second, and has seen the cell in the next.
-fn wait_for_mark(rig: &Rig) {
+pub fn wait_for_mark(rig: &Rig) {
     let (now, mark) =
         (token().since, || std::fs::read_to_string(rig.dir.path().join("mark")).unwrap_or_default());
     wait_until("the proxy to save", || {
@@ -153,7 +153,7 @@ fn a_proxy_remembers_that_through_its_own_restart() {
 }
 
 /// Writes to the cell until its revision is far beyond any that it had before.
-fn overtake(proxy: &Mailbox) {
+pub fn overtake(proxy: &Mailbox) {
     (1..=40).for_each(|number| store(proxy, &[(50, number)].into()));
 }
 

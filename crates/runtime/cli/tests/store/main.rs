@@ -7,6 +7,7 @@ mod lifecycle;
 mod losses;
 mod mid_rejoin;
 mod random_faults;
+mod restores;
 mod slow_copy;
 mod sound_disks;
 
