@@ -20,8 +20,8 @@ const MAX_KEYS: usize = 100_000;
 /// A group accepts keys for 1/16 of their lifetime, so a key may be kept that much too long.
 const WINDOWS_IN_A_LIFETIME: u32 = 16;
 /// How often a store reads the countdowns.
-const LOOK: Duration = Duration::from_millis(500);
-/// Most time that is counted from one look to the next. A longer step may be a jump of this store's clock.
+pub const LOOK: Duration = Duration::from_millis(500);
+/// Most time that is counted from one look to the next. It is less than the margin of a countdown.
 const LONGEST_STEP: Duration = Duration::from_secs(2);
 /// How often a countdown is saved. A store that starts again counts from there.
 const CHECKPOINT: Duration = Duration::from_secs(300);
@@ -100,12 +100,31 @@ fn time_left(countdown: &[u8]) -> Option<Duration> {
     (crc32c::crc32c(body).to_le_bytes() == *checksum).then_some(left)
 }
 
+/// Time that another store's clock has shown, and that this store has yet to count. So no one clock expires mail.
+#[derive(Default)]
+pub struct SecondClock(Mutex<Duration>);
+
+impl SecondClock {
+    pub fn advance(&self, step: Duration) {
+        let mut shown = self.0.lock().expect("nothing panics under this lock");
+        *shown = LONGEST_STEP.min(shown.saturating_add(step));
+    }
+
+    /// How much of a `step` of this store's clock may be counted.
+    fn confirm(&self, step: Duration) -> Duration {
+        let mut shown = self.0.lock().expect("nothing panics under this lock");
+        let confirmed = step.min(*shown);
+        *shown -= confirmed;
+        confirmed
+    }
+}
+
 /// Counts down for ever, while the node that `own` connects to serves. It deletes what has expired while it leads.
-pub async fn count_down(own: &Client) {
+pub async fn count_down(own: &Client, second: &SecondClock) {
     let mut counts = Counts::default();
     loop {
         sleep(LOOK).await;
-        _ = timeout(LONGEST_ROUND, round(own, &mut counts)).await;
+        _ = timeout(LONGEST_ROUND, round(own, &mut counts, second)).await;
     }
 }
 
@@ -123,14 +142,19 @@ impl Counts {
         self.looked = None;
     }
 
-    fn look<'a>(&mut self, now: Instant, countdowns: impl Iterator<Item = &'a Vec<u8>>) {
-        let step = self.looked.replace(now).map_or(Duration::ZERO, |looked| LONGEST_STEP.min(now - looked));
+    fn look<'a>(
+        &mut self,
+        now: Instant,
+        second: &SecondClock,
+        countdowns: impl Iterator<Item = &'a Vec<u8>>,
+    ) {
+        let step = self.looked.replace(now).map_or(Duration::ZERO, |looked| second.confirm(now - looked));
         let passed = |value| self.passed.get(value).map_or(Duration::ZERO, |&passed| passed + step);
         self.passed = countdowns.map(|value| (value.clone(), passed(value))).collect();
     }
 }
 
-async fn round(own: &Client, counts: &mut Counts) -> Result<(), Status> {
+async fn round(own: &Client, counts: &mut Counts, second: &SecondClock) -> Result<(), Status> {
     let status = own.status().await.ok().filter(|status| status.is_serving());
     let Some(status) = status else {
         // Nobody can fetch now, so this time does not count.
@@ -138,7 +162,7 @@ async fn round(own: &Client, counts: &mut Counts) -> Result<(), Status> {
         return Ok(());
     };
     let countdowns = list(own, keys::countdowns(), 0).await?;
-    counts.look(Instant::now(), countdowns.iter().map(|it| &it.value));
+    counts.look(Instant::now(), second, countdowns.iter().map(|it| &it.value));
     for KeyValue { key, value, .. } in countdowns.into_iter().filter(|_| status.is_leader()) {
         let (Some(left), passed) = (time_left(&value), counts.passed[&value]) else { continue };
         let (group, untouched) = (keys::number(&key), Compare::holds(key, value));
@@ -204,24 +228,33 @@ async fn change(
 mod tests {
     use super::*;
 
+    /// Another store's clock, which has shown any amount of time.
+    fn ahead() -> SecondClock {
+        let second = SecondClock::default();
+        second.advance(Duration::MAX);
+        second
+    }
+
     #[test]
     fn an_election_pauses_the_countdowns_and_does_not_wind_them_back() {
         let (mut counts, began, [old, new]) = (Counts::default(), Instant::now(), [vec![1], vec![2]]);
         let at = |seconds| began + Duration::from_secs(seconds);
         for term in 0..10 {
-            (0..=7).for_each(|second| counts.look(at(10 * term + second), [&old].into_iter()));
+            (0..=7).for_each(|second| counts.look(at(10 * term + second), &ahead(), [&old].into_iter()));
             counts.pause();
         }
-        counts.look(at(1_000), [&old].into_iter());
-        counts.look(at(1_001), [&old, &new].into_iter());
+        counts.look(at(1_000), &ahead(), [&old].into_iter());
+        counts.look(at(1_001), &ahead(), [&old, &new].into_iter());
         assert_eq!([&old, &new].map(|it| counts.passed[it].as_secs()), [71, 0]);
     }
 
     #[test]
-    fn a_jump_of_the_clock_counts_for_less_than_the_margin_of_a_countdown() {
-        let (mut counts, began, countdown) = (Counts::default(), Instant::now(), vec![1]);
-        counts.look(began, [&countdown].into_iter());
-        counts.look(began + Duration::from_secs(2 * 86_400), [&countdown].into_iter());
-        assert!(counts.passed[&countdown] < crate::job::REQUEST_TIMEOUT);
+    fn a_clock_that_jumps_or_races_counts_only_what_another_has_shown() {
+        let (mut counts, second, began) = (Counts::default(), ahead(), Instant::now());
+        for day in 0..1_000 {
+            counts.look(began + Duration::from_secs(day * 86_400), &second, [&vec![1]].into_iter());
+            second.advance(Duration::from_millis(10));
+        }
+        assert!(counts.passed[&vec![1]] < Duration::from_secs(10) + crate::job::REQUEST_TIMEOUT);
     }
 }

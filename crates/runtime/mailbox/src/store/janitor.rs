@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::TlsConnector;
 use tonic::Status;
 use tracing::info;
 
+use super::port;
+use crate::etcd::expiry::SecondClock;
 use crate::etcd::proto::{Alarm, AlarmRequest, Delete, Operation, Put, Range, Txn};
 use crate::etcd::{Client, expiry};
 use crate::keys;
@@ -27,7 +30,8 @@ pub fn hard_quota(quota: u64) -> u64 {
 }
 
 /// Maintains the node that `own` connects to, for ever.
-pub async fn tend(own: Client, quota: u64) {
+pub async fn tend(own: Client, quota: u64, gates: [String; 2], tls: Option<TlsConnector>) {
+    let second = SecondClock::default();
     let reopening = async {
         loop {
             sleep(REST).await;
@@ -40,7 +44,24 @@ pub async fn tend(own: Client, quota: u64) {
             _ = timeout(REST, enforce(&own, quota)).await;
         }
     };
-    tokio::join!(expiry::count_down(&own), compact(&own), reopening, limiting);
+    let following = follow_clock(&gates, tls.as_ref(), &second);
+    tokio::join!(expiry::count_down(&own, &second), following, compact(&own), reopening, limiting);
+}
+
+/// Advances `second` by the clock of one of the other `gates` for as long as that answers, and then by the next.
+async fn follow_clock(gates: &[String; 2], tls: Option<&TlsConnector>, second: &SecondClock) {
+    for gate in gates.iter().cycle() {
+        let mut last = None;
+        loop {
+            sleep(expiry::LOOK).await;
+            let Ok((report, _)) = port::ask(gate, tls).await else { break };
+            second.advance(match report.uptime_ms {
+                Some(now) => Duration::from_millis(now.saturating_sub(last.replace(now).unwrap_or(now))),
+                // A gate of an earlier version shows no clock.
+                None => expiry::LOOK,
+            });
+        }
+    }
 }
 
 /// While this node leads, has the cell refuse mail from when it reaches its `quota` until a quarter of that is free.

@@ -7,7 +7,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::connection::{Connection, read_line, write_line};
@@ -27,7 +27,7 @@ pub async fn publish(
     report: watch::Receiver<Report>,
     lender: Lender,
 ) {
-    let mut readers = JoinSet::new();
+    let (mut readers, began) = (JoinSet::new(), Instant::now());
     loop {
         while readers.try_join_next().is_some() {}
         let Ok((stream, _)) = listener.accept().await else {
@@ -35,7 +35,9 @@ pub async fn publish(
             sleep(SLOWEST_REPORT).await;
             continue;
         };
-        let (tls, report, lender) = (tls.clone(), report.borrow().clone(), lender.clone());
+        let report =
+            Report { uptime_ms: Some(began.elapsed().as_millis() as u64), ..report.borrow().clone() };
+        let (tls, lender) = (tls.clone(), lender.clone());
         readers.spawn(async move {
             let mut reader = timeout(SLOWEST_REPORT, greet(stream, tls, &report)).await??;
             match timeout(SLOWEST_REQUEST, read_line(&mut reader)).await {

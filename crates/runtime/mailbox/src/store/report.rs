@@ -35,6 +35,9 @@ pub struct Report {
     /// Its wall clock while it waits, in seconds since 1970.
     #[serde(default)]
     pub clock: u64,
+    /// Its monotonic clock, as it answers.
+    #[serde(default)]
+    pub uptime_ms: Option<u64>,
     /// Whether its disk [may be a backup](super::age), and it has not served since.
     #[serde(default)]
     pub is_stale: bool,
