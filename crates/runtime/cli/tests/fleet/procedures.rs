@@ -52,6 +52,22 @@ fn a_relay_becomes_a_voter_only_once_it_reaches_the_others() {
     assert_eq!(non_voters(&fleet), "rome/0");
 }
 
+/// They have all the places of gateways, so the voters reach each other only as stand-ins.
+#[test]
+fn many_relays_that_have_never_run_stop_no_voter_from_restarting() {
+    let mut fleet = start(&["london", "london", "paris"]);
+    let voters = fleet.names();
+    let more: String = (0..12).map(|_| format!("{} london\n{} paris\n", ipv4(), ipv4())).collect();
+    edit_hosts(&fleet, |hosts| hosts + &more);
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+    for relay in &voters {
+        fleet.stop(relay, SIGKILL);
+        fleet.spawn(relay);
+        eventually("it is ready", || fleet.admin(relay).is_ready());
+    }
+}
+
 #[test]
 fn a_relay_that_has_never_run_is_no_voter_whatever_its_site_is_called() {
     let fleet = start(&["london"]);

@@ -25,8 +25,14 @@ pub(super) struct Lease {
 
 /// Looks out for pauses and cuts, and renews the lease.
 pub(crate) async fn keep(node: Arc<Node>) {
-    let spread = &node.spread;
+    let (spread, mut followed) = (&node.spread, None);
     loop {
+        // Neighbours also change between directories, as relays stand in for gateways that have never run.
+        let neighbours = node.lanes.first().ask(|lane, _| lane.relay.neighbours()).await;
+        if neighbours != followed {
+            followed = neighbours;
+            spread.follow(&node).await;
+        }
         let voters = spread.state().replica.voters().all();
         let held = spread.held().version().short();
         let look = node.lanes.first().ask(move |lane, now| {
