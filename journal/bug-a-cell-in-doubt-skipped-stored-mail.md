@@ -6,7 +6,7 @@ Status: partly mended
 
 **Cause.** A cell that may have lost mail was treated as one file: no records, no checks, and a jump to the latest stream after 1.2 s. The random histories missed it, because their judge looked away once a store was in doubt.
 
-**Fix.** Doubt only stops the cell from vouching. A record that has gone back is written again, and a sender stores again all that has had no receipt. The judge now excuses only a message of which no copy can be left. It failed 35 of 1,500 such histories before the fix.
+**Fix.** Doubt only stops the cell from vouching. A record that has gone back is written again, and then a sender stores again all that has had no receipt. In the other order, one history of 20,000 had a later incarnation take itself for the first, and overtake them. The judge now excuses only a message of which no copy can be left. It failed 35 of 1,500 such histories before the fix.
 
 **What is left.** If the sender is gone, a stream ends at its first lost fragment. A fragment does not say whether it begins a message, and the missing ones may yet come in a later stream. Passing the gap could cut a message, or reorder two.
 

@@ -40,6 +40,8 @@ pub struct Findings {
     pub has_one_copy: bool,
     /// It may have lost mail. It is used just as before, but its word no longer acknowledges or settles anything.
     may_have_lost: bool,
+    /// Our fragments have yet to be stored again since.
+    may_lack_ours: bool,
     /// It has taken a put without vouching for it.
     has_carried: bool,
     /// This party's record is that of another call with the same name. So this one has none, and can store nothing.
@@ -153,6 +155,9 @@ impl Control {
                 }
                 let snapshot =
                     self.read_records(now, (from, highest, own_highest, expired), records, envelopes, events);
+                if snapshot.is_ours && assurance == Assurance::Unknown {
+                    self.store_again();
+                }
                 if !self.is_superseded() {
                     self.handle_snapshot(now, snapshot, events);
                 }
@@ -168,8 +173,16 @@ impl Control {
             self.collecting.is_unchecked = false;
         }
         if assurance == Assurance::Unknown && !std::mem::replace(&mut self.findings.may_have_lost, true) {
-            self.outgoing.store_again();
+            self.findings.may_lack_ours = true;
             events.push_back(Event::ControlFailed(ControlError::Forgotten));
+        }
+    }
+
+    /// Stores again what the mailbox may have lost. That must wait until it has our record, or the next incarnation would
+    /// take itself for the first, and its messages could come before these.
+    fn store_again(&mut self) {
+        if std::mem::take(&mut self.findings.may_lack_ours) {
+            self.outgoing.store_again();
         }
     }
 
@@ -327,9 +340,7 @@ impl Control {
         let own_version = version(&records.own, own_highest);
         let is_behind = !is_ours_foreign && self.recorder.is_beyond(own_version);
         if !is_ours_foreign && self.recorder.handle_read(own_version, ours.as_ref()) {
-            if is_behind && self.findings.may_have_lost {
-                self.outgoing.store_again();
-            }
+            self.findings.may_lack_ours |= is_behind && self.findings.may_have_lost;
             self.heed_own_record(now, events);
         }
         // Mail without a record that we can read is another call's, or a web page's.
@@ -359,6 +370,7 @@ impl Control {
         let own = self.outgoing.stream;
         if record.mark == self.outgoing.mark {
             (self.succession.is_recorded, self.findings.recorded_at) = (true, now);
+            self.store_again();
             if Some(record.stream) > own && record.stream > self.succession.rival {
                 self.begin_stream(now, record.stream, events);
                 // Whatever was found before this incarnation was live has to be looked at again.
@@ -753,7 +765,9 @@ impl Control {
         let Findings { is_ours_foreign, is_theirs_closed, .. } = self.findings;
         let withheld = if self.has_closed() { 0 } else { self.outgoing.withheld() };
         let last = self.outgoing.written.number - withheld;
-        self.fence.passed.max(self.outgoing.acked.number) >= last && self.outgoing.unrestored() == 0
+        self.fence.passed.max(self.outgoing.acked.number) >= last
+            && self.outgoing.unrestored() == 0
+            && !self.findings.may_lack_ours
             || is_ours_foreign
             || is_theirs_closed
             || self.is_denied()

@@ -385,3 +385,17 @@ fn known_issue_mail_behind_a_lost_fragment_is_not_delivered_once_its_sender_is_g
     assert!(world.apps[B].saw(&FORGOTTEN));
     assert_eq!(world.apps[B].messages(), [[1], [3]], "a cell delivers all that it has");
 }
+
+#[test]
+fn nothing_is_stored_again_in_a_cell_that_lacks_its_senders_record() {
+    let mut world = World::new(2, true, 1);
+    world.join(A);
+    world.send(A, b"ring");
+    world.run(ms(2_000));
+    world.store = Store { assurance: Assurance::Unknown, ..Store::default() };
+    for _ in 0..1_000 {
+        world.run(ms(10));
+        assert!(world.store.fragments[A].is_empty() || world.store.records[A].is_some());
+    }
+    assert_eq!(world.store.fragments[A].len(), 1);
+}
