@@ -1,4 +1,4 @@
-//! `meshline fleet`, run again when the list of hosts, the directory or the folders have changed. No relay runs.
+//! `meshline fleet`, run again when the list of hosts, the directory or the folders have changed.
 
 use std::fs;
 
@@ -6,7 +6,7 @@ use daemon::Config;
 
 use crate::amending::{edit, file};
 use crate::confirming::edit_hosts;
-use crate::deployment::Deployment;
+use crate::deployment::{Deployment, eventually, ipv4};
 
 const THREE: &str = "192.0.2.1 london\n192.0.2.2 london mbps=100\n192.0.2.3 paris\n";
 const STORES: &str = "192.0.2.7 london store=0\n192.0.2.8 london store=0\n192.0.2.9 london store=0\n";
@@ -160,4 +160,45 @@ fn a_run_that_stopped_halfway_loses_no_change_when_the_file_is_then_replaced() {
     fs::write(fleet.shared("directory.toml"), theirs).unwrap();
     fleet.run("fleet hosts");
     assert_eq!(fleet.listing(), wanted);
+}
+
+#[test]
+fn a_new_proxy_gets_limits_that_were_set_only_on_a_running_one() {
+    let (leaver, sites) = (ipv4(), ["london", "london store=0", "london store=0", "london store=0"]);
+    let others: String = sites.iter().map(|site| format!("{} {site}\n", ipv4())).collect();
+    let mut fleet = plan(&format!("{leaver} london\n{others}"), "--open-admin");
+    fleet.leave_home();
+    fleet.configure("london/1", |config| config.mailbox[0].store.limits.retention_s = 86_400);
+    fleet.spawn("london/1");
+    eventually("it runs", || fleet.admin("london/1").status().is_ok());
+    edit_hosts(&fleet, |hosts| hosts.replace(&leaver.to_string(), &ipv4().to_string()));
+    fleet.run("fleet hosts");
+    assert_eq!(config(&fleet, "london/2").mailbox[0].store.limits.retention_s, 86_400);
+}
+
+/// Adds a host, puts the list back as it was, and runs the command again.
+fn restore_the_list_alone(keeps_its_date: bool) {
+    let fleet = plan(THREE, "");
+    edit_hosts(&fleet, |hosts| hosts + "192.0.2.4 rome\n");
+    fleet.run("fleet hosts");
+    edit_hosts(&fleet, |_| THREE.into());
+    if keeps_its_date {
+        fs::File::open(fleet.folder.path().join("hosts"))
+            .unwrap()
+            .set_modified(std::time::UNIX_EPOCH)
+            .unwrap();
+    }
+    run(&fleet, "");
+    assert_eq!(fleet.names().len(), 4, "an old list removes nobody");
+}
+
+#[test]
+fn a_list_that_is_older_than_the_last_is_refused() {
+    restore_the_list_alone(true);
+}
+
+#[test]
+#[should_panic(expected = "an old list removes nobody")]
+fn known_issue_an_old_list_with_a_new_date_is_taken_for_an_edit() {
+    restore_the_list_alone(false);
 }

@@ -30,6 +30,9 @@ pub struct Report {
     pub directory_serial: u64,
     /// More about the directory.
     pub directory: DirectoryReport,
+    /// Its limits for each cell of which it is a proxy.
+    #[serde(default)]
+    pub limits: Vec<(wire::CellId, mailbox::Limits)>,
 }
 
 /// Which directory a relay has, and how it came by it.

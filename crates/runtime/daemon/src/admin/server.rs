@@ -101,6 +101,7 @@ async fn status(State(node): Shared) -> Answer<Json<Report>> {
         reloads: node.reloads(),
         directory_serial: node.settings().signed.version().serial,
         directory: node.spread.report(&node.settings()),
+        limits: node.settings().config.mailbox.iter().map(|it| (it.cell, it.store.limits)).collect(),
     }))
 }
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Directory, PublicKey, RelayId};
@@ -24,6 +25,9 @@ pub(super) const FILE: &str = "hosts.applied";
 pub(super) struct Applied {
     /// Whether it has every line that the list had.
     pub is_whole: bool,
+    /// When the list had last been modified.
+    #[serde(default)]
+    modified: Option<SystemTime>,
     /// What `--link-mbps` said.
     pub link: Option<Word>,
     pub lines: Vec<Line>,
@@ -143,7 +147,7 @@ impl Applied {
                 is_whole: true,
                 link: Some(Word::new(directory.link_rate.as_mbps().to_string())),
                 lines: directory.relays().map(|id| line(id, &directory)).collect(),
-                new_cells: BTreeSet::new(),
+                ..Self::default()
             },
             None => {
                 let lines = folders().filter(|(_, it)| it.exists()).map(|(id, _)| line(id, directory));
@@ -151,6 +155,27 @@ impl Applied {
                 Self { lines, ..Self::default() }
             }
         }
+    }
+
+    /// Notes the date of the `list`, and refuses one that is older than the last. It would look like an edit.
+    pub fn dated(self, list: &Path) -> Result<Self, Problem> {
+        if modified(list) < self.modified {
+            let what = format!("{} is older than the list that was last applied", list.display());
+            return Err(Problem::new(what, "bring it up to date, or `touch` it if you mean its differences"));
+        }
+        Ok(Self { modified: modified(list), ..self })
+    }
+
+    /// Forgets the lines if the `list` is gone or is older, so that it removes nobody once a line has been added to it.
+    pub fn forget_if_lost(&mut self, list: &Path) {
+        if !list.exists() || modified(list) < self.modified {
+            self.lines.clear();
+        }
+    }
+
+    /// Notes the date of a `list` to which a line has been added.
+    pub fn note_date(&mut self, list: &Path) {
+        self.modified = modified(list);
     }
 
     pub fn write(&self, out: &Path) -> Result<(), Problem> {
@@ -190,9 +215,6 @@ pub fn note_published(path: &Path, file: &str) -> Result<(), Problem> {
     applied.write(out)
 }
 
-/// Forgets the lines of a list that is gone, so that a new one removes nobody.
-pub(super) fn forget_if_gone(applied: &mut Applied, list: &Path) {
-    if fs::exists(list).is_ok_and(|it| !it) {
-        applied.lines.clear();
-    }
+fn modified(path: &Path) -> Option<SystemTime> {
+    fs::metadata(path).and_then(|it| it.modified()).ok()
 }

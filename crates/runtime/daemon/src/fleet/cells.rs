@@ -12,6 +12,8 @@ use super::certificates::Authority;
 use super::hosts::{Host, RELAY_PORT, local_ip};
 use super::record::{Record, Store};
 use super::{Placed, make_folder};
+use crate::admin::{Client, Console};
+use crate::config::DIRECTORY_FILE;
 use crate::document::Document;
 use crate::{Config, Problem};
 
@@ -53,13 +55,31 @@ pub(super) fn learn(record: &mut Record, stores: &[Host], directory: &Directory,
         }
     }
     for (&id, store) in &mut record.cell {
-        let all = proxies_settings(id, directory, out).map(|it| it.limits).chain([store.limits]);
-        let greater = |a: Limits, b: Limits| Limits {
-            retention_s: a.retention_s.max(b.retention_s),
-            memory_s: a.memory_s.max(b.memory_s),
-            quota: a.quota.max(b.quota),
-        };
-        store.limits = all.filter(|it| *it != Limits::default()).reduce(greater).unwrap_or_default();
+        raise(&mut store.limits, proxies_settings(id, directory, out).map(|it| it.limits));
+    }
+}
+
+fn raise(limits: &mut Limits, others: impl Iterator<Item = Limits>) {
+    let greater = |a: Limits, b: Limits| Limits {
+        retention_s: a.retention_s.max(b.retention_s),
+        memory_s: a.memory_s.max(b.memory_s),
+        quota: a.quota.max(b.quota),
+    };
+    *limits =
+        others.chain([*limits]).filter(|it| *it != Limits::default()).reduce(greater).unwrap_or_default();
+}
+
+/// Does the same with the limits that the running proxies in `out` report, for each cell that the `new` directory gives one of
+/// the `newcomers`. They may have been set only on those hosts.
+pub(super) fn ask_for_limits(record: &mut Record, new: &Directory, newcomers: &[RelayId], out: &Path) {
+    let gains =
+        |id: &CellId| new.cells.get(id).is_some_and(|it| it.proxies.iter().any(|it| newcomers.contains(it)));
+    for (id, store) in record.cell.iter_mut().filter(|(id, _)| gains(id)) {
+        let Ok(console) = Console::open(&out.join(DIRECTORY_FILE), None) else { return };
+        let proxies =
+            console.listing.directory.cells.get(id).map(|it| it.proxies.clone()).unwrap_or_default();
+        let reports = console.ask_each(proxies, Client::status).into_values().flatten();
+        raise(&mut store.limits, reports.flat_map(|it| it.limits).filter(|it| it.0 == *id).map(|it| it.1));
     }
 }
 
@@ -188,7 +208,7 @@ fn proxies_settings(id: CellId, directory: &Directory, out: &Path) -> impl Itera
     configs.flat_map(|config| config.mailbox).filter(move |it| it.cell == id).map(|it| it.store)
 }
 
-/// Says what limits the new proxies of the `old` directory's cells get. Nothing here can see those of a running proxy.
+/// Says what limits the new proxies of the `old` directory's cells get.
 pub(super) fn notes_on_limits(record: &Record, old: &Directory, new: &Directory) -> Vec<String> {
     let note = |(id, store): (&CellId, &Store)| {
         let (before, Limits { retention_s, memory_s, quota }) = (old.cells.get(id)?, store.limits);
