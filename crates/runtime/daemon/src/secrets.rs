@@ -47,8 +47,11 @@ pub fn create(path: &Path) -> Result<Secret, Problem> {
     write(path, &secret).map(|()| secret)
 }
 
-/// Reads a key file, or makes it if there is none.
+/// Reads a key file, or makes it if there is none. An empty one is what a command leaves that is killed as it makes one.
 pub fn read_or_create(path: &Path) -> Result<Secret, Problem> {
+    if fs::metadata(path).is_ok_and(|it| it.is_file() && it.len() == 0) {
+        fs::remove_file(path).map_err(|error| Problem::io("replace", path, &error))?;
+    }
     if path.exists() { read(path) } else { create(path) }
 }
 

@@ -206,6 +206,14 @@ fn undoing_a_change_undoes_no_denial_and_says_what_it_does() {
 }
 
 #[test]
+fn a_join_that_was_killed_as_it_made_its_key_can_be_run_again() {
+    let fleet = Deployment::empty();
+    fs::write(fleet.folder.path().join("relay.key"), "").unwrap();
+    let registrar = Registrar::with(&fleet, "");
+    fleet.run(&format!("{} --out . {} london", registrar.1, ipv4()));
+}
+
+#[test]
 fn systemd_never_gives_up_on_a_relay_or_a_store() {
     for unit in ["relay", "store"].map(|it| repository(&format!("deploy/debian/meshline-{it}.service"))) {
         let unit = fs::read_to_string(unit).unwrap();
