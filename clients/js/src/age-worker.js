@@ -8,7 +8,7 @@ const WAIT_MS = 30;
 const ages = new Ages();
 const now = () => Math.floor(performance.timeOrigin + performance.now());
 
-/** @typedef {{data: ArrayBuffer, getMetadata: () => {mimeType?: string, payloadType?: number}}} Frame */
+/** @typedef {{data: ArrayBuffer, getMetadata: () => {mimeType?: string, payloadType?: number, synchronizationSource?: number}}} Frame */
 
 /** @type {number[]} The payload types of Opus, since Firefox does not name a frame's codec. */
 let opus = [];
@@ -16,8 +16,9 @@ onmessage = ({ data }) => (opus = [...new Set([...opus, ...data])]);
 
 /** @param {Frame} frame @param {"stamp" | "accept"} step */
 function audio(frame, step) {
-  if (!opus.includes(frame.getMetadata().payloadType ?? -1)) return true;
-  const packet = ages[step](new Uint8Array(frame.data), now());
+  const { payloadType = -1, synchronizationSource } = frame.getMetadata();
+  if (!opus.includes(payloadType)) return true;
+  const packet = ages[step](new Uint8Array(frame.data), now(), synchronizationSource);
   if (packet) frame.data = packet.buffer;
   return packet !== undefined;
 }

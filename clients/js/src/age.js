@@ -17,6 +17,9 @@ const BESIDE_MS = 100;
  */
 const [STAMP_BYTES, ONE_PADDED_FRAME, UNKNOWN] = [9, 0x41, -(2 ** 31)];
 
+/** So many sources of audio are told apart. */
+const MOST_SOURCES = 16;
+
 /** The least of the values of the last one or two periods in which there were any. */
 class Least {
   #periodMs;
@@ -40,10 +43,13 @@ class Least {
 }
 
 export class Ages {
-  /** A delay is arrival less stamp, and so includes the difference of the two clocks. */
-  #delay = new Least(QUICKEST_MS);
-  /** Half of the quickest round trip. */
-  #base = new Least(BASE_MS);
+  /**
+   * For each source, since a party that joins again may have another clock. The one that was heard last is last.
+   * A delay is arrival less stamp, and so includes the difference of the two clocks. The base is half of the quickest round trip.
+   * @type {Map<number, {delays: Least, bases: Least}>}
+   */
+  #sources = new Map();
+  #leastDelay = UNKNOWN;
   #heardAt = -Infinity;
   #lateAt = -Infinity;
 
@@ -55,22 +61,28 @@ export class Ages {
     stamped.set(packet.subarray(1), 3);
     const view = new DataView(stamped.buffer, stamped.length - 8);
     view.setInt32(0, now);
-    view.setInt32(4, now - this.#heardAt < QUICKEST_MS ? this.#delay.value : UNKNOWN);
+    view.setInt32(4, now - this.#heardAt < QUICKEST_MS ? this.#leastDelay : UNKNOWN);
     return stamped;
   }
 
-  /** The packet as it was before its stamp, or nothing if it is late. @param {Uint8Array<ArrayBuffer>} packet @param {number} now */
-  accept(packet, now) {
+  /**
+   * The packet as it was before its stamp, or nothing if it is late.
+   * @param {Uint8Array<ArrayBuffer>} packet
+   * @param {number} now
+   * @param {number} source Its SSRC.
+   */
+  accept(packet, now, source = 0) {
     const end = packet.length - STAMP_BYTES;
     const isStamped = (packet[0] & 3) === 3 && packet[1] === ONE_PADDED_FRAME && packet[2] === STAMP_BYTES;
     if (!isStamped || end < 3 || packet[end] !== 0) return packet;
     const view = new DataView(packet.buffer, packet.byteOffset + end + 1);
     const [delay, back] = [(now - view.getInt32(0)) | 0, view.getInt32(4)];
-    this.#delay.add(delay, now);
-    this.#base.add(back === UNKNOWN ? Infinity : ((this.#delay.value + back) | 0) / 2, now);
-    const base = this.#base.value === Infinity ? 0 : Math.max(this.#base.value, 0);
-    this.#heardAt = now;
-    if (delay - this.#delay.value + base > LIFETIME_MS) return void (this.#lateAt = now);
+    const { delays, bases } = this.#of(source);
+    delays.add(delay, now);
+    bases.add(back === UNKNOWN ? Infinity : ((delays.value + back) | 0) / 2, now);
+    const base = bases.value === Infinity ? 0 : Math.max(bases.value, 0);
+    [this.#heardAt, this.#leastDelay] = [now, delays.value];
+    if (delay - delays.value + base > LIFETIME_MS) return void (this.#lateAt = now);
     const plain = packet.slice(2, end);
     plain[0] = packet[0] & ~3;
     return plain;
@@ -84,5 +96,14 @@ export class Ages {
   /** Whether late audio came a moment ago. @param {number} now */
   isLate(now) {
     return now - this.#lateAt < BESIDE_MS;
+  }
+
+  /** @param {number} source */
+  #of(source) {
+    const known = this.#sources.get(source) ?? { delays: new Least(QUICKEST_MS), bases: new Least(BASE_MS) };
+    this.#sources.delete(source);
+    this.#sources.set(source, known);
+    if (this.#sources.size > MOST_SOURCES) this.#sources.delete([...this.#sources.keys()][0]);
+    return known;
   }
 }

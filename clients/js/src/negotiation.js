@@ -103,6 +103,8 @@ export class Negotiation {
 
   /** @param {RTCOfferOptions} [options] */
   async #offer(options) {
+    // An offer without a media section makes no connection. A track that is added later takes this one.
+    if (this.#peer.getTransceivers().length === 0) this.#peer.addTransceiver("audio", { direction: "recvonly" });
     await this.#peer.setLocalDescription(await this.#peer.createOffer(options));
     this.#sendLocal();
   }

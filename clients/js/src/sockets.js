@@ -11,6 +11,9 @@ const SLOW_MS = 500;
 /** One that has failed is left alone for this long, and for up to as long again, so that pages don't come back at once. */
 const REST_MS = 1500;
 
+/** One that answers, but can't serve the page, is a last resort for this long. */
+const AVOIDED_MS = 10_000;
+
 /** The code with which a relay closes the socket of a token that no relay will take. */
 const BAD_TOKEN = 4001;
 
@@ -31,6 +34,8 @@ export class Sockets {
   #links = new Map();
   /** @type {Map<Edge, {until: number, code?: number}>} */
   #failures = new Map();
+  /** @type {Map<Edge, number>} Until when. */
+  #avoided = new Map();
   /** @type {Edge[]} */
   #wanted = [];
   #edges;
@@ -62,6 +67,11 @@ export class Sockets {
     this.#links.get(this.open[0])?.socket.send(JSON.stringify(message));
   }
 
+  /** Prefers any other edge to this one for a while. Its socket is kept until another has answered. @param {Edge} edge */
+  avoid(edge) {
+    this.#avoided.set(edge, performance.now() + AVOIDED_MS);
+  }
+
   tick() {
     const now = performance.now();
     for (const [edge, link] of this.#links) {
@@ -71,7 +81,9 @@ export class Sockets {
     const open = this.open;
     const isSlow = (/** @type {Edge} */ edge) => now - (this.#links.get(edge)?.began ?? now) > SLOW_MS;
     const isResting = (/** @type {Edge} */ edge) => now < (this.#failures.get(edge)?.until ?? 0);
-    this.#wanted = this.#hooks.choose(this.#edges.filter((it) => open.includes(it) || !(isSlow(it) || isResting(it))));
+    const up = this.#edges.filter((it) => open.includes(it) || !(isSlow(it) || isResting(it)));
+    const good = up.filter((edge) => now >= (this.#avoided.get(edge) ?? 0));
+    this.#wanted = this.#hooks.choose(good.length > 0 ? good : up);
     this.#wanted.filter((edge) => !this.#links.has(edge)).forEach((edge) => this.#dial(edge));
     if (this.#wanted.every((edge) => this.#links.get(edge)?.hasAnswered)) {
       open.filter((edge) => !this.#wanted.includes(edge)).forEach((edge) => this.#drop(edge));

@@ -32,6 +32,8 @@ export class Spare {
   #isHeard = false;
   #isPlayed = false;
   #isSending = false;
+  /** @type {WeakMap<RTCRtpSender, MediaStreamTrack | null>} What each of the spare's senders was last given. */
+  #tracks = new WeakMap();
   #work = Promise.resolve();
 
   /**
@@ -77,14 +79,15 @@ export class Spare {
     this.#play(kinds.flatMap((kind) => tracks.find((track) => track.kind === kind) ?? []));
   }
 
-  /** @param {boolean} isSending */
+  /** The app may mute or replace a track at any time, so the spare follows at each review. @param {boolean} isSending */
   #send(isSending) {
-    if (isSending === this.#isSending) return;
     this.#isSending = isSending;
     const sent = this.#peer.getTransceivers().filter((it) => isSending && it.currentDirection?.includes("send"));
     for (const { sender, receiver } of this.#spare?.getTransceivers() ?? []) {
-      const track = sent.find((it) => it.sender.track?.kind === receiver.track.kind)?.sender.track;
-      sender.replaceTrack(track ?? null).catch(() => {});
+      const track = sent.find((it) => it.sender.track?.kind === receiver.track.kind)?.sender.track ?? null;
+      if (track === (this.#tracks.get(sender) ?? null)) continue;
+      this.#tracks.set(sender, track);
+      sender.replaceTrack(track).catch(() => {});
     }
   }
 

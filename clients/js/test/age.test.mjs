@@ -63,3 +63,13 @@ test("audio without a stamp passes as it is", () => {
     assert.equal(new Ages().accept(packet, 0), packet);
   }
 });
+
+test("a party that joins again with another clock is heard at once", () => {
+  const receiver = new Ages();
+  for (const [source, behindMs] of [[1, 0], [2, 2000]]) {
+    const sender = new Ages();
+    for (let at = 1000 * source; at < 1000 * source + 500; at += 20) {
+      assert.deepEqual(receiver.accept(sender.stamp(SPEECH, at - behindMs), at + 50, source), SPEECH);
+    }
+  }
+});

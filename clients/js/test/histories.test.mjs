@@ -44,6 +44,8 @@ class App {
   losses = [];
   /** How many it had had when the cell last lost something. The records of those may be gone. */
   unrecorded = 0;
+  /** @type {string[] | undefined} What it had had when it first ended settled. */
+  settledWith;
   #troubles = 0;
 
   constructor(page) {
@@ -146,6 +148,8 @@ class History {
       if (page.isDenied && !page.isAway) page.control.noteDenial();
       if (page.hasPeerHungUp || (page.isDenied && !page.isAway)) hangUp(page);
       if (!page.control.isSettled) continue;
+      page.control.stop();
+      app.settledWith ??= [...page.delivered];
       assert.ok(!app.isWarned, "a page that was warned is not settled");
       assert.deepEqual(short(other.acked).filter((it) => !short(page.delivered).includes(it)), [], "a settled page lacks none");
     }
@@ -163,6 +167,9 @@ class History {
       // Old storage may hear again of a message that the cell acknowledged, and then lost.
       const isTrue = other.page.delivered.includes(text) || app.acked.has(text) || (app.vouched.has(text) && !app.isWarned);
       if (!isTrue) this.verdict ??= new Error(`message ${parseInt(text)} is acknowledged, and is not safe`);
+      // A later load that is warned can't tell that its party has ended.
+      const isFinal = other.settledWith && this.world.assurance === "replicated";
+      if (isFinal && !other.settledWith.includes(text)) this.verdict ??= new Error("a message is acknowledged after a settled end");
       app.acked.add(text);
       app.waiting.delete(seq);
     }

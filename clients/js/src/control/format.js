@@ -42,6 +42,23 @@ const PIECE_BYTES = 690;
 
 const NEWLINE = 10;
 
+/** As in the library. */
+export const MOST_MESSAGE_BYTES = 16 * 1024;
+export const MOST_PENDING_CHARACTERS = 128 * 1024;
+export const MOST_PENDING_MESSAGES = 1024;
+
+/** Over 256 KiB. JSON can make a message six times as long, and a description has some kilobytes for each track. */
+const MOST_PIECES = 400;
+
+/** Whether it has the form of an incarnation's name. @param {unknown} name */
+export const isName = (name) => typeof name === "string" && /^[0-9a-z]{1,24}$/.test(name);
+
+/** Whether a page could have written it. @param {Message} message */
+function isWellFormed({ from, number, kind, text, heirs = [] }) {
+  if (typeof text !== "string" || !Object.values(Kind).includes(kind) || !Number.isSafeInteger(number)) return false;
+  return [from, ...heirs].every(isName) && (kind === Kind.SIGNAL || utf8(text).length <= MOST_MESSAGE_BYTES);
+}
+
 /** @param {object} header @param {Bytes} [bytes] */
 export const encode = (header, bytes = new Uint8Array()) =>
   Uint8Array.of(...utf8(JSON.stringify(header)), NEWLINE, ...bytes);
@@ -79,16 +96,21 @@ export class Batches {
   /** @type {Bytes[] | undefined} */
   #parts;
 
-  /** @param {Piece} piece @returns {Message[]} Those that the piece completes. */
+  /**
+   * Throws for a batch that no page could have written, and drops it.
+   * @param {Piece} piece
+   * @returns {Message[]} Those that the piece completes.
+   */
   take({ bytes, isFirst, isLast }) {
     if (isFirst) this.#parts = [];
-    this.#parts?.push(bytes);
-    if (!isLast) return [];
-    const text = new TextDecoder().decode(concat(this.#parts ?? []));
+    const parts = this.#parts;
+    if (!parts || (parts.push(bytes) <= MOST_PIECES && !isLast)) return [];
     this.#parts = undefined;
-    const lines = text.split("\n").slice(0, -1);
+    const lines = new TextDecoder("utf-8", { fatal: true }).decode(concat(parts)).split("\n").slice(0, -1);
     const fields = lines.map((line) => JSON.parse(line));
-    return fields.map(([from, number, kind, text, ...heirs]) => ({ from, number, kind, text, heirs }));
+    const messages = fields.map(([from, number, kind, text, ...heirs]) => ({ from, number, kind, text, heirs }));
+    if (isLast && messages.every(isWellFormed)) return messages;
+    throw new Error("the other party has sent a malformed message");
   }
 }
 

@@ -6,11 +6,21 @@
 // The storage may go with its tab. So a message waits until the sender or the mailbox knows of the one before, and a page
 // without state is handed at most one again.
 
-import { Kind, covers } from "./format.js";
+import { Kind, MOST_PENDING_CHARACTERS, MOST_PENDING_MESSAGES, covers } from "./format.js";
 
 /** @typedef {import("./format.js").Message} Message */
 /** @typedef {import("./format.js").Cursor} Cursor */
 /** @typedef {[collected: number, hasPeerClosed: boolean]} Progress How far a party has come in the other's log. */
+
+/** The storage has a cursor for this many of the other party's incarnations. A message's heirs stand in for the rest. */
+const MOST_CURSORS = 64;
+
+/** Whether `messages` are well over what a sender can have unacknowledged. @param {Message[]} messages */
+function areTooMany(messages) {
+  let [characters, names] = [0, 0];
+  for (const { text, heirs = [] } of messages) [characters, names] = [characters + text.length, names + heirs.length];
+  return messages.length > 2 * MOST_PENDING_MESSAGES || characters > 2 * MOST_PENDING_CHARACTERS || names > MOST_PENDING_MESSAGES ** 2;
+}
 
 export class Inbox {
   /** @type {(Message & {after: number})[]} */
@@ -52,6 +62,23 @@ export class Inbox {
   /** Nothing more will be handed over from the other's log up to this record. */
   get reached() {
     return Math.max(this.#state.saved.collected, this.logged.length === 0 ? this.passed : 0);
+  }
+
+  /** Whether no more of the log should be read, until some of this has been handed over. */
+  get isFull() {
+    return this.logged.length > 2 * MOST_PENDING_MESSAGES || areTooMany(this.logged.flatMap(({ messages }) => messages));
+  }
+
+  /**
+   * If too many wait, the mailbox has acknowledged the oldest. They are left to the log, which the rest then wait for.
+   * @param {Message & {after: number}} message One of the direct way.
+   */
+  add(message) {
+    this.direct.push(message);
+    while (areTooMany(this.direct)) {
+      this.direct.shift();
+      this.direct[0].after = message.after;
+    }
   }
 
   /** @param {number} number See `passed`. */
@@ -108,6 +135,6 @@ export class Inbox {
   /** @param {Cursor} cursor */
   #advance(cursor, received = this.#state.saved.received) {
     const others = this.#state.saved.cursors.filter(([from]) => from !== cursor[0]);
-    this.#state.update({ cursors: [...others, cursor], received });
+    this.#state.update({ cursors: [...others, cursor].slice(-MOST_CURSORS), received });
   }
 }

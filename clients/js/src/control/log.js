@@ -30,6 +30,9 @@ const MOST_EXPIRIES = 4;
 /** A record names the last message handled of this many of the other party's incarnations. */
 const CURSORS = 3;
 
+/** Most records that are kept while one before them is missing: the answers to a few fetches. */
+const MOST_EARLY = 128;
+
 /** The library's numbers are at least this. */
 const LIBRARY = 2 ** 41;
 
@@ -91,6 +94,8 @@ export class Log {
   checked = 0;
   /** The store may have lost records of this call. What it has is still read, but only receipts acknowledge. */
   isLossy = false;
+  /** An earlier incarnation had hung up, and may have ended settled. So no new message is stored, and none gets a receipt. */
+  wasFoundClosed = false;
   #state;
   #seal;
   #inbox;
@@ -111,8 +116,6 @@ export class Log {
   #foundReceipt = null;
   /** This incarnation may have been replaced while it stood still. It waits for a check. */
   #mayBeReplaced = false;
-  /** An earlier incarnation had hung up. */
-  #wasFoundClosed = false;
   /** A record of the other party says that it has hung up. */
   #hasReadClosed = false;
   /** @type {{from: number, sent: number, dueAt: number, attempt: number, proxy: number} | undefined} The check that is unanswered. */
@@ -317,7 +320,7 @@ export class Log {
     // A summary needs no quota, so it does not wait behind messages that do.
     if (this.#batch?.last && (isFinal || (owesSummary && this.#record?.isRefused))) this.#dropBatch();
     /** @param {Message} message Nothing that was said after a hang-up is stored. */
-    const isOwed = (message) => !this.has(message) && !(this.#wasFoundClosed && message.from === this.#state.id);
+    const isOwed = (message) => !this.has(message) && !(this.wasFoundClosed && message.from === this.#state.id);
     const rest = !isFinal && !this.isLossy && (isOverdue || isClosing) ? pending.filter(isOwed) : [];
     const mustStore = isFinal ? !this.#isFinal : (isOverdue && rest.length > 0) || (isClosing && !this.#hasClosed);
     if (!this.#batch && (mustStore || owesSummary)) {
@@ -409,7 +412,7 @@ export class Log {
     this.#isFinal ||= header.isFinal;
     if (header.isFinal) this.#hooks.denied();
     if (header.isLossy) this.noteLoss();
-    this.#wasFoundClosed ||= header.isClosed && !this.#wasClosed && header.by !== this.#state.id;
+    this.wasFoundClosed ||= header.isClosed && !this.isLossy && !this.#wasClosed && header.by !== this.#state.id;
     this.#wasClosed ||= header.isClosed;
     this.#foundReceipt = latest(this.#foundReceipt, header.lastReceipt);
     if (!this.isLossy) this.#fenced = latest(this.#fenced, header.lastSafe);
@@ -425,7 +428,8 @@ export class Log {
     // Records that an earlier incarnation had collected may have expired, and so may its word of that.
     this.#inbox.merge(header.echo ?? [0, false]);
     if (header.isLossy) this.noteLoss();
-    else if (number >= this.#next) this.#early.set(number, plain);
+    else if (number >= this.#next && !this.#inbox.isFull) this.#early.set(number, plain);
+    if (this.#early.size > MOST_EARLY) this.#early.delete(Math.max(...this.#early.keys()));
     // A hole may keep the reader from this record for good.
     if (this.isLossy && header.isFinal) this.#hooks.denied();
     this.#hasReadClosed ||= this.isLossy && header.isClosed;

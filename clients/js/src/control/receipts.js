@@ -1,9 +1,11 @@
 // Keeps a party's last receipt in a mailbox of one file, as a summary. Old storage then does not send its message again.
 //
+// A denied page can send no note, so its summary also says that, and a page looks there while the other is away.
+//
 // The file may be down for good, or go back. So nothing is stored there that must last, and no wait for it is long.
 
 import { stampOf } from "../seal.js";
-import { decode, encode, isAfter } from "./format.js";
+import { decode, encode, isAfter, latest } from "./format.js";
 import { OVERDUE_MS, POLL_MS } from "./log.js";
 
 /** @typedef {import("./format.js").Cursor} Cursor */
@@ -12,13 +14,18 @@ import { OVERDUE_MS, POLL_MS } from "./log.js";
 const PATIENCE_MS = 2000;
 
 export class Receipts {
+  /** This party is denied. */
+  isDenied = false;
+  /** The file says so. */
+  #isFinal = false;
+  #poll = { dueAt: 0, attempt: 0 };
   /** The file has the receipts of the app's messages up to this one. */
   #kept = 0;
   /** @type {number | undefined} The number of the file's summary, as the file has said. */
   #reported;
   /** @type {{number: number, lastSafe: Cursor | null}} The last summary that was read or stored. */
   #known = { number: 0, lastSafe: null };
-  /** @type {{number: number, lastSafe: Cursor | null, safe: number, claim: number, body: Promise<string>} | undefined} */
+  /** @type {{number: number, lastSafe: Cursor | null, safe: number, isFinal: boolean, claim: number, body: Promise<string>} | undefined} */
   #record;
   #hasRead = false;
   #waitsSince = Infinity;
@@ -30,7 +37,7 @@ export class Receipts {
   /**
    * @param {import("../state.js").State} state
    * @param {import("../seal.js").Seal} seal
-   * @param {Pick<import("./log.js").Hooks, "send" | "wereSafe">} hooks
+   * @param {Pick<import("./log.js").Hooks, "send" | "wereSafe" | "denied">} hooks
    */
   constructor(state, seal, hooks) {
     this.#state = state;
@@ -49,11 +56,21 @@ export class Receipts {
     return this.#isDown ? Infinity : this.#kept;
   }
 
-  /** @param {number} now */
-  tick(now) {
+  /** Whether the other page has yet to be given a way to learn of this party's denial. */
+  get owesDenial() {
+    return this.isDenied && !this.#isFinal && !this.#isDown;
+  }
+
+  /** @param {number} now @param {boolean} isAway Whether the other page is. */
+  tick(now, isAway) {
+    if (isAway && now >= this.#poll.dueAt) {
+      this.#poll.dueAt = now + POLL_MS;
+      this.#hooks.send({ type: "fetch", attempt: this.#poll.attempt++ % 256, copy: 0, from: 1 });
+    }
     const { lastSafe, safe } = this.#state.saved;
     const isRead = this.#reported === this.#known.number;
-    if (isRead && !isAfter(lastSafe, this.#known.lastSafe)) return void (this.#kept = safe);
+    const isFinal = this.isDenied;
+    if (isRead && !isAfter(lastSafe, this.#known.lastSafe) && isFinal === this.#isFinal) return void (this.#kept = safe);
     this.#waitsSince = Math.min(this.#waitsSince, now);
     if (now < this.#request.dueAt) return;
     const attempt = this.#request.attempt++ % 256;
@@ -62,13 +79,16 @@ export class Receipts {
     if (!isRead) return this.#hooks.send({ type: "recall", attempt, copy: 0, number: this.#reported });
     const number = this.#known.number + 1;
     const [claim] = crypto.getRandomValues(new Uint32Array(1));
-    this.#record ??= { number, lastSafe, safe, claim, body: this.#seal.close(number, encode({ lastSafe })) };
+    const news = { lastSafe: latest(lastSafe, this.#known.lastSafe), isFinal };
+    this.#record ??= { number, ...news, safe, claim, body: this.#seal.close(number, encode(news)) };
     const put = { type: "put", attempt, state: this.#record.claim, number, is_summary: true };
     this.#record.body.then((body) => this.#hooks.send({ ...put, body }));
   }
 
   /** @param {any} message One of the mailbox's answers. */
   async handle({ type, own_highest, summary, stamp, is_taken }) {
+    const theirs = type === "fetched" && summary && (await this.#seal.open(summary.number, summary.body));
+    if (theirs && decode(theirs)[0].isFinal) this.#hooks.denied();
     const record = this.#record;
     if (type === "fetched" && this.#reported === undefined) {
       [this.#reported, this.#known, this.#request.dueAt] = [own_highest, { number: 0, lastSafe: null }, 0];
@@ -80,7 +100,7 @@ export class Receipts {
       this.#note(summary.number, lastSafe);
       if (lastSafe) this.#hooks.wereSafe(lastSafe, lastSafe);
     } else if (type === "carried" && record && stampOf(await record.body) === stamp) {
-      this.#kept = record.safe;
+      [this.#kept, this.#isFinal] = [record.safe, record.isFinal];
       this.#note(record.number, record.lastSafe);
     } else if (type === "rejected" && record && is_taken) {
       // Another incarnation has stored one, or the file has gone back.

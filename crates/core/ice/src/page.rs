@@ -1,11 +1,40 @@
 //! What a candidate does for a party's page, which is in touch with it over a WebSocket.
 
+use std::collections::BTreeMap;
+
 use wire::{IceClaims, Instant, Leg, Span};
 
 use crate::session::Session;
 use crate::{Agent, Lead, stun};
 
+/// The time between sweeps of [`Waiting`].
+const SWEEP: Span = Span::from_secs(60);
+
+/// The legs whose pages came in time, and until when each may be admitted though its credential has expired.
+#[derive(Default)]
+pub(crate) struct Waiting {
+    legs: BTreeMap<Leg, Instant>,
+    next_sweep: Instant,
+}
+
 impl Agent {
+    /// Notes that the page of `leg` came before its token expired, or from an admitted call, and may wait `until` then.
+    ///
+    /// A page has no session while it rings, and loses its ticket with its session while it is away.
+    pub fn let_wait(&mut self, now: Instant, leg: Leg, until: Instant) {
+        let Waiting { legs, next_sweep } = &mut self.waiting;
+        if now >= *next_sweep {
+            legs.retain(|_, until| now < *until);
+            *next_sweep = now + SWEEP;
+        }
+        legs.insert(leg, until);
+    }
+
+    /// See [`Self::let_wait`].
+    pub fn is_waiting(&self, now: Instant, leg: Leg) -> bool {
+        self.waiting.legs.get(&leg).is_some_and(|&until| now < until)
+    }
+
     /// The latest that is known here of the edge of `leg`, and of its admission.
     pub fn lead(&self, leg: Leg) -> Option<&Lead> {
         self.sessions[self.sessions.of(leg)?].election.lead()

@@ -298,6 +298,8 @@ pub struct PageStatus {
     pub is_admitted: bool,
     /// The party's media is arriving here.
     pub is_heard: bool,
+    /// This relay has lost the others, so the page should use another.
+    pub is_cut_off: bool,
     /// Why it was not admitted.
     pub refusal: Option<Refusal>,
     /// The party's route. Only its edge knows this.

@@ -3,8 +3,10 @@
 //! The shell holds the sockets and checks their tokens. The relay keeps only the digest of an admitted page's token. It
 //! passes each request on, and gives what comes for a leg to the shell as an [`Event::Page`].
 
+use std::collections::BTreeSet;
+
 use ice::Admission;
-use wire::{Claims, Instant, Leg, RelayId, mail};
+use wire::{Claims, Instant, Leg, RelayId, SiteId, mail};
 
 use crate::signal::Signal;
 use crate::{Event, ForPage, Hop, PageRoute, PageStatus, Relay};
@@ -30,11 +32,25 @@ impl Relay {
     }
 
     /// Passes a page's note to the relay `to` where the other page is thought to be, or else to all that page's edges.
+    ///
+    /// Those are its credential's. Relays that were added to its home since may outrank them. If its home has been
+    /// removed, it is found when it writes.
     pub fn handle_page_note(&mut self, now: Instant, page: &Claims, to: Option<RelayId>, body: &[u8]) {
         let (directory, leg) = (self.parts.view.directory.clone(), page.leg().other());
-        let relays: Vec<_> = match to.filter(|&to| directory.member(to).is_some()) {
-            Some(to) if directory.is_near(page.peer_home, leg.call, to) => vec![to],
-            _ => directory.edges_for(page.peer_home, leg.call).collect(),
+        let is_homeless = !directory.sites.contains_key(&page.peer_home);
+        let is_near = |&relay: &RelayId| directory.is_near(page.peer_home, leg.call, relay);
+        // Two pages of one site have the same edges.
+        let is_shared = |&relay: &RelayId| page.home == page.peer_home && page.names(relay);
+        let relays: BTreeSet<_> = match to.filter(|&to| directory.member(to).is_some()) {
+            Some(to) if is_homeless || is_near(&to) || is_shared(&to) => [to].into(),
+            _ => {
+                let near = directory.relays_at(page.peer_home).chain([self.parts.view.me]).filter(is_near);
+                let named = page.edges.iter().map(|it| it.to_be_bytes());
+                let shared = named
+                    .map(|[site, index]| RelayId { site: SiteId(site), index })
+                    .filter(|&it| is_shared(&it) && directory.member(it).is_some());
+                directory.edges_for(page.peer_home, leg.call).chain(near).chain(shared).collect()
+            }
         };
         if !self.fetch_limit.admit_note(now, page.leg(), body, relays.len()) {
             self.parts.out.counters.policed += 1;
@@ -53,6 +69,11 @@ impl Relay {
         self.handle_signals(now);
     }
 
+    /// See [`ice::Agent::let_wait`].
+    pub fn let_page_wait(&mut self, now: Instant, leg: Leg, until: Instant) {
+        self.parts.webrtc.agent.let_wait(now, leg, until);
+    }
+
     /// Notes the good `token` that a page has shown. If its call is admitted, the relay will vouch for it.
     pub fn note_page_token(&mut self, now: Instant, leg: Leg, token: &[u8]) {
         let lead = self.parts.webrtc.agent.lead(leg);
@@ -61,7 +82,7 @@ impl Relay {
         }
     }
 
-    /// Whether a page's `token`, which no listed issuer signed, is in an admitted call. If that is not known here, the
+    /// Whether a page's `token`, which has expired or lost its issuer, is in an admitted call. If that is not known here, the
     /// page's other edges are asked, and a later call may know better.
     pub fn is_page_vouched_for(&mut self, now: Instant, leg: Leg, token: &[u8]) -> bool {
         let is_vouched_for = self.edge.is_vouched_for(now, &mut self.parts, leg, token);
@@ -71,14 +92,15 @@ impl Relay {
 
     /// Where the call of `leg` stands.
     pub fn page_status(&self, now: Instant, leg: Leg) -> PageStatus {
-        let Some(lead) = self.parts.webrtc.agent.lead(leg) else { return PageStatus::default() };
+        let status = PageStatus { is_cut_off: self.isolation.is_cut_off(), ..PageStatus::default() };
+        let Some(lead) = self.parts.webrtc.agent.lead(leg) else { return status };
         match lead.admission {
-            Admission::Waiting => PageStatus::default(),
-            Admission::Refused(refusal) => PageStatus { refusal: Some(refusal), ..PageStatus::default() },
+            Admission::Waiting => status,
+            Admission::Refused(refusal) => PageStatus { refusal: Some(refusal), ..status },
             Admission::Admitted(..) => {
                 let route = self.page_route(now, leg).filter(|_| lead.edge == self.parts.view.me);
                 let is_heard = self.parts.webrtc.agent.hears(now, leg);
-                PageStatus { is_admitted: true, is_heard, refusal: None, route }
+                PageStatus { is_admitted: true, is_heard, route, ..status }
             }
         }
     }

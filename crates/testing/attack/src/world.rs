@@ -45,6 +45,8 @@ pub struct World {
     pub broken_paths: BTreeSet<[Handle; 2]>,
     /// The requests that store proxies were given.
     pub mail: Vec<(Handle, MailJob)>,
+    /// The relays that have had something for a page.
+    pub page_relays: BTreeSet<Handle>,
     /// The reports of ended calls that relays were given to keep.
     pub reports: Vec<relay::LegReport>,
     /// The messages about the directory that relays have received, and from whom.
@@ -76,6 +78,7 @@ impl World {
             tap: None,
             broken_paths: BTreeSet::new(),
             mail,
+            page_relays: BTreeSet::new(),
             reports: Vec::new(),
             directory_messages: Vec::new(),
             hosts,
@@ -351,6 +354,7 @@ impl World {
                 let mut out = Outbox::default();
                 host.advance(now, &mut out, |event| match event {
                     Event::LegEnded(report) => self.reports.push(*report),
+                    Event::Page(..) => self.page_relays.extend([handle]),
                     Event::Mail(job) => self.mail.push((handle, job)),
                     Event::Directory(from, message) => self.directory_messages.push((handle, from, message)),
                     _ => {}

@@ -482,6 +482,7 @@ impl ClientSession {
         }
         let has_expired = match is_admitted {
             true => cx.edge_state.wall_clock.has_outlived_any_call(cx.now, self.pass.expires),
+            false if !self.has_token() && cx.webrtc.agent.is_waiting(cx.now, self.pass.leg) => false,
             false => cx.unix_time() >= self.pass.expires,
         };
         has_expired.then_some(Reason::Expired)

@@ -161,3 +161,54 @@ fn connecting_again_wins_a_page_no_burst() {
     }
     assert!(began.elapsed().as_millis() >= 1_500, "640 messages were read in {:?}", began.elapsed());
 }
+
+#[test]
+fn frames_that_end_no_message_are_paced_too() {
+    let (fleet, certificate) = start();
+    let [a, _] = fleet.mint("london", "london");
+    let (mut page, began) = (Page::open(&a, &certificate).unwrap(), std::time::Instant::now());
+    // An empty text, 300 kB of empty continuations, and the rest of the text. Each is masked with zeros.
+    let status = br#"{"type":"status","stand_by":false}"#;
+    let (first, last) = ([0x01, 0x80, 0, 0, 0, 0], [0x80, 0x80 | status.len() as u8, 0, 0, 0, 0]);
+    let frames = [&first[..], &[0, 0x80, 0, 0, 0, 0].repeat(50_000), &last, status].concat();
+    std::io::Write::write_all(page.0.get_mut(), &frames).unwrap();
+    assert_eq!(page.read()["type"], "status");
+    assert!(began.elapsed().as_millis() >= 1_500, "they were read in {:?}", began.elapsed());
+}
+
+#[test]
+fn a_token_has_expired_only_for_a_page_that_came_too_late() {
+    let (fleet, certificate) = start();
+    fleet.run("mint --from london --to london --valid-s 6 a.json b.json");
+    let [a, b] = fleet.credentials();
+    let is_expired = |page: &mut Page| {
+        page.send(json!({ "type": "status", "stand_by": false }));
+        page.read()["is_expired"] == true
+    };
+    let mut ringing = Page::open(&a, &certificate).unwrap();
+    assert!(!is_expired(&mut ringing));
+    eventually("a new page is too late", || is_expired(&mut Page::open(&b, &certificate).unwrap()));
+    assert!(!is_expired(&mut ringing));
+}
+
+#[test]
+fn a_page_whose_home_is_not_listed_has_a_socket_only_at_the_edges_that_its_token_names() {
+    let (fleet, certificate) = start();
+    let [a, _] = fleet.mint("london", "london");
+    let issuer = wire::Issuer::new(&daemon::secrets::read(&fleet.shared("issuer.key")).unwrap());
+    let homeless = wire::Claims { home: wire::SiteId(9), ..wire::Claims::peek(&a.token).unwrap() };
+    let open = |claims| Page::open(&Credential { token: issuer.sign(claims), ..a.clone() }, &certificate);
+    open(&homeless).unwrap().flush();
+    let stray = wire::Claims { edges: Vec::new(), ..homeless.clone() };
+    assert!(matches!(open(&stray).unwrap().0.read().unwrap(), Message::Close(_)));
+}
+
+#[test]
+fn a_page_of_the_former_package_may_put_its_fragments_again() {
+    let (fleet, certificate) = start();
+    let mut page = Page::open(&fleet.mint("london", "london")[0], &certificate).unwrap();
+    for number in [1, 2, 1] {
+        page.send(json!({ "type": "put", "attempt": 0, "state": 1, "number": number, "body": "aGk=" }));
+        assert_eq!(page.read()["type"], "carried");
+    }
+}

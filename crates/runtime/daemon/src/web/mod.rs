@@ -1,9 +1,11 @@
 //! Call control for web pages, over WebSockets (RFC 6455), on a thread of its own. See `docs/pages.md`.
 //!
 //! - `socket`: one page's connection, from its token to its end
+//! - `paced`: the limit on the bytes that are read from it
 //! - `protocol`: the JSON on it
 //! - `pages`: the table from call legs to sockets
 
+mod paced;
 mod pages;
 mod protocol;
 mod socket;

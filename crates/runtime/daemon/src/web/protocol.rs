@@ -22,8 +22,8 @@ pub(super) enum Up {
         state: u32,
         number: u64,
         body: Sealed,
-        #[serde(default)]
-        is_summary: bool,
+        /// The package of `84367a9` leaves it out. It has one claim for all its fragments, and may put any again.
+        is_summary: Option<bool>,
     },
     /// Fetches the other party's fragments, starting at number `from`.
     Fetch { attempt: u8, from: u64, copy: u8 },
@@ -39,6 +39,7 @@ pub(super) enum Down {
         is_admitted: bool,
         is_heard: bool,
         is_expired: bool,
+        is_cut_off: bool,
         refusal: Option<Refusal>,
         route: Option<PageRoute>,
     },
@@ -106,12 +107,12 @@ pub(super) struct Refusal {
 
 impl Down {
     pub fn status(
-        PageStatus { is_admitted, is_heard, refusal, route }: PageStatus,
+        PageStatus { is_admitted, is_heard, is_cut_off, refusal, route }: PageStatus,
         is_expired: bool,
     ) -> Self {
         let refusal = refusal
             .map(|it| Refusal { reason: it.reason, retry_after_ms: it.retry_after.as_millis_f64() as u64 });
-        Self::Status { is_admitted, is_heard, is_expired, refusal, route }
+        Self::Status { is_admitted, is_heard, is_expired, is_cut_off, refusal, route }
     }
 }
 

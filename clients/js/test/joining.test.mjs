@@ -1,0 +1,207 @@
+// Whole calls without media, in virtual time: which edge a page uses, and what ends its call.
+
+import assert from "node:assert/strict";
+import { afterEach, test } from "node:test";
+import { join } from "../src/index.js";
+import { World } from "./world.mjs";
+
+const EDGES = [0, 1, 2].map((index) => ({ name: `london/${index}`, id: { site: 0, index }, address: `127.0.0.1:${index}` }));
+
+/** An open connection is read on a real timer, which would keep the process alive. */
+const connections = [];
+afterEach(() => connections.splice(0).forEach((it) => it.close()));
+
+/** A connection that never negotiates. */
+class Connection extends EventTarget {
+  signalingState = "stable";
+  localDescription = { type: "offer", sdp: "v=0\r\n" };
+  getConfiguration = () => ({});
+  getSenders = () => [];
+  addTrack() {}
+  transceivers = [];
+  getTransceivers = () => this.transceivers;
+  addTransceiver = (kind) => this.transceivers.push(kind);
+  getStats = () => new Promise(() => {});
+  createOffer = async () => this.localDescription;
+  async setLocalDescription() {}
+  async setRemoteDescription() {}
+  close = () => (this.signalingState = "closed");
+}
+
+/** @type {Map<string, {tab: Tab, edge: number}>} By URL. */
+const routes = new Map();
+
+globalThis.WebSocket = class {
+  static OPEN = 1;
+  readyState = 0;
+
+  constructor(url) {
+    Object.assign(this, routes.get(url));
+    this.tab.sockets.add(this);
+  }
+
+  get status() {
+    return { type: "status", ...this.tab.status(this.edge) };
+  }
+
+  send(text) {
+    const message = text.startsWith("{") && JSON.parse(text);
+    if (message.type === "status") queueMicrotask(() => this.give(this.status));
+    else if (message && !this.status.is_cut_off) this.tab.page.send(message);
+  }
+
+  give(message) {
+    this.onmessage?.({ data: JSON.stringify(message) });
+  }
+
+  close() {
+    this.tab.sockets.delete(this);
+  }
+};
+
+/** One load of a page, which takes the place of the world's `page`. Edges tell it its `status`. */
+class Tab {
+  sockets = new Set();
+  events = [];
+
+  constructor(page, status = () => ({}), storage = new Map()) {
+    Object.assign(this, { page, status, storage });
+    const edges = EDGES.map((it, edge) => (routes.set(`${routes.size}`, { tab: this, edge }), { ...it, web: `${routes.size - 1}` }));
+    const token = `.${btoa(JSON.stringify({ cell: 0, pages: true, ...page.claims }))}.`;
+    const credential = { ...page.credential, token, edges, ice: { ufrag: "u", pwd: "p", candidates: [] } };
+    const timers = { setInterval, clearInterval };
+    let tick;
+    globalThis.setInterval = (it) => void (tick = it);
+    connections.push(new Connection());
+    try {
+      this.call = join(credential, connections.at(-1), { storage: { getItem: storage.get.bind(storage), setItem: storage.set.bind(storage) } });
+    } finally {
+      Object.assign(globalThis, timers);
+    }
+    for (const name of ["message", "refused", "error", "ended"]) this.call.on(name, (it) => this.events.push({ name, ...it }));
+    page.isAway = false;
+    page.control = {
+      tick: () => {
+        for (const socket of this.sockets) if (socket.readyState++ === 0) socket.onopen?.();
+        this.sockets.forEach((socket) => (socket.readyState = 1));
+        if (!this.ended) tick();
+      },
+      handle: (message) => [...this.sockets].find(({ status }) => !status.is_cut_off)?.give(message),
+    };
+  }
+
+  get bodies() {
+    return this.events.filter(({ name }) => name === "message").map(({ body }) => body);
+  }
+
+  get ended() {
+    return this.events.find(({ name }) => name === "ended");
+  }
+
+  get refusal() {
+    return this.events.find(({ name }) => name === "refused")?.reason;
+  }
+}
+
+function empty(claims = {}) {
+  const world = Object.assign(new World(1), { harm: 0, assurance: claims.one_file ? "one_copy" : "replicated" });
+  world.pages.forEach((page) => Object.assign(page, { isAway: true, claims }));
+  return [world, ...world.pages];
+}
+
+const [EXPIRED, ADMITTED] = [() => ({ is_expired: true }), () => ({ is_admitted: true })];
+
+test("a page that comes too late leaves the call, and its mail, to a token that is minted again", async () => {
+  const [world, a, b] = empty();
+  const ringing = new Tab(a);
+  ringing.call.send("ring");
+  await world.runUntil(() => ringing.call.counts.acked === 1);
+  const late = new Tab(b, EXPIRED);
+  await world.runUntil(() => late.ended);
+  assert.deepEqual([late.refusal, late.bodies, b.ledger], ["expired", [], {}]);
+  const again = new Tab(b);
+  await world.run(5000);
+  assert.deepEqual([again.bodies, again.ended, ringing.ended], [["ring"], undefined, undefined]);
+});
+
+test("a party that has been in the call collects its mail with an expired token, and hangs nothing up", async () => {
+  const [world, a, b] = empty();
+  new Tab(b);
+  await world.run(1000);
+  b.isAway = true;
+  const ringing = new Tab(a);
+  const texts = Array.from({ length: 100 }, (_, place) => `${place}`);
+  texts.forEach((text) => ringing.call.send(text));
+  await world.runUntil(() => ringing.call.counts.acked === texts.length);
+  const late = new Tab(b, EXPIRED);
+  await world.runUntil(() => late.ended);
+  assert.deepEqual([late.refusal, late.bodies, ringing.ended], ["expired", texts, undefined]);
+});
+
+for (const [fault, status] of Object.entries({ "has a wrong clock": { is_expired: true }, "is cut off": { is_cut_off: true } })) {
+  test(`a page leaves an edge that ${fault}, and its call goes on`, async () => {
+    const [world, a, b] = empty();
+    const tabs = [new Tab(a, (edge) => (edge === 0 ? status : {})), new Tab(b)];
+    await world.run(30_000);
+    tabs.forEach(({ call }) => call.send("hello"));
+    await world.run(3000);
+    for (const tab of tabs) assert.deepEqual([tab.bodies, tab.refusal, tab.ended], [["hello"], undefined, undefined]);
+  });
+}
+
+test("a page is told if its token has expired and no edge knows of its admitted call", async () => {
+  const [world, a, b] = empty();
+  const [tab] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  tab.status = EXPIRED;
+  await world.run(5000);
+  assert.deepEqual(tab.events.map(({ name }) => name), ["error"]);
+});
+
+test("a page that has lost its call hangs nothing up, not even when it joins again", async () => {
+  const [world, a, b] = empty();
+  const [laptop, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  const { control } = a;
+  const phone = new Tab(a, ADMITTED);
+  // The laptop's timers run, and it reaches nobody.
+  laptop.page = { send() {} };
+  await world.runUntil(() => (control.tick(), laptop.ended));
+  assert.deepEqual([laptop.ended.reason, phone.ended], ["lost", undefined]);
+  const again = new Tab(a, ADMITTED, laptop.storage);
+  again.call.send("back again");
+  await world.run(5000);
+  assert.deepEqual([other.bodies, other.ended], [["back again"], undefined]);
+});
+
+test("a page that hangs up stays for as long as its messages make progress", async () => {
+  const [world, a, b] = empty({ one_file: true });
+  const [sender, receiver] = [new Tab(a), new Tab(b)];
+  await world.run(1000);
+  for (let count = 0; count < 250; count++) sender.call.send("");
+  sender.call.hangUp();
+  await world.runUntil(() => sender.ended && receiver.ended);
+  assert.deepEqual([receiver.bodies.length, sender.ended.isSettled, receiver.ended.isSettled], [250, true, true]);
+});
+
+test("with one file, both pages are told of a denial", async () => {
+  const [world, a, b] = empty({ one_file: true });
+  const [denied, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  [a.isDenied, denied.status] = [true, () => ({ refusal: { reason: "denied" } })];
+  await world.run(10_000);
+  assert.deepEqual([denied.refusal, other.refusal, other.ended.isSettled], ["denied", "denied", true]);
+});
+
+test("party A offers audio though it has no track", async () => {
+  const [world, a, b] = empty();
+  [a, b].forEach((page) => new Tab(page));
+  await world.run(1000);
+  assert.deepEqual(connections[0].transceivers, ["audio"]);
+});
+
+test("known_issue_a_page_does_not_collect_mail_from_the_package_of_84367a9", () => {
+  const [, , b] = empty({ pages: undefined });
+  // No token of that time has the claim. Nor could this package read that mail.
+  assert.throws(() => new Tab(b), /this token is for the library/);
+});

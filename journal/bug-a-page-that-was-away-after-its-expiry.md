@@ -1,0 +1,13 @@
+# After its token had expired, a page that was away for 25 s never had audio again
+
+Status: mended
+
+**How it showed.** A tester let an admitted call outlast its tokens, and took one page offline, reloaded it or opened a new tab. Audio did not return, or the call was refused.
+
+**Cause.** Relays drop a party's ticket with its ICE session, after 20 s, and a page holds none itself.
+
+**Fix.** Edges already vouch for the token of an admitted page for two minutes. An expired token that is vouched for now counts as having come in time. If no edge knows it, the app gets an `error`.
+
+**Not covered.** A stock WebRTC party has no socket, and a token whose issuer was removed is not let in this way.
+
+**Tests.** `a_page_that_came_in_time…` in `crates/core/relay/tests/stories/pages.rs`, and "a page is told if its token has expired…" in `clients/js/test/joining.test.mjs`. The vouching at a new socket was checked only with the tester's script.

@@ -1,0 +1,11 @@
+# With one file, the other page was not told of a denial
+
+Status: mended
+
+**How it showed.** A tester denied one party in a fleet without a cell. The other got no `refused`, and ended `lost`.
+
+**Cause.** Relays drop a denied page's notes, and its summary in the file said nothing.
+
+**Fix.** That summary says so, and a page reads the other's while it is away. A fleet with no mailbox at all still has no way to tell it.
+
+**Tests.** "with one file, both pages are told of a denial" in `clients/js/test/joining.test.mjs`.
