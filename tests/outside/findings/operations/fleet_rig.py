@@ -1,0 +1,1 @@
+../fleet/rig.py
