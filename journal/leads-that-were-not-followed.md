@@ -1,0 +1,61 @@
+# Leads that were not followed
+
+Testers noted these and had no time to show them. Each comes from reading the code, unless it says that it was seen. Some may be mended, or wrong.
+One that is shown on real processes gets [a case](../tests/outside/findings/README.md) and an entry of its own.
+
+**Messages**
+- A party that starts in time while its cell is down, and is killed, has no record. After `exp` it can't collect acknowledged mail, even with its state file. Seen in three calls; whether an edge had let them in was not checked.
+- `Joined` is not in the checkpoint, so a ringing party that restarts after `exp` is refused (seen). It is never renewed, so it should not outlive a change of the fleet secret.
+- An answer that waited in the socket through a pause clears `is_in_doubt` (`Collecting::handle_fetched`). A replaced incarnation may then take one more message.
+- A fragment's retention starts when it is put. If the rest of its message waits long for a full mailbox, the message could be acknowledged as its first fragments expire.
+- With a state file, `meshline_next_event(call, 0, …)` waits for a sync, so an app of one thread stalls its media.
+- Two messages were once missing between `connect` and a C program. That program's short `write` is the likely cause. It did not repeat in 300 calls.
+
+**`connect`**
+- `Printer::print` sets `is_cut` even if nothing was written, so a full disk can leave a bare ` (cut short)` line.
+- With `2>&1`, a complaint behind a message keeps the pipe from being empty, so a reader's death can repeat that message.
+- A Unix datagram socket as output shows no error when its reader dies.
+
+**Pages and backends**
+- With a full storage, a reload repeated the last message if its receipt was lost too (seen twice in 150 calls, under Node). A reload may need room for two copies of its state.
+- With one file, a new tab was not told of a hang-up whose goodbye an earlier tab had (seen in 7 calls of 81).
+- `Call.#onMessage` counts a message as handled when its listener throws.
+- Ended calls leave about 350 characters each in `localStorage`.
+- In Firefox, a second edge that was killed 0.5 s after the first gave a gap of 1.5 s (seen once).
+- `mint.py` has a timeout only for each read, so one relay that trickles blocks `refresh`. Neither example tightens the mode of a credential file that exists.
+
+**Stores**
+- A store whose clock was ahead when `member` last changed counts as a backup at every start, until that time comes (`age.rs`).
+- `embedded.rs` moves a file's `made` back for good, on one clock that is behind.
+- `vouched` in a proxy's mark never falls, so one excursion far ahead dates every later loss there.
+- A restore of `member` alone within 2 s of the stop, or while the store waits at the gate, passes as fresh.
+- A proxy of `857a11e` takes a date that was brought back for a restore, and would raise it again.
+- A file that has filled its own disk can stay full after all its mail has expired (seen in 3 fleets of 13).
+
+**Relays**
+- An increase is refused whenever its leg has no reservation for a moment (`can_carry`). Seen about 30 times in an empty fleet, as a lone relay failed or a caller went home.
+- A party that joins again without state takes the route on which the call began, with no grant (seen). It was once refused for `capacity` while its only edge had no lease.
+- A relay whose output is policed to 120 kbit/s for each peer stays in use (seen once). That is probably [the slow relay](bug-calls-go-back-to-a-slow-relay.md).
+- A relay that wakes also delivers old `Refresh`es and `Revoke`s, and the leg states of earlier incarnations.
+- A party that rings at a fallback site, and is once denied that link, stays `EdgeFull`.
+- A lone relay's restart holds up calls between other sites for up to 5.3 s (seen), which is close to `PATIENCE`.
+- While a link with no way round is cut for over 4.5 s, the sites beyond it forget the reservations behind it.
+- If two sites have only substitutes for a link's gateways, and both restart, nobody dials across it.
+- Records and pre-emption go by each edge's wall clock, so a step should give wrong lengths, and make the wrong call give way.
+- Above 25 Mbit/s a replayed packet can be over 1,024 numbers behind while it is in time. Above 5 Mbit/s, `MAX_INCOMPLETE` may lose what a replay brings.
+
+**WebRTC and TURN**
+- A WebRTC call that has outlasted its credential probably dies in a restart of the whole fleet.
+- `ask_for_password` and `Vouched::claims` ask nobody if the party's home is no longer listed. One try held, for a reason that is not known.
+- ICE's unused pairs each hold a TURN audio reservation for 60 s. That may be why one call on a link of 3 Mbit/s had little video.
+- The watchdog does not watch the threads `turn-streams`, `tunnel` and `web`, or the acceptors.
+
+**The operator's tools**
+- A site's capacity is that of its smallest relay, and can fall by 39% when a fifth joins. Adding relays could then pre-empt admitted calls.
+- The second serial of a removal resets `GracefulRemoval`, which cuts its grace short.
+- `Proposal::send` offers a denial only to the relays of the operator's draft, and stops at the first that refuses.
+- `predates_ballots` takes any 404 or 401, as from a proxy in front of a dead relay, for an old relay. `deny` then fails.
+- A reload neither reads nor checks a cell's certificates.
+- A relay whose stored directory is deleted while it runs goes on voting that it is on disk.
+- A link that is cut while its queue overflows stays `Up` for 3 s, and `deny` allows 2 s for noticing a cut.
+- If only datagrams of up to 150 bytes pass, a relay keeps its lease and never hears of a denial (seen).
