@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** Neither was a gateway, so their leader went on advertising the link as up, and they counted every voter beyond it.
 
-**Fix.** A link of a relay's own site is a way only while it hears one of its gateways. The same mistake was one hop on: a link of another site is a way only while that site has lost fewer relays than the link has gateways.
+**Fix.** A leader that has given up on all of a link's gateways advertises it as down.
 
-**Cost.** A relay does not count voters that it reaches only through a site that has lost four relays or so, though a way may exist.
+**What we got wrong.** The first fix left link state alone, and doubted any link of a site that had lost as many relays as the link has gateways. A tester showed that four dead relays at a hub of eight then stopped every new call at the other sites.
 
-**Tests.** `no_minority_of_a_fleet_with_large_sites_keeps_its_lease` (relay).
+**Tests.** `no_minority_of_a_fleet_with_large_sites_keeps_its_lease` and `relays_keep_their_lease_though_a_hub_has_lost_as_many_relays_as_a_link_has_gateways` (relay).

@@ -4,14 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use routing::{Gateways, LinkStatus};
+use routing::LinkStatus;
 use trunk::Health;
 use wire::{Directory, Instant, RelayId, ShortVersion, SiteId, SiteVersions, Span};
 
 use crate::Relay;
 use crate::leader::QUIET_GAP_PER_SITE;
 use crate::neighbours::PROBES_INSIDE_SITE;
-use crate::parts::Parts;
 use crate::signal::{Local, Signal};
 
 /// How often a relay tells its site leader which directory it holds, and for how long that is believed.
@@ -130,24 +129,11 @@ impl Relay {
             let works = |to: &mut SiteId| {
                 view.directory.has_link(here, *to)
                     && view.table.link(here, *to).link_status != LinkStatus::Down
-                    && self.is_measured(here, *to)
             };
             reached.extend(unreached.extract_if(.., works));
             (from, next) = (reached.get(next).copied(), next + 1);
         }
         reached.into_iter().chain([view.me.site]).collect()
-    }
-
-    /// Whether the site's leader surely hears a gateway of the link. If it hears none, it goes on advertising what it last knew.
-    fn is_measured(&self, from: SiteId, to: SiteId) -> bool {
-        let Parts { view, links, neighbours, .. } = &self.parts;
-        if from == view.me.site {
-            let is_heard = |&gateway: &RelayId| neighbours.health(gateway) < Health::Silent;
-            return links.get(to).is_some_and(|link| link.near.ranked.iter().any(is_heard));
-        }
-        // Another site says only how many relays it has lost.
-        let lost = usize::from(view.table.said(from, from).missing_voters());
-        lost == 0 || lost < Gateways::of(&view.directory, from, to).ranked.len()
     }
 
     /// Renews the lease on its directory. When that has run out, it sends new calls elsewhere, and keeps admitted ones.

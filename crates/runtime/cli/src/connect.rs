@@ -20,6 +20,9 @@ use crate::{Exit, Outcome};
 /// How often the round trip and the loss are printed.
 const QUALITY_EVERY: Duration = Duration::from_secs(2);
 
+/// With so many errors unprinted, the input waits for the reader.
+const WAITING_COMPLAINTS: usize = 1_024;
+
 /// In bytes. Even if each needs an escape, the line is shorter than `PIPE_BUF`.
 const LONGEST_COMPLAINT: usize = 600;
 
@@ -78,6 +81,8 @@ struct Session {
     call: Call,
     bridge: Bridge,
     printer: Mutex<Printer>,
+    /// Errors about the input that wait for the printer, so that a reader who is busy does not hold the input up.
+    complaints: Mutex<Vec<Value>>,
 }
 
 impl Args {
@@ -97,7 +102,7 @@ impl Args {
         };
         let call = Call::join(&credential, config)?;
         let printer = Printer::open(self.state.as_deref(), &call, io::stdout())?.into();
-        let session = Arc::new(Session { call, bridge, printer });
+        let session = Arc::new(Session { call, bridge, printer, complaints: Mutex::default() });
 
         // `resumed` comes first, but nothing else waits for the reader to take it.
         let (mut printer, Session { call, bridge, .. }) = (session.printer(), &*session);
@@ -142,7 +147,14 @@ impl Drop for Closing<'_> {
 
 impl Session {
     fn printer(&self) -> MutexGuard<'_, Printer> {
-        self.printer.lock().expect("nothing panics while printing")
+        self.after_complaints(self.printer.lock().expect("nothing panics while printing"))
+    }
+
+    fn after_complaints<'a>(&self, mut printer: MutexGuard<'a, Printer>) -> MutexGuard<'a, Printer> {
+        let waiting = std::mem::take(&mut *self.complaints.lock().expect("nothing panics here"));
+        // Standard output that is broken is noticed at the next event.
+        waiting.iter().try_for_each(|complaint| printer.print(&line(complaint))).ok();
+        printer
     }
 
     /// Prints an event in one write, so that a reader never sees half a line from a process that was killed.
@@ -153,8 +165,16 @@ impl Session {
     fn complain(&self, message: &str) {
         // It may quote a line of input, and only a short write to a pipe is never split.
         let message = &message[..message.floor_char_boundary(LONGEST_COMPLAINT)];
-        // Standard output that is broken is noticed at the next event.
-        self.print(&complaint(message)).ok();
+        let (complaint, mut waiting) =
+            (complaint(message), self.complaints.lock().expect("nothing panics here"));
+        waiting.push(complaint);
+        let is_full = waiting.len() >= WAITING_COMPLAINTS;
+        drop(waiting);
+        if is_full {
+            drop(self.printer());
+        } else if let Ok(printer) = self.printer.try_lock() {
+            drop(self.after_complaints(printer));
+        }
     }
 
     fn obey_input(&self) {
@@ -218,6 +238,8 @@ impl Session {
     /// Waits for the next event, and prints the call's quality whenever that is due.
     fn next_event(&self, next_quality: &mut Instant, reported: &mut Quality) -> Option<Event> {
         loop {
+            // This prints the complaints that have waited.
+            drop(self.printer());
             let (was_over, wait) =
                 (self.call.is_over(), next_quality.saturating_duration_since(Instant::now()));
             let event = self.call.next_event(Some(wait));

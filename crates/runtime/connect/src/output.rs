@@ -39,9 +39,10 @@ impl Output {
         let kind = if let (Ok(ours), Ok(theirs)) = (socket.local_addr(), socket.peer_addr()) {
             Kind::Tcp(ours.port(), theirs.port())
         } else if metadata.file_type().is_socket() {
-            // Reading a socket clears its error.
-            let input = io::stdin().as_fd().try_clone_to_owned().and_then(|it| File::from(it).metadata());
-            let is_read = input.is_ok_and(|input| identity(&input) == identity(&metadata));
+            // Reading a socket clears its error, so if it is also some process's input, any close may have been a reset.
+            let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+            let mut inputs = processes.flat_map(|process| process.path().join("fd/0").metadata());
+            let is_read = inputs.any(|input| identity(&input) == identity(&metadata));
             Kind::Socket(if is_read { PollFlags::POLLERR | PollFlags::POLLHUP } else { PollFlags::POLLERR })
         } else if metadata.file_type().is_fifo() {
             Kind::Pipe
@@ -100,6 +101,7 @@ impl Output {
     pub fn hand_over(&self, is_wanted: impl Fn() -> bool) -> io::Result<()> {
         let (began, broken) = (Instant::now(), PollFlags::POLLERR | PollFlags::POLLHUP);
         loop {
+            let looked = Instant::now();
             // A socket's queue is also emptied by a reset, so that is looked for afterwards. A pipe keeps its bytes.
             let (is_empty, has_failed) = match self.kind {
                 Kind::Device => return Ok(()),
@@ -120,7 +122,9 @@ impl Output {
             } else if is_empty {
                 return Ok(());
             }
-            std::thread::sleep((began.elapsed() / 8).clamp(LOOK_EVERY.0, LOOK_EVERY.1));
+            // A look at the kernel's table of TCP sockets can be slow.
+            let longest = LOOK_EVERY.1.max(looked.elapsed().min(LOOK_EVERY.1 * 5) * 20);
+            std::thread::sleep((began.elapsed() / 8).clamp(LOOK_EVERY.0, longest));
         }
     }
 

@@ -194,6 +194,10 @@ impl Printer {
     /// The number of the last message that the app has, if the state file does not record it.
     pub fn unrecorded(&self) -> Option<u64> {
         let (label, _) = self.repeat?;
+        if self.progress.output.load(SeqCst) == self.out.identity() {
+            // The line is in this very output, ahead of whatever is printed now.
+            self.out.make_room(0).ok();
+        }
         self.progress.wait_for_watcher();
         self.progress.is_with_the_app().then_some(label.seq)
     }
@@ -204,7 +208,8 @@ impl Printer {
             self.out.write(CUT_SHORT)?;
             self.progress.output.store(0, SeqCst);
         }
-        self.out.write(line).inspect_err(|_| self.is_cut = true)
+        let size = self.out.size();
+        self.out.write(line).inspect_err(|_| self.is_cut = self.out.size() != size)
     }
 
     /// Writes the `line` for message `seq`, which was just taken from the `call`, unless the app has it from the last
@@ -380,6 +385,31 @@ mod tests {
         printer.out.make_room(line.len()).unwrap();
         printer.send(&line).unwrap();
         assert_eq!(printer.progress.printed.load(SeqCst), 100_000);
+    }
+
+    /// After a plain write, a kill would repeat the line.
+    #[test]
+    fn a_message_is_recorded_while_it_is_being_written() {
+        let (folder, (ours, theirs)) = (tempfile::tempdir().unwrap(), UnixStream::pair().unwrap());
+        let mut printer = incarnation(folder.path(), theirs, None);
+        let progress = printer.progress;
+        printer
+            .out
+            .file
+            .try_clone()
+            .map(std::os::fd::OwnedFd::from)
+            .map(UnixStream::from)
+            .unwrap()
+            .set_nonblocking(true)
+            .unwrap();
+        let printing = std::thread::spawn(move || printer.deliver_once(label(7, 1), &vec![b'.'; 4 << 20]));
+        let has_begun = (0..6_000).any(|_| {
+            std::thread::sleep(Duration::from_millis(5));
+            progress.printed.load(SeqCst) > 0
+        });
+        assert!(has_begun && !progress.is_written());
+        assert_eq!(io::read_to_string(ours).unwrap().len(), 4 << 20);
+        printing.join().unwrap().unwrap();
     }
 
     #[test]

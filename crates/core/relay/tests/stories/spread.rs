@@ -435,6 +435,28 @@ fn no_minority_of_a_fleet_with_large_sites_keeps_its_lease() {
     }
 }
 
+/// The other sites are joined only through London, which loses half of its relays. Each link keeps a gateway.
+#[test]
+fn relays_keep_their_lease_though_a_hub_has_lost_as_many_relays_as_a_link_has_gateways() {
+    let mut fleet = directory(&[8, 3, 3, 3, 3], 100.0);
+    for (a, b) in (1..5).flat_map(|a| (a + 1..5).map(move |b| (a, b))) {
+        fleet.links.insert((SiteId(a), SiteId(b)), wire::Rate::ZERO);
+    }
+    let mut world = World::new(fleet);
+    let voters: std::collections::BTreeSet<_> = world.directory.relays().collect();
+    let gateways = |far| routing::Gateways::of(&world.directory, SiteId(0), SiteId(far)).ranked;
+    let kept: Vec<_> = (1..5).map(|far| gateways(far)[0]).collect();
+    let dead: Vec<_> = world.directory.relays_at(SiteId(0)).filter(|it| !kept.contains(it)).take(4).collect();
+    dead.iter().for_each(|&it| world.kill(address(it)));
+    let mut lost = Vec::new();
+    for _ in 0..20 {
+        let running = voters.iter().filter(|it| !dead.contains(it));
+        lost = running.map(|&id| world.relay(id).voters_out_of_reach(&voters).len()).collect();
+        world.run(ms(250));
+    }
+    assert_eq!(lost, [4; 16]);
+}
+
 /// Its neighbours are too busy to answer. A hundred relays that each asked them all again and again kept them so.
 #[test]
 fn a_relay_with_a_hundred_neighbours_announces_to_each_in_turn() {

@@ -49,6 +49,14 @@ fn next_line(from: &mut File) -> Option<Value> {
     Some(serde_json::from_slice(&line).unwrap())
 }
 
+fn read_past(text: &[u8], from: &mut File) {
+    let (mut read, mut byte) = (Vec::new(), [0]);
+    while !read.ends_with(text) {
+        from.read_exact(&mut byte).unwrap();
+        read.extend(byte);
+    }
+}
+
 fn next_of(kind: &str, from: &mut File) -> Option<Value> {
     std::iter::from_fn(|| next_line(from)).find(|event| event["event"] == kind)
 }
@@ -206,4 +214,53 @@ fn known_issue_a_line_counts_as_delivered_though_its_reader_on_another_host_has_
     thread::spawn(move || io::copy(&mut File::from(far_kernel), &mut kept));
     a.command(r#"{"send": "text"}"#);
     assert!(a.event("delivered")["seq"] != 1, "a message is delivered only once the app has it");
+}
+
+#[test]
+fn a_bad_line_holds_up_no_later_one_while_a_message_is_unread() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let [for_a, for_b] = lab.credentials("london", "london");
+    let (mut a, mut b) = (Party::connect(&for_a, &[]), Party::unread(&for_b, &[]));
+    a.command(r#"{"send": "unread"}"#);
+    a.event("acked");
+    sleep(Duration::from_secs(1));
+    ["?", r#"{"send": "good"}"#].iter().for_each(|line| b.command(line));
+    assert_eq!(a.event("control")["body"], "good");
+    b.start_reading();
+    b.event("error");
+}
+
+/// As in `filter | meshline connect` under inetd. The filter takes the error that shows a line to be unread.
+#[test]
+fn a_line_that_is_left_in_a_socket_which_another_process_reads_comes_again() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let ([for_a, for_b], (ours, theirs)) = (lab.credentials("london", "london"), UNIX());
+    let mut filter = std::process::Command::new("cat");
+    let _filter = Running(filter.stdin(theirs.try_clone().unwrap()).stderr(Stdio::null()).spawn().unwrap());
+    let (mut a, mut ours) = (Party::connect(&for_a, &[]), File::from(ours));
+    let mut b = start(&for_b, Stdio::piped(), theirs);
+    a.command(r#"{"send": "text"}"#);
+    read_past(br#""control""#, &mut ours);
+    sleep(Duration::from_millis(300));
+    drop(ours);
+    eventually("connect exits", || b.0.try_wait().unwrap());
+
+    let b = Party::connect(&for_b, &["--state", for_b.with_extension("state").to_str().unwrap()]);
+    assert_eq!(b.event("control")["body"], "text");
+}
+
+/// The runs share a pipe, whose reader is busy for longer than a run waits for the last one's watcher.
+#[test]
+fn resumed_counts_a_message_that_is_ahead_of_it_in_the_same_output() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let ([for_a, for_b], (ours, theirs)) = (lab.credentials("london", "london"), PIPE());
+    let (mut a, mut ours) = (Party::connect(&for_a, &[]), File::from(ours));
+    let first = start(&for_b, Stdio::piped(), theirs.try_clone().unwrap());
+    a.command(r#"{"send": "text"}"#);
+    read_past(br#""control""#, &mut ours);
+    drop(first);
+    let _second = start(&for_b, Stdio::piped(), theirs);
+    sleep(Duration::from_secs(3));
+    read_past(b"\n", &mut ours);
+    assert_eq!(next_of("resumed", &mut ours).unwrap()["received"], 1);
 }
