@@ -8,6 +8,9 @@ Status: mended
 
 **Fix.** Until an edge accepts it, an incarnation only reads the mailbox. If it is refused, has a record, and mail or a goodbye waits, it takes over and collects. It adds no goodbye of its own. An edge gives a waiting party a sealed proof, good for ten minutes after `exp`.
 
-**Cost.** A run that collects replaces an incarnation that is at work elsewhere, as one with a good token does. That needs mail to be waiting in the mailbox at that moment.
+**What the first fix broke.** A tester's refused run replaced an admitted incarnation that was offline for a moment, and had its own messages acknowledged. A party that waited recorded `expired` as its goodbye, which spoilt a token that was minted again.
+Now a run whose state did not write the record first watches it for longer than a call can be out of touch. It drops its own messages, and `expired` is never a goodbye. A hang-up also used to get an expired token in, and no longer does.
 
-**Test.** `a_party_that_has_a_record_collects_…`, `an_expired_token_writes_nothing_…` and the random histories (the caller's stories). `a_party_that_joined_in_time_…` (the relay's).
+**What is left.** An incarnation whose app leaves mail waiting for over a minute can still be replaced so. So can one whose state was copied before its admission. A party that never wrote a record can't collect.
+
+**Test.** `a_run_with_an_expired_token_…`, `a_party_that_is_refused_as_expired_…`, `a_party_that_has_a_record_collects_…`, `an_expired_token_writes_nothing_…` and the random histories (the caller's stories). `a_party_that_joined_in_time_…` (the relay's).

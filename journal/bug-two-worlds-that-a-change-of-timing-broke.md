@@ -18,6 +18,6 @@ We then added the margin to the link too, so that the receivers count the same a
 
 Its own seed passed by luck after [notes grew by a few bytes](bug-two-incarnations-with-one-tag.md), and [fails again](bug-worlds-that-more-signals-flipped.md).
 
-It passed again when [a goodbye began to displace a write](bug-a-goodbye-waited-behind-a-write.md), so one test now takes all thirteen seeds.
+It passed again when [a goodbye began to displace a write](bug-a-goodbye-waited-behind-a-write.md), so one test now runs all thirteen seeds, and bounds how many may fail.
 
 **Test.** `known_issue_media_flows_on_a_path_that_is_only_just_in_time` in `crates/testing/sim/tests/found`.

@@ -165,12 +165,13 @@ impl AdmissionState {
 
     /// Whether it is leaving, and needs its edge only for the mailbox, which an expired token can still reach.
     fn is_collecting_after_expiry(&self) -> bool {
-        self.hung_up && self.ticket.is_none() && self.is_expired_here
+        let is_decided = self.was_let_in || self.refusal.is_some();
+        self.hung_up && self.ticket.is_none() && self.is_expired_here && is_decided
     }
 
     /// Whether it may yet turn out that the party has not joined, because its token has expired.
     pub fn is_outside(&self) -> bool {
-        self.is_open() && !self.was_let_in
+        self.ticket.is_none() && !self.was_let_in
     }
 
     /// Resets the `Attach` backoff, because the edge is reachable again.
@@ -280,14 +281,15 @@ impl Attachment {
 
     /// Refuses the call once enough edges have turned it away.
     pub(super) fn judge_rejections(&mut self, now: Instant) {
-        if !self.admission.is_open() {
-            return;
-        }
         let Some(index) = self.active else { return };
         let (Some(reason), Some(since)) = (self.candidates[index].refused, self.session(index).rejected_at)
         else {
             return;
         };
+        // A hang-up does not get an expired token in.
+        if !(self.admission.is_open() || self.admission.is_outside() && reason == Reason::Expired) {
+            return;
+        }
         let agrees = |edge: &&Edge| edge.refused == Some(reason);
         let is_final = match reason {
             // One edge that finds the token expired may only have a wrong clock, so its word alone ends no call.

@@ -65,11 +65,11 @@ pub struct Findings {
     /// The other party's last note was of another version, so it could not read our mail either.
     pub is_peer_alien: bool,
     /// A fetch has been answered.
-    is_read: bool,
+    pub is_read: bool,
     /// The last try to write our record found no space.
     is_full: bool,
     /// The other party's record has a goodbye.
-    is_theirs_closed: bool,
+    pub is_theirs_closed: bool,
     /// It has held nothing more for us, at some time since this incarnation began to wind down.
     pub is_dry: bool,
     /// After our goodbye was recorded, it held nothing more for us.
@@ -317,6 +317,7 @@ impl Control {
             events.push_back(Event::ControlFailed(ControlError::NameInUse));
         }
         findings.is_read = true;
+        self.outside.iter_mut().for_each(|it| it.handle_read(now, records.own.as_ref().map(|it| it.version)));
         // This version writes its record before any fragment.
         findings.has_unreadable |= records.theirs.is_none() && highest > 0;
         let is_another_state = ours
@@ -537,12 +538,18 @@ impl Control {
         self.findings.is_dry |= is_dry;
         self.findings.is_drained |= is_dry && snapshot.is_closed;
         if let Some(goodbye) = goodbye {
-            if self.collecting.has_given_up(&self.incoming) {
+            if self.has_given_up() {
                 self.peer_leaving.get_or_insert(goodbye.refusal);
             }
             let after = if goodbye.is_denial() && is_dry { 0 } else { goodbye.after };
             self.incoming.close(after, goodbye.refusal, events);
         }
+    }
+
+    /// Whether no more messages can come from the mailbox, because the next is gone. With one file, a later stream's can.
+    fn has_given_up(&self) -> bool {
+        let goes_on = self.findings.has_one_copy && self.incoming.stream() < self.incoming.latest;
+        self.collecting.has_given_up(&self.incoming) && !goes_on
     }
 
     /// Whether the receiver has come to one of the former version's ranges, and has yet to learn where to begin in it.
@@ -702,23 +709,6 @@ impl Control {
         self.outgoing.safe(self.own_record().map_or(Cursor::default(), |record| record.delivered))
     }
 
-    /// Reads the mailbox once, and returns when to try again.
-    pub(super) fn look_in_mailbox(&mut self, now: Instant, post: &mut Post) -> Instant {
-        if self.mailbox == Mailbox::Absent || self.findings.is_read {
-            return Instant::NEVER;
-        }
-        self.collecting.fetch(now, &self.incoming, (true, false), post)
-    }
-
-    /// Whether this party has joined before, and has mail to collect or a goodbye to answer. Absent until the mailbox
-    /// has answered.
-    pub fn has_mail_to_settle(&self) -> Option<bool> {
-        let has_joined = self.recorder.stored.is_some() || self.succession.inherited > 0;
-        let has_mail = self.incoming.has_unread() || self.collecting.is_behind(&self.incoming);
-        let is_known = self.findings.is_read || self.mailbox == Mailbox::Absent;
-        is_known.then_some(has_joined && (has_mail || self.findings.is_theirs_closed))
-    }
-
     /// Sends what is due to the mailbox, and returns when more will be.
     pub(super) fn use_mailbox(&mut self, now: Instant, present: bool, post: &mut Post) -> Instant {
         if self.mailbox == Mailbox::Absent {
@@ -778,6 +768,6 @@ impl Control {
         let is_recorded = self.findings.is_ours_foreign || !self.is_record_behind();
         let has_no_need = self.findings.has_one_copy && self.incoming.is_closed();
         let is_empty = if self.has_closed() { self.findings.is_drained } else { self.findings.is_dry };
-        has_no_need || is_recorded && (is_empty || self.collecting.has_given_up(&self.incoming))
+        has_no_need || is_recorded && (is_empty || self.has_given_up())
     }
 }

@@ -290,7 +290,8 @@ impl History {
             let acked: Vec<_> = others.flat_map(Life::acked).collect();
             let state = if self.random.random_bool(0.5) { State::Kept } else { State::Missing };
             self.start(party, state);
-            self.run(5_000 + 500 * self.sent.len() as u64);
+            // It may have to wait until any other incarnation has lost the call.
+            self.run(70_000 + 500 * self.sent.len() as u64);
             let got: Vec<_> = self.lives.iter().flat_map(Life::got).map(|it| it.1).collect();
             for (at, id) in acked {
                 assert!(got.contains(&id) || self.may_have_lost(id, at), "message {id} can't be collected");
@@ -633,7 +634,8 @@ impl History {
             for later in acked.keys().filter(|&later| later > earlier) {
                 let (life, sent_at) = self.sent[*later as usize];
                 // A backup can bring a message back that was on no disk when the later one came.
-                let is_back = self.may_have_lost(*earlier, acked_at)
+                let is_back = self.stores == Stores::Doomed
+                    && self.may_have_lost(*earlier, acked_at)
                     && self.losses.iter().any(|it| (got[later].1..=got[earlier].1).contains(&it.1));
                 if (acked_at < sent_at || self.lives[life].sent.contains(earlier)) && !is_back {
                     assert!(got[earlier].0 < got[later].0, "message {later} overtook {earlier}");
@@ -727,7 +729,7 @@ fn nor_is_it_if_a_copy_is_left_in_a_cell_that_is_in_doubt() {
     });
 }
 
-/// Neither is ever undone, so a party has to collect its mail as it is.
+/// A party has to collect its mail as it is. Only then is its token minted again.
 #[test]
 fn nor_is_it_if_tokens_expire_and_parties_are_denied_at_any_moment() {
     play_each("0..1000", 3, |seed, is_loud| {
@@ -742,6 +744,8 @@ fn nor_is_it_if_tokens_expire_and_parties_are_denied_at_any_moment() {
         }
         history.heal();
         history.collect_without_hanging_up();
+        // An expired token can't hang up.
+        [A, B].into_iter().for_each(|party| history.world.set_expired(party, false));
         history.finish();
         history.judge(A) + history.judge(B)
     });

@@ -177,7 +177,9 @@ fn a_party_that_has_a_record_collects_its_mail_after_its_token_has_expired() {
     for (is_durable, has_hung_up) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut world = with_mail_for_an_expired_token(is_durable, has_hung_up);
         world.join(B);
-        world.run(ms(10_000));
+        world.send(B, b"unwelcome");
+        world.run(ms(if is_durable || has_hung_up { 10_000 } else { 75_000 }));
+        assert!(world.apps[A].messages().is_empty() && world.apps[B].acked() == 0);
         assert!(world.apps[B].messages().into_iter().eq((0..50).map(|number| vec![number])));
         let end = world.apps[B].ended().map(|it| (it.reason, it.settled));
         assert_eq!(end, Some((EndReason::Refused, has_hung_up)));
@@ -215,4 +217,51 @@ fn an_expired_token_writes_nothing_unless_it_has_a_record_and_mail() {
         );
         assert!(world.store.holds_the_same(&before) && world.apps[B].messages().is_empty());
     }
+}
+
+#[test]
+fn a_run_with_an_expired_token_does_not_end_its_partys_admitted_call() {
+    for (has_mail, hangs_up) in [(true, false), (false, true), (true, true)] {
+        let mut world = World::talking(2);
+        world.set_expired(B, true);
+        world.apps[B].offline = has_mail;
+        if has_mail {
+            world.send(A, b"one");
+        }
+        world.run(ms(4_000));
+        let admitted = world.apps[B].pause();
+        world.replaced.push(admitted);
+        world.apps[B].address.set_port(6_000);
+        world.join(B);
+        if hangs_up {
+            world.send(B, b"unwelcome");
+            world.hang_up(B);
+        }
+        world.run(ms(if has_mail { 20_000 } else { 2_000 }));
+        world.replaced[0].offline = false;
+        world.run(ms(30_000));
+        assert_eq!(
+            world.apps[B].ended().map(|it| (it.reason, it.settled)),
+            Some((EndReason::Refused, false))
+        );
+        assert_eq!((world.replaced[0].ended(), world.apps[A].ended()), (None, None));
+        assert_eq!(
+            (world.replaced[0].messages().len(), world.apps[A].messages().len()),
+            (has_mail.into(), 0)
+        );
+    }
+}
+
+#[test]
+fn a_party_that_is_refused_as_expired_while_it_waits_can_join_with_another_token() {
+    let mut world = World::new(2, true, 1);
+    world.join(A);
+    world.run(ms(2_000));
+    world.set_expired(A, true);
+    world.edges.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| world.start_relay(id));
+    world.run(ms(20_000));
+    assert_eq!((refusals(&world), world.apps[A].ended().is_some()), (vec![Reason::Expired], true));
+    world.set_expired(A, false);
+    let world = world.joined();
+    assert!(world.apps[B].ended().is_none() && !world.apps[B].media.is_empty());
 }

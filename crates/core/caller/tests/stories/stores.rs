@@ -399,3 +399,22 @@ fn nothing_is_stored_again_in_a_cell_that_lacks_its_senders_record() {
     }
     assert_eq!(world.store.fragments[A].len(), 1);
 }
+
+#[test]
+fn with_one_file_a_goodbye_does_not_end_the_call_before_the_last_stream_is_read() {
+    let mut world = World::new(2, true, 1);
+    (world.store.assurance, world.apps[B].pace) = (Assurance::OneCopy, Some(ms(1)));
+    let mut world = world.joined();
+    world.apps[B].caller = None;
+    for body in [b"one", b"two"] {
+        world.join(A);
+        world.send(A, body);
+        world.run(ms(5_000));
+    }
+    world.hang_up(A);
+    world.run(ms(5_000));
+    world.join(B);
+    world.run(ms(10_000));
+    assert_eq!(world.apps[B].messages(), [b"two"]);
+    assert!(world.apps[B].saw(&Event::PeerHungUp));
+}

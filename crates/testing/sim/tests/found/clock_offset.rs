@@ -85,11 +85,14 @@ fn a_packet_that_is_only_just_in_time_waits_for_no_others() {
 #[test]
 #[should_panic(expected = "media flows again within a second")]
 fn known_issue_media_flows_on_a_path_that_is_only_just_in_time() {
-    for seed in (1..=12).chain([259_839]) {
+    let fails = |seed: &u32| {
         let text = include_str!("late-for-waiting-in-a-bundle.toml").replace("259839", &seed.to_string());
         let report = run_with_half_the_last_miles(&text);
-        assert_ne!(report.promises.recovery, Verdict::Broken, "media flows again within a second: {report}");
-    }
+        report.promises.recovery != Verdict::Held
+    };
+    let failed: Vec<_> = (1..=12).chain([259_839]).filter(fails).collect();
+    assert!(failed.len() <= 9, "more seeds fail than a change of timing explains: {failed:?}");
+    assert!(failed.is_empty(), "media flows again within a second: {failed:?}");
 }
 
 fn count(report: &Report, key: &str) -> u64 {
