@@ -8,4 +8,4 @@ Status: mended, in the guide
 
 **Fix.** It now comes after.
 
-**Tests.** None: the program is unchanged.
+**Tests.** The case `browsers` in `tests/outside/findings` follows the new order. The program is unchanged.
