@@ -43,7 +43,7 @@ pub struct AdmissionState {
     /// The move count and revision of the current edge's latest status.
     latest: Option<(u32, u32)>,
     /// That status said that the token has expired.
-    is_expired_here: bool,
+    pub is_expired_here: bool,
     /// `Some` if that status answers the current epoch, and `Some(true)` if the answer is final.
     answer: Option<bool>,
     retry: Backoff,

@@ -16,17 +16,15 @@ const LONGEST_GAP: Span = Span::from_secs(3);
 pub struct Outside {
     /// Its version, and when it was last read.
     last: Option<(Option<u64>, Instant)>,
-    /// Another incarnation has written it meanwhile.
-    has_changed: bool,
-    /// For how long it has been watched.
+    /// For how long it has been seen not to change.
     pub watched: Span,
 }
 
 impl Outside {
     pub fn handle_read(&mut self, now: Instant, version: Option<u64>) {
         if let Some((before, then)) = self.last.replace((version, now)) {
-            self.has_changed |= version != before;
-            self.watched += (now - then).min(LONGEST_GAP);
+            let gap = (now - then).min(LONGEST_GAP);
+            self.watched = if version == before { self.watched + gap } else { Span::ZERO };
         }
     }
 }
@@ -56,7 +54,7 @@ impl Control {
         let has_mail = self.incoming.has_unread() || self.collecting.is_behind(&self.incoming);
         if !has_joined || is_over {
             return Some(has_joined);
-        } else if !has_mail || outside.has_changed {
+        } else if !has_mail {
             return Some(false);
         }
         // An incarnation that has left mail waiting for this long has lost the call.

@@ -265,3 +265,17 @@ fn a_party_that_is_refused_as_expired_while_it_waits_can_join_with_another_token
     let world = world.joined();
     assert!(world.apps[B].ended().is_none() && !world.apps[B].media.is_empty());
 }
+
+#[test]
+fn a_party_that_was_refused_collects_the_rest_after_its_token_has_expired() {
+    let mut world = with_mail_for_an_expired_token(false, false);
+    world.set_expired(B, false);
+    world.relay(world.apps[B].credential.edges[0].id).mood = Mood::Refusing(Reason::Capacity);
+    world.join(B);
+    world.run(ms(1_500));
+    assert!(world.apps[B].messages().len() < 40);
+    world.set_expired(B, true);
+    world.join(B);
+    world.run(ms(15_000));
+    assert_eq!(world.apps[B].messages().last(), Some(&vec![49]));
+}
