@@ -1,6 +1,6 @@
 # After its token had expired, a page that was away for 25 s never had audio again
 
-Status: mended
+Status: partly mended
 
 **How it showed.** A tester let an admitted call outlast its tokens, and took one page offline, reloaded it or opened a new tab. Audio did not return, or the call was refused.
 

@@ -1,6 +1,6 @@
 # With one file, the other page was not told of a denial
 
-Status: mended
+Status: partly mended
 
 **How it showed.** A tester denied one party in a fleet without a cell. The other got no `refused`, and ended `lost`.
 

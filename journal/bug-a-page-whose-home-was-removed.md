@@ -1,12 +1,12 @@
 # A page whose home site was removed never got its mail
 
-Status: mended
+Status: partly mended
 
 **How it showed.** A tester removed a site by the runbook. Its page had a good token and three live edges, and got none of its acknowledged messages, and no event.
 
 **Cause.** A relay took a socket only if it was near the token's home, and passed notes only to such relays.
 
-**Fix.** It also takes one if the token names it, as for the library. A page whose home is gone is answered wherever it writes from.
+**Fix.** It also takes one if the token names it, as for the library. A page whose home is gone is answered wherever it writes from. One that every edge turns away gets an `error`.
 
 **Not covered.** A stock WebRTC credential names no edges, so it starts no call after such a removal. Nor does a page's media.
 

@@ -1,11 +1,13 @@
 # One word of an expired token ended a call for both pages
 
-Status: mended
+Status: partly mended
 
 **How it showed.** Testers had a page try an expired token, stepped one relay's clock, and let a page ring beyond its `exp`. Each time both pages were refused, and a token that was minted again was of no use.
 
 **Cause.** The page took any edge's `is_expired` for a refusal of the call, and stored it as its goodbye. A ringing page has no ICE session, so relays could not tell that it had come in time.
 
 **Fix.** It takes two edges. A load that no edge let in says no goodbye, and takes mail only if its party has a record. A socket that was opened in time lets its leg be admitted for ten minutes.
+
+**Still open.** Only the relay with that socket knows that the page came in time. If the page rings beyond its `exp`, and is then reloaded or loses that socket, it is refused as `expired`. It still collects its mail.
 
 **Tests.** "a page that comes too late…", "a party that has been in the call…" and "a page leaves an edge that has a wrong clock…" in `clients/js/test/joining.test.mjs`; `a_page_that_came_in_time…` in `crates/core/relay/tests/stories/pages.rs`; `a_token_has_expired_only…` in `crates/runtime/cli/tests/fleet/pages.rs`.

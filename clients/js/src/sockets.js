@@ -17,6 +17,9 @@ const AVOIDED_MS = 10_000;
 /** The code with which a relay closes the socket of a token that no relay will take. */
 const BAD_TOKEN = 4001;
 
+/** The code of a relay that may not be this token's edge (RFC 6455, "policy violation"). */
+const NOT_ITS_EDGE = 1008;
+
 /**
  * @typedef {object} Hooks
  * @property {(edges: Edge[]) => Edge[]} choose Which of the edges that seem to be up should have sockets.
@@ -25,6 +28,7 @@ const BAD_TOKEN = 4001;
  * @property {() => void} opened
  * @property {(edge: Edge) => void} lost An edge that had answered has gone.
  * @property {() => void} badToken Two edges have rejected the token.
+ * @property {() => void} turnedAway No edge is left to try, and one has said that it is not this token's.
  */
 
 /** @typedef {{socket: WebSocket, began: number, asked: number, isAwaited: boolean, hasAnswered: boolean}} Link */
@@ -129,6 +133,7 @@ export class Sockets {
     // One relay may only have an old directory.
     const rejections = [...this.#failures.values()].filter((failure) => failure.code === BAD_TOKEN);
     if (rejections.length >= Math.min(2, this.#edges.length)) this.#hooks.badToken();
+    if (code === NOT_ITS_EDGE && this.#failures.size === this.#edges.length) this.#hooks.turnedAway();
   }
 
   /** @param {Edge} edge */

@@ -46,7 +46,8 @@ globalThis.WebSocket = class {
 
   send(text) {
     const message = text.startsWith("{") && JSON.parse(text);
-    if (message.type === "status") queueMicrotask(() => this.give(this.status));
+    if (this.tab.isUnwelcome) this.onclose?.({ code: 1008 });
+    else if (message.type === "status") queueMicrotask(() => this.give(this.status));
     else if (message && !this.status.is_cut_off) this.tab.page.send(message);
   }
 
@@ -193,6 +194,13 @@ test("with one file, both pages are told of a denial", async () => {
   assert.deepEqual([denied.refusal, other.refusal, other.ended.isSettled], ["denied", "denied", true]);
 });
 
+test("a page that every edge turns away says so", async () => {
+  const [world, a] = empty();
+  const tab = Object.assign(new Tab(a), { isUnwelcome: true });
+  await world.run(10_000);
+  assert.deepEqual(tab.events.map(({ name }) => name), ["error"]);
+});
+
 test("party A offers audio though it has no track", async () => {
   const [world, a, b] = empty();
   [a, b].forEach((page) => new Tab(page));
@@ -204,4 +212,14 @@ test("known_issue_a_page_does_not_collect_mail_from_the_package_of_84367a9", () 
   const [, , b] = empty({ pages: undefined });
   // No token of that time has the claim. Nor could this package read that mail.
   assert.throws(() => new Tab(b), /this token is for the library/);
+});
+
+test("known_issue_without_a_mailbox_the_other_page_is_not_told_of_a_denial", async () => {
+  const [world, a, b] = empty({ cell: null });
+  const [denied, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  [a.isDenied, denied.status] = [true, () => ({ refusal: { reason: "denied" } })];
+  await world.run(10_000);
+  assert.equal(denied.refusal, "denied");
+  assert.throws(() => assert.equal(other.refusal, "denied", "both are told"), /both are told/);
 });
