@@ -51,6 +51,8 @@ export class State {
   #isWritten = true;
   #storage;
   #key;
+  /** The load under whose key this one writes: itself, unless there was no space for a second copy. */
+  #owner;
 
   /** @param {import("./credential.js").Credential} credential @param {StateStorage} storage */
   constructor({ call, party }, storage) {
@@ -58,10 +60,11 @@ export class State {
     this.#key = `meshline/2/${call}/${party}`;
     // Earlier versions kept the state itself under that key.
     const { owner, ...head } = this.#read(this.#key);
-    this.saved = { ...fresh(), ...head, ...(owner && this.#read(`${this.#key}/${owner}`)) };
-    const time = Math.max(Date.now(), (parseInt(this.saved.latest.slice(0, 9), 36) || 0) + 1);
+    this.saved = { ...fresh(), ...head, ...(owner && this.#read(this.#keyOf(owner))) };
+    const times = [this.saved, head].map(({ latest = "" }) => (parseInt(latest.slice(0, 9), 36) || 0) + 1);
+    const time = Math.max(Date.now(), ...times);
     const random = crypto.getRandomValues(new Uint32Array(1))[0];
-    this.id = time.toString(36).padStart(9, "0") + random.toString(36);
+    this.#owner = this.id = time.toString(36).padStart(9, "0") + random.toString(36);
     const writers = [...new Set(this.saved.pending.map(({ from }) => from)), this.id];
     const pending = this.saved.pending.map((it) => ({ ...it, heirs: writers.slice(writers.indexOf(it.from) + 1) }));
     this.update({ latest: this.id, pending });
@@ -80,9 +83,8 @@ export class State {
   save(changes) {
     const [next, { owner, latest }] = [{ ...this.saved, ...changes }, this.#read(this.#key)];
     if (latest > this.id) throw new Error("the call has ended, since this party has joined from another tab");
-    this.#storage.setItem(`${this.#key}/${this.id}`, JSON.stringify(next));
-    if (owner !== this.id) this.#storage.setItem(this.#key, JSON.stringify({ owner: this.id, latest: this.id }));
-    if (owner !== this.id && owner) this.#remove(owner);
+    if (latest !== this.id) this.#takeOver(owner ?? "", latest !== undefined);
+    this.#storage.setItem(this.#keyOf(this.#owner), JSON.stringify(next));
     [this.saved, this.#isWritten] = [next, true];
   }
 
@@ -100,8 +102,8 @@ export class State {
    * @param {string} latest
    */
   yield(latest) {
-    if (this.successor) this.#remove(this.id);
-    else this.update({ latest });
+    if (!this.successor) this.update({ latest });
+    else if (this.#read(this.#key).owner !== this.id) this.#remove(this.id);
   }
 
   /** Whether the storage has every change, after another try if need be. */
@@ -114,6 +116,27 @@ export class State {
     return this.#isWritten;
   }
 
+  /** Moves the state to this load's key. If that does not fit, it stays where it is. @param {string} former @param {boolean} isThere */
+  #takeOver(former, isThere) {
+    const name = () => this.#storage.setItem(this.#key, JSON.stringify({ owner: this.#owner, latest: this.id }));
+    try {
+      this.#owner = this.id;
+      this.#storage.setItem(this.#keyOf(this.id), JSON.stringify(this.saved));
+      name();
+    } catch (error) {
+      this.#remove(this.id);
+      if (!isThere) throw error;
+      this.#owner = former;
+      return void (former && name());
+    }
+    if (former && former !== this.id) this.#remove(former);
+  }
+
+  /** @param {string} owner */
+  #keyOf(owner) {
+    return owner ? `${this.#key}/${owner}` : this.#key;
+  }
+
   /** @param {string} key */
   #read(key) {
     return JSON.parse(this.#storage.getItem(key) || "{}");
@@ -121,7 +144,7 @@ export class State {
 
   /** @param {string} owner */
   #remove(owner) {
-    const key = `${this.#key}/${owner}`;
+    const key = this.#keyOf(owner);
     if (this.#storage.removeItem) this.#storage.removeItem(key);
     else if (this.#storage.getItem(key)) this.#storage.setItem(key, "");
   }

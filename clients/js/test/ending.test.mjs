@@ -68,6 +68,56 @@ for (const [mailbox, claims] of Object.entries(MAILBOXES)) {
   });
 }
 
+test("a page that has stood still is handed messages while its cell is down", async () => {
+  const [world, a, b] = await calm();
+  world.isStoreDown = true;
+  for (const text of ["one", "two"]) {
+    b.pause();
+    await world.run(1000);
+    say(a, text);
+    await world.run(2000);
+    b.wake();
+    await world.run(1000);
+  }
+  assert.deepEqual(b.delivered, ["one", "two"]);
+});
+
+test("but not one that a later tab may have had from the cell, unknown to its sender", async () => {
+  for (const knowsItIsStored of [true, false]) {
+    const [world, a, b] = await calm();
+    const [{ send }, handle] = [a, a.control.handle.bind(a.control)];
+    b.pause();
+    await world.run(6000);
+    a.control.handle = (message) => (knowsItIsStored && message.type === "stored" ? handle(message) : undefined);
+    say(a, "once");
+    await world.run(1000);
+    const tab = world.copy(b);
+    a.send = () => {};
+    await world.runUntil(() => tab.delivered.length === 1);
+    [tab.isAway, world.isStoreDown] = [true, true];
+    await world.run(200);
+    [a.send, a.control.handle] = [send, handle];
+    b.wake();
+    await world.run(5000);
+    assert.deepEqual(b.delivered, []);
+  }
+});
+
+test("a reload needs no space for a second copy of its state", () => {
+  for (const items of [new Map(), new Map([["meshline/2/test/a", JSON.stringify({ latest: "0000000001", origin: "x".repeat(5000) })]])]) {
+    const setItem = (key, text) => {
+      if ([...new Map([...items, [key, text]])].flat().join("").length > 8000) throw new Error("the storage is full");
+      items.set(key, text);
+    };
+    const load = () => new State({ call: "test", party: "a" }, { getItem: items.get.bind(items), setItem, removeItem: items.delete.bind(items) });
+    const first = load();
+    first.save({ origin: "x".repeat(5000) });
+    load().save({ sent: 3 });
+    first.yield(first.successor);
+    assert.equal(load().saved.sent, 3);
+  }
+});
+
 test("last words that wait for a slow mailbox are not left behind", async () => {
   const [world, a, b] = await calm();
   const { send } = a;

@@ -105,7 +105,7 @@ export class Log {
   #wasClosed = false;
   #isFinal = false;
   /** This incarnation has stored a record. An earlier one must read that before it can store another, and then yields. */
-  #hasTakenOver = false;
+  hasTakenOver = false;
   /** @type {Cursor[]} What the last summary that was stored says of the other party's messages. */
   #recorded = [];
   /** A summary says that the app's messages up to this one are safe. */
@@ -168,7 +168,7 @@ export class Log {
    * the mailbox, which later ones would overtake, or take more than one of the other party's.
    */
   get isLive() {
-    return this.#hasTakenOver && !this.#mayBeReplaced;
+    return this.hasTakenOver && !this.#mayBeReplaced;
   }
 
   /** The last of the app's messages that it may be told is safe. */
@@ -316,7 +316,7 @@ export class Log {
   #append(now, isOverdue, isClosing) {
     const { pending, cursors, echo, safe } = this.#state.saved;
     const isFinal = this.isDenied || this.#isFinal;
-    const owesSummary = !this.#hasTakenOver || this.#inbox.hasNews || this.#owesReceipt || this.#owesFence;
+    const owesSummary = !this.hasTakenOver || this.#inbox.hasNews || this.#owesReceipt || this.#owesFence;
     // A summary needs no quota, so it does not wait behind messages that do.
     if (this.#batch?.last && (isFinal || (owesSummary && this.#record?.isRefused))) this.#dropBatch();
     /** @param {Message} message Nothing that was said after a hang-up is stored. */
@@ -365,7 +365,7 @@ export class Log {
     if (!batch || !record) return;
     this.#isFinal ||= record.isFinal;
     this.#proxy = this.#put.proxy + Math.max(this.#put.attempt - 1, 0);
-    [this.#hasTakenOver, this.#hasSummarized] = [true, record.isSummary];
+    [this.hasTakenOver, this.#hasSummarized] = [true, record.isSummary];
     if (record.isSummary) [this.#recorded, this.#kept] = [record.cursors, Math.max(this.#kept, record.safe)];
     if (batch.last) this.logged = number;
     [this.highest, this.#record, this.#put.attempt] = [number, undefined, 0];
@@ -495,7 +495,7 @@ export class Log {
   #goBack(last) {
     this.#dropBatch();
     [this.highest, this.logged, this.follows, this.#reported, this.#put.attempt] = [0, 0, 0, last, 0];
-    [this.#hasTakenOver, this.#recorded] = [false, []];
+    [this.hasTakenOver, this.#recorded] = [false, []];
   }
 
   /** @param {boolean} mayAskAgain At once, since this answer has brought the page further. */
