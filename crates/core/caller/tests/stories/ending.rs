@@ -131,7 +131,7 @@ fn a_sender_that_has_hung_up_stays_while_its_receiver_works_through_stored_messa
     (200..250).for_each(|number| world.send(A, &[number]));
     world.hang_up(A);
     world.run(ms(60_000));
-    assert_eq!(world.apps[B].messages().len(), 250);
+    assert_eq!((world.apps[B].messages().len(), world.apps[A].acked()), (250, 250));
     assert_eq!(world.apps[A].ended().map(|it| it.unacknowledged), Some(0));
 }
 

@@ -97,7 +97,6 @@ fn joining_while_the_cell_is_down() -> World {
     world.run(ms(2_000));
     world.store.down = true;
     world.join(B);
-    world.send(A, &[4]);
     world.run(ms(5_000));
     world
 }
@@ -105,6 +104,7 @@ fn joining_while_the_cell_is_down() -> World {
 #[test]
 fn a_cell_that_is_in_doubt_delivers_what_it_has_before_a_later_stream() {
     let mut world = joining_while_the_cell_is_down();
+    world.send(A, &[4]);
     (world.store.down, world.store.assurance, world.store_queue) = (false, Assurance::Unknown, ms(1_500));
     world.run(ms(30_000));
     assert_eq!(world.apps[B].messages(), [[1], [2], [3], [4]]);
@@ -120,6 +120,8 @@ fn messages_of_an_earlier_stream_are_called_delivered_only_if_the_cell_has_lost_
         }
         world.store.down = false;
         world.run(ms(15_000));
+        world.send(A, &[4]);
+        world.run(ms(3_000));
         let expected = if is_lost { vec![4] } else { vec![1, 2, 3, 4] };
         assert!(world.apps[B].messages().iter().map(|it| u64::from(it[0])).eq(expected.clone()));
         assert_eq!(delivered(&world, A), expected);
