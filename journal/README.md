@@ -155,9 +155,10 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A relay that has not caught up gives backends its old directory](bug-a-backend-is-given-an-old-directory.md)
 - [A backup that shares its primary's risk is kept for good](bug-a-backup-keeps-its-primarys-risk.md)
 - [Calls are admitted with a backup through their primary's transit site](bug-a-backup-shares-its-primarys-site.md)
-- [A bad line blocks `connect`'s input while a message is unread](bug-a-bad-line-blocks-connects-input.md)
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
+- [A cell is published whose proxies have no mailbox for it](bug-a-cell-whose-proxies-have-no-mailbox.md)
 - [At a fallback site, a change of rate cuts a call's video for good](bug-a-change-of-rate-away-from-home-loses-the-video.md)
+- [A comment is taken for the fleet's record](bug-a-comment-is-taken-for-the-record.md)
 - [One relay in a crash loop stops new calls, even between other sites](bug-a-crash-loop-stops-new-calls.md)
 - [An edge that was cut off holds the bandwidth of calls that have moved or ended](bug-a-cut-off-edge-keeps-its-reservations.md)
 - [`route` and the dashboard show a dead link as up, if the relay that they ask is cut off](bug-a-cut-off-relay-shows-dead-links-as-up.md)
@@ -166,9 +167,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A denied WebRTC user returns on another credential](bug-a-denied-webrtc-user-returns.md)
 - [A party whose address is in doubt can wait for its next check](bug-a-doubted-party-waits-for-its-check.md)
 - [A relay that drains its TURN allocations is called ready](bug-a-draining-turn-relay-is-called-ready.md)
+- [After a failed or killed run, a new cell is taken for retired](bug-a-failed-run-retires-a-new-cell.md)
 - [A caller falls back to a site that has no link to its measured home](bug-a-fallback-site-without-a-link-home.md)
 - [A silence that lasts until the hang-up is blamed on the listener's last mile](bug-a-final-silence-is-blamed-on-the-last-mile.md)
 - [A link that flaps stops new calls on its site's other links](bug-a-flapping-link-stops-new-calls.md)
+- [A join makes a proxy without a mailbox](bug-a-join-makes-a-proxy-without-a-mailbox.md)
+- [A join through an older folder ignores the fleet's record](bug-a-join-through-an-older-folder.md)
 - [A joint increase goes to one party only](bug-a-joint-increase-goes-to-one-party.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
@@ -180,21 +184,22 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [An upgraded web app does not collect the mail of its earlier pages](bug-a-page-can-not-read-its-former-mail.md)
 - [A party that has been started 1,024 times in a call is never heard again](bug-a-party-is-not-heard-after-1024-starts.md)
 - [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
-- [While its cell is down, a page that stood still is handed nothing](bug-a-paused-page-waits-for-its-cell.md)
 - [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
-- [A relative state file fails under a folder that can't be searched](bug-a-relative-state-under-a-closed-folder.md)
+- [A host whose join is refused stays listed, as a proxy](bug-a-refused-host-stays-listed.md)
 - [A relay that wakes delivers old leg states, and calls keep a stale video limit](bug-a-relay-that-wakes-delivers-old-leg-states.md)
+- [A removal that was never published can't be taken back](bug-a-removal-that-was-not-published-is-final.md)
 - [A call whose issuer was removed is lost after an absence, or a restart of the fleet](bug-a-removed-issuers-call-is-lost.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [The crash of an edge that comes back is blamed on the last mile](bug-a-restarted-edge-is-not-blamed.md)
 - [A restore into etcd's existing folder is not noticed](bug-a-restore-into-the-member-folder.md)
 - [After any second offer, Chromium has no standby](bug-a-second-offer-costs-chromium-its-standby.md)
-- [On a Unix socket that is also read, `connect` can lose or repeat a message](bug-a-shared-socket-hides-its-readers-death.md)
+- [On a Unix socket that is also an input, `connect` can repeat a message](bug-a-shared-socket-hides-its-readers-death.md)
 - [A leader that does not answer is never routed round](bug-a-silent-leader-is-not-routed-round.md)
 - [A sound store steps out for a damaged one](bug-a-sound-copy-gives-way-to-damage.md)
 - [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
 - [A party can't resume after its edges have changed their lanes](bug-a-state-file-lacks-the-edges-ports.md)
 - [After a step of a clock, a failover on a full link cuts admitted video](bug-a-stepped-clock-makes-tickets-lapse.md)
+- [A removed key is listed again, around an upgrade](bug-a-stolen-key-returns-around-an-upgrade.md)
 - [A store that got a snapshot refuses all writes, and its proxies stay with it](bug-a-store-refuses-writes-after-a-snapshot.md)
 - [A TURN client's address is sent its call for five minutes after it has left](bug-a-turn-address-is-sent-a-call-that-has-left.md)
 - [A TURN client stays silent after its downlink's queue has drained](bug-a-turn-client-stays-silent-after-a-queue.md)
@@ -204,27 +209,25 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A call is admitted though its way back is known to be too slow](bug-admitted-though-the-way-back-is-too-slow.md)
 - [`AlreadyDelivered` can name an earlier message after a later one](bug-already-delivered-went-back.md)
 - [A sound fleet raises `MeshlineLinkDown` for two sites that have no link](bug-an-alert-for-a-link-that-does-not-exist.md)
-- [A run with an expired token ends its party's admitted call](bug-an-expired-run-ends-a-live-call.md)
-- [Upgrading relays under a ringing call spoils its name](bug-an-expiry-is-recorded-as-a-goodbye.md)
 - [An increase is refused because the other direction is full](bug-an-increase-is-refused-for-the-other-direction.md)
+- [An unpublished change is dropped in silence after a fetch](bug-an-unpublished-change-is-dropped.md)
 - [A WebRTC party is sent packets twice as its edge changes](bug-an-uplinks-copies-pass-a-change-of-edge.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [One relay that grows slow silences calls for good](bug-calls-go-back-to-a-slow-relay.md)
 - [`relay --check` passes a configuration that can't start](bug-check-passes-what-can-not-start.md)
-- [Four dead relays at a hub stop every new call at the other sites](bug-dead-relays-at-a-hub-end-every-lease.md)
+- [`meshline fleet` makes a change again that was undone in the directory](bug-fleet-makes-an-undone-change-again.md)
+- [`meshline fleet` panics when a joined host moves to an older site](bug-fleet-panics-when-a-joined-host-moves.md)
 - [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)
 - [Media that keeps to the documents is over its reservation](bug-media-within-its-rate-is-over-its-reservation.md)
 - [More than the excess leaves a congested link](bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](bug-news-too-slow-for-video.md)
 - [With all of a cell's proxies down, nothing pages](bug-no-alert-when-all-proxies-are-down.md)
-- [With one file, a receiver leaves before stored messages, and ends settled](bug-one-file-gives-up-in-an-earlier-stream.md)
 - [`connect` is slow and busy when it prints to TCP](bug-output-to-tcp-is-slow.md)
 - [`quality` and `over_rate` give untrue figures](bug-quality-and-over-rate-are-untrue.md)
 - [A rolling restart loses call records, and a party that joins again shortens one](bug-records-are-lost-or-shortened.md)
 - [Replacing hosts, or changing their addresses, ends the calls that are under way](bug-replacing-hosts-ends-their-calls.md)
 - [A failover's replayed audio holds up the video of other calls](bug-replayed-audio-held-up-video.md)
-- [`resumed.received` can be one too low](bug-resumed-counts-too-few.md)
 - [A message can be acknowledged after its receiver has ended settled](bug-settled-is-not-final.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
 - [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)
@@ -251,6 +254,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A relay that was losing packets admitted calls](bug-a-lossy-relay-admitted-calls.md)
 - [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
 - [A page with old storage sent its messages again to a new tab](bug-a-page-resent-to-a-new-tab.md)
+- [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
+- [With one file, the other page was not told of a denial](bug-a-page-was-not-told-of-a-denial.md)
+- [A page whose home site was removed never got its mail](bug-a-page-whose-home-was-removed.md)
 - [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
 - [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
@@ -258,6 +264,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Calls that a stolen relay began outlived its removal](bug-a-thiefs-calls-outlive-its-removal.md)
 - [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
 - [Over TCP, a TURN request was never answered if the client's downlink was held up](bug-a-turn-answer-was-dropped-behind-media.md)
+- [One word of an expired token ended a call for both pages](bug-an-expired-token-ended-a-pages-call.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
 - [A standby took any stream for proof of its party](bug-any-stream-proves-a-party.md)
@@ -376,12 +383,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page repeated messages that a reload had carried over](bug-a-page-repeated-what-a-reload-carried-over.md)
 - [A page's `send` altered anything but a string](bug-a-page-sent-what-was-no-string.md)
 - [A page stayed on a relay that was cut off from the others](bug-a-page-stayed-on-a-relay-that-was-cut-off.md)
-- [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
 - [A message was acknowledged for a page that had ended settled](bug-a-page-took-a-message-after-it-had-settled.md)
 - [A page's messages waited for ever after its cell was in doubt](bug-a-page-waited-for-a-lost-record.md)
-- [With one file, the other page was not told of a denial](bug-a-page-was-not-told-of-a-denial.md)
 - [A page whose clock was behind had to join three times](bug-a-page-whose-clock-was-behind-joined-three-times.md)
-- [A page whose home site was removed never got its mail](bug-a-page-whose-home-was-removed.md)
 - [A party that moved to a device whose clock was behind was not heard for 8 s](bug-a-page-with-another-clock-was-not-heard.md)
 - [A page's socket was read at 800 Mbit/s](bug-a-pages-socket-was-not-paced.md)
 - [Without a mailbox, a party that woke after three replacements was not heard](bug-a-party-that-wakes-is-not-heard.md)
@@ -454,7 +458,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [One empty packet from a caller crashed a relay](bug-an-empty-packet-crashes-a-relay.md)
 - [A goodbye that had expired passed for a lost message](bug-an-expired-goodbye-passed-for-a-message.md)
 - [Acknowledged mail could not be collected once the token had expired](bug-an-expired-token-could-not-collect.md)
-- [One word of an expired token ended a call for both pages](bug-an-expired-token-ended-a-pages-call.md)
 - [The first packets on an idle trunk were dropped as late](bug-an-idle-trunk-lost-its-clock.md)
 - [A removal that was interrupted could not be run again](bug-an-interrupted-removal-stopped-the-fleet.md)
 - [An editor's old buffer undid a colleague's denial](bug-an-old-buffer-undid-a-denial.md)
