@@ -22,6 +22,8 @@ const fresh = () => ({
   cursors: [],
   /** Every message in the other party's log, up to this record, has been handled here. */
   collected: 0,
+  /** A store in doubt has shown the end of that log, and all before it has been handled. */
+  hasPassedEnd: false,
   /** @type {import("./control/inbox.js").Progress} How far the other party has said it has come in this one's log. */
   echo: [0, false],
   /** Counts of the app's own messages. Those that are `safe` and not yet `acked` wait for a read of the mailbox. */

@@ -102,3 +102,34 @@ test("a cell that has gone back still takes a page's hang-up to the other", asyn
   await world.run(5000);
   assert.deepEqual([b.hasPeerHungUp, b.troubles.length], [true, 1]);
 });
+
+for (const isReloaded of [false, true]) {
+  /** The cell loses a message, a later one is delivered, and then a backup brings the first back. */
+  async function broughtBack() {
+    const [world, a, b, lose] = await doomed();
+    b.isAway = true;
+    await world.run(6000);
+    say(a, "first");
+    await world.runUntil(() => a.acked === 1);
+    const bringBack = world.backUp();
+    lose();
+    if (isReloaded) a.reload();
+    b.isAway = false;
+    say(a, "second");
+    await world.runUntil(() => a.acked === 2);
+    a.isAway = true;
+    bringBack();
+    await world.run(10_000);
+    assert.equal(b.troubles.length, 1);
+    return b.delivered;
+  }
+
+  if (isReloaded) {
+    test("mail that a backup brings back does not follow later messages", async () => assert.deepEqual(await broughtBack(), ["second"]));
+  } else {
+    test("known_issue_mail_that_was_passed_over_as_lost_is_not_delivered_when_a_backup_brings_it_back", async () => {
+      const delivered = await broughtBack();
+      assert.throws(() => assert.ok(delivered.includes("first"), "it is delivered"), /it is delivered/);
+    });
+  }
+}

@@ -40,6 +40,8 @@ class App {
   acked = new Set();
   /** All that the cell has ever held while it vouched. */
   vouched = new Set();
+  /** Those that it has then lost, though another backup may have brought them back. */
+  gone = new Set();
   /** Each time that it lost its state: how many messages it had had, and which the other had been told were safe. */
   losses = [];
   /** How many it had had when the cell last lost something. The records of those may be gone. */
@@ -132,6 +134,10 @@ class History {
       if (keeps !== "all") app.unrecorded = app.page.delivered.length;
     }
     restore();
+    for (const { page, vouched, gone } of this.apps) {
+      const left = storedBy(page);
+      vouched.forEach((text) => left.includes(text) || gone.add(text));
+    }
   }
 
   #noteVouched(app) {
@@ -192,7 +198,9 @@ class History {
     if (this.#chance(0.5)) app.load();
     hangUp(page);
     const lacks = (text) => other.acked.has(text) && !page.delivered.includes(text);
-    await this.#until("what the cell has is delivered", () => !storedBy(other.page).some(lacks));
+    // No copy was left, so later ones went ahead. To deliver it now would break the order.
+    const isTooLate = (text) => other.gone.has(text) && short(page.delivered).some((it) => it > parseInt(text));
+    await this.#until("what the cell has is delivered", () => storedBy(other.page).filter(lacks).every(isTooLate));
     await this.#until("the page is settled or warned", () => page.control.isSettled || app.isWarned);
     assert.ok(this.hasLost || ![...other.acked].some(lacks), "every acknowledged message comes");
   }

@@ -96,11 +96,15 @@ export class Inbox {
     for (let batch; (batch = this.logged[0]); this.logged.shift()) {
       if (batch.number <= this.#state.saved.collected) continue;
       if (batch.number > this.checked) break;
-      if (!batch.messages.every((message) => this.#hand(message, false))) return;
+      const { hasPassedEnd, cursors } = this.#state.saved;
+      // A backup may bring back what was passed over as lost. It must not follow a later incarnation's messages.
+      const isTooLate = (/** @type {Message} */ { from }) => hasPassedEnd && cursors.some(([it]) => it > from);
+      if (!batch.messages.every((message) => isTooLate(message) || this.#hand(message, false))) return;
       // The pieces of a batch that was given up expire too, and then no later incarnation could pass them.
       this.hasNews ||= batch.messages.length > 0 || batch.logged > this.#state.saved.collected;
       this.#state.update({ collected: batch.number, hasPeerClosed: this.#state.saved.hasPeerClosed || batch.isClosed });
     }
+    if (this.passed > 0 && this.logged.length === 0 && !this.#state.saved.hasPassedEnd) this.#state.update({ hasPassedEnd: true });
     for (let next; (next = this.direct[0]) && next.after <= this.reached && this.#hand(next, true); ) {
       this.receipt = [next.from, next.number];
       this.direct.shift();
