@@ -133,3 +133,21 @@ for (const isReloaded of [false, true]) {
     });
   }
 }
+
+test("known_issue_a_message_that_nobody_heard_follows_those_of_a_later_tab_if_the_cell_and_the_other_page_go_back_too", async () => {
+  const [world, a, b, lose] = await doomed();
+  a.isAway = true;
+  say(a, "unheard");
+  const old = [a, b].map(({ storage }) => new Map(storage));
+  a.forget();
+  a.isAway = false;
+  say(a, "later");
+  await world.runUntil(() => a.acked === 1);
+  a.isAway = b.isAway = true;
+  await world.run(200);
+  lose();
+  [a, b].forEach((page, place) => ((page.isAway = false), page.restore(old[place])));
+  await world.run(5000);
+  assert.deepEqual(b.delivered, ["later", "unheard"]);
+  assert.throws(() => assert.equal(a.acked, 0, "they keep their order"), /they keep their order/);
+});
