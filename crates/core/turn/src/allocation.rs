@@ -39,6 +39,8 @@ pub struct Allocation {
     pub grant: Grant,
     /// The transaction that created it. Retransmissions of that request get the same response.
     pub made_by: TransactionId,
+    /// Another client has shown a credential at its address, and its own has not been heard since. It is sent no data.
+    pub is_in_doubt: bool,
     /// Distinguishes it from other allocations that have had the same port.
     incarnation: u64,
     /// The RTT to its client. All of it counts in a packet's age, since one direction may be much the slower.
@@ -89,6 +91,7 @@ impl Allocation {
             login,
             grant,
             made_by,
+            is_in_doubt: false,
             incarnation,
             last_mile: Span::ZERO,
             by_nonce: Span::ZERO,
@@ -116,6 +119,14 @@ impl Allocation {
         self.is_timed_again |= round_trip <= now - self.made_at + Span::from_millis(1);
     }
 
+    /// Notes an authenticated request from its address, which a NAT may have given to another client. That one has
+    /// another name, or asks for an allocation of its own.
+    pub fn note_request(&mut self, login: &Login, question: Question, is_allocate: bool) {
+        let is_own =
+            login.username == self.login.username && (!is_allocate || question.transaction == self.made_by);
+        self.is_in_doubt = !is_own && self.client.connection.is_none();
+    }
+
     /// Whether the RTT to its client is known well enough to admit a call by.
     pub fn is_timed(&self) -> bool {
         self.by_nonce <= DOUBTFUL || self.is_timed_again
@@ -126,6 +137,7 @@ impl Allocation {
         Near {
             port: self.grant.port,
             incarnation: self.incarnation,
+            made_at: self.made_at,
             last_mile: self.last_mile,
             by_nonce: self.by_nonce,
         }

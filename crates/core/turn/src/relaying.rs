@@ -57,6 +57,8 @@ impl Server {
             self.counters.unpermitted += 1;
             return;
         };
+        // A newcomer at this address has no allocation, and so sends no data.
+        allocation.is_in_doubt = false;
         let near @ Near { port, .. } = allocation.near();
         let packet = Packet { sent_at: packet.sent_at - near.last_mile, ..packet };
         let (way, payload) = (self.peers.way_to(peer), packet.payload);
@@ -112,7 +114,7 @@ impl Server {
         }
     }
 
-    /// Hands a peer's packet to the client at `port`, if it has permitted that peer.
+    /// Hands a peer's packet to the client at `port`, if it has permitted that peer and still has its address.
     pub(crate) fn deliver(
         &mut self,
         now: Instant,
@@ -121,7 +123,9 @@ impl Server {
         Packet { sent_at, payload }: Packet,
         sockets: &mut dyn Sockets,
     ) {
-        let Some(allocation) = self.allocations.at(port).filter(|it| it.permits(now, peer)) else {
+        let Some(allocation) =
+            self.allocations.at(port).filter(|it| !it.is_in_doubt && it.permits(now, peer))
+        else {
             self.counters.unpermitted += 1;
             return;
         };

@@ -152,3 +152,54 @@ fn a_webrtc_user_who_came_with_a_second_credential_is_denied() {
         assert_eq!(heard(&mut world), before, "a denied user's media stops within a second");
     }
 }
+
+/// She shows a credential that names her among others that don't, and after her denial comes back with one of those.
+#[test]
+fn a_denied_webrtc_user_does_not_return_with_another_credential_that_she_has_shown() {
+    for others in [0, 18] {
+        let mut world = three_sites(100.0);
+        let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+        let of = |user: Option<String>| attack::with_ice(amended(&credential, |it| it.sub = user.clone()));
+        let (mut party, bob) = (world.browse(&of(None)), world.browse(&attack::with_ice(for_bob)));
+        let mut come_as = |world: &mut World, user: Option<String>, seconds| {
+            world.kill(party);
+            party = world.browse(&of(user));
+            world.run(Span::from_secs(seconds));
+            let before = world.browser(bob).heard[0];
+            world.run(ms(500));
+            world.browser(party).heard[0] > 0 || world.browser(bob).heard[0] > before
+        };
+        world.run(Span::from_secs(3));
+        assert!(come_as(&mut world, Some("eve".into()), 5));
+        (0..others).for_each(|n| _ = come_as(&mut world, Some(format!("user {n}")), 1));
+        assert!(come_as(&mut world, None, 5));
+
+        deny(&mut world, Denied { users: [UserId::named("eve")].into(), ..Denied::default() });
+        assert!(!come_as(&mut world, None, 12), "she is back");
+        if others == 0 {
+            assert!(come_as(&mut world, Some("ada".into()), 10), "her place can be given to another");
+        } else {
+            deny(&mut world, Denied::default());
+            assert!(come_as(&mut world, None, 10), "the denial can be undone");
+        }
+    }
+}
+
+/// No relay can tell her from the credential's rightful holder.
+#[test]
+#[should_panic(expected = "she is back")]
+fn known_issue_a_denied_webrtc_user_returns_with_another_credential_to_relays_that_have_forgotten_her() {
+    let mut world = three_sites(100.0);
+    let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+    let of = |user: Option<&str>| attack::with_ice(amended(&credential, |it| it.sub = user.map(Into::into)));
+    for user in [None, Some("eve")] {
+        let party = world.browse(&of(user));
+        world.run(Span::from_secs(3));
+        world.kill(party);
+    }
+    world.run(Span::from_secs(25));
+    deny(&mut world, Denied { users: [UserId::named("eve")].into(), ..Denied::default() });
+    let (party, _) = (world.browse(&of(None)), world.browse(&attack::with_ice(for_bob)));
+    world.run(Span::from_secs(5));
+    assert!(world.browser(party).heard[0] == 0, "she is back");
+}

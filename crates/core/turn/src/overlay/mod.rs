@@ -48,6 +48,7 @@ pub struct Near {
     pub port: u16,
     /// Distinguishes it from other allocations that have had the same port.
     pub incarnation: u64,
+    pub made_at: Instant,
     /// The RTT to its client.
     pub last_mile: Span,
     /// What counts instead for admission, and if that client answers no challenge.
@@ -153,7 +154,7 @@ impl Overlay {
         quotas: CallQuotas,
         counters: &mut Counters,
     ) {
-        let id = self.find_or_make(near, far, MOST_PAIRS);
+        let id = self.find_or_make(now, near, far, MOST_PAIRS);
         self.with(now, id, counters, |pair, cx| pair.expect(cx, quotas));
     }
 
@@ -172,7 +173,7 @@ impl Overlay {
         quotas: CallQuotas,
         counters: &mut Counters,
     ) -> Option<Vec<u8>> {
-        let id = self.find_or_make(near, far, MOST_PAIRS);
+        let id = self.find_or_make(now, near, far, MOST_PAIRS);
         let challenge = self.with(now, id, counters, |pair, cx| pair.send(cx, packet, quotas));
         counters.unadmitted += u64::from(challenge.is_none());
         challenge?
@@ -187,10 +188,10 @@ impl Overlay {
         datagram: &[u8],
         counters: &mut Counters,
     ) {
-        if !self.shared.hellos.is_valid(near, far.address, datagram) {
+        if !self.shared.hellos.is_valid(now, near, far.address, datagram) {
             return counters.unpermitted += 1;
         }
-        let id = self.find_or_make(near, far, MOST_INVITED);
+        let id = self.find_or_make(now, near, far, MOST_INVITED);
         self.with(now, id, counters, Pair::want);
     }
 
@@ -254,7 +255,7 @@ impl Overlay {
     }
 
     /// Makes the pair, unless it exists or the allocation has `most` active ones. The oldest idle one may be evicted.
-    fn find_or_make(&mut self, near: Near, far: Far, most: usize) -> PairId {
+    fn find_or_make(&mut self, now: Instant, near: Near, far: Far, most: usize) -> PairId {
         let pairs = self.pairs.entry(near.port).or_default();
         if !pairs.iter().any(|pair| pair.far.address == far.address)
             && pairs.iter().filter(|pair| !pair.is_idle()).count() < most
@@ -262,7 +263,7 @@ impl Overlay {
             if let Some(idle) = pairs.iter().position(Pair::is_idle).filter(|_| pairs.len() == MOST_PAIRS) {
                 pairs.remove(idle);
             }
-            pairs.push(Pair::new(&mut self.shared, near, far));
+            pairs.push(Pair::new(now, &mut self.shared, near, far));
         }
         pairs.iter_mut().for_each(|pair| pair.last_mile.by_nonce = near.by_nonce);
         (near.port, far.address)

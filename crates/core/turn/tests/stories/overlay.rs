@@ -2,13 +2,13 @@
 
 use std::net::SocketAddr;
 
-use meshline_turn::Rules;
+use meshline_turn::{Rules, password};
 use stun_types::message::MessageClass;
 use turn_types::message::ALLOCATE;
 use wire::{Instant, RelayId, Secret, Span};
 
 use crate::client::{CHANNEL, User};
-use crate::world::{Host, LONDON, NEW_YORK, PARIS, World};
+use crate::world::{Host, LONDON, NEW_YORK, PARIS, SHARED_SECRET, World};
 
 /// A steady stream of RTP.
 #[derive(Clone, Copy)]
@@ -271,6 +271,86 @@ fn a_client_that_goes_on_sending_does_not_reach_the_ports_next_owner() {
     heir.permit(&mut world, ghost.relayed).unwrap();
     call.talk(&mut world, &[AUDIO], 2);
     assert!(!heir.collect(&mut world).is_empty(), "it has now asked for this very peer");
+}
+
+/// The allocation ends before the sender names it, as when a caller cancels. Its port is taken again soon, or late.
+#[test]
+fn nor_does_one_that_never_met_the_ports_last_owner() {
+    for (rest, seconds) in [(0, 11), (8, 1)] {
+        let mut world = World::new(100.0, Rules { ports: (50_000, 50_000), ..Rules::default() });
+        let [mut a, mut b] = [(LONDON, 1), (NEW_YORK, 2)].map(|(at, n)| User::allocated(&mut world, at, n));
+        b.refresh(&mut world, 0).unwrap();
+        world.run(Span::from_secs(rest));
+        a.bind(&mut world, CHANNEL, b.relayed).unwrap();
+        let ghost = a.relayed;
+        let mut call = Conversation { parties: [a, b], sent: Vec::new() };
+        call.talk(&mut world, &[AUDIO], seconds);
+
+        let mut heir = User::allocated(&mut world, NEW_YORK, 9);
+        heir.permit(&mut world, SocketAddr::new(ghost.ip(), 0)).unwrap();
+        call.talk(&mut world, &[AUDIO], 25);
+        assert_eq!(heir.collect(&mut world).len(), 0);
+
+        heir.permit(&mut world, ghost).unwrap();
+        call.talk(&mut world, &[AUDIO], 2);
+        assert!(!heir.collect(&mut world).is_empty(), "it has now asked for this very peer");
+    }
+}
+
+#[test]
+fn a_later_hello_still_reaches_the_allocation_that_was_named() {
+    let mut world = World::new(100.0, Rules::default());
+    let [mut a, mut b] = [(LONDON, 1), (NEW_YORK, 2)].map(|(at, n)| User::allocated(&mut world, at, n));
+    world.cut.insert([LONDON.site, NEW_YORK.site]);
+    a.bind(&mut world, CHANNEL, b.relayed).unwrap();
+    b.permit(&mut world, SocketAddr::new(a.relayed.ip(), 0)).unwrap();
+    world.cut.clear();
+    let mut call = Conversation { parties: [a, b], sent: Vec::new() };
+    call.talk(&mut world, &[AUDIO], 15);
+    assert!(call.parties[1].collect(&mut world).len() > 100);
+}
+
+/// How many of a second's packets from `a` reach the address of `b`, which sends nothing.
+fn reaching(world: &mut World, [a, b]: &[User; 2]) -> usize {
+    for _ in 0..50 {
+        a.send_on_channel(world, b"for the first call");
+        world.run(Span::from_millis(20));
+    }
+    b.collect(world).len()
+}
+
+/// The newcomer is another user, or the same one in another call. Two agents may also share a socket, as in a browser.
+#[test]
+fn an_address_at_which_another_client_allocates_is_sent_nothing_until_its_owner_is_heard() {
+    for name in ["eve", "ada"] {
+        let (mut world, Conversation { mut parties, .. }) = far_call(100.0);
+        let mut newcomer = parties[1].clone();
+        newcomer.username = newcomer.username.replace("ada", name);
+        newcomer.password = password(SHARED_SECRET, &newcomer.username);
+        assert_eq!(reaching(&mut world, &parties), 50);
+
+        assert_eq!(newcomer.allocate(&mut world, &[]), Err(437));
+        assert_eq!(reaching(&mut world, &parties), 0);
+        parties[1].refresh(&mut world, 600).unwrap();
+        assert_eq!(reaching(&mut world, &parties), 50);
+
+        assert_eq!(newcomer.allocate(&mut world, &[]), Err(437));
+        parties[1].send_on_channel(&mut world, b"still here");
+        assert_eq!(reaching(&mut world, &parties), 50);
+
+        newcomer.password = "a guess".into();
+        assert_eq!(newcomer.allocate(&mut world, &[]), Err(401));
+        assert_eq!(reaching(&mut world, &parties), 50, "a stranger silences nobody");
+    }
+}
+
+/// The server sees just what it would of a client that only listens.
+#[test]
+#[should_panic(expected = "sent another's call")]
+fn known_issue_an_address_is_sent_its_call_until_a_newcomer_shows_a_credential() {
+    let (mut world, Conversation { parties, .. }) = far_call(100.0);
+    world.run(Span::from_secs(3));
+    assert!(reaching(&mut world, &parties) == 0, "a silent newcomer would be sent another's call");
 }
 
 #[test]

@@ -1,0 +1,54 @@
+//! Denies a party that has shown the credentials of several users with the user of any.
+
+use std::collections::BTreeMap;
+
+use wire::{Denied, IceClaims, Leg, UserId};
+
+/// The most users for one session. A credential of one more is refused, since to forget one would hide its denial.
+const MOST_USERS: usize = 1_024;
+
+/// The users of a party's credentials, each with its latest expiry. It is empty until a second credential comes.
+#[derive(Default)]
+pub struct Shown(BTreeMap<Option<UserId>, u64>);
+
+impl Shown {
+    /// Notes that the `new` claims replace the `old`, and says whether they may.
+    pub fn replace(&mut self, old: IceClaims, new: IceClaims) -> bool {
+        if self.0.len() >= MOST_USERS && !self.0.contains_key(&new.user) {
+            return false;
+        }
+        for claims in [old, new].into_iter().filter(|_| old != new) {
+            let expires = self.0.entry(claims.user).or_default();
+            *expires = claims.expires.max(*expires);
+        }
+        true
+    }
+
+    pub fn denied_user(&self, denied: &Denied) -> Option<UserId> {
+        self.0.keys().flatten().copied().find(|user| denied.users.contains(user))
+    }
+}
+
+/// What denied parties had shown. It outlives their sessions, or they would return with another of those credentials.
+#[derive(Default)]
+pub struct Barred(BTreeMap<Leg, Vec<Shown>>);
+
+impl Barred {
+    pub fn insert(&mut self, leg: Leg, shown: Shown) {
+        self.0.entry(leg).or_default().push(shown);
+    }
+
+    /// A credential for another user, or with a later expiry, is the backend's new decision, and is not barred.
+    pub fn lists(&self, claims: IceClaims) -> bool {
+        let has = |shown: &Shown| shown.0.get(&claims.user).is_some_and(|&latest| claims.expires <= latest);
+        self.0.get(&claims.leg).is_some_and(|all| all.iter().any(has))
+    }
+
+    /// Forgets the parties that are no longer `denied`.
+    pub fn follow(&mut self, denied: &Denied) {
+        self.0.retain(|_, all| {
+            all.retain(|shown| shown.denied_user(denied).is_some());
+            !all.is_empty()
+        });
+    }
+}

@@ -1,0 +1,18 @@
+# A denied WebRTC party returned on another credential of its leg
+
+Status: partly mended. A relay can't deny a party by a credential that it has not seen.
+
+**Found by** a tester.
+
+**How it showed.** A party showed a credential that named its user, and then one that named nobody. Seven seconds after that user's denial its media was back. After 18 other users' credentials it did not stop at all.
+
+**Cause.** What a party had shown was forgotten with its session, which the denial ends, and only 16 users were kept.
+
+**Fix** (`ice/src/denials.rs`). A relay refuses all that such a party had shown, for as long as the denial stands. A credential for yet another user, or with a later expiry, is admitted, so the backend can give the place to someone else.
+No user is forgotten: a session refuses credentials for more than 1,024.
+
+**What is left.** The party holds a credential that is not denied. That works at a relay which had no session with both when the denial came, or has restarted since.
+There it looks just like the credential's rightful holder. Denying the call stops it.
+
+**Tests** (relay stories). `a_denied_webrtc_user_does_not_return_with_another_credential_that_she_has_shown`.
+`known_issue_a_denied_webrtc_user_returns_with_another_credential_to_relays_that_have_forgotten_her` is expected to fail.

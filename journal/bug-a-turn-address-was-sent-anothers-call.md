@@ -1,0 +1,20 @@
+# A TURN client's address was sent its call after another client had it
+
+Status: partly mended. Until the newcomer shows a credential, no fix is possible for a client without ICE.
+
+**Found by** a tester.
+
+**How it showed.** A UDP client vanished, and another user had its address. That user's Allocate got 437, and it was sent the first call for five minutes.
+
+**Cause.** Delivery needed only a permission. The proof that someone else was there changed nothing.
+
+**Fix** (`turn/src/allocation.rs`). An authenticated request with another name, or a new Allocate, stops all data to that address. It goes on when the owner makes a request or sends data,
+since two agents of a browser can share a socket. A request without a credential counts for nothing: anyone can forge it.
+
+**Cost.** A client that only listens, and allocates again from the same socket, hears nothing until its next request.
+
+**What is left.** A newcomer is sent the call until it shows a credential to that server, or the permission ends. So is one that goes on sending on a channel of the same number, as after a NAT has moved it.
+TURN lets a client be silent for five minutes and has no challenge, so the server can't tell either from the owner. A client of ICE could be challenged, which has not been tried; a sender that does ICE stops within 30 s. SRTP rejects the packets.
+
+**Tests** (TURN stories). `an_address_at_which_another_client_allocates_is_sent_nothing_until_its_owner_is_heard`.
+`known_issue_an_address_is_sent_its_call_until_a_newcomer_shows_a_credential` is expected to fail.
