@@ -39,12 +39,12 @@ const RESTART: Span = Span::from_secs(1);
 const MOST_STREAMS: usize = 8;
 
 /// One client's streams.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Uplink {
     streams: Vec<Stream>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Stream {
     ssrc: u32,
     /// Those of its newest packet.

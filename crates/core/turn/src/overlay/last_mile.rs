@@ -49,6 +49,9 @@ pub struct LastMile {
     unconfirmed: uplink::Uplink,
 }
 
+/// The latest RTTs, the least, and the streams' waits, as one pair hands them to another.
+pub struct Measured([Option<Span>; 3], Option<Span>, Uplink);
+
 impl LastMile {
     pub fn new(counted: Span, prefix: [u8; 8]) -> Self {
         let (is_ice, challenges, round_trips, shortest, confirmed, unconfirmed) = Default::default();
@@ -101,10 +104,8 @@ impl LastMile {
         let wait = self.confirmed.wait(dated, packet, kind == Kind::Video);
         let is_urgent = wait >= NOTABLE || self.round_trips.contains(&None);
         let is_due = now >= self.challenges.1 + if is_urgent { INTERVALS.0 } else { INTERVALS.1 };
-        // Neither STUN nor a handshake of DTLS (RFC 7983).
-        let is_data = !matches!(packet, [] | [0..=3 | 20..=22, ..]);
         self.has_own_format |= matches!(packet, [64..=127 | 192..=255, ..]);
-        let challenge = (is_due && self.is_willing() && is_data).then(|| self.challenge(now));
+        let challenge = (is_due && self.is_willing() && is_data(packet)).then(|| self.challenge(now));
         if self.ignored.1 != self.challenges.1 {
             self.ignored = (self.ignored.0.saturating_add(1), self.challenges.1);
         }
@@ -112,6 +113,22 @@ impl LastMile {
         let measured = |shortest: Span| self.excess().max(shortest + wait - self.counted);
         let since_echo = self.answered.map_or(Span::ZERO, |sent| dated - sent);
         ((self.shortest.map_or(unconfirmed + self.excess(), measured) + lag).max(since_echo), challenge)
+    }
+
+    /// Whether `packet` is the first data on a pair that a client of ICE has so far only checked.
+    pub fn begins_with(&self, packet: &[u8]) -> bool {
+        self.is_ice && self.challenges.0 == 0 && is_data(packet)
+    }
+
+    /// What the latest measured of a client's `pairs` knows. They all share one uplink.
+    pub fn latest<'a>(pairs: impl Iterator<Item = &'a Self>) -> Option<Measured> {
+        let Self { round_trips, shortest, confirmed, .. } =
+            pairs.filter(|it| it.shortest.is_some()).max_by_key(|it| it.challenges.1)?;
+        Some(Measured(*round_trips, *shortest, confirmed.clone()))
+    }
+
+    pub fn inherit(&mut self, Measured(round_trips, shortest, confirmed): Measured) {
+        (self.round_trips, self.shortest, self.confirmed) = (round_trips, shortest, confirmed);
     }
 
     /// When a challenge is next due though no packet comes.
@@ -140,6 +157,11 @@ impl LastMile {
     fn is_willing(&self) -> bool {
         self.is_ice && (self.shortest.is_some() || self.challenges.0 < MOST_UNANSWERED)
     }
+}
+
+/// Whether it is neither STUN nor a handshake of DTLS (RFC 7983).
+fn is_data(packet: &[u8]) -> bool {
+    !matches!(packet, [] | [0..=3 | 20..=22, ..])
 }
 
 fn millis(time: Instant) -> u32 {

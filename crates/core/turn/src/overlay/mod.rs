@@ -29,6 +29,7 @@ use wire::embedded::{FromEdge, ToEdge};
 use wire::{Instant, Leg, SiteId, Span};
 
 use self::hello::Hellos;
+use self::last_mile::LastMile;
 use self::pair::Pair;
 use crate::users::CallQuotas;
 use crate::{Commons, Counters, Settings};
@@ -174,6 +175,13 @@ impl Overlay {
         counters: &mut Counters,
     ) -> Option<Vec<u8>> {
         let id = self.find_or_make(now, near, far, MOST_PAIRS);
+        let pairs = self.pairs.entry(near.port).or_default();
+        let begins = |it: &Pair| it.far.address == far.address && it.last_mile.begins_with(packet.payload);
+        if let Some(index) = pairs.iter().position(begins)
+            && let Some(measured) = LastMile::latest(pairs.iter().map(|it| &it.last_mile))
+        {
+            pairs[index].last_mile.inherit(measured);
+        }
         let challenge = self.with(now, id, counters, |pair, cx| pair.send(cx, packet, quotas));
         counters.unadmitted += u64::from(challenge.is_none());
         challenge?

@@ -1016,6 +1016,40 @@ fn heard_from_ice_as<const N: usize>(first: u8, ticks: u32, runs: [(u32, u64, bo
     heard
 }
 
+/// Its uplink takes a second from the third second to the ninth, and in the sixth it moves its media to another pair.
+#[test]
+fn a_queue_still_counts_when_a_client_of_ice_moves_to_another_pair() {
+    let (mut world, Conversation { parties: [mut a, b], .. }) = far_call(100.0);
+    let mut other = User::allocated(&mut world, NEW_YORK, 9);
+    a.bind(&mut world, CHANNEL + 1, other.relayed).unwrap();
+    other.bind(&mut world, CHANNEL, a.relayed).unwrap();
+    let check = [&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat();
+    let peers = [b.relayed, other.relayed];
+    peers.into_iter().for_each(|peer| a.send(&mut world, peer, &check));
+    let mut queue = std::collections::VecDeque::new();
+    for n in 0..600_u32 {
+        let now = world.now;
+        let due = now + Span::from_secs((150..450).contains(&n).into());
+        let position = [&n.to_be_bytes()[2..], &(n * 960).to_be_bytes()].concat();
+        let packet = [&[0x80, 111][..], &position, &[1; 60], &now.0.to_be_bytes()].concat();
+        queue.push_back((due, peers[usize::from(n >= 300)], packet));
+        for (_, challenge) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
+            let peer = peers[usize::from(challenge[..2] != CHANNEL.to_be_bytes())];
+            queue.push_back((due, peer, [&[1, 0x11, 0, 0], &challenge[8..24]].concat()));
+        }
+        while let Some((_, peer, packet)) = queue.pop_front_if(|(due, ..)| *due <= now) {
+            a.send(&mut world, peer, &packet);
+        }
+        world.run(Span::from_millis(20));
+    }
+    let heard = other.collect(&mut world);
+    for packet in &heard[1..] {
+        let sent_at = Instant(u64::from_be_bytes(*packet.payload.last_chunk().unwrap()));
+        assert!(packet.at - sent_at < wire::LIFETIME, "a packet was delivered late");
+    }
+    assert!(heard.len() > 100, "it is heard again: {}", heard.len());
+}
+
 /// The uplink stops for half a second and stays that far behind, which looks just like timestamps that stood still.
 #[test]
 fn a_client_of_ice_is_heard_when_its_timestamps_stood_still_and_not_when_a_queue_stands() {
