@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::{Output, Stdio};
 
-use daemon::Listing;
+use daemon::{Config, Listing};
 use nix::sys::signal::Signal::{SIGKILL, SIGSTOP};
 
 use crate::confirming::{copy_the_folder, denies, edit_hosts, in_force, start};
@@ -224,4 +224,48 @@ fn a_change_that_is_not_confirmed_can_be_undone() {
     fs::write(fleet.shared("directory.toml"), old).unwrap();
     fleet.run("publish");
     assert!(in_force(&fleet, "london/0").contains("link_mbps = 1000.0"));
+}
+
+/// Adds to the fleet in `out` a cell that has one proxy, and stores that only TLS may reach.
+fn draft_a_short_cell(fleet: &Deployment, out: &str) {
+    let hosts = fs::read_to_string(fleet.folder.path().join("hosts")).unwrap();
+    let stores: String = (1..4).map(|n| format!("192.0.2.{n} london store=1\n")).collect();
+    fs::write(fleet.folder.path().join("more"), format!("{hosts}{} london\n{stores}", ipv4())).unwrap();
+    fleet.run(&format!("fleet more --out {out}"));
+}
+
+fn config_at(fleet: &Deployment, home: &str) -> Config {
+    Config::read(&fleet.folder.path().join(home).join("relay.toml")).unwrap()
+}
+
+#[test]
+fn a_join_makes_no_proxy_of_a_cell_that_is_only_drafted() {
+    let fleet = start(&["london"]);
+    draft_a_short_cell(&fleet, "fleet");
+    let cells = fleet.listing().directory.cells;
+    fs::rename(fleet.folder.path().join("more"), fleet.folder.path().join("hosts")).unwrap();
+    join_changes_nothing_else(&fleet);
+    assert_eq!(fleet.listing().directory.cells, cells);
+}
+
+#[test]
+fn a_join_follows_the_fleets_record_and_lists_no_host_that_it_can_not_furnish() {
+    let fleet = start(&["london"]);
+    copy_the_folder(&fleet, "other");
+    draft_a_short_cell(&fleet, "other");
+    fleet.run("fleet more --out other --turn");
+    let theirs = fleet.folder.path().join("other");
+    let text = fs::read_to_string(theirs.join("directory.toml")).unwrap();
+    fs::write(theirs.join("directory.toml"), text.replace("retention_s = 600", "retention_s = 86400"))
+        .unwrap();
+    fleet.run("publish --directory other/directory.toml");
+
+    let (before, line) = (listing(&fleet), format!("{} london", ipv4()));
+    for needed in ["turn.secret", "cell-1-ca.pem", "cell-1-ca.key"] {
+        assert!(!join(&fleet, "new", &line).status.success() && listing(&fleet) == before, "{needed}");
+        fs::copy(theirs.join(needed), fleet.shared(needed)).unwrap();
+    }
+    assert!(join(&fleet, "new", &line).status.success());
+    let config = config_at(&fleet, "new");
+    assert!(config.turn.is_some() && config.mailbox[0].store.limits.retention_s == 86_400);
 }

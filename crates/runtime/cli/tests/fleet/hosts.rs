@@ -202,3 +202,128 @@ fn a_list_that_is_older_than_the_last_is_refused() {
 fn known_issue_an_old_list_with_a_new_date_is_taken_for_an_edit() {
     restore_the_list_alone(false);
 }
+
+fn cells_of(fleet: &Deployment, relay: &str) -> Vec<u32> {
+    config(fleet, relay).mailbox.iter().map(|it| it.cell.0.into()).collect()
+}
+
+/// The line of a host that has made its own keys.
+fn joined(address: &str, site: &str) -> String {
+    let identity = wire::Identity::new(&wire::Secret([7; 32]));
+    let keys = [identity.exchange_key(), identity.signing_key()].map(String::from).join(",");
+    format!("{address} {site} keys={keys}\n")
+}
+
+#[test]
+fn a_relay_that_is_added_again_gets_the_mailboxes_that_it_needs_now() {
+    let fleet = plan(THREE, "");
+    let (theirs, hosts) = (file(&fleet), format!("{THREE}192.0.2.4 london\n192.0.2.5 london\n"));
+    edit_hosts(&fleet, |_| hosts.clone());
+    fleet.run("fleet hosts");
+    let key = fs::read(fleet.file("london/2", "relay.key")).unwrap();
+    for cell in [1, 2] {
+        fs::write(fleet.shared("directory.toml"), &theirs).unwrap();
+        edit_hosts(&fleet, |_| hosts.clone() + &STORES.replace("=0", &format!("={cell}")));
+        let (_, said) = run(&fleet, "");
+        assert_eq!(cells_of(&fleet, "london/2"), [cell]);
+        assert!(said.contains("london-2 has CHANGED"), "{said}");
+    }
+    assert_eq!(fs::read(fleet.file("london/2", "relay.key")).unwrap(), key);
+}
+
+#[test]
+fn a_host_with_its_own_keys_moves_and_does_so_again_in_a_fetched_file() {
+    for (address, site, name) in [("192.0.2.4", "london", "london/2"), ("192.0.2.44", "rome", "rome/1")] {
+        let fleet = plan(&(THREE.to_owned() + &joined("192.0.2.4", "rome")), "");
+        let theirs = file(&fleet);
+        edit_hosts(&fleet, |_| THREE.to_owned() + &joined(address, site));
+        fleet.run("fleet hosts");
+        let wanted = fleet.listing();
+        assert!(fleet.names().len() == 4 && fleet.names().contains(&name.into()));
+        fleet.run("fleet hosts");
+        fs::write(fleet.shared("directory.toml"), theirs).unwrap();
+        fleet.run("fleet hosts");
+        assert_eq!(fleet.listing(), wanted);
+    }
+}
+
+#[test]
+fn an_option_that_was_never_published_is_applied_again() {
+    let fleet = plan(THREE, "");
+    let theirs = file(&fleet);
+    fleet.run("fleet hosts --relay-mbps 200 --lanes 2");
+    let wanted = fleet.listing();
+    fs::write(fleet.shared("directory.toml"), theirs).unwrap();
+    fleet.run("fleet hosts");
+    assert_eq!(fleet.listing(), wanted);
+}
+
+#[test]
+fn a_cell_whose_run_failed_halfway_is_finished_by_the_next() {
+    let (fleet, stores) = (plan(THREE, ""), STORES.replace("store=0", "store=1"));
+    edit_hosts(&fleet, |hosts| format!("{hosts}{stores}192.0.2.4 london\n192.0.2.5 london\n"));
+    fs::rename(fleet.shared("publisher.key"), fleet.shared("away")).unwrap();
+    assert!(!run(&fleet, "").0);
+    fs::rename(fleet.shared("away"), fleet.shared("publisher.key")).unwrap();
+    fs::remove_dir_all(fleet.shared("store-1-2")).unwrap();
+    fleet.run("fleet hosts");
+    let authority = |folder| fs::read_to_string(fleet.shared(folder).join("cell-1-ca.pem")).unwrap();
+    assert!(
+        ["store-1-2", "london-2"].into_iter().all(|it| authority(it).trim() == authority("store-1-0").trim())
+    );
+}
+
+#[test]
+fn a_line_that_is_put_back_is_told_how_to_undo_its_removal() {
+    let hosts = THREE.to_owned() + &joined("192.0.2.4", "rome");
+    let fleet = plan(&hosts, "");
+    let theirs = file(&fleet);
+    edit_hosts(&fleet, |_| THREE.into());
+    fleet.run("fleet hosts");
+    edit_hosts(&fleet, |_| hosts.clone());
+    assert!(run(&fleet, "").1.contains("fetch the directory"));
+    fs::write(fleet.shared("directory.toml"), &theirs).unwrap();
+    fleet.run("fleet hosts");
+    assert_eq!(file(&fleet), theirs);
+}
+
+#[test]
+fn a_comment_on_the_fleets_key_is_no_record() {
+    let fleet = plan(THREE, "");
+    fs::write(fleet.shared("directory.toml"), file(&fleet) + "# fleet.key = rotated on Monday\n").unwrap();
+    fleet.run("fleet hosts");
+}
+
+#[test]
+fn a_line_whose_past_is_not_known_brings_no_relay_back() {
+    let stolen = joined("192.0.2.4", "rome");
+    for (line, has_record) in [(&*stolen, false), (&*stolen, true), ("192.0.2.4 rome\n", true)] {
+        let fleet = plan(THREE, "");
+        fs::remove_file(fleet.shared("hosts.applied")).unwrap();
+        if !has_record {
+            forget_the_record(&fleet);
+            fleet.names().iter().for_each(|it| fs::remove_file(fleet.file(it, "relay.key")).unwrap());
+        }
+        edit_hosts(&fleet, |hosts| hosts + line);
+        assert!(run(&fleet, "").1.contains("may have been removed") && fleet.names().len() == 3);
+        for hosts in [THREE.into(), format!("{THREE}{line}")] {
+            edit_hosts(&fleet, |_| hosts.clone());
+            fleet.run("fleet hosts");
+        }
+        assert_eq!(fleet.names().len(), 4);
+    }
+}
+
+#[test]
+fn a_key_that_an_earlier_version_removed_is_learnt_from_its_folder() {
+    let fleet = plan(THREE, "");
+    let directory = fleet.listing().directory;
+    let member = directory.member(directory.relay_named("paris/0").unwrap()).unwrap();
+    let keys = [member.exchange_key, member.signing_key].map(String::from).join(",");
+    edit_hosts(&fleet, |hosts| hosts.replace("192.0.2.3 paris\n", ""));
+    fleet.run("fleet hosts");
+    forget_the_record(&fleet);
+    fleet.run("fleet hosts");
+    edit_hosts(&fleet, |hosts| format!("{hosts}192.0.2.3 paris keys={keys}\n"));
+    assert!(run(&fleet, "").1.contains("was paris/0's"));
+}

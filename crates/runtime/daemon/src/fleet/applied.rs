@@ -86,6 +86,11 @@ impl Word {
         Ok(is_due)
     }
 
+    /// What it says, if that is yet to be published.
+    pub fn unpublished(&self) -> Option<&str> {
+        self.was.as_ref().map(|_| &*self.said)
+    }
+
     fn settle(&mut self, published: &str) {
         self.was.take_if(|_| self.said == published);
     }
@@ -112,7 +117,13 @@ impl Line {
     /// The relay that it stood for, which may since have been given another address or another key.
     pub fn find(&self, directory: &Directory) -> Option<RelayId> {
         let is_same = |&id: &RelayId| directory.relay_name(id) == self.relay;
-        with_key(directory, self.key).or(at_address(directory, self.address).filter(is_same))
+        // A host that has its own keys takes them along when its line moves. Until that is published, both lines have them.
+        let may_share_key = self.unpublished.is_some() && self.words.contains_key("keys");
+        with_key(directory, self.key).filter(|id| !may_share_key || is_same(id)).or(at_address(
+            directory,
+            self.address,
+        )
+        .filter(is_same))
     }
 }
 
@@ -176,6 +187,11 @@ impl Applied {
     /// Notes the date of a `list` to which a line has been added.
     pub fn note_date(&mut self, list: &Path) {
         self.modified = modified(list);
+    }
+
+    /// This, with the new cells of a `later` one.
+    pub fn with_new_cells(self, later: &Self) -> Self {
+        Self { new_cells: later.new_cells.clone(), ..self }
     }
 
     pub fn write(&self, out: &Path) -> Result<(), Problem> {

@@ -30,6 +30,8 @@ pub(super) const FEWEST_PROXIES: usize = 2;
 pub(super) struct ListedCell<'a> {
     id: CellId,
     nodes: [&'a Host; 3],
+    /// Whether an earlier run began its files. Those are kept, since its stores may be running.
+    is_added_again: bool,
 }
 
 /// The lines of each cell.
@@ -46,7 +48,7 @@ fn lines_by_cell(stores: &[Host]) -> BTreeMap<CellId, Vec<&Host>> {
 pub(super) fn learn(record: &mut Record, stores: &[Host], directory: &Directory, out: &Path) {
     for (id, hosts) in lines_by_cell(stores) {
         let Ok(nodes) = hosts.try_into() else { continue };
-        let cell = ListedCell { id, nodes };
+        let cell = ListedCell { id, nodes, is_added_again: false };
         if directory.cells.contains_key(&id)
             && !is_one_file(id, directory, out)
             && !cell.has_moved(record, directory, out)
@@ -84,7 +86,7 @@ pub(super) fn ask_for_limits(record: &mut Record, new: &Directory, newcomers: &[
 }
 
 /// Adds to `directory` the cells of `stores` that it lacks, and proxies to those that have too few. Returns the cells that
-/// need folders: one that is `unpublished` has them already, and its stores may be running.
+/// it has added, and notes them as `unpublished`.
 /// Proxies are chosen from `new_relays`, since the configuration of an existing relay is never rewritten.
 pub(super) fn found<'a>(
     (list, stores): (&Document, &'a [Host]),
@@ -102,7 +104,7 @@ pub(super) fn found<'a>(
         let Ok(nodes) = hosts.as_slice().try_into() else {
             return problem("needs three hosts", "list exactly three");
         };
-        let cell = ListedCell { id, nodes };
+        let cell = ListedCell { id, nodes, is_added_again: false };
         let was_founded = record.cell.contains_key(&id) || (0..3).any(|node| cell.folder(out, node).exists());
         let is_added_again =
             unpublished.contains(&id) && !record.cell.contains_key(&id) && !cell.has_moved(record, old, out);
@@ -124,7 +126,7 @@ pub(super) fn found<'a>(
             directory.cells.insert(id, Cell { proxies: Vec::new() });
             record.cell.insert(id, cell.store());
             unpublished.insert(id);
-            cells.extend((!is_added_again).then_some(cell));
+            cells.push(ListedCell { is_added_again, ..cell });
         }
     }
     add_proxies_where_short(directory, new_relays, record);
@@ -166,14 +168,35 @@ pub(super) fn admit(
     folder: &Path,
     out: &Path,
 ) -> Result<mailbox::Config, Problem> {
-    let unknown =
-        || Problem::new(format!("the stores of cell {} are not known", id.0), "list them in the hosts");
-    let mut store = record.cell.get(&id).ok_or_else(unknown)?.clone();
+    let (mut store, authority) = access(id, record, out)?;
     store.nodes.sort_by_key(|(_, at)| at != site);
     let endpoints = store.nodes.iter().map(|(address, _)| address.to_string()).collect();
-    let tls =
-        needs_tls(&store).then(|| Authority::load(id, out)?.certify_client(name, folder)).transpose()?;
+    let tls = authority.map(|it| it.certify_client(name, folder)).transpose()?;
     Ok(mailbox::Config { backend: Backend::Etcd { endpoints, tls }, limits: store.limits })
+}
+
+/// What it takes to admit a proxy to an etcd cell.
+fn access(id: CellId, record: &Record, out: &Path) -> Result<(Store, Option<Authority>), Problem> {
+    let unknown =
+        || Problem::new(format!("the stores of cell {} are not known", id.0), "list them in the hosts");
+    let store = record.cell.get(&id).ok_or_else(unknown)?;
+    Ok((store.clone(), needs_tls(store).then(|| Authority::load(id, out)).transpose()?))
+}
+
+/// The cells of which `relay` is a proxy.
+pub(super) fn served_by(relay: RelayId, directory: &Directory) -> impl Iterator<Item = CellId> {
+    directory.cells.iter().filter(move |(_, cell)| cell.proxies.contains(&relay)).map(|(&id, _)| id)
+}
+
+/// Checks that `relay` can be admitted to each of those.
+pub(super) fn check_access(
+    relay: RelayId,
+    directory: &Directory,
+    record: &Record,
+    out: &Path,
+) -> Result<(), Problem> {
+    let mut cells = served_by(relay, directory).filter(|&id| !is_one_file(id, directory, out));
+    cells.try_for_each(|id| access(id, record, out).map(drop))
 }
 
 /// A cell that is entirely on loopback has no certificates, since no other machine can reach it.
@@ -251,7 +274,10 @@ impl ListedCell<'_> {
 
     /// Writes each node's configuration and certificate.
     pub fn furnish(&self, out: &Path) -> Result<Vec<Placed>, Problem> {
-        let authority = needs_tls(&self.store()).then(|| Authority::new(self.id)).transpose()?;
+        let has_node = (0..3).any(|node| self.folder(out, node).exists());
+        let is_kept = self.is_added_again && (has_node || Authority::is_saved(self.id, out));
+        let authority = || if is_kept { Authority::load(self.id, out) } else { Authority::new(self.id) };
+        let authority = needs_tls(&self.store()).then(authority).transpose()?;
         let nodes = std::array::from_fn(|node| {
             let Listen { peer, client, gate } = addresses(self.nodes[node]);
             let [peer, client, gate] = [peer, client, gate].map(|address| address.to_string());
@@ -260,6 +286,10 @@ impl ListedCell<'_> {
         let furnish = |node: usize| {
             let (host, name, folder) = (self.nodes[node], self.name(node), self.folder(out, node));
             let Listen { peer, client: address, gate } = addresses(host);
+            let path = folder.join("store.toml");
+            if self.is_added_again && path.exists() {
+                return Ok(Placed { name, address, folder, is_new: true });
+            }
             let [peer, client, gate] = [peer, address, gate].map(|told| (local_ip(host), told.port()).into());
             let (cell, listen) = (format!("cell-{}", self.id.0), Listen { peer, client, gate });
             let mut config = store::Config::new(cell, &name, "data", listen, nodes.clone());
@@ -267,12 +297,10 @@ impl ListedCell<'_> {
             make_folder(&folder)?;
             let certify = |authority: &Authority| authority.certify_node(&name, host.address.ip(), &folder);
             config.tls = authority.as_ref().map(certify).transpose()?;
-            let (path, text) =
-                (folder.join("store.toml"), toml::to_string(&config).expect("it is plain data"));
-            crate::document::write_text(&path, &text)?;
+            crate::document::write_text(&path, &toml::to_string(&config).expect("it is plain data"))?;
             Ok(Placed { name, address, folder, is_new: true })
         };
-        authority.iter().try_for_each(|authority| authority.save(out))?;
+        authority.iter().filter(|_| !is_kept).try_for_each(|authority| authority.save(out))?;
         (0..3).map(furnish).collect()
     }
 

@@ -26,6 +26,11 @@ impl Authority {
         Ok(Self { cell, issuer: Issuer::new(params, key), pem })
     }
 
+    /// Whether `out` has the last file that [`Self::save`] writes.
+    pub fn is_saved(cell: CellId, out: &Path) -> bool {
+        out.join(format!("cell-{}-ca.pem", cell.0)).exists()
+    }
+
     /// The authority that was saved in `out`.
     pub fn load(cell: CellId, out: &Path) -> Result<Self, Problem> {
         let read = |end| Document::read(&out.join(format!("cell-{}-ca.{end}", cell.0))).map(|it| it.text);

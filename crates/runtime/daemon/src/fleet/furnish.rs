@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use wire::{Identity, RelayId, Secret};
+use wire::{Directory, Identity, RelayId, Secret};
 
 use super::hosts::{Host, RELAY_PORT, local_ip};
 use super::record::{Defaults, Record};
@@ -66,14 +66,53 @@ pub(super) fn furnish(
         secrets::write_durably(&folder.join("turn.secret"), secret.strip_suffix('\n').unwrap_or(&secret))?;
         config.turn = Some(TurnConfig::new((config.listen.ip(), TURN_PORT).into(), "turn.secret"));
     }
-    let cells = directory.cells.iter().filter(|(_, cell)| cell.proxies.contains(&id));
+    config.mailbox = mailboxes(out, directory, id, record, &state)?;
+    config.write(&folder.join("relay.toml"))
+}
+
+/// The same, but a folder that an earlier run wrote only gets the mailboxes that its relay needs now. Returns a note if that
+/// has changed it.
+pub(super) fn furnish_or_refit(
+    out: &Path,
+    listing @ Listing { directory, .. }: &Listing,
+    newcomer @ (id, _): (RelayId, Option<Secret>),
+    record: &Record,
+    options: &Defaults,
+) -> Result<Option<String>, Problem> {
+    let folder = folder(out, directory, id);
+    let path = folder.join("relay.toml");
+    if !path.exists() {
+        return furnish(out, listing, newcomer, record, options).map(|()| None);
+    }
+    let config = Config::read(&path)?;
+    let mut mailbox =
+        mailboxes(out, directory, id, record, config.directory.parent().unwrap_or(Path::new("")))?;
+    for new in &mut mailbox {
+        // Limits that were set in the folder stay.
+        let is_same = |old: &&Proxy| (old.cell, &old.store.backend) == (new.cell, &new.store.backend);
+        *new = config.mailbox.iter().find(is_same).unwrap_or(new).clone();
+    }
+    if mailbox == config.mailbox {
+        return Ok(None);
+    }
+    Config { mailbox, ..config }.write(&path)?;
+    Ok(Some(format!("{} has CHANGED, since its relay has other cells: copy it again.", folder.display())))
+}
+
+/// The settings of the relay `id` for each cell of which it is a proxy. Its certificates are written into its folder.
+fn mailboxes(
+    out: &Path,
+    directory: &Directory,
+    id: RelayId,
+    record: &Record,
+    state: &Path,
+) -> Result<Vec<Proxy>, Problem> {
+    let (name, folder) = (directory.relay_name(id), folder(out, directory, id));
     let store = |cell| match cells::is_one_file(cell, directory, out) {
         true => Ok(mailbox::Config::redb(state.join("mail.redb"))),
-        false => cells::admit(cell, record, (&config.name, &host.site), &folder, out),
+        false => cells::admit(cell, record, (&name, directory.site_name(id.site)), &folder, out),
     };
-    config.mailbox =
-        cells.map(|(&cell, _)| store(cell).map(|store| Proxy { cell, store })).collect::<Result<_, _>>()?;
-    config.write(&folder.join("relay.toml"))
+    cells::served_by(id, directory).map(|cell| store(cell).map(|store| Proxy { cell, store })).collect()
 }
 
 /// The host's admin port. Relays that share a host each use the number of their UDP port, which is free for TCP.

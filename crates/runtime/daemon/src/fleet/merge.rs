@@ -41,13 +41,15 @@ impl Merge<'_> {
             let listed = addresses.get(&host.address).filter(|id| before.site_name(id.site) == host.site);
             let id = listed.copied().or_else(|| line.as_ref()?.find(&before));
             lined.extend(id);
+            if id.is_none() && line.is_none() && !applied.is_whole && !before.sites.is_empty() {
+                self.check_new(host)?;
+            }
             applied.lines.push(self.apply(host, id, line)?);
         }
         for line in earlier.into_values() {
-            if let Some(id) = line.find(&self.listing.directory).filter(|id| !lined.contains(id)) {
-                remove(&mut self.listing.directory, id);
-            }
-            if line.find(&self.listing.directory).is_none_or(|id| !lined.contains(&id)) {
+            let id = line.find(&before);
+            if id.is_none_or(|id| !lined.contains(&id)) {
+                id.into_iter().for_each(|id| remove(&mut self.listing.directory, id));
                 applied.lines.push(Line { unpublished: Some(Step::Removal), ..line });
             }
         }
@@ -62,6 +64,20 @@ impl Merge<'_> {
         }
         applied.is_whole = true;
         self.apply_link_rate(&mut applied.link)
+    }
+
+    /// Refuses a line whose past is not known, since its relay may have been removed. An upgraded fleet has no such past
+    /// yet, so there a host that would get a new key is let in.
+    fn check_new(&self, host: &Host) -> Result<(), Problem> {
+        if host.keys.is_none() && self.record.options.is_none() {
+            return Ok(());
+        }
+        let remedy = "take out this line and run this again; then put it back, if the host is a new one";
+        Err(self.list.problem_at(
+            host.line.clone(),
+            "this host is not listed, and may have been removed",
+            remedy,
+        ))
     }
 
     /// Applies the line of `host`, which was `line` before, and stands for the relay `id`.
@@ -98,7 +114,18 @@ impl Merge<'_> {
             }
             (None, line) => {
                 let directory = &self.listing.directory;
-                host.keys.iter().try_for_each(|it| self.record.check_key(it[0], directory)).map_err(here)?;
+                let is_put_back = line.as_ref().is_some_and(|it| it.unpublished == Some(Step::Removal));
+                let explained = |it: Problem| match is_put_back {
+                    true => Problem::new(
+                        it.to_string(),
+                        "if that is not published yet, fetch the directory from a relay's /v1/directory, and run this again",
+                    ),
+                    false => it,
+                };
+                let mut keys = host.keys.iter();
+                keys.try_for_each(|it| self.record.check_key(it[0], directory))
+                    .map_err(explained)
+                    .map_err(here)?;
                 let id =
                     numbering::unused(&host.site, &[(directory, self.record)], self.out).map_err(here)?;
                 let (id, key) =
@@ -140,10 +167,14 @@ impl Merge<'_> {
 
 impl Options {
     /// The line of a known `host`, with what these options say for it. One that the fleet had `before` is nothing new.
+    /// What an earlier run's options said still counts until it is published.
     fn spelled_out(&self, host: &Host, line: Option<&Line>, before: &Defaults) -> Host {
         let has_said = |word| line.is_some_and(|it| it.words.contains_key(word));
         let rate = self.relay_rate.filter(|it| has_said("mbps") || before.relay_mbps != Some(it.as_mbps()));
         let lanes = self.lanes.filter(|&it| has_said("lanes") || before.lanes != Some(it));
+        let unpublished = |word| line?.words.get(word)?.unpublished();
+        let rate = rate.or_else(|| unpublished("mbps")?.parse().ok().map(Rate::from_mbps));
+        let lanes = lanes.or_else(|| unpublished("lanes")?.parse().ok());
         Host { rate: host.rate.or(rate), lanes: host.lanes.or(lanes), ..host.clone() }
     }
 }
@@ -215,9 +246,9 @@ pub(super) fn update(
     })
 }
 
-/// Takes out a relay, and its site if that has no other.
+/// Takes out a relay, and its site if that has no other. Two lines may have stood for it.
 fn remove(directory: &mut Directory, id: RelayId) {
-    let relays = &mut directory.sites.get_mut(&id.site).expect("it is listed").relays;
+    let Some(Site { relays, .. }) = directory.sites.get_mut(&id.site) else { return };
     relays.remove(&id.index);
     if relays.is_empty() {
         directory.sites.remove(&id.site);

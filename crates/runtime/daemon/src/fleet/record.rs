@@ -69,6 +69,12 @@ impl Record {
         preamble::with_record(file, options.chain(cells).filter_map(|(key, value)| Some((key, value?))))
     }
 
+    /// This, with the options and the cells that only the operator's `draft` has.
+    pub fn completed_by(self, draft: &Self) -> Self {
+        let cell = draft.cell.clone().into_iter().chain(self.cell).collect();
+        Self { options: self.options.or(draft.options.clone()), cell, ..self }
+    }
+
     /// Whether a relay has been removed that had this `name`, or has had its key replaced.
     pub fn has_used(&self, name: &str) -> bool {
         self.removed.contains_key(name)

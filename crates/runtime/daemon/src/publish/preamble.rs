@@ -18,6 +18,9 @@ const FORMER_ISSUERS: &str = "# former-issuers ";
 /// Each such line is a key and a value in TOML, which only the commands read. They come after the lines that relays read.
 const RECORD: &str = "# fleet.";
 
+/// What those keys begin with. Any other such line is an operator's comment, as on the file `fleet.key`.
+const RECORD_TABLES: [&str; 4] = ["cell", "former_publisher", "options", "removed"];
+
 /// Only the operator's file has such lines. Each names a directory that has an amendment which was also made in the file.
 const UNCONFIRMED: &str = "# unconfirmed ";
 
@@ -32,7 +35,8 @@ fn is_ours(line: &str) -> bool {
 }
 
 fn entry(line: &str) -> Option<(&str, &str)> {
-    line.strip_prefix(RECORD)?.trim_end().split_once(" = ")
+    let (key, value) = line.strip_prefix(RECORD)?.trim_end().split_once(" = ")?;
+    RECORD_TABLES.contains(&key.split('.').next()?).then_some((key, value))
 }
 
 /// The head and the preamble of `file`, and the rest.

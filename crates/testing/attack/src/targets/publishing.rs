@@ -79,12 +79,20 @@ fn sent(replica: &mut Replica, now: Instant) -> Vec<(wire::RelayId, Vec<u8>)> {
 
 /// A host that has the token asks for anything. The fleet's files must stay valid, and gain one relay at most.
 pub fn join(input: &[u8]) {
+    // A fleet's first join founds it, and any other amends it.
+    [false, true].into_iter().for_each(|is_founded| join_a_fleet(input, is_founded));
+}
+
+fn join_a_fleet(input: &[u8], is_founded: bool) {
     let (folder, token) =
         (tempfile::tempdir().expect("there is a folder for temporary files"), Secret([5; 32]));
     let (list, out) = (folder.path().join("hosts"), folder.path().join("fleet"));
     let keys = [identity(relay(0, 0)).exchange_key(); 2].map(String::from).join(",");
     std::fs::write(&list, format!("192.0.2.1 london keys={keys} # the first\n")).expect("it has room");
     let options = fleet::Options::default();
+    if is_founded {
+        fleet::write(&list, &out, &options).expect("the list is valid");
+    }
     let registrar = Registrar { list, out, options, token, publish: |_, _| Ok(None), log: |_| {} };
     assert_eq!(registrar.answer(input), None);
     if registrar.answer(&seal(&token, &[], input.to_vec())).is_some() {

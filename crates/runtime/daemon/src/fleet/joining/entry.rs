@@ -3,12 +3,12 @@
 use std::cell::RefCell;
 use std::path::Path;
 
-use wire::{Directory, RelayId, Secret};
+use wire::{CellId, Directory, RelayId, Secret};
 
 use crate::fleet::applied::{Line, Word};
 use crate::fleet::hosts::Host;
 use crate::fleet::record::{Defaults, Record};
-use crate::fleet::{Options, at_address, cells, merge, numbering};
+use crate::fleet::{Options, at_address, cells, folder, merge, numbering};
 use crate::publish::Edition;
 use crate::{Listing, Problem};
 
@@ -20,7 +20,8 @@ pub(super) struct Entry<'a> {
     pub line: Option<Line>,
     /// The operator's file, whose unpublished relays keep their names, and its record.
     pub draft: (&'a Directory, &'a Record),
-    pub defaults: &'a Defaults,
+    /// The host's folder for the files that its relay writes.
+    pub state: Option<&'a Path>,
     pub given: &'a Options,
     pub out: &'a Path,
     /// What came of the last amendment of the fleet's directory.
@@ -33,12 +34,15 @@ pub(super) struct Outcome {
     pub listing: Listing,
     /// The host's new line.
     pub line: Line,
+    /// What its folder is to be made from.
+    pub record: Record,
+    pub defaults: Defaults,
 }
 
 impl Entry<'_> {
     /// Enters the host in `listing`, under the name that it has or gets in the `fleet`.
     pub fn amend(&self, fleet: &Edition, listing: &mut Listing) -> Result<(), Problem> {
-        let (record, old) = (Record::read(&fleet.file)?, listing.clone());
+        let ((record, defaults), old) = (self.settings(fleet)?, listing.clone());
         let id = self.id((&fleet.listing.directory, &record))?;
         let line = match old.directory.member(id) {
             Some(member) if member.address == self.host.address => {
@@ -53,8 +57,10 @@ impl Entry<'_> {
                 merge::update(&mut listing.directory, id, self.host, Some(line))?
             }
             None if fleet.listing.directory.member(id).is_none() => {
-                let line = merge::add(listing, id, self.host, &Secret([0; 32]), self.defaults, self.given);
-                cells::add_proxies_where_short(&mut listing.directory, &[id], self.draft.1);
+                let line = merge::add(listing, id, self.host, &Secret([0; 32]), &defaults, self.given);
+                for cell in self.cells(id, fleet, &record, &defaults) {
+                    listing.directory.cells.entry(cell).and_modify(|it| it.proxies.push(id));
+                }
                 line
             }
             _ => {
@@ -69,10 +75,36 @@ impl Entry<'_> {
         // A later attempt may find the amendment of an earlier one.
         let mut outcome = self.outcome.borrow_mut();
         if old == fleet.listing {
+            if !folder(self.out, &listing.directory, id).join("relay.toml").exists() {
+                cells::check_access(id, &listing.directory, &record, self.out)?;
+            }
             let line = outcome.take().map(|it| it.line).filter(|it| it.relay == line.relay).unwrap_or(line);
-            *outcome = Some(Outcome { base: fleet.clone(), listing: listing.clone(), line });
+            *outcome =
+                Some(Outcome { base: fleet.clone(), listing: listing.clone(), line, record, defaults });
         }
         Ok(())
+    }
+
+    /// The `fleet`'s record, which may be newer than the operator's, and the options that the host gets.
+    fn settings(&self, fleet: &Edition) -> Result<(Record, Defaults), Problem> {
+        let mut record = Record::read(&fleet.file)?.completed_by(self.draft.1);
+        cells::learn(&mut record, &[], &fleet.listing.directory, self.out);
+        let before = record.defaults(&fleet.listing, self.out);
+        let defaults = before.under(self.given);
+        let defaults = Defaults { state: self.state.map(Into::into).or(defaults.state), ..defaults };
+        defaults.make_secrets(&before, self.out).and_then(|()| defaults.check_secrets(self.out))?;
+        Ok((record, defaults))
+    }
+
+    /// The cells of which the new relay `id` becomes a proxy. The `fleet` alone decides, since its folder is made for that.
+    fn cells(&self, id: RelayId, fleet: &Edition, record: &Record, defaults: &Defaults) -> Vec<CellId> {
+        let (mut listing, draft) = (fleet.listing.clone(), self.draft.0);
+        merge::add(&mut listing, id, self.host, &Secret([0; 32]), defaults, self.given);
+        cells::add_proxies_where_short(&mut listing.directory, &[id], record);
+        // One that waits in the operator's file has its folder already.
+        let suits =
+            |cell: &CellId| draft.member(id).is_none() || cells::served_by(id, draft).any(|it| it == *cell);
+        cells::served_by(id, &listing.directory).filter(suits).collect()
     }
 
     fn id(&self, fleet @ (directory, record): (&Directory, &Record)) -> Result<RelayId, Problem> {
