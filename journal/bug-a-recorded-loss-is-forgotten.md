@@ -1,13 +1,17 @@
 # A recorded loss is forgotten after clocks were wrong
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
 **How it showed.** A restore lost mail, and a first receiver was told. After the clocks had been wrong, and were right again, a second got no mail and no error.
 
-**Cause.** `dispute_future_dates` (`mailbox/src/etcd/history.rs`) never withdraws a dispute, and `bring_back` trusts one of any age. `begin_after_call` writes `lost_call` only if `vouched` is ahead as the loss is found, and not if the gate recorded it.
+**Cause.** A store's dispute of the date was never withdrawn, so disputes from different times added up. And the date was barred from going back before a lost call only if that call was ahead of the clock as the loss was found, and the gates had not recorded it.
 
-**Still to try.** This is untried. Record the latest vouched `since` as a floor with every loss, and have `bring_back` respect the proxy's own. Withdraw a dispute when the clock no longer supports it.
+**Fix.** A store writes its clock again as soon as that no longer disputes the date. Each proxy that finds a loss, recorded or not, first writes into the cell when the latest call began that it had acknowledged mail for. The date never goes back before that.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `restores/loss_forgotten.py in_turn` and `restores/loss_forgotten.py set_right`.
+**Cost.** If the backend's clock was ahead too, new calls are told of the loss until that call's time has come.
+
+**What is left.** If no proxy's mark outlives the loss, only the clocks can tell. Four that are behind together then still hide it, and so does a backend that was ahead with the stores. A store that is down can't withdraw its dispute.
+
+**Tests.** `a_dispute_is_withdrawn_once_its_clock_is_right` and `a_loss_that_the_gates_have_recorded_is_still_barred_from_going_back_before_its_calls` (`etcd/`), and the case `restores/loss_forgotten.py`.

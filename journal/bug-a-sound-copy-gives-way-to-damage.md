@@ -1,13 +1,17 @@
 # A sound store steps out for a damaged one
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
 **How it showed.** The damaged store stayed, and was never replaced. The receiver got none of its mail, and no error. It came with [the fix for snapshots](bug-a-snapshot-spread-damage.md).
 
-**Cause.** `judge` (`mailbox/src/store/scrub.rs`) gives way whenever it is a copy and the others differ. No two nodes then have the same ledger.
+**Cause.** A copy gave way whenever the other two differed, since hashes don't say which is right. No two nodes then had the same ledger.
 
-**Still to try.** This is untried. Decide by the log, which has checksums, or by whether one store's ledgers fail to match their marks. Say in the warning what differs.
+**Fix.** Ledgers have checksums, so they can say. A store that has a sender's keys without an intact ledger, which another store has, is damaged. A copy of the other one then stays, and the damaged store gives way at its next comparison.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `restores/sound_copy_leaves.py paused`.
+**Cost.** In that case the stores read each other's mail once, for up to 100 election timeouts, and the copy serves meanwhile.
+
+**What is left.** Other damage, such as in a fragment's key, proves nothing, so the copy still steps out. So it does if the reading takes too long.
+
+**Tests.** `a_sound_copy_does_not_give_way_to_a_damaged_ledger` (store), and the case `restores/sound_copy_leaves.py`.

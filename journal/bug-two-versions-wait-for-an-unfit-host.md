@@ -1,13 +1,13 @@
 # Half-way through an upgrade, one damaged database keeps the cell down
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
 **How it showed.** All three logged that another store starts first, for the 100 s that were watched.
 
-**Cause.** `read_disk` (`mailbox/src/store/gate/waiting.rs`) reports `is_unfit` and keeps its log. Earlier gates ignore that field, and wait for it to host.
+**Cause.** A gate whose etcd can't start says so in a new field, and still shows its log. Earlier gates ignore that field, and waited for it to host.
 
-**Still to try.** This is untried. If the others report no cluster, leave the log out when `candidates` drops it.
+**Fix.** Beside an earlier gate, a store that stands down shows no log, as that version did.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `restores/restores.py mixed`.
+**Tests.** `an_unfit_disk_that_stands_down_hides_its_log_from_earlier_gates` (`store/plan.rs`), and the case `restores/restores.py mixed`.

@@ -11,7 +11,7 @@
 //! c <store or call>           in etcd, a time before which that is not to be brought back
 //! w                           in etcd, the name of the proxy that wrote last
 //! w <name>                    in etcd, empty: written with each of that proxy's batches
-//! q                           empty; in etcd, written with every round of expiry
+//! q                           empty; in etcd, written where nodes might else disagree on whether anything was
 //! ```
 //!
 //! A sender's keys are neighbours, with the ledger first, so one short scan finds it and counts them.
@@ -68,6 +68,16 @@ pub fn fragment(sender: Leg, number: u64) -> Vec<u8> {
 /// The first key after all of the sender's.
 pub fn end(sender: Leg) -> Vec<u8> {
     [&fragment(sender, u64::MAX)[..], &[0]].concat()
+}
+
+/// The range of all ledgers and fragments.
+pub fn mail() -> [Vec<u8>; 2] {
+    [vec![MAIL], vec![MAIL + 1]]
+}
+
+/// The key of the ledger that a `key` in that range is, or belongs to.
+pub fn ledger_of(key: &[u8]) -> &[u8] {
+    &key[..key.len().min(2 + size_of::<u64>())]
 }
 
 pub fn countdown(group: u64) -> Vec<u8> {

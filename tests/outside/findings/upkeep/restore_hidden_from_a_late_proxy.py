@@ -36,7 +36,7 @@ def story(folder):
         shutil.rmtree(home := fleet.home(name))
         shutil.move(fleet.folder / "backup" / name, home)
         if "snapshot" in sys.argv and name.startswith("store"):  # As a snapshot of the whole disk would be, so that only a proxy can tell.
-            (home / "data/origin").unlink(), (home / "data/held").touch()
+            (home / "data/origin").unlink(), [it.touch() for it in [*home.glob("data/member/wal/*"), home / "data/held"]]
     fleet.up(*restored)
     for number in range(3 * (not CONTROL)):
         leave_mail(f"new-{number}")

@@ -480,7 +480,7 @@ fn crash_with_database(rig: &mut Rig, place: usize) -> PathBuf {
     database
 }
 
-fn committed_database(rig: &Rig, place: usize) -> PathBuf {
+pub fn committed_database(rig: &Rig, place: usize) -> PathBuf {
     let database = rig.cell.config(place).data_dir.join("member/snap/db");
     // Pages are written before their transaction commits. A later one's pages show that the earlier one has.
     for call in [98, 99] {
@@ -491,7 +491,7 @@ fn committed_database(rig: &Rig, place: usize) -> PathBuf {
     database
 }
 
-const ROTTEN: u64 = 0x0123_4567_89ab_cdef;
+pub const ROTTEN: u64 = 0x0123_4567_89ab_cdef;
 
 /// Stores a fragment, flips a bit in the key of its ledger on the first disk, and starts that store again.
 fn flip_a_ledgers_key(rig: &mut Rig) {
@@ -505,11 +505,14 @@ fn flip_its_key(rig: &mut Rig) {
     rig.settle();
 }
 
-fn flip_its_key_in(database: &Path) {
+pub fn flip_its_key_in(database: &Path) {
     // The key's field number and length come first, and a fragment's key is longer.
-    let key = [&b"\n\nm"[..], &ROTTEN.to_be_bytes()].concat();
+    flip_last_bit_of(&[&b"\n\nm"[..], &ROTTEN.to_be_bytes()].concat(), database);
+}
+
+fn flip_last_bit_of(key: &[u8], database: &Path) {
     let bytes = std::fs::read(database).unwrap();
-    let places: Vec<_> = (key.len()..bytes.len()).filter(|&end| bytes[..end].ends_with(&key)).collect();
+    let places: Vec<_> = (key.len()..bytes.len()).filter(|&end| bytes[..end].ends_with(key)).collect();
     assert!(!places.is_empty());
     let file = std::fs::File::options().write(true).open(database).unwrap();
     places.into_iter().for_each(|end| file.write_all_at(&[bytes[end - 1] ^ 1], end as u64 - 1).unwrap());
@@ -567,6 +570,42 @@ fn a_database_that_differs_from_the_other_two_is_replaced() {
     wait_until("the ledger to be back", || matches!(fence()[..], [Reply::Fetched { highest: 1, .. }]));
     let log = |place| std::fs::read_to_string(rig.cell.config(place).data_dir.with_extension("log")).unwrap();
     assert_eq!([0, 1, 2].map(|place| log(place).contains("differs")), [true, false, false]);
+}
+
+/// The damaged node finds no write's condition met.
+#[test]
+fn a_database_with_a_damaged_stamp_is_replaced() {
+    let mut rig = Rig::serving(quick);
+    let proxy = rig.proxy(1, 3);
+    store(&proxy, &[(1, 1)].into());
+    let database = committed_database(&rig, 0);
+    rig.crash(0, Disk::Kept);
+    let bytes = std::fs::read(&database).unwrap();
+    let stamps: BTreeSet<_> = bytes.windows(11).filter(|key| key.starts_with(b"\n\tw")).collect();
+    stamps.into_iter().for_each(|key| flip_last_bit_of(key, &database));
+    rig.start(0);
+    rig.settle();
+    (2..5).for_each(|call| store(&proxy, &[(call, 1)].into()));
+    let only_it = rig.proxy(0, 1);
+    wait_until("it to have the later mail", || !fetch(&only_it, &[(4, 1)].into()).0.is_empty());
+}
+
+#[test]
+fn a_database_whose_revisions_are_out_of_step_is_replaced() {
+    let mut rig = Rig::serving(quick);
+    flip_a_ledgers_key(&mut rig);
+    // Writes `q` on each node that has that ledger.
+    let txn = r#"{"compare":[{"key":"bQEjRWeJq83vAA==","result":"GREATER","target":"MOD","mod_revision":0}],
+        "success":[{"request_put":{"key":"cQ=="}}]}"#;
+    wait_until("the write", || {
+        let (mut etcd, mut answer) =
+            (TcpStream::connect(rig.cell.config(1).listen.client).unwrap(), String::new());
+        write!(etcd, "POST /v3/kv/txn HTTP/1.0\r\nContent-Length: {}\r\n\r\n{txn}", txn.len()).unwrap();
+        etcd.read_to_string(&mut answer).is_ok() && answer.contains("succeeded")
+    });
+    let only_it = rig.proxy(0, 1);
+    let fence = || ask(&only_it, sender(ROTTEN).other(), token(), Request::fetch(1 << 62));
+    wait_until("the ledger to be back", || matches!(fence()[..], [Reply::Fetched { highest: 1, .. }]));
 }
 
 /// Both what etcd and what the store would go by are damaged: any lease, and each countdown.

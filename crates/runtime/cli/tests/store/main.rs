@@ -98,7 +98,8 @@ impl Rig {
         }
         if disk == Disk::Old {
             _ = std::fs::remove_file(data_dir.join("origin"));
-            run(Command::new("touch").arg("-c").arg(data_dir.join("held")));
+            let log = std::fs::read_dir(data_dir.join("member/wal")).into_iter().flatten().flatten();
+            run(Command::new("touch").arg("-c").args(log.map(|file| file.path())).arg(data_dir.join("held")));
         }
     }
 

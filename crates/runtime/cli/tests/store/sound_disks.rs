@@ -6,6 +6,7 @@ use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::thread::{scope, sleep};
 
+use super::losses::{ROTTEN, committed_database, flip_its_key_in};
 use super::*;
 
 fn rig(longest_outage_s: u64) -> Rig {
@@ -197,6 +198,50 @@ fn a_snapshot_and_its_sender_do_not_outvote_the_sound_copy() {
     rig.settle();
     (0..3).for_each(|place| assert_eq!(count_lost(&rig.proxy(place, 1), &[(1, 1)].into()), 0));
     assert!(!log(&rig, sound).contains("disks were lost"), "a store that has stood back is no lost disk");
+}
+
+/// Pauses a follower for longer than the leader keeps its log, and gives it.
+fn leave_behind(rig: &Rig) -> usize {
+    let away = (rig.settle() + 1) % 3;
+    rig.cell.pause(away);
+    // More than its socket buffers hold.
+    store(&rig.proxy((away + 1) % 3, 2), &(2..8_000).map(|call| (call, 1)).collect());
+    lengthen_log(rig, (away + 1) % 3, 10_500);
+    away
+}
+
+#[test]
+fn a_sound_copy_does_not_give_way_to_a_damaged_ledger() {
+    let (rig, fragments) = (rig(600), [(ROTTEN, 1)].into());
+    store(&rig.proxy(0, 3), &fragments);
+    let away = leave_behind(&rig);
+    let follows = |&place: &usize| place != away && !rig.cell.store_status(place).leader;
+    wait_until("a leader", || (0..3).filter(follows).count() == 1);
+    let damaged = (0..3).find(follows).unwrap();
+    flip_its_key_in(&committed_database(&rig, damaged));
+    rig.cell.resume(away);
+    let says = |place, what| log(&rig, place).contains(what);
+    wait_until("a verdict", || {
+        says(away, "so this copy stays")
+            || [away, damaged].iter().any(|&place| says(place, "so it is replaced"))
+    });
+    assert!(!says(away, "so it is replaced"), "a sound copy stays");
+    assert_eq!(count_lost(&rig.proxy(0, 3), &fragments), 0);
+}
+
+/// etcd 3.7 refuses writes after a snapshot, until it has applied another entry.
+#[test]
+fn a_proxy_passes_over_a_store_that_refuses_writes() {
+    let rig = rig(600);
+    let fragments = leave_mail(&rig);
+    let away = leave_behind(&rig);
+    // The last compaction is an entry too.
+    sleep(Duration::from_secs(5));
+    rig.cell.resume(away);
+    assert_eq!(count_lost(&rig.proxy(away, 1), &fragments), 0);
+    let proxy = rig.proxy(away, 3);
+    (0..20).for_each(|_| assert_eq!(count_lost(&proxy, &fragments), 0));
+    store(&proxy, &[(1, 2)].into());
 }
 
 #[test]

@@ -7,6 +7,7 @@
 //!
 //! A wrong clock can date a loss in the future, and so spoil every call until then. The loss itself is in the past, so
 //! the date is brought back to the present once all three stores and a proxy find it ahead of their clocks.
+//! It never goes back before a call that a proxy knows to have been struck.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -53,13 +54,18 @@ pub async fn begin(client: &Client, since: u64) -> Result<(), Status> {
     begin_between(client, since, since).await
 }
 
-/// As [`begin`], for a loss that may have struck a call that began as late as `call`. If that is in the future, its
-/// token came from a wrong clock, and the date must never be brought back before it.
+/// As [`begin`], for a loss that may have struck a call that began as late as `call`.
 pub async fn begin_after_call(client: &Client, since: u64, call: u64) -> Result<(), Status> {
-    if call > unix_time() + SKEW_S {
+    note_lost_call(client, call).await?;
+    begin(client, since).await
+}
+
+/// Bars the date from ever being brought back before `call`, whatever the clocks say later. 0 is no call.
+pub async fn note_lost_call(client: &Client, call: u64) -> Result<(), Status> {
+    if call > 0 {
         client.transact(Txn::new(None, [put_time(keys::lost_call(call), call)])).await?;
     }
-    begin(client, since).await
+    Ok(())
 }
 
 /// Gives a cell its first history. It leaves any other as it is, since that may have been brought back.
@@ -78,17 +84,22 @@ pub async fn decide(client: &Client) -> Result<(), Status> {
     amend(client, |low, high| (low < high).then(|| (unix_time().clamp(low, high), 0))).await
 }
 
-/// For ever, has the store at `place` write its clock into the cell, once for each date that is ahead of that clock.
+/// For ever, has the store at `place` write its clock into the cell when it finds the date ahead of that clock.
+/// It does so again when it no longer does, which withdraws the dispute.
 pub async fn dispute_future_dates(own: Client, place: usize) {
     let dispute = async || {
         let read = async |key| own.range(Range { serializable: true, ..Range::of(key) }).await;
         let Some(history) = read(keys::HISTORY.into()).await?.found.pop() else { return Ok(()) };
-        if time_in(&history) > Some(date_of_loss(unix_time()))
-            && read(keys::clock(place)).await?.found.iter().all(|it| it.mod_revision < history.mod_revision)
-        {
-            warn!("the cell's last loss is dated ahead of this clock, so new calls are told of it too");
+        let said =
+            read(keys::clock(place)).await?.found.pop().filter(|it| it.mod_revision > history.mod_revision);
+        let (now, date) = (unix_time(), time_in(&history));
+        let disputes = |clock| date > Some(date_of_loss(clock));
+        if disputes(now) != said.as_ref().and_then(time_in).is_some_and(disputes) {
+            if disputes(now) {
+                warn!("the cell's last loss is dated ahead of this clock, so new calls are told of it too");
+            }
             let unchanged = Compare::unchanged(history.key, history.mod_revision);
-            own.transact(Txn::new(Some(unchanged), [put_time(keys::clock(place), unix_time())])).await?;
+            own.transact(Txn::new(Some(unchanged), [put_time(keys::clock(place), now)])).await?;
         }
         Ok::<_, Status>(())
     };

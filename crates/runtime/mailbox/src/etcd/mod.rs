@@ -24,7 +24,7 @@ pub use contact::watch_for_hangs;
 use contact::{Contact, Nodes};
 use expiry::{Group, Groups};
 use history::SKEW_S;
-use proto::{Compare, KeyValue, Operation, Range, Ranged, Txn};
+use proto::{Compare, KeyValue, Operation, Put, Range, Ranged, Txn};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -149,13 +149,14 @@ impl Proxy {
         });
         if let Ok(Some(Err(status))) = timeout_at(due, attempt).await {
             debug!(%status, "etcd refused a batch");
-            if status.code() == Code::DataLoss {
-                if jobs[0].put().is_some() {
-                    jobs.iter_mut().for_each(|job| job.doubts = copy + 1);
-                } else {
-                    jobs.iter_mut().take(FETCHES_AT_ONCE).for_each(|job| job.doubts += 1);
-                }
-            } else {
+            let is_doubt = status.code() == Code::DataLoss;
+            // After a snapshot, a node may answer reads and yet refuse every write until another node has taken one.
+            if jobs[0].put().is_some() {
+                jobs.iter_mut().for_each(|job| job.doubts = copy + 1);
+            } else if is_doubt {
+                jobs.iter_mut().take(FETCHES_AT_ONCE).for_each(|job| job.doubts += 1);
+            }
+            if !is_doubt {
                 sleep(PACE).await;
             }
         }
@@ -336,7 +337,9 @@ impl Proxy {
             [keys::FULL_QUOTA, keys::FULL_FILE_SYSTEMS].into_iter().filter(|_| space == Space::Ordinary);
         let has_space = flags.map(|flag| Compare::unchanged(flag.into(), 0));
         let txn = Txn::new(has_space.chain([stamp.is_there()]), steps.map(Operation::Txn).chain(rest));
-        let answer = client.transact(txn.or_else(stamp.look_for(false))).await?;
+        // With this write the nodes' revisions stay level, even if they disagree. So their hashes can be compared.
+        let level = Operation::Put(Put { key: keys::QUOTA_CHECK.into(), value: Vec::new() });
+        let answer = client.transact(txn.or_else([level].into_iter().chain(stamp.look_for(false)))).await?;
         if !answer.succeeded {
             if Reading::<1>::from(answer).position.has(stamp) {
                 return Err(Status::resource_exhausted(NO_SPACE));
@@ -583,7 +586,6 @@ mod tests {
     use wire::mail::Claim;
     use wire::{CallId, Party};
 
-    use super::proto::Put;
     use super::*;
     use crate::{Config, Mailbox, store};
 
@@ -679,6 +681,40 @@ mod tests {
             async || read::<1>(client.clone(), Vec::new(), Stamp::default()).await.ok()?.position.since;
         let brought_back = insist(async || since().await.filter(|&since| since < call + 3_600)).await;
         assert_eq!(brought_back, history::date_of_loss(call));
+    }
+
+    async fn time_at(client: &Client, key: &[u8]) -> Option<u64> {
+        String::from_utf8(client.range(Range::of(key)).await.ok()?.found.pop()?.value).ok()?.parse().ok()
+    }
+
+    /// The disputes are what three stores left behind, each while its clock was an hour slow.
+    #[tokio::test]
+    async fn a_dispute_is_withdrawn_once_its_clock_is_right() {
+        let dir = tempfile::tempdir().unwrap();
+        let (_stores, client, _proxy) = cell(&dir);
+        let date = insist(async || time_at(&client, keys::HISTORY).await).await;
+        for key in (0..3).map(keys::clock) {
+            let put = Operation::Put(Put { key: key.clone(), value: (date - 3_600).to_string().into() });
+            insist(async || client.transact(Txn::new(None, [put.clone()])).await.ok()).await;
+            insist(async || time_at(&client, &key).await.filter(|&clock| clock + SKEW_S + 1 >= date)).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_loss_that_the_gates_have_recorded_is_still_barred_from_going_back_before_its_calls() {
+        let dir = tempfile::tempdir().unwrap();
+        let ((_stores, client, _proxy), file) = (cell(&dir), dir.path().join("mark"));
+        let date = insist(async || time_at(&client, keys::HISTORY).await).await;
+        // The mark is of another cell, which acknowledged a call's mail shortly before this one was founded.
+        let call = date - 60;
+        crate::note::update(&file, [call - 60, 50, call, 1, 7, 40, call]).unwrap();
+        let mark = Watermark::load(Some(&file));
+        insist(async || {
+            let position = read::<1>(client.clone(), Vec::new(), mark.get().stamp).await.ok()?.position;
+            mark.check(&client, mark.get(), position.since?, [position; 2]).await.ok()
+        })
+        .await;
+        assert_eq!(insist(async || client.range(Range::of(keys::lost_call(call))).await.ok()).await.count, 1);
     }
 
     /// The request that never succeeds is a fetch of a ledger that no node can read.

@@ -173,6 +173,10 @@ impl Watermark {
         since: u64,
         answers: [Position; 2],
     ) -> Result<(), Status> {
+        // This comes first, since the mark forgets a loss that the cell has already recorded.
+        if before.revision != 0 && !answers.iter().any(|answer| before.leads_to(answer)) {
+            history::note_lost_call(client, self.get().vouched).await?;
+        }
         if self.compare(before, since, answers, unix_time()) {
             return Ok(());
         }

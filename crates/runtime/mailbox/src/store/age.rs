@@ -17,6 +17,8 @@ use crate::{note, unix_time};
 const ONE_WRITE: Duration = Duration::from_millis(100);
 /// A running store writes `held` each second, so it has not changed a folder that is newer than that by this much.
 const ONE_RENEWAL: Duration = Duration::from_secs(2);
+/// The same for etcd's log. That is synced and `held` is not, so a power cut can leave `held` half a minute behind.
+const LONGEST_LAG: Duration = Duration::from_secs(60);
 /// The `mtime` that the file `origin` is given, in seconds since 1970. A copy that keeps no times changes it.
 const ORIGIN_MTIME: u64 = 1_000_000_000;
 
@@ -36,7 +38,8 @@ impl Config {
         let is_original = |held: Metadata| {
             let written = held.modified().unwrap_or(UNIX_EPOCH);
             // Earlier versions wrote no `origin`.
-            changed(&held) <= written + ONE_WRITE
+            is_as_written(&held)
+                && self.last_log_file().is_none_or(|log| is_own_log(&log, written))
                 && fs::metadata(self.member_dir()).is_ok_and(|data| changed(&data) <= written + ONE_RENEWAL)
                 && (!self.origin().exists() || self.has_own_origin())
         };
@@ -48,6 +51,11 @@ impl Config {
             && fs::metadata(self.held()).is_ok_and(is_original)
             && self.witness.iter().all(can_testify);
         self.member_dir().exists() && !is_fresh
+    }
+
+    fn last_log_file(&self) -> Option<Metadata> {
+        let files = fs::read_dir(self.member_dir().join("wal")).ok()?.flatten().map(|file| file.path());
+        fs::metadata(files.filter(|file| file.extension() == Some("wal".as_ref())).max()?).ok()
     }
 
     fn has_own_origin(&self) -> bool {
@@ -75,6 +83,15 @@ impl Config {
 
 fn changed(file: &Metadata) -> SystemTime {
     UNIX_EPOCH + Duration::new(file.ctime() as u64, file.ctime_nsec() as u32)
+}
+
+fn is_as_written(file: &Metadata) -> bool {
+    changed(file) <= file.modified().unwrap_or(UNIX_EPOCH) + ONE_WRITE
+}
+
+/// Whether this file of the `log` may have been left by a store that last ran at the time `held`.
+fn is_own_log(log: &Metadata, held: SystemTime) -> bool {
+    is_as_written(log) && changed(log) <= held + LONGEST_LAG
 }
 
 /// When a file was made, in nanoseconds, or else its inode number, which a copy may happen to get too.
@@ -110,7 +127,8 @@ mod tests {
     /// A store's folder with data in it, and its hold on that.
     fn used(dir: &tempfile::TempDir) -> (Config, Hold) {
         let [config, ..] = Config::local(dir.path());
-        fs::create_dir_all(config.member_dir()).unwrap();
+        fs::create_dir_all(config.member_dir().join("wal")).unwrap();
+        fs::write(config.member_dir().join("wal/0.wal"), "entries").unwrap();
         let hold = Hold::default().renew(&config, false).unwrap();
         assert!(!config.is_disk_stale());
         (config, hold)
@@ -132,6 +150,7 @@ mod tests {
             "cp -r backup/. store-0",
             "tar -C backup -c . | tar -C store-0 -x",
             "rm store-0/held",
+            "cp -a backup/member/* store-0/member",
             "sleep 2; rm -r store-0/member; mv backup/member store-0",
         ] {
             let dir = tempfile::tempdir().unwrap();
@@ -139,6 +158,14 @@ mod tests {
             shell(&config, &format!("sleep 0.1; cp -a store-0 backup; sleep 0.1; {restore}"));
             assert!(config.is_disk_stale(), "{restore}");
         }
+    }
+
+    #[test]
+    fn a_log_that_was_written_long_after_its_store_stopped_is_a_copy() {
+        let dir = tempfile::tempdir().unwrap();
+        let log = used(&dir).0.last_log_file().unwrap();
+        let stopped = [30, 90].map(|seconds| changed(&log) - Duration::from_secs(seconds));
+        assert_eq!(stopped.map(|held| is_own_log(&log, held)), [true, false]);
     }
 
     #[test]

@@ -73,6 +73,12 @@ pub fn candidates(mut disks: [Disk<'_>; 3]) -> [Option<&Log>; 3] {
     logs
 }
 
+/// Whether the node at `place` must not show its log. An earlier gate knows of no unfit disks, and would wait for it.
+pub fn must_hide(disks: [Disk<'_>; 3], place: usize) -> bool {
+    let has_earlier_gate = disks.iter().filter_map(|disk| disk.log).any(|log| log.cluster == 0);
+    has_earlier_gate && disks[place].is_unfit && candidates(disks)[place].is_none()
+}
+
 /// The plan for these three disks, after `failures` failed attempts. The host depends on the disks alone, so all three
 /// gates agree on it. If there is no plan, the error tells the operator what to do.
 pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Result<Plan, &'static str> {
@@ -233,6 +239,18 @@ mod tests {
         assert!(counts([Some(&level), None], &[0]), "its last entry may have been acknowledged");
         let [unfit, level] = [unfit, level].map(|log| Log { voters: [1, 2].into(), ..log });
         assert!(!counted([Some(&unfit), Some(&level), None], [1; 3], &[0])[0]);
+    }
+
+    #[test]
+    fn an_unfit_disk_that_stands_down_hides_its_log_from_earlier_gates() {
+        let own = Log { cluster: 7, committed: (2, 49), ..log(1, (2, 50), &[1, 2, 3], &[]) };
+        let hides = |is_unfit, cluster, index| {
+            let other = Log { cluster, ..log(2, (2, index), &[1, 2, 3], &[]) };
+            let disk = |log, is_unfit| Disk { log: Some(log), history: 1, is_unfit };
+            must_hide([disk(&own, is_unfit), disk(&other, false), disk(&other, false)], 0)
+        };
+        assert!(hides(true, 0, 49));
+        assert!(!hides(true, 0, 48) && !hides(true, 7, 49) && !hides(false, 0, 49));
     }
 
     #[test]

@@ -13,13 +13,17 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
+use tonic::Status;
 use tracing::{info, warn};
 
 use super::report::Report;
 use super::wal::Wal;
 use super::{Config, copy, port};
 use crate::etcd::Client;
-use crate::note;
+use crate::etcd::proto::{KeyValue, Operation, Range, Txn};
+use crate::job::REQUEST_TIMEOUT;
+use crate::rules::Ledger;
+use crate::{keys, note};
 
 /// The wait for the first comparison, in election timeouts. A node that has just started has enough to do.
 const FIRST: u32 = 100;
@@ -29,6 +33,8 @@ const EVERY: u32 = 600;
 const REST_PER_COMPARISON: u32 = 3;
 /// How often the database is looked at, to see whether a snapshot has replaced it.
 const LOOK: Duration = Duration::from_millis(100);
+/// Keys that are read at once, in the search for a damaged ledger.
+const PAGE: i64 = 10_000;
 
 #[derive(Clone)]
 pub struct Scrubber {
@@ -67,11 +73,10 @@ impl Scrubber {
 
     /// One comparison, as soon as all three serve. A difference counts once it has been seen twice.
     async fn scrub(&self, snapshots: &mut watch::Receiver<u64>) -> Option<&'static str> {
-        let [one, other] = &self.others;
         let mut has_differed = false;
         loop {
             let (began, received) = (Instant::now(), *snapshots.borrow_and_update());
-            if let Some([own, one, other]) = self.hashes([&self.own, one, other]).await {
+            if let Some(hashes @ [own, one, other]) = self.all_hashes().await {
                 if own == one && one == other {
                     if *snapshots.borrow() == received {
                         _ = note::update(&self.copy_note(), [received, received]);
@@ -81,7 +86,7 @@ impl Scrubber {
                     return None;
                 }
                 if std::mem::replace(&mut has_differed, true) {
-                    return self.judge(one == other).await;
+                    return self.judge(hashes).await;
                 }
             }
             self.rest(began).await;
@@ -89,19 +94,36 @@ impl Scrubber {
     }
 
     /// Whether this node is the one to give way, when the three databases are not all the same.
-    async fn judge(&self, do_others_agree: bool) -> Option<&'static str> {
-        if !do_others_agree {
-            let is_copy = self.report.borrow().is_copy;
-            return is_copy.then_some("this store's database is a copy of one that may be damaged");
+    async fn judge(&self, [own, one, other]: [u32; 3]) -> Option<&'static str> {
+        if one != other {
+            if !self.report.borrow().is_copy {
+                return None;
+            }
+            let odd = usize::from(own == one);
+            if [one, other].contains(&own) && self.is_worse(&self.others[odd], &self.own).await {
+                warn!(gate = self.gates[odd], "another store has a damaged ledger, so this copy stays");
+                return None;
+            }
+            return Some("this store's database is a copy of one that may be damaged");
         }
         for gate in &self.gates {
             let report = port::ask(gate, self.tls.as_ref()).await;
             if !report.is_ok_and(|(report, _)| report.visit().is_none() && !report.is_copy) {
+                if self.is_worse(&self.own, &self.others[0]).await {
+                    return Some("this store's database has a damaged ledger");
+                }
                 warn!("the other two databases are not like this one, but one may be a copy of the other");
                 return None;
             }
         }
         Some("this store's database differs from the other two")
+    }
+
+    /// Whether `suspect` is shown to have lost a ledger that `witness` has, and not the other way round.
+    async fn is_worse(&self, suspect: &Client, witness: &Client) -> bool {
+        let both =
+            async { tokio::try_join!(has_lost_ledger(suspect, witness), has_lost_ledger(witness, suspect)) };
+        matches!(timeout(self.config.election() * FIRST, both).await, Ok(Ok((true, false))))
     }
 
     /// Returns once the other two nodes have the same database, so that a snapshot of either is sound.
@@ -131,6 +153,19 @@ impl Scrubber {
 
     async fn rest(&self, began: Instant) {
         sleep((began.elapsed() * REST_PER_COMPARISON).max(self.config.election())).await;
+    }
+
+    /// This node's hash and the other two. If its revisions are out of step with theirs, it has none to compare, and
+    /// gets one that is neither of theirs.
+    async fn all_hashes(&self) -> Option<[u32; 3]> {
+        let [one, other] = &self.others;
+        if let Some(hashes) = self.hashes([&self.own, one, other]).await {
+            return Some(hashes);
+        }
+        let is_odd = async { is_out_of_step(&self.own, one).await && is_out_of_step(&self.own, other).await };
+        timeout(REQUEST_TIMEOUT, is_odd).await.ok().filter(|&is_odd| is_odd)?;
+        let [one, other] = self.hashes([one, other]).await?;
+        Some([(0..3).find(|own| ![one, other].contains(own))?, one, other])
     }
 
     /// The hashes of these `nodes`, if all serve and can be compared just now.
@@ -226,6 +261,45 @@ impl Scrubber {
             }
         }
         false
+    }
+}
+
+/// Whether two nodes have made different revisions of the same log. If not, no read shows a lower one than the last.
+async fn is_out_of_step(one: &Client, other: &Client) -> bool {
+    let mut revisions = Vec::new();
+    for node in [one, other, one] {
+        let read = Txn::new(None, [Operation::Range(Range::of(keys::HISTORY))]);
+        let Ok(answer) = node.transact(read).await else { return false };
+        revisions.push(answer.header.revision);
+    }
+    !revisions.is_sorted()
+}
+
+/// Whether `suspect` has a sender's keys and no intact ledger for them, while `witness` has one. Ledgers have checksums.
+async fn has_lost_ledger(suspect: &Client, witness: &Client) -> Result<bool, Status> {
+    let is_ledger = |entry: &KeyValue, key: &[u8]| entry.key == key && Ledger::decode(&entry.value).is_some();
+    let has = async |node: &Client, key: &[u8]| {
+        Ok::<_, Status>(node.range(Range::of(key)).await?.found.iter().any(|it| is_ledger(it, key)))
+    };
+    let [mut from, end] = keys::mail();
+    loop {
+        let page =
+            suspect.range(Range { end: end.clone(), limit: PAGE, ..Range::of(from.clone()) }).await?.found;
+        for sender in page.chunk_by(|a, b| keys::ledger_of(&a.key) == keys::ledger_of(&b.key)) {
+            let key = keys::ledger_of(&sender[0].key);
+            // The ledger may be on the page before. And one that is written or expires meanwhile fails one of the reads.
+            if !is_ledger(&sender[0], key)
+                && has(witness, key).await?
+                && !has(suspect, key).await?
+                && has(witness, key).await?
+            {
+                return Ok(true);
+            }
+        }
+        match page.last().filter(|last| last.key >= from) {
+            Some(last) => from = [&last.key[..], &[0]].concat(),
+            None => return Ok(false),
+        }
     }
 }
 
