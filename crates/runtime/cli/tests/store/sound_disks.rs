@@ -245,6 +245,21 @@ fn a_proxy_passes_over_a_store_that_refuses_writes() {
 }
 
 #[test]
+fn a_store_rejoins_beside_one_that_refuses_writes() {
+    let mut rig = rig(600);
+    let fragments = leave_mail(&rig);
+    let away = leave_behind(&rig);
+    sleep(Duration::from_secs(5));
+    rig.cell.resume(away);
+    assert_eq!(count_lost(&rig.proxy(away, 1), &fragments), 0);
+    // This one asks it first.
+    let before = (away + 2) % 3;
+    rig.crash(before, Disk::Kept);
+    rig.start(before);
+    rig.settle();
+}
+
+#[test]
 fn the_mark_of_a_loss_that_was_recorded_is_not_another_loss() {
     let mut rig = rig(600);
     leave_mail(&rig);
