@@ -156,68 +156,53 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A backup that shares its primary's risk is kept for good](bug-a-backup-keeps-its-primarys-risk.md)
 - [Calls are admitted with a backup through their primary's transit site](bug-a-backup-shares-its-primarys-site.md)
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
-- [A cell is published whose proxies have no mailbox for it](bug-a-cell-whose-proxies-have-no-mailbox.md)
 - [At a fallback site, a change of rate cuts a call's video for good](bug-a-change-of-rate-away-from-home-loses-the-video.md)
-- [A comment is taken for the fleet's record](bug-a-comment-is-taken-for-the-record.md)
 - [One relay in a crash loop stops new calls, even between other sites](bug-a-crash-loop-stops-new-calls.md)
 - [An edge that was cut off holds the bandwidth of calls that have moved or ended](bug-a-cut-off-edge-keeps-its-reservations.md)
 - [`route` and the dashboard show a dead link as up, if the relay that they ask is cut off](bug-a-cut-off-relay-shows-dead-links-as-up.md)
 - [New calls at a site that has lost the other relays are refused for `capacity`](bug-a-cut-off-site-refuses-for-capacity.md)
-- [One flipped bit in a stamp's key freezes a store, unseen](bug-a-damaged-stamp-freezes-a-store.md)
-- [A denied WebRTC user returns on another credential](bug-a-denied-webrtc-user-returns.md)
 - [A party whose address is in doubt can wait for its next check](bug-a-doubted-party-waits-for-its-check.md)
 - [A relay that drains its TURN allocations is called ready](bug-a-draining-turn-relay-is-called-ready.md)
-- [After a failed or killed run, a new cell is taken for retired](bug-a-failed-run-retires-a-new-cell.md)
 - [A caller falls back to a site that has no link to its measured home](bug-a-fallback-site-without-a-link-home.md)
 - [A silence that lasts until the hang-up is blamed on the listener's last mile](bug-a-final-silence-is-blamed-on-the-last-mile.md)
 - [A link that flaps stops new calls on its site's other links](bug-a-flapping-link-stops-new-calls.md)
-- [A join makes a proxy without a mailbox](bug-a-join-makes-a-proxy-without-a-mailbox.md)
-- [A join through an older folder ignores the fleet's record](bug-a-join-through-an-older-folder.md)
 - [A joint increase goes to one party only](bug-a-joint-increase-goes-to-one-party.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
+- [A leader that loses only a link's gateways stops the far site's new calls](bug-a-leader-without-its-gateways-ends-leases.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
 - [One long message on a thin uplink stops audio, and may never arrive](bug-a-long-message-stops-audio.md)
 - [With `failOverTurn`, a short mute costs a call its video on a busy link](bug-a-mute-costs-a-turn-call-its-video.md)
 - [Video stays at the minimum for as long as its sender is muted](bug-a-mute-holds-the-circuit-breaker.md)
-- [A stock client's media is delivered up to 2 s late when its uplink stalls or slows](bug-a-new-edge-takes-a-queue-for-fresh.md)
+- [A WebRTC party's media is delivered up to 2 s late when its uplink stalls or slows](bug-a-new-edge-takes-a-queue-for-fresh.md)
 - [A reload of `rules.realm` ends allocations whose credentials have expired](bug-a-new-realm-ends-an-allocation.md)
 - [An upgraded web app does not collect the mail of its earlier pages](bug-a-page-can-not-read-its-former-mail.md)
 - [A party that has been started 1,024 times in a call is never heard again](bug-a-party-is-not-heard-after-1024-starts.md)
 - [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
-- [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
-- [A host whose join is refused stays listed, as a proxy](bug-a-refused-host-stays-listed.md)
 - [A relay that wakes delivers old leg states, and calls keep a stale video limit](bug-a-relay-that-wakes-delivers-old-leg-states.md)
-- [A removal that was never published can't be taken back](bug-a-removal-that-was-not-published-is-final.md)
 - [A call whose issuer was removed is lost after an absence, or a restart of the fleet](bug-a-removed-issuers-call-is-lost.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [The crash of an edge that comes back is blamed on the last mile](bug-a-restarted-edge-is-not-blamed.md)
-- [A restore into etcd's existing folder is not noticed](bug-a-restore-into-the-member-folder.md)
 - [After any second offer, Chromium has no standby](bug-a-second-offer-costs-chromium-its-standby.md)
 - [On a Unix socket that is also an input, `connect` can repeat a message](bug-a-shared-socket-hides-its-readers-death.md)
 - [A leader that does not answer is never routed round](bug-a-silent-leader-is-not-routed-round.md)
-- [A sound store steps out for a damaged one](bug-a-sound-copy-gives-way-to-damage.md)
 - [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
 - [A party can't resume after its edges have changed their lanes](bug-a-state-file-lacks-the-edges-ports.md)
 - [After a step of a clock, a failover on a full link cuts admitted video](bug-a-stepped-clock-makes-tickets-lapse.md)
-- [A removed key is listed again, around an upgrade](bug-a-stolen-key-returns-around-an-upgrade.md)
-- [A store that got a snapshot refuses all writes, and its proxies stay with it](bug-a-store-refuses-writes-after-a-snapshot.md)
-- [A TURN client's address is sent its call for five minutes after it has left](bug-a-turn-address-is-sent-a-call-that-has-left.md)
 - [A TURN client stays silent after its downlink's queue has drained](bug-a-turn-client-stays-silent-after-a-queue.md)
-- [A client that sends to an allocation that has ended reaches the port's next owner](bug-a-turn-port-passes-on-its-former-peer.md)
 - [A WebRTC credential whose home site was removed starts no call](bug-a-webrtc-credential-of-a-removed-site.md)
 - [A WebRTC party with a good credential is refused for its first one's expiry](bug-a-webrtc-party-keeps-its-first-expiry.md)
 - [A call is admitted though its way back is known to be too slow](bug-admitted-though-the-way-back-is-too-slow.md)
 - [`AlreadyDelivered` can name an earlier message after a later one](bug-already-delivered-went-back.md)
 - [A sound fleet raises `MeshlineLinkDown` for two sites that have no link](bug-an-alert-for-a-link-that-does-not-exist.md)
+- [A run with an expired token replaces an admitted party whose reader is busy](bug-an-expired-run-replaces-a-busy-reader.md)
+- [An expired token sends and hangs up, if it is run twice with its state](bug-an-expired-token-sends-in-its-second-run.md)
 - [An increase is refused because the other direction is full](bug-an-increase-is-refused-for-the-other-direction.md)
-- [An unpublished change is dropped in silence after a fetch](bug-an-unpublished-change-is-dropped.md)
 - [A WebRTC party is sent packets twice as its edge changes](bug-an-uplinks-copies-pass-a-change-of-edge.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [One relay that grows slow silences calls for good](bug-calls-go-back-to-a-slow-relay.md)
 - [`relay --check` passes a configuration that can't start](bug-check-passes-what-can-not-start.md)
 - [`meshline fleet` makes a change again that was undone in the directory](bug-fleet-makes-an-undone-change-again.md)
-- [`meshline fleet` panics when a joined host moves to an older site](bug-fleet-panics-when-a-joined-host-moves.md)
 - [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)
 - [Media that keeps to the documents is over its reservation](bug-media-within-its-rate-is-over-its-reservation.md)
 - [More than the excess leaves a congested link](bug-more-than-the-excess-leaves.md)
@@ -234,7 +219,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A party that joins again and its earlier process fight over the call](bug-two-incarnations-fight-over-the-media.md)
 - [In a site of more than four relays, two leaders admit calls to a full link](bug-two-leaders-of-a-large-site-overbook.md)
 - [In a fleet of two sites, a cut of their link silences every call](bug-two-sites-stay-silent-when-their-link-is-cut.md)
-- [Half-way through an upgrade, one damaged database keeps the cell down](bug-two-versions-wait-for-an-unfit-host.md)
 - [Video stops for good after a short dip of a last mile, if there is little audio](bug-video-stays-off-after-a-dip.md)
 - [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
@@ -247,8 +231,10 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A call that had to give way after a failure lost its audio too](bug-a-call-that-gave-way-was-silent.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
 - [After a long power cut, stored messages were skipped](bug-a-cell-in-doubt-skipped-stored-mail.md)
+- [A denied WebRTC party returned on another credential of its leg](bug-a-denied-party-returned-on-another-credential.md)
 - [A fall in a link's MTU was taken for congestion](bug-a-fall-in-mtu-was-taken-for-congestion.md)
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
+- [A line that was put back was told to delete its key](bug-a-line-that-was-put-back-was-told-to-delete-its-key.md)
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
 - [After a link grew longer, its gateways held up media that would have been in time](bug-a-longer-link-held-up-fresh-media.md)
 - [A relay that was losing packets admitted calls](bug-a-lossy-relay-admitted-calls.md)
@@ -260,13 +246,16 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
 - [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
+- [A stolen key was listed again, around an upgrade](bug-a-stolen-key-came-back-around-an-upgrade.md)
 - [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
 - [Calls that a stolen relay began outlived its removal](bug-a-thiefs-calls-outlive-its-removal.md)
 - [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
+- [A TURN client's address was sent its call after another client had it](bug-a-turn-address-was-sent-anothers-call.md)
 - [Over TCP, a TURN request was never answered if the client's downlink was held up](bug-a-turn-answer-was-dropped-behind-media.md)
 - [One word of an expired token ended a call for both pages](bug-an-expired-token-ended-a-pages-call.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
+- [An unpublished `--relay-mbps` was dropped after a fetch](bug-an-unpublished-option-was-dropped.md)
 - [A standby took any stream for proof of its party](bug-any-stream-proves-a-party.md)
 - [Acknowledged messages came again when both parties lost their state](bug-both-parties-lose-their-receipts.md)
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
@@ -278,6 +267,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
 - [Late hosts still kept each other late](bug-late-hosts-kept-each-other-late.md)
 - [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
+- [Mail that a backup brought back reached a page after later messages](bug-mail-that-a-backup-brought-back-to-a-page.md)
 - [Relays had no processor time for a dead sibling's calls](bug-no-time-for-a-dead-siblings-calls.md)
 - [A call that a fault had displaced did not get its video back](bug-no-way-home.md)
 - [One damaged copy made the former library's mail pass for another call's](bug-one-damaged-copy-passed-for-another-calls-mail.md)
@@ -328,15 +318,18 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
 - [A clock that was put right was not believed](bug-a-clock-that-was-put-right-was-not-believed.md)
 - [`deny` and `join` destroyed an edit that was saved while they ran](bug-a-command-destroyed-an-edit.md)
+- [A comment was taken for the directory's record](bug-a-comment-was-taken-for-the-record.md)
 - [A confirmed denial was lost, or undone by another operator](bug-a-confirmed-denial-was-lost.md)
 - [A damaged mailbox file crashed its relay at every start](bug-a-damaged-file-crashed-its-relay.md)
 - [A key that was damaged under a running store hid a ledger](bug-a-damaged-key-under-a-running-store.md)
 - [A damaged lease on the leader expired mail on all three nodes](bug-a-damaged-lease.md)
+- [One flipped bit in a stamp's key freezes a store, unseen](bug-a-damaged-stamp-freezes-a-store.md)
 - [`deny` published edits that were not ready](bug-a-denial-published-edits.md)
 - [A message was acknowledged for a denied page that had left](bug-a-denied-page-whose-last-record-was-missed.md)
 - [A denied party attached again and again](bug-a-denied-party-attached-for-ever.md)
 - [A disk of unknown age passed for a fresh one](bug-a-disk-of-unknown-age-passed-for-fresh.md)
 - [A diverged file passed once it had lost its `# replaces` line](bug-a-diverged-file-passed-without-its-line.md)
+- [After a failed run, a new cell "was retired"](bug-a-failed-run-retired-a-new-cell.md)
 - [A `--serial` that failed overruled later changes](bug-a-failed-serial-overruled-later-changes.md)
 - [After a failed sync of its output, `connect` skipped the message](bug-a-failed-sync-of-the-output-skipped-a-message.md)
 - [A state could be confirmed as saved after its write had failed](bug-a-failed-sync-was-told-to-another.md)
@@ -353,10 +346,13 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page had a message acknowledged after the other had hung up and settled](bug-a-hang-up-on-a-piece-was-missed.md)
 - [A page's hang-up overtook the messages before it](bug-a-hang-up-overtook-a-pages-messages.md)
 - [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
+- [A TURN client that had never met its peer reached the port's next owner](bug-a-hello-reached-a-ports-next-owner.md)
 - [A host stood down though its sound disk had the only copy](bug-a-host-stood-down-with-the-only-copy.md)
 - [One follower's hung disk stopped the whole cell](bug-a-hung-follower-stopped-its-cell.md)
 - [A join token that leaked later opened the fleet's secrets](bug-a-join-token-opens-recordings.md)
 - [An unrelated join undid confirmed changes](bug-a-join-undid-confirmed-changes.md)
+- [A join went by the operator's file, and not by the fleet's directory](bug-a-join-went-by-the-operators-file.md)
+- [A joined host could not be moved in the list of hosts](bug-a-joined-host-could-not-be-moved.md)
 - [A jump of one store's clock deleted the cell's mail](bug-a-jump-of-one-clock-deleted-mail.md)
 - [A kept ticket could be renewed, and then used on a full link](bug-a-kept-ticket-is-renewed.md)
 - [A join that was killed left an empty key](bug-a-killed-join-left-an-empty-key.md)
@@ -391,6 +387,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Without a mailbox, a party that woke after three replacements was not heard](bug-a-party-that-wakes-is-not-heard.md)
 - [A receiver paused for 3 s in the middle of a backlog](bug-a-pause-in-a-backlog.md)
 - [A pause in a handshake left a trunk that was never found dead](bug-a-pause-in-a-handshake-left-a-dead-trunk.md)
+- [A relay that was added again was a proxy without a mailbox](bug-a-proxy-that-was-added-again-had-no-mailbox.md)
 - [Rolling a proxy back made acknowledged mail undeliverable](bug-a-proxys-rollback-dropped-records.md)
 - [A quick loss was dated before a token that was 2 s ahead](bug-a-quick-loss-was-dated-too-early.md)
 - [A receipt was given before the app had the message](bug-a-receipt-before-the-app-had-the-message.md)
@@ -400,6 +397,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A receiver without its latest state stuck, or started again](bug-a-receiver-without-state-stuck-or-started-again.md)
 - [A record that named the middle of a stream kept its reader fetching](bug-a-record-named-the-middle-of-a-stream.md)
 - [A recorded join could be replayed without the token](bug-a-recorded-join-is-replayed.md)
+- [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
 - [A loss that was recorded was declared again](bug-a-recorded-loss-was-declared-again.md)
 - [A denied TURN user kept its allocation by refreshing it often](bug-a-refresh-revived-a-denied-allocation.md)
 - [A rejoin that etcd refused, and one lost disk, kept a cell down](bug-a-refused-learner-kept-a-cell-down.md)
@@ -408,6 +406,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A removed relay's key, and its name, came back](bug-a-removed-key-and-name-came-back.md)
 - [A message came again after its receiver had ended settled](bug-a-repeat-after-a-settled-end.md)
 - [A publisher's key that had been replaced signed again](bug-a-replaced-publishers-key-signed-again.md)
+- [A restore into etcd's existing folder is not noticed](bug-a-restore-into-the-member-folder.md)
 - [A sender that had resumed waited without end for a note that was lost](bug-a-resumed-sender-waited-for-a-lost-note.md)
 - [An edge that returned made sound calls give way](bug-a-returning-edge-revoked-sound-calls.md)
 - [A relay that returned with an old directory served denied users](bug-a-returning-relay-served-denied-users.md)
@@ -421,6 +420,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The id of a removed site was used again at once](bug-a-sites-id-was-used-again.md)
 - [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
 - [A snapshot copied a flipped bit, and the two copies outvoted the sound one](bug-a-snapshot-spread-damage.md)
+- [A sound store steps out for a damaged one](bug-a-sound-copy-gives-way-to-damage.md)
 - [A space in a site's name made voters of relays that had never run](bug-a-space-in-a-sites-name-made-voters.md)
 - [A relay behind a starved link kept its lease without a denial](bug-a-starved-link-hides-a-denial.md)
 - [A state file kept an old ticket](bug-a-state-file-kept-an-old-ticket.md)
@@ -431,6 +431,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A stolen edge's false ports cut a caller off from every relay](bug-a-stolen-edge-tells-false-ports.md)
 - [A stolen relay froze a site's link state, beyond its own removal](bug-a-stolen-relay-freezes-link-state.md)
 - [What a stolen relay told its siblings outlived its removal](bug-a-stolen-relays-lies-outlive-it.md)
+- [A store that got a snapshot refuses all writes, and its proxies stay with it](bug-a-store-refuses-writes-after-a-snapshot.md)
 - [A store that had lost mail said that there was none](bug-a-store-that-lost-mail-said-nothing.md)
 - [A stranger made a TURN server refuse all allocations](bug-a-stranger-cost-a-turn-server-its-lease.md)
 - [A stuck lane or TURN worker left its relay half alive](bug-a-stuck-thread-goes-unnoticed.md)
@@ -509,6 +510,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A paused or starved relay sent stock clients late packets](bug-late-after-a-relays-pause.md)
 - [Packets were delivered late behind two full links that grew longer](bug-late-behind-two-full-links.md)
 - [A packet from a WebRTC party that is away was delivered late](bug-late-from-a-party-that-is-away.md)
+- [A TURN client's queued packets were late once its media had moved to another pair](bug-late-on-a-turn-clients-second-pair.md)
 - [Later writes hid a restore from the proxies that remembered the cell](bug-later-writes-hid-a-restore.md)
 - [The library was acknowledged for messages that a page can't read](bug-library-calls-a-page.md)
 - [Link state fed on itself, and a short pause left a half-idle fleet collapsed](bug-link-state-storm.md)
@@ -595,6 +597,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Two processes of one party were handed the same messages](bug-two-receivers-were-handed-the-same-messages.md)
 - [Two replaced incarnations went on talking to each other](bug-two-replaced-incarnations-talk-on.md)
 - [Two hosts of a test drew the same port](bug-two-test-hosts-drew-one-port.md)
+- [Half-way through an upgrade, one damaged database keeps the cell down](bug-two-versions-wait-for-an-unfit-host.md)
 - [Offers that nobody answered went ahead of media without end](bug-unanswered-offers-went-ahead-of-media.md)
 - [Undoing a change undid every later denial](bug-undoing-a-change-undid-denials.md)
 - [Former mail that could not be read held up later messages](bug-unreadable-former-mail-held-up-later-messages.md)

@@ -32,6 +32,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - A proxy of `857a11e` takes a date that was brought back for a restore, and would raise it again.
 - `has_stand_in` uses the commit index in the log, which lacks the last write, and ignores terms. With a damaged host and one old disk, the last acknowledged write could go.
 - A guest without a vote is tried at each second failure. The host then waits up to 384 s for an election that can't happen.
+- After a short outage, a cell that had been beyond its quota answered `DiskFull` for over 10 s once its mail had expired. `stores/after_a_loss.py full --control` shows that now and then.
 - A file that has filled its own disk can stay full after all its mail has expired (seen in 3 fleets of 13).
 
 **Relays**
@@ -60,6 +61,6 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - A reload neither reads nor checks a cell's certificates.
 - A relay whose stored directory is deleted while it runs goes on voting that it is on disk.
 - After a reload moves `directory`, the new `cell-N.mark` stays as it was. If the old folder is deleted, no mark is written, and nothing says so (seen). `copy_marks` is not tried again, and keeps an older mark on moving back.
-- The fuzz target for joins reaches only a fleet's first, and so not `amend`.
+- Adding a site makes relays that have just started unready for about 9 s (seen, and not traced).
 - A link that is cut while its queue overflows stays `Up` for 3 s, and `deny` allows 2 s for noticing a cut.
 - If only datagrams of up to 150 bytes pass, a relay keeps its lease and never hears of a denial (seen).
