@@ -6,8 +6,8 @@ Status: open
 
 **How it showed.** A ringing party was run twice after `exp`. Its message was acknowledged, and its hang-up ended the call. Another hung up on `refused`, and both parties were then refused as `expired` with new tokens.
 
-**Cause.** Not traced. What the refused run was told to send, and its goodbye, seem to be saved, and the next run takes them for carried over from a run that was let in.
+**Cause.** `Caller::close` (`caller/src/ending.rs`) runs in `Closing` too, and gives `control.close` the refusal `Expired`. The checkpoint saves that, and `Control::new` takes it for the party's goodbye. It also takes `closed && slot > 0` to mean that the party was let in and has hung up.
 
-**Still to try.** This is untried. Save neither a message nor a goodbye of an incarnation that no edge has let in.
+**Still to try.** This is untried. Don't close control once the refusal is `Expired`. Don't save a goodbye while `outside`, or save that it was said from there, and drop it when the run is refused.
 
 **Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `endings/expired_again.py twice` and `endings/expired_again.py minted`.

@@ -14,6 +14,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 **`connect`**
 - `Printer::print` sets `is_cut` even if nothing was written, so a full disk can leave a bare ` (cut short)` line.
 - With `2>&1`, a complaint behind a message keeps the pipe from being empty, so a reader's death can repeat that message.
+- `Output::new` looks at every `/proc/*/fd/0`, so another process's hung mount could hang `connect` as it starts.
 - A Unix datagram socket as output shows no error when its reader dies.
 
 **Pages and backends**
@@ -40,6 +41,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - A party that joins again without state takes the route on which the call began, with no grant (seen). It was once refused for `capacity` while its only edge had no lease.
 - A relay whose output is policed to 120 kbit/s for each peer stays in use (seen once). That is probably [the slow relay](bug-calls-go-back-to-a-slow-relay.md).
 - A relay that wakes also delivers old `Refresh`es and `Revoke`s, and the leg states of earlier incarnations.
+- A leader that loses the gateways of all its links may give `Isolation::Site`, and send a healthy site's callers away.
 - A party that rings at a fallback site, and is once denied that link, stays `EdgeFull`.
 - A lone relay's restart holds up calls between other sites for up to 5.3 s (seen), which is close to `PATIENCE`.
 - While a link with no way round is cut for over 4.5 s, the sites beyond it forget the reservations behind it.

@@ -3,6 +3,7 @@ twice:  A rang with --state, and was killed. After exp: echo '{"send":"x"}' | co
 minted: the first run ever has an expired token and --state. Its app closes stdin on `refused` (--control: it does not). Then both get new tokens.
 carry:  the same, but with stdin open, and B has left mail for A before the second run (--control: x is said in the second run).
 busy:   an admitted B's reader is busy, so a message waits. B's expired credential is run a second time (--control: it is not).
+renewed: an expired run with state says x and collects; then a new token. (It holds, as do carry and healed.)
 healed: B was cut off once and has had that message. Then the second run.
 """
 from rig import *
@@ -37,6 +38,14 @@ def carry():
     b = Party(files[1]); b.say("hello"); time.sleep(3)
     two = Party(files[0], state=True); CONTROL and two.say("x"); two.ended(20); time.sleep(2)
     return bool(b.got()), f"A: {brief(one)} | {brief(two)}; B got {b.got()}"
+def renewed():
+    f = Fleet(cell=CELL); files = f.mint("--valid-s", 8); f.mint_again(files[1], exp=int(time.time()) + 3600)
+    a = Party(files[0], state=True); a.say("w"); time.sleep(3); a.kill(); time.sleep(20)
+    b = Party(files[1]); b.say("hello"); time.sleep(3)
+    one = Party(files[0], state=True); one.say("x"); one.ended(20); one.process.wait()
+    f.mint_again(files[0], exp=int(time.time()) + 3600)
+    two = Party(files[0], state=True); two.say("y", "z"); time.sleep(5)
+    return b.got() != ["w", "y", "z"], f"A: {brief(one)} | {brief(two)}; B got {b.got()}"
 def busy():
     f = Fleet(cell=CELL); stuck = threading.Event()
     class Busy(Party):

@@ -12,7 +12,13 @@ def story():
     gw = [n for n in L if "paris/" in json.dumps([t for t in fleet.ask(n)["trunks"]])]
     if len(gw) > 4: gw = sorted([n for n in gw if n != leader], key=lambda n: -json.dumps(fleet.ask(n)["trunks"]).count("paris/"))[:4]
     say("gateways", gw)
-    calls = [fleet.call("london", "paris") for _ in range(20 if WORDS[0] == "split" else 8)]
+    calls, pair = [], set([n for n in L if n not in gw][:2])
+    for _ in range(300 * ("both" in WORDS)):  # Only calls whose edge and standby will both be cut off.
+        files = fleet.mint("london", "paris")
+        if len(calls) < 4 and {it["name"] for it in json.load(open(files[0]))["edges"][:2]} == pair:
+            a, b = map(Party, files); a.other, b.other = b, a; calls.append((a, b))
+        if len(calls) == 4: break
+    calls += [fleet.call("london", "paris") for _ in range(8 - len(calls))]
     until(lambda: all(p.got("admitted") for c in calls for p in c), 20, "admission"); time.sleep(3)
     edges = [c[0].edge() for c in calls]; t = time.time(); few = []
     if CONTROL: pass
@@ -29,11 +35,11 @@ def story():
             time.sleep(4)
     time.sleep(5)
     new = [fleet.call("london", "paris") for _ in range(4)] + [fleet.call("paris", "paris") for _ in range(2)]; time.sleep(10)
-    gaps = [(e, a.edge(), a.gap(t), b.gap(t), round(min(a.hears(t), b.hears(t)) / (time.time() - t) / 50, 2)) for e, (a, b) in zip(edges, calls)]
+    gaps = [(e, a.got('admitted')[0].get('standby'), a.edge(), a.gap(t), b.gap(t), round(min(a.hears(t), b.hears(t)) / (time.time() - t) / 50, 2)) for e, (a, b) in zip(edges, calls)]
     if WORDS[0] == "split":
         mine = [g for g in gaps if g[0] in few]
-        return any(max(g[2:4]) > 5 for g in gaps), f"calls whose edge was cut off (edge before, after, gap heard by A, by B, share): {mine}; longest gap of the others: {max(max(g[2:4]) for g in gaps if g not in mine)}"
+        return any(max(g[3:5]) > 5 for g in gaps), f"calls whose edge was cut off (edge, standby, edge after, gap heard by A, by B, share): {mine}; longest gap of the others: {max(max(g[3:5]) for g in gaps if g not in mine)}"
     said = [[e.get("reason") or e["edge"] for e in a.got("admitted", "refused")] for a, _ in new]
     unready = [n for n in fleet.ip if fleet.get(n, "/readyz") is None]
-    return any(max(g[2:4]) > 1 for g in gaps) or any(n.startswith("paris") for n in unready), f"edge before, after, gaps, share heard: {gaps}; new calls (4 London-Paris, 2 Paris-Paris): {said}; not ready: {unready}"
+    return any(max(g[3:5]) > 1 for g in gaps) or any(n.startswith("paris") for n in unready), f"edge, standby, edge after, gaps, share heard: {gaps}; new calls (4 London-Paris, 2 Paris-Paris): {said}; not ready: {unready}"
 main(story)
