@@ -597,12 +597,14 @@ fn a_database_whose_revisions_are_out_of_step_is_replaced() {
     // Writes `q` on each node that has that ledger.
     let txn = r#"{"compare":[{"key":"bQEjRWeJq83vAA==","result":"GREATER","target":"MOD","mod_revision":0}],
         "success":[{"request_put":{"key":"cQ=="}}]}"#;
-    wait_until("the write", || {
+    let post = |txn: &str| {
         let (mut etcd, mut answer) =
             (TcpStream::connect(rig.cell.config(1).listen.client).unwrap(), String::new());
         write!(etcd, "POST /v3/kv/txn HTTP/1.0\r\nContent-Length: {}\r\n\r\n{txn}", txn.len()).unwrap();
         etcd.read_to_string(&mut answer).is_ok() && answer.contains("succeeded")
-    });
+    };
+    // The first leaves the damaged node at a revision for which no compaction has left a hash.
+    wait_until("the writes", || post(r#"{"success":[{"request_put":{"key":"cQ=="}}]}"#) && post(txn));
     let only_it = rig.proxy(0, 1);
     let fence = || ask(&only_it, sender(ROTTEN).other(), token(), Request::fetch(1 << 62));
     wait_until("the ledger to be back", || matches!(fence()[..], [Reply::Fetched { highest: 1, .. }]));

@@ -200,9 +200,9 @@ fn a_snapshot_and_its_sender_do_not_outvote_the_sound_copy() {
     assert!(!log(&rig, sound).contains("disks were lost"), "a store that has stood back is no lost disk");
 }
 
-/// Pauses a follower for longer than the leader keeps its log, and gives it.
-fn leave_behind(rig: &Rig) -> usize {
-    let away = (rig.settle() + 1) % 3;
+/// Pauses the follower so many `places` after the leader, for longer than that keeps its log, and gives it.
+fn leave_behind(rig: &Rig, places: usize) -> usize {
+    let away = (rig.settle() + places) % 3;
     rig.cell.pause(away);
     // More than its socket buffers hold.
     store(&rig.proxy((away + 1) % 3, 2), &(2..8_000).map(|call| (call, 1)).collect());
@@ -214,7 +214,7 @@ fn leave_behind(rig: &Rig) -> usize {
 fn a_sound_copy_does_not_give_way_to_a_damaged_ledger() {
     let (rig, fragments) = (rig(600), [(ROTTEN, 1)].into());
     store(&rig.proxy(0, 3), &fragments);
-    let away = leave_behind(&rig);
+    let away = leave_behind(&rig, 1);
     let follows = |&place: &usize| place != away && !rig.cell.store_status(place).leader;
     wait_until("a leader", || (0..3).filter(follows).count() == 1);
     let damaged = (0..3).find(follows).unwrap();
@@ -234,7 +234,7 @@ fn a_sound_copy_does_not_give_way_to_a_damaged_ledger() {
 fn a_proxy_passes_over_a_store_that_refuses_writes() {
     let rig = rig(600);
     let fragments = leave_mail(&rig);
-    let away = leave_behind(&rig);
+    let away = leave_behind(&rig, 1);
     // The last compaction is an entry too.
     sleep(Duration::from_secs(5));
     rig.cell.resume(away);
@@ -248,11 +248,11 @@ fn a_proxy_passes_over_a_store_that_refuses_writes() {
 fn a_store_rejoins_beside_one_that_refuses_writes() {
     let mut rig = rig(600);
     let fragments = leave_mail(&rig);
-    let away = leave_behind(&rig);
+    let away = leave_behind(&rig, 2);
     sleep(Duration::from_secs(5));
     rig.cell.resume(away);
     assert_eq!(count_lost(&rig.proxy(away, 1), &fragments), 0);
-    // This one asks it first.
+    // This one asks it first. It is a follower, since an election would add an entry.
     let before = (away + 2) % 3;
     rig.crash(before, Disk::Kept);
     rig.start(before);
