@@ -157,6 +157,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Calls are admitted with a backup through their primary's transit site](bug-a-backup-shares-its-primarys-site.md)
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
 - [At a fallback site, a change of rate cuts a call's video for good](bug-a-change-of-rate-away-from-home-loses-the-video.md)
+- [A copy of a damaged store stays, and the sound store freezes](bug-a-copy-of-a-damaged-store-stays.md)
 - [One relay in a crash loop stops new calls, even between other sites](bug-a-crash-loop-stops-new-calls.md)
 - [An edge that was cut off holds the bandwidth of calls that have moved or ended](bug-a-cut-off-edge-keeps-its-reservations.md)
 - [`route` and the dashboard show a dead link as up, if the relay that they ask is cut off](bug-a-cut-off-relay-shows-dead-links-as-up.md)

@@ -42,6 +42,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - A relay whose output is policed to 120 kbit/s for each peer stays in use (seen once). That is probably [the slow relay](bug-calls-go-back-to-a-slow-relay.md).
 - A relay that wakes also delivers old `Refresh`es and `Revoke`s, and the leg states of earlier incarnations.
 - A leader that loses the gateways of all its links may give `Isolation::Site`, and send a healthy site's callers away.
+- When a site's relays and all stores are killed and restarted on a busy machine, ringing callers can be refused for `capacity`. `upkeep/upgrade_and_rollback.py` then does not run (seen in 7 runs of 12). It may be [a site without a lease](bug-a-cut-off-site-refuses-for-capacity.md).
 - A party that rings at a fallback site, and is once denied that link, stays `EdgeFull`.
 - A lone relay's restart holds up calls between other sites for up to 5.3 s (seen), which is close to `PATIENCE`.
 - While a link with no way round is cut for over 4.5 s, the sites beyond it forget the reservations behind it.
