@@ -127,8 +127,10 @@ impl Relay {
         let mut from = Some(view.me.site).filter(|_| self.hears_neighbours().contains(&Some(true)));
         while let Some(here) = from {
             let works = |to: &mut SiteId| {
+                // What the near end measures is proof, whatever a leader at the far end has lost.
                 view.directory.has_link(here, *to)
-                    && view.table.link(here, *to).link_status != LinkStatus::Down
+                    && (view.table.said(here, *to).works()
+                        || view.table.link(here, *to).link_status != LinkStatus::Down)
             };
             reached.extend(unreached.extract_if(.., works));
             (from, next) = (reached.get(next).copied(), next + 1);

@@ -714,7 +714,7 @@ fn nor_is_it_while_replaced_incarnations_run_on_in_a_split_network() {
 /// The cell is put in doubt more often here, with all, some or none of its mail.
 #[test]
 fn nor_is_it_if_a_copy_is_left_in_a_cell_that_is_in_doubt() {
-    play_each("0..1000", 5, |seed, is_loud| {
+    play_each("0..1500", 5, |seed, is_loud| {
         let stores = if seed % 4 < 2 { Stores::Doubted } else { Stores::Doomed };
         let mut history = History::with_stores(seed, seed % 2 == 1, is_loud, Vec::new(), Some(stores));
         for _ in 0..history.random.random_range(5..40) {

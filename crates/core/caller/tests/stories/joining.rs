@@ -267,6 +267,22 @@ fn a_party_that_is_refused_as_expired_while_it_waits_can_join_with_another_token
 }
 
 #[test]
+fn hanging_up_on_hearing_of_an_expiry_spoils_no_later_token() {
+    let mut world = World::new(2, true, 1);
+    world.apps[A].durable = true;
+    world.set_expired(A, true);
+    world.join(A);
+    while refusals(&world).is_empty() {
+        world.run(ms(1));
+    }
+    world.hang_up(A);
+    world.run(ms(5_000));
+    world.set_expired(A, false);
+    let world = world.joined();
+    assert!(world.apps[B].ended().is_none() && !world.apps[B].media.is_empty());
+}
+
+#[test]
 fn a_party_that_was_refused_collects_the_rest_after_its_token_has_expired() {
     let mut world = with_mail_for_an_expired_token(false, false);
     world.set_expired(B, false);

@@ -457,6 +457,22 @@ fn relays_keep_their_lease_though_a_hub_has_lost_as_many_relays_as_a_link_has_ga
     assert_eq!(lost, [4; 16]);
 }
 
+/// London's leader then advertises the link as down, though Paris's trunks over it work.
+#[test]
+fn a_site_keeps_its_lease_though_the_far_leader_has_lost_its_gateways() {
+    for size in 8..=12 {
+        let mut world = World::new(directory(&[size, 3], 100.0));
+        let london: std::collections::BTreeSet<_> = world.directory.relays_at(SiteId(0)).collect();
+        let gateways = routing::Gateways::of(&world.directory, SiteId(0), SiteId(1)).ranked;
+        let leader = *london.iter().find(|&&it| world.status(it).leader).unwrap();
+        gateways.iter().for_each(|&it| world.sever(address(leader), address(it), true));
+        for _ in 0..200 {
+            world.run(ms(50));
+            assert_ne!(world.relay(relay(1, 0)).voters_out_of_reach(&london), london, "with {size} relays");
+        }
+    }
+}
+
 /// Its neighbours are too busy to answer. A hundred relays that each asked them all again and again kept them so.
 #[test]
 fn a_relay_with_a_hundred_neighbours_announces_to_each_in_turn() {
