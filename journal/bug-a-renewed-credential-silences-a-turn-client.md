@@ -1,6 +1,6 @@
 # A TURN client that only listens is silenced by its own Refresh
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `note_request` (`turn/src/allocation.rs`) compares whole user names, with their expiry, for any method.
 
-**Still to try.** This is untried. For methods other than Allocate, compare `login.user()`.
+**Fix.** A request is its owner's if it names the same user, whatever the expiry.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `stock/second_credentials.py renewed`.
+**Test.** `a_refresh_with_a_renewed_credential_silences_no_listener` (turn).

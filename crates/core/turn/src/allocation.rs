@@ -122,8 +122,9 @@ impl Allocation {
     /// Notes an authenticated request from its address, which a NAT may have given to another client. That one has
     /// another name, or asks for an allocation of its own.
     pub fn note_request(&mut self, login: &Login, question: Question, is_allocate: bool) {
+        // Its owner may have renewed its credential.
         let is_own =
-            login.username == self.login.username && (!is_allocate || question.transaction == self.made_by);
+            login.user() == self.login.user() && (!is_allocate || question.transaction == self.made_by);
         self.is_in_doubt = !is_own && self.client.connection.is_none();
     }
 

@@ -473,6 +473,22 @@ fn a_site_keeps_its_lease_though_the_far_leader_has_lost_its_gateways() {
     }
 }
 
+#[test]
+#[should_panic(expected = "a call is admitted over a link that works")]
+fn known_issue_a_leader_that_has_lost_its_gateways_refuses_calls_over_their_link() {
+    let mut world = World::new(directory(&[8, 3], 100.0));
+    let leader = (0..8).map(|index| relay(0, index)).find(|&it| world.status(it).leader).unwrap();
+    let gateways = routing::Gateways::of(&world.directory, SiteId(0), SiteId(1)).ranked;
+    gateways.iter().for_each(|&it| world.sever(address(leader), address(it), true));
+    world.run(Span::from_secs(3));
+    let calls: Vec<_> = (0..8).map(|_| world.call(VideoRate::NONE, [0, 1])).collect();
+    world.run(Span::from_secs(10));
+    assert!(
+        calls.iter().all(|it| world.phone(it[0]).has_heard()),
+        "a call is admitted over a link that works"
+    );
+}
+
 /// Its neighbours are too busy to answer. A hundred relays that each asked them all again and again kept them so.
 #[test]
 fn a_relay_with_a_hundred_neighbours_announces_to_each_in_turn() {

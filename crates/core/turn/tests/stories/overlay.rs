@@ -344,6 +344,16 @@ fn an_address_at_which_another_client_allocates_is_sent_nothing_until_its_owner_
     }
 }
 
+#[test]
+fn a_refresh_with_a_renewed_credential_silences_no_listener() {
+    let (mut world, Conversation { parties, .. }) = far_call(100.0);
+    let mut renewed = parties[1].clone();
+    renewed.username.insert(0, '1');
+    renewed.password = password(SHARED_SECRET, &renewed.username);
+    assert_eq!(renewed.refresh(&mut world, 600), Err(441));
+    assert_eq!(reaching(&mut world, &parties), 50);
+}
+
 /// The server sees just what it would of a client that only listens.
 #[test]
 #[should_panic(expected = "sent another's call")]
