@@ -162,12 +162,14 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [An edge that was cut off holds the bandwidth of calls that have moved or ended](bug-a-cut-off-edge-keeps-its-reservations.md)
 - [`route` and the dashboard show a dead link as up, if the relay that they ask is cut off](bug-a-cut-off-relay-shows-dead-links-as-up.md)
 - [New calls at a site that has lost the other relays are refused for `capacity`](bug-a-cut-off-site-refuses-for-capacity.md)
+- [A damaged ledger is not replaced if its store sent a snapshot](bug-a-damaged-ledgers-store-sends-a-snapshot.md)
 - [Denying a user who has left locks her successor out of the call](bug-a-denial-locks-out-a-successor.md)
 - [A party whose address is in doubt can wait for its next check](bug-a-doubted-party-waits-for-its-check.md)
 - [A relay that drains its TURN allocations is called ready](bug-a-draining-turn-relay-is-called-ready.md)
 - [A caller falls back to a site that has no link to its measured home](bug-a-fallback-site-without-a-link-home.md)
 - [A silence that lasts until the hang-up is blamed on the listener's last mile](bug-a-final-silence-is-blamed-on-the-last-mile.md)
 - [A link that flaps stops new calls on its site's other links](bug-a-flapping-link-stops-new-calls.md)
+- [The key of a joined host that an earlier version removed is listed again](bug-a-joined-hosts-removed-key-is-not-learnt.md)
 - [A joint increase goes to one party only](bug-a-joint-increase-goes-to-one-party.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [A live backup makes sound stores report a loss](bug-a-live-backup-passes-for-a-restore.md)

@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+**Found by** a tester.
+
 **How it showed.** A tester cut the power of two stores for ten minutes. A sender had 200 messages acknowledged and had joined again, and its receiver got 73.
 
 **Cause.** A cell that may have lost mail was treated as one file: no records, no checks, and a jump to the latest stream after 1.2 s. The random histories missed it, because their judge looked away once a store was in doubt.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester saved an edit during either command. It was gone, and `publish` then succeeded without it. Any `deny` also dropped the file's comments.
 
 **Cause.** The file was written afresh from the copy that was read at the start.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester wrote `# fleet.key = rotated on Monday` in the directory. `meshline fleet` refused the file, and each `publish` put the comment back.
 
 **Cause.** Any line that began with `# fleet.` and had ` = ` was an entry.

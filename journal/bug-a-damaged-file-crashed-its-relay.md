@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester cut off the end of `mail.redb`, or zeroed one page. The relay exited at each start, or lost its mailbox's thread.
 
 **Cause.** redb panics at some kinds of damage.

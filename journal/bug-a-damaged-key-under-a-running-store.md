@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester flipped a bit in a ledger's key in a running store's file. A message to a party that had left was acknowledged, a receiver ended `settled` though its mail had expired, and a sender stalled.
 
 **Cause.** etcd finds an entry by an index in memory, and gives the key that is on disk. The proxy compared only values with the second node, and then took the other key for an absent ledger. A put's compare-and-swap failed on the same node for ever.

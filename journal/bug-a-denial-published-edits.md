@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester ran `meshline fleet` twice before the first start, drafted `lanes = 2`, and denied a user. The fleet got the edit, and no relay was ready.
 
 **Cause.** If the operator's file was ahead of the fleet, `deny` sent all of it.

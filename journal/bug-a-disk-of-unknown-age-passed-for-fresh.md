@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** Testers restored old backups, and a receiver ended `settled` without its mail. One backup was from before the upgrade from `84367a9`. Another was put back while the stores waited at the gate.
 
 **Cause.** A disk with no readable `held` counted as fresh. And a waiting store wrote the time into whatever `held` it found.

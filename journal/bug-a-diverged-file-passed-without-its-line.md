@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester's file was ahead of a fleet whose disk had gone back, and lacked a denial that was confirmed since. `publish` refused it. A join did not, and the denial was lost.
 
 **Cause.** The commands dropped that line when they wrote the file, and a file without it was not checked.

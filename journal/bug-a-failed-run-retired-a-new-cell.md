@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester made the run that adds a cell fail, or killed it. Every later run refused that cell's number.
 
 **Cause.** The stores' folders were written before the note that the cell is unpublished, and folders without that note are those of a retired cell.

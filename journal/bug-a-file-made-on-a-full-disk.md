@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester started a relay on a full disk, and then made space. Senders were still told that it was full, even after a restart.
 
 **Cause.** redb made the file in place, and left it with a length and no header.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester put the witnesses where the guide's example had them, which the package's unit makes read-only. Nothing was logged, and after a restore a receiver ended `settled` without its mail. A new cell's stores exited.
 
 **Cause.** The error was dropped if the file existed, and ended the store if it did not.

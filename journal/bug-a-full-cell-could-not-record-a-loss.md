@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester lowered `quota_mib` below what the cell held, and cut the power for longer than `longest_outage_s`. No store served again.
 
 **Cause.** Recording the loss takes a put, which etcd refused for lack of space. Until then it also refuses the transactions that expire mail.

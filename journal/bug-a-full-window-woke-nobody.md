@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester sent twenty long messages with the stores down. Ten came.
 
 **Cause.** `send_message` waited for an event. Receipts make room, but `Acked` waits for the cell.

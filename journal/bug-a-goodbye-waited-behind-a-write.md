@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester denied a party that was writing its record. It got 7 of 1,000 acknowledged messages, and the mailbox went on acknowledging more.
 
 **Cause.** Edges drop a denied party's write unless it has a goodbye. That write was tried for ever, and the next never began.

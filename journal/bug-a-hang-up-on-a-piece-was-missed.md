@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester's new tab joined after its party's hang-up, sent a long message, and was closed while that was being stored. The other party then had a message acknowledged, which nobody collected.
 
 **Cause.** Only the last piece of a batch was read for a hang-up, and the first pieces made the reader pass over the summary that had it.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester sent four messages and hung up, with no fault. The other page got two, and ended settled.
 
 **Cause.** The goodbye was acted on as it arrived, while earlier messages waited for their turn. Nothing that decided the end looked at those.

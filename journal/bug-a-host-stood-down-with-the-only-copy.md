@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester killed the host's etcd at three starts, and emptied the other disk that had the mail. The store that lagged hosted alone, and the host's disk was wiped.
 
 **Cause.** The host went by the other disks as they were when it last hosted. It also counted starts in which etcd never exited, and took SIGKILL for damage.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester held up the syncs of the follower that all proxies list first. Nothing was acknowledged for 60 s, and all three gates said `serving`.
 
 **Cause.** A node counted as healthy if its status named a leader, which it goes on doing.

@@ -2,6 +2,8 @@
 
 Status: mended, but for an old `hosts` with a new date, for which no fix is possible
 
+**Found by** a tester.
+
 **How it showed.** An outside tester published a lower capacity and a `private` address, and both were gone when another host joined. Both reproduced.
 Other testers saw a join strike off running relays, list a stolen key again, put back an old key, address, position or link capacity, and publish edits that were not ready.
 

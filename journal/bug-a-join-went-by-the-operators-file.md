@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester saw a join make a proxy without a mailbox, of a cell that was only drafted. Through an older folder, a new proxy got a shorter retention than the fleet had recorded, and no TURN. A host that was refused for want of a cell's authority stayed listed, as its proxy.
 
 **Cause.** Proxies were chosen twice, in the fleet's directory and in the file. The record came from the file. The folder was written only after the amendment was confirmed.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester changed the site on a joined host's line, and `meshline fleet` panicked. A change of its address was dropped in silence after a colleague's directory was fetched.
 
 **Cause.** A line finds its relay by its key, and such a host takes its key along. So the old line found the new relay, and the new line the old one.

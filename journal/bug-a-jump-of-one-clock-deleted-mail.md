@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester moved the leader's monotonic clock two days ahead. Mail that was seconds old went, with its ledger, and its receiver ended `settled`.
 
 **Cause.** A store added any step of its clock to its countdowns, however long.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a seeded random test.
+
 **How it showed.** In the random test of two operators, a `join` was killed. Each later one said that `relay.key` was not a key.
 
 **Cause.** The file is created before it is written.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester interrupted one command in a fleet that took ten seconds to ask. Each later one said that somebody else might be publishing.
 
 **Cause.** A first attempt always gave way to such a promise, and there was no time left for a second.

@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+**Found by** a tester.
+
 **How it showed.** A tester took out a joined host's line, ran `meshline fleet`, and put it back before publishing. The command said to delete the host's key.
 
 **Cause.** The operator's file records a removal at once, and the command can't tell whether that has been published.

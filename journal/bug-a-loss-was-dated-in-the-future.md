@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** Testers started the stores, or the relay with the file, with clocks two hours ahead, and then put them right. Every new call was told that mail may be lost. One proxy that was ahead did the same after a long outage.
 
 **Cause.** The date could only rise. And a proxy told another cell from its own by comparing that date with its clock.

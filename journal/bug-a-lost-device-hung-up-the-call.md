@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester moved a party to a second device. After a minute the first gave up, and the other party ended `peer_hung_up`.
 
 **Cause.** `lost` wrote the same goodbye as a hang-up, and the state file kept it.

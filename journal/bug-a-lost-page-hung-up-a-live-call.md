@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester's laptop was offline for 65 s while the call went on from another device. It joined again, and the other party was told of a hang-up.
 
 **Cause.** `lost` wrote the same goodbye as a hang-up, and the storage kept it for the next load.

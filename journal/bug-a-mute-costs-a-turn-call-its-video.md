@@ -4,7 +4,7 @@ Status: open
 
 **Found by** a tester.
 
-**How it showed.** The link had room for this call's video, and not for a second. After a mute by `replaceTrack(null)`, no frame was decoded for 17 s.
+**How it showed.** The link had room for this call's video, and not for a second. After a mute by `replaceTrack(null)`, no frame was decoded for 17 s. One later run held.
 
 **Cause.** `failOverTurn` (`clients/js/src/turn.js`) takes the silence for a dead server, and restarts ICE. The new pair is a new overlay call, whose video is refused, since the old pair keeps its reservation for `MEMORY`.
 

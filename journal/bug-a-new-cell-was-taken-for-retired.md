@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester added a cell, started its stores, had to fetch a colleague's directory, and ran `meshline fleet` again. It said that the cell "was retired".
 
 **Cause.** A cell with folders and no entry was taken for one that had been removed.

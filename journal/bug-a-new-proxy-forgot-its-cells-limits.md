@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester set `retention_s` to a day, and replaced the proxies by the runbook. Acknowledged mail expired after ten minutes.
 
 **Cause.** Each new proxy was written with the default limits.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester emptied the stores between a message's fence and the summary after it. The page got the error, and then `acked`. The message never came.
 
 **Cause.** The page dropped the message at its fence. After a loss it stopped waiting for the summary, and told the app of all that it had dropped.

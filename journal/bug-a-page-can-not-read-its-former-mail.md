@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** a tester.
+
 **How it showed.** A tester left acknowledged messages with the package of `84367a9`, and upgraded the fleet and then the app. `join` threw for the receiver's token. With a token that was minted again, the mail could not be read.
 
 **Cause.** That package numbered and framed its fragments differently, and its tokens lack the claim `pages`. This one has no reader for them.

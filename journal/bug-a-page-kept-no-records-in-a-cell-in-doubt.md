@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester left 20 acknowledged messages, and cut the stores' power for ten minutes. The receiver collected them, and its next tab got all 20 again.
 
 **Cause.** A page wrote no summary to a store that may have lost mail, and waited for none. No random history of pages had such a store.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** In a review of what becomes of bytes: a `Uint8Array` arrived as an object with numbered keys, and `undefined` as `null`.
 
 **Cause.** `send` did not check its argument, which went through JSON.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester cut one relay from the rest. A page whose socket was there was never admitted, lost its call at a reload, or could not hang up.
 
 **Cause.** The relay went on answering `status`, which was all that the page asked of it.

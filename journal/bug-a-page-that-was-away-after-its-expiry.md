@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+**Found by** a tester.
+
 **How it showed.** A tester let an admitted call outlast its tokens, and took one page offline, reloaded it or opened a new tab. Audio did not return, or the call was refused.
 
 **Cause.** Relays drop a party's ticket with its ICE session, after 20 s, and a page holds none itself.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** In a tester's random calls, a page that had settled was loaded again, and gave a receipt for a message that had been waiting. Nothing was lost, but `isSettled` had not been final.
 
 **Cause.** A later load took direct messages as any other.

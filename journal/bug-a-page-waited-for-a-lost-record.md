@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** Testers reloaded a page, and emptied its cell, or cut its power in the middle of a long message. Audio flowed, and no later message came.
 
 **Cause.** A direct message waits for a record of its sender's log. That record was gone, or was a middle piece that nothing would follow.

@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+**Found by** a tester.
+
 **How it showed.** A tester denied one party in a fleet without a cell. The other got no `refused`, and ended `lost`.
 
 **Cause.** Relays drop a denied page's notes, and its summary in the file said nothing.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester's app sent a message as it joined, from a browser whose clock was behind.
 
 **Cause.** The first load yielded, and left that message in the storage. The second dropped it, and so ended as `superseded` too.

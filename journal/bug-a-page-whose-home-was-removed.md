@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+**Found by** a tester.
+
 **How it showed.** A tester removed a site by the runbook. Its page had a good token and three live edges, and got none of its acknowledged messages, and no event.
 
 **Cause.** A relay took a socket only if it was near the token's home, and passed notes only to such relays.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester joined again from a browser whose clock was 2 s behind. The other page dropped 400 packets as late.
 
 **Cause.** The least delay, which includes the difference of the clocks, was kept for the whole call.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester sent empty continuation frames.
 
 **Cause.** Only whole messages were charged.

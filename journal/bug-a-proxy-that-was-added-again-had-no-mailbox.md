@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester added two relays, fetched a colleague's directory, and ran `meshline fleet` again with a cell's lines. They became its only proxies, and no message was acknowledged.
 
 **Cause.** A relay that is added again keeps its folder, which was written before it had that cell. Keeping the folder was itself a recent fix.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester rolled proxies back to `84367a9`, had a sender say one more thing, and upgraded them again. Its receiver got none of three acknowledged messages.
 
 **Cause.** That version skips a ledger's record as it reads, and writes the ledger back without it. A receiver finds its sender's stream by the record.

@@ -2,6 +2,8 @@
 
 Status: mended. At a founding it is a case of [clocks that are behind](bug-a-token-from-the-future-hid-a-loss.md)
 
+**Found by** a tester.
+
 **How it showed.** A tester's backend was 2 s ahead, which is allowed. The stores went back to a backup within a second of a call's minting. The gate saw the loss, yet the receiver ended `settled` without its mail.
 
 **Cause.** The loss was dated a second ahead, when the gates met. The token claimed to be no older.

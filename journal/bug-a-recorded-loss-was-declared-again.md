@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester crashed a guest twice after a long power cut. When it returned, a call that had begun since was told that mail may be lost.
 
 **Cause.** The guest kept its `lost` file, and the host took any such file for a loss.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester restarted a store twice in a second, and then emptied another. That one's etcd exited with `error validating peerURLs` at every start.
 
 **Cause.** etcd checks a change of membership when it applies it, so the log also holds those that it refused. The gate counted them, and named three members where etcd had two.

@@ -2,6 +2,8 @@
 
 Status: mended, for relays that this version removes
 
+**Found by** a tester.
+
 **How it showed.** A tester followed the runbook for a stolen host, and its plain `join` listed the stolen key under a new name. When a removed relay's folder had been moved, the next host got its name, and the thief's admin token opened that.
 
 **Cause.** Only the folders showed which names had been used, and nothing showed which keys.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** In the middle of a rotation, a tester's second operator denied a user with the old key. After the last step no relay could restart, and none said so.
 
 **Cause.** A command signed with whatever key it had, and a reload did not check the directory in force against the new `publishers`.

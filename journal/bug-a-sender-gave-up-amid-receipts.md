@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester sent 4,700 messages and hung up. The receiver got 3,814, and both exited with 0.
 
 **Cause.** Only acknowledgements counted as progress, and none came while the receiver worked through stored messages.

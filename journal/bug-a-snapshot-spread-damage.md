@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester kept a follower off for 10,500 writes, and flipped a bit of a message on the leader. The follower came back with that damage, and the third store was then replaced for differing. No sound copy was left.
 
 **Cause.** A disk that was over 10,000 entries behind was wiped, and etcd sent it the leader's database unchecked. The comparison of hashes took that for a second opinion.

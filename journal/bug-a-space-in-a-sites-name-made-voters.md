@@ -2,6 +2,8 @@
 
 Status: mended, once the relays have this version
 
+**Found by** a tester.
+
 **How it showed.** A tester added four relays at `"new york"` to a fleet of three. New calls were refused, and so was `deny`.
 
 **Cause.** `# non-voters` parts its names at spaces.

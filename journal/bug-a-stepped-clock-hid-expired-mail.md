@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester's edges started an hour behind, and were stepped right. A receiver joined after the sender's ledger had gone, and ended `settled` with no mail.
 
 **Cause.** The edge told the store how late it was by a reading that ignores a step forward for a day. That is the safe side for ending a call, and the unsafe side here.

@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+**Found by** a tester.
+
 **How it showed.** A tester removed a relay with `857a11e`, upgraded, and saw its key listed again: from an old line in `hosts`, or by a join. A removed host also came back when `hosts.applied` was lost.
 
 **Cause.** Without `hosts.applied`, a line with no relay was taken for an addition. The record began with no removals.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** Testers shared `localStorage` between two tabs, and woke the first. The second was reloaded. Its counts went back, a message vanished, and the next took its number and its `acked`.
 
 **Cause.** Each tab wrote its whole state under one key.

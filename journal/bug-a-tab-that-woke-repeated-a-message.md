@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester held a tab in a dialog while a message came for it, and went on in another. The first tab woke, and handed that message over 12 s after the later ones.
 
 **Cause.** A pause held back only sending, was noticed only after the waiting notes had been handled, and ended with any answer, even one from before.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester put 64 hexadecimal digits in `fleet/turn.secret`, as the documents allow. `join` said that it was not a key.
 
 **Cause.** It was read as one of Meshline's keys.

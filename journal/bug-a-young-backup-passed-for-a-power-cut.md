@@ -2,6 +2,8 @@
 
 Status: mended. Snapshots of whole file systems [can't be told](bug-mail-on-disks-that-are-gone.md)
 
+**Found by** a tester.
+
 **How it showed.** It was a known issue. A tester pointed out that the argument for having no fix holds only for snapshots.
 
 **Cause.** A disk was judged only by the time in `held`.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester gave one store the `data_dir` of a cell that was founded later, and restarted all three. The cell stayed down, and neither sound disk had the mail afterwards.
 
 **Cause.** The latest history won before two disks could outvote one, and nothing on a disk was checked against the cell.

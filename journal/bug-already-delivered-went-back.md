@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** a seeded random test.
+
 **How it showed.** In one of 80,000 random histories, a receiver without state was told of message 2, and then of message 1. Both had been delivered, and neither came again.
 
 **Cause.** A replaced incarnation dealt with message 2 after its replacement had left that stream. The sender's echo names 2, and the record, whose cursor is further, names 1. They have different writers, and nothing says which wrote first.

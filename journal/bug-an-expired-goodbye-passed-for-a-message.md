@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester returned after the retention, and was told of a message that never existed. Where one had really expired, the hang-up was not told.
 
 **Cause.** The goodbye's own fragment counted as mail, and the record's goodbye was heeded only once the cursor had reached it.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** Two testers ran a party again after `exp`. It was refused with none of its messages, with or without state. A party that rang beyond `exp` was refused when its edge restarted.
 
 **Cause.** The caller left at once as one that had never joined, though edges pass its requests for a day. A party that waits had nothing to show at another edge.

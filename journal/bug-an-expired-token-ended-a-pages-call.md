@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+**Found by** a tester.
+
 **How it showed.** Testers had a page try an expired token, stepped one relay's clock, and let a page ring beyond its `exp`. Each time both pages were refused, and a token that was minted again was of no use.
 
 **Cause.** The page took any edge's `is_expired` for a refusal of the call, and stored it as its goodbye. A ringing page has no ICE session, so relays could not tell that it had come in time.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester pressed Ctrl-C while `publish` removed half of the voters or more. Every later command failed, and new calls could stop. Through one tunnel, a fleet of two could remove nobody.
 
 **Cause.** The joint directory needed the removed relays' votes, but no longer listed them. So they had no URL and no trunks.

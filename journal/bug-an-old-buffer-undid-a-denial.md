@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester's `deny` was not confirmed, and a colleague's same `deny` was. The tester then saved an older buffer and published, and the user was admitted.
 
 **Cause.** A note beside the file said that this version had come from it, by its head alone. The buffer had that head, and not the denial.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester put the old contents back after a `publish` that was in force and not confirmed. Each try failed with "somebody else may be publishing".
 
 **Cause.** The file was then exactly the older signed one, so it kept its version, which nobody could promise.

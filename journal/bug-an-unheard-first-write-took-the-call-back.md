@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester cut a party off as it joined, and joined elsewhere. When the first returned, it superseded the second, and got `StaleState`.
 
 **Cause.** A record that named its mark as replaced was taken for proof of an old state file.

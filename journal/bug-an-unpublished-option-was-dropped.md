@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+**Found by** a tester.
+
 **How it showed.** A tester lowered `--relay-mbps`, fetched a colleague's directory, and ran `meshline fleet` again without the option. The relays kept their old rate.
 
 **Cause.** Only the options of the present run were applied to a line that is silent.

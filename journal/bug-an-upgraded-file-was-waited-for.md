@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester upgraded the default fleet of `84367a9`, ran `meshline fleet` and `publish`, and killed the file's relay. A new call had media and no messages.
 
 **Cause.** `meshline fleet` wrote [`one_file`](bug-new-calls-waited-for-one-file.md) only on a fleet's first run.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester's C app crashed before it took `ACKED`. Its next run got none, and could not ask.
 
 **Cause.** An event counts as told once it is queued, and only Rust could read that count.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester ran relays from their folders, had a colleague deny a user, and ran either command again. After a restart the user was admitted.
 
 **Cause.** Neither looked at the copy that it replaced. `join` also took any directory of one relay for confirmed.

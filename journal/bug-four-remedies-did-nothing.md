@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester restored or emptied disks as the manual said, while their stores waited at the gate. The cell was still down 30 s later.
 
 **Cause.** The gate reads its disk once for each visit, and neither the manual nor the log said to restart it.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester had 200 hosts join at once. A third failed, and were listed all the same.
 
 **Cause.** `enrol` had the admin port's limit of 128 connections, and closed the oldest.

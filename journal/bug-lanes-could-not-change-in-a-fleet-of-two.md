@@ -2,6 +2,8 @@
 
 Status: mended, in the runbook
 
+**Found by** a tester.
+
 **How it showed.** A tester stopped the relay, as the runbook said, and `publish` then had one voter of two.
 
 **Cause.** The procedure did not allow for a fleet that needs that relay's vote.

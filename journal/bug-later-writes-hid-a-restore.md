@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** Two testers restored all three stores, with their witnesses. Puts were waiting, or the proxy that remembered the cell started late. The receiver of acknowledged mail got nothing, and ended `settled`.
 
 **Cause.** A proxy knew a restore by a revision below its mark. Any write raises the revision again, and the proxy wrote before it compared.

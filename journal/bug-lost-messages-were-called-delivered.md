@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester had three messages acknowledged, restarted their sender, and emptied the cell. The receiver got none, and the sender was told `delivered` for all.
 
 **Cause.** A receipt in a later stream was taken to cover the earlier ones.

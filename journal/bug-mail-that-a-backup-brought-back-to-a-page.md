@@ -2,6 +2,8 @@
 
 Status: the order is mended; for the message itself no fix is possible
 
+**Found by** a seeded random test.
+
 **How it showed.** Seeds 31580, 31677 and 33952 of the pages' random histories. The cell lost a message and showed the end of its log. Then it was restored from a fuller backup.
 
 **Cause.** The page had rightly stopped waiting, with an error. When the message came back it was skipped if its sender's incarnation had written since, and was otherwise handed over after the later ones.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** Testers added a relay with the runbook's command. It had no admin URL, so it never voted, and `status` did not see it die. If `metrics.key` or `turn.secret` had been moved, it got new ones in silence. If the stores' folders had been moved, no relay could be removed.
 
 **Cause.** `--open-admin`, `--state` and `--turn` were not remembered. A missing secret was made afresh. A cell was known only by its folders.

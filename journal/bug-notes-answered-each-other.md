@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester had both parties send a burst while the cell was down. Notes filled a thin uplink, and half the audio was lost.
 
 **Cause.** Each waited for an echo, and asked for one in every note, even in an answer.

@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+**Found by** a tester.
+
 **How it showed.** A tester left 500 messages, joined again without state, and sent one more. The receiver got 368 and then the last, with no error.
 
 **Cause.** The wait of 1.2 s for the mailbox also ran while messages waited their turn.

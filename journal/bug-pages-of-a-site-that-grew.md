@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester grew a site from two relays to eight during a call, and reloaded a page. The call was lost.
 
 **Cause.** A note looked for the other page at the edges that a new credential would name. The page was at one of its own credential's.

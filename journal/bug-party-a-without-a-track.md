@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester's page joined, and added its microphone later or never.
 
 **Cause.** Its first offer had no media section, which the browser rejects, and no other was made.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester followed the runbook for a relay that was behind. It said that the fleet's directory "was not made from" its own, and went on lacking a denial.
 
 **Cause.** That check also applied to a directory which a quorum had promised, and which therefore overtakes any other.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a seeded random test.
+
 **How it showed.** In the random test of two operators, a voter that was restarted stayed `starting`, with good trunks to both others. Twelve hosts at each of two sites had joined, and none had been started.
 
 **Cause.** Those hosts had all the places of gateways, so the voters' trunks were stand-ins. The relay told its replica of its neighbours only at the start and with each directory, so it asked nobody over those trunks.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester joined five hosts whose UDP port was closed to a fleet of three. That fleet then refused every call.
 
 **Cause.** Any relay that answered a ballot over HTTP became a voter, but a lease counts voters by trunks.

@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** a tester.
+
 **How it showed.** A tester's sender was offline with a message while the receiver hung up and ended `settled`. The receiver was run again as the sender returned. It was handed the message, which was acknowledged. Nothing was lost.
 
 **Cause.** A record says that its party has said goodbye, and not whether it has settled. So a later incarnation takes whatever comes, and gives receipts.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester's relay had lost its directory, and its seeds started 15 s after it. It stayed down.
 
 **Cause.** The unit restarts each second, and by default systemd allows five starts in ten.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester flipped a bit on one store of three, and the receiver beside it got nothing.
 
 **Cause.** Each try changed both the copy and the proxy, and each proxy counts copies from its own nearest.

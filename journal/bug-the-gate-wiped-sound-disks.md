@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** Testers cut the power for longer than `longest_outage_s`. If etcd then took 15 s to load, the power failed again, or the host's database was garbled, the other two disks were wiped. The receiver got 0 of 3 acknowledged messages.
 
 **Cause.** Each attempt to start wrote a later history on the host and its guest. The third disk then counted as empty, and was wiped when it became the guest, even if its log continued the host's: its membership was looked for only since the last snapshot.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester sent well-sealed notes with long names, and messages that waited for good. The storage stayed full for later calls, and the tab crashed after 17 minutes.
 
 **Cause.** Only the sender checked any limit.

@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester muted with `replaceTrack(null)` while the spare of `failOverTurn` was in use. The other page went on playing that microphone.
 
 **Cause.** The spare copied the tracks once, as it began to send.

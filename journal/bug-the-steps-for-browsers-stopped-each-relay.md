@@ -2,6 +2,8 @@
 
 Status: mended, in the guide
 
+**Found by** a tester.
+
 **How it showed.** A tester followed "Browsers" in the deployment guide. The relay exited when it was restarted.
 
 **Cause.** The restart came before the step that brings the certificate.

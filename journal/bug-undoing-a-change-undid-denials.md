@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** a tester.
+
 **How it showed.** A tester changed a capacity, denied a user, and put the old contents back by the runbook. `publish` said nothing, and the user was admitted.
 
 **Cause.** The runbook's step keeps the file's head, which was the only guard.

@@ -34,6 +34,9 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - `has_stand_in` uses the commit index in the log, which lacks the last write, and ignores terms. With a damaged host and one old disk, the last acknowledged write could go.
 - A guest without a vote is tried at each second failure. The host then waits up to 384 s for an election that can't happen.
 - After a short outage, a cell that had been beyond its quota answered `DiskFull` for over 10 s once its mail had expired. `stores/after_a_loss.py full --control` shows that now and then.
+- etcd renames a new log file after syncing it. With a sync of over 100 ms and no later write, [a false report of a loss](bug-a-live-backup-passes-for-a-restore.md) may need no backup.
+- `note_lost_call` must be written before any fetch is answered, so a cell that refuses writes after a restore may deliver nothing.
+- With a damaged stamp on one store and a sound one paused, one run got no acknowledgement (seen, and not examined).
 - A file that has filled its own disk can stay full after all its mail has expired (seen in 3 fleets of 13).
 
 **Relays**

@@ -113,14 +113,20 @@ fn a_cell_that_is_in_doubt_delivers_what_it_has_before_a_later_stream() {
 
 #[test]
 fn messages_of_an_earlier_stream_are_called_delivered_only_if_the_cell_has_lost_nothing() {
-    for is_lost in [false, true] {
+    for (is_lost, is_sent_while_down) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut world = joining_while_the_cell_is_down();
+        if is_sent_while_down {
+            world.send(A, &[4]);
+            world.run(ms(5_000));
+        }
         if is_lost {
             world.store = Store { assurance: Assurance::Unknown, ..Store::default() };
         }
         world.store.down = false;
         world.run(ms(15_000));
-        world.send(A, &[4]);
+        if !is_sent_while_down {
+            world.send(A, &[4]);
+        }
         world.run(ms(3_000));
         let expected = if is_lost { vec![4] } else { vec![1, 2, 3, 4] };
         assert!(world.apps[B].messages().iter().map(|it| u64::from(it[0])).eq(expected.clone()));
