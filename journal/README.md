@@ -315,6 +315,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A bare browser runs out of candidates](bug-webrtc-runs-out-of-candidates.md)
 
 **Mended**
+- [The dashboard stayed empty, for want of a file of the package](bug-the-dashboard-lacked-a-file-of-the-package.md)
 - [A TURN client that only listens is silenced by its own Refresh](bug-a-renewed-credential-silences-a-turn-client.md)
 - [A receiver with a backlog never caught up](bug-a-backlog-fed-itself.md)
 - [A sender took an earlier stream than the one it had asked for](bug-a-bid-for-a-stream-went-back.md)

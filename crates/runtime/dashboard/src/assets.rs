@@ -51,6 +51,7 @@ const PACKAGE: &[(&str, &str)] = files!["../../../../clients/js/src/" at "/meshl
     "control/receipts.js",
     "credential.js",
     "description.js",
+    "expiry.js",
     "failover.js",
     "late.js",
     "negotiation.js",
