@@ -1,6 +1,6 @@
 # A backup that shares its primary's risk is kept for good
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** In `improve` (`relay/src/edge/failover.rs`), `is_protected` looks only at the backup's cost.
 
-**Still to try.** This is untried. Also require `planner.are_disjoint`, and otherwise look again every `LOOK_AGAIN`.
+**Fix.** A leg whose backup is not disjoint looks for one that is, every `LOOK_AGAIN`.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/backups.py kept`.
+**Tests.** `a_backup_that_shares_a_risk_is_replaced_when_a_disjoint_one_is_back`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/backups.py kept`.

@@ -1,6 +1,6 @@
 # Calls are admitted with a backup through their primary's transit site
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `Planner::backup_over` (`routing/src/planner/primary_and_backup.rs`) falls back on a search without `other_site` also when the disjoint path is only full, or takes over 290 ms. `Demand::of` then reserves nothing for that site's failure.
 
-**Still to try.** This is untried. Share a site only if no disjoint path of live links is within `MAX_AGE`, as `backup` does for risks. Otherwise refuse for `Capacity`.
+**Fix.** A new call's backup shares a site only if no disjoint path of live links is within `MAX_AGE`. If that path is full, the call is refused. An admitted call still takes a shared one rather than none, and goes on looking.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/backups.py full`.
+**Tests.** `a_new_call_is_refused_rather_than_given_a_backup_through_its_primarys_transit_site` (routing). Among [the findings' cases](../tests/outside/findings/README.md): `relays/backups.py full`.

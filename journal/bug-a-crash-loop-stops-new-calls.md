@@ -1,6 +1,6 @@
 # One relay in a crash loop stops new calls, even between other sites
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `Neighbours::holder` (`relay/src/neighbours.rs`) gives the lead back as soon as that relay answers. Each `Term` answers nothing for `RESYNC`, and only a leader that has finished that hands over its list. [Nobody routes round it](bug-a-silent-leader-is-not-routed-round.md).
 
-**Still to try.** This is untried. A relay that returns takes the lead from a live leader only after `PROBATION`, and longer each time. It should say itself when it is fit, so that its siblings agree.
+**Fix.** A leader that stands in for a failed relay tells its site that it stays (`Incumbent`), until that relay has been back for `PROBATION`. One relay decides, so all agree. A relay that led only itself, because it had just started or was cut off, says no such thing.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/no_answer.py crash` and `relays/no_answer.py pause`.
+**Tests.** `a_leader_that_fails_again_and_again_stops_no_new_calls` and `a_relay_that_fails_again_and_again_does_not_take_the_lead`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/no_answer.py crash` and `relays/no_answer.py pause`.

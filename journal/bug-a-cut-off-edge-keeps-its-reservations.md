@@ -1,6 +1,6 @@
 # An edge that was cut off holds the bandwidth of calls that have moved or ended
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** In `relay/src/edge/absence.rs`, `ask_after_caller` asks only for an open session, and never for an `Absentee`. `on_missing` answers only for a leg that is there now.
 
-**Still to try.** This is untried. Ask after absentees too, and let `on_found` release them. Answer `Found` from `releases` for a leg that has hung up since.
+**Fix.** An edge asks after its absentees too, and releases one that is found. A relay also answers `Found` for a leg that has hung up at another edge of its site.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `time/booked_twice.py`, `relays/capacity_stays_taken.py ended` and `relays/capacity_stays_taken.py moved`.
+**Tests.** `an_edge_that_was_cut_off_releases_the_calls_that_moved_or_ended_meanwhile`. Among [the findings' cases](../tests/outside/findings/README.md): `time/booked_twice.py`, `relays/capacity_stays_taken.py ended` and `relays/capacity_stays_taken.py moved`.

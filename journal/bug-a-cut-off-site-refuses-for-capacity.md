@@ -1,6 +1,6 @@
 # New calls at a site that has lost the other relays are refused for `capacity`
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** An edge without a lease answers `Elsewhere`. The caller notes that as `Reason::Capacity` (`caller/src/attachment/mod.rs`), and `judge_rejections` makes it final once every edge at home has said so.
 
-**Still to try.** This is untried. `Elsewhere` is no refusal. Go on to the fallback relays, and refuse as `unreachable` only when they too turn the caller away.
+**Fix.** `Elsewhere` is no refusal. The caller goes on to the other sites, and gives up as `unreachable` when all have sent it away, or none has let it in for 5 s.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/cut_off_site.py 1` and `relays/cut_off_site.py 2`.
+**Tests.** `a_new_caller_goes_to_another_site_when_its_own_has_no_lease` and `a_call_that_every_site_sends_away_is_refused_as_unreachable` (caller). Among [the findings' cases](../tests/outside/findings/README.md): `relays/cut_off_site.py 1` and `relays/cut_off_site.py 2`.

@@ -1,6 +1,6 @@
 # A caller falls back to a site that has no link to its measured home
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `RemoteAccess::needed` (`relay/src/edge/remote_access.rs`) asks for the link from the edge's site to the measured home, whose capacity is 0.
 
-**Still to try.** This is untried. Without such a link, reserve nothing, or the path between the two, or advise a site that has one (`advise_fallback_site`).
+**Fix.** Where the two sites have no link, none is asked for.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/no_link_home.py`.
+**Tests.** `a_caller_keeps_its_video_at_a_fallback_site_that_has_no_link_to_its_home`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/no_link_home.py`.

@@ -1,6 +1,6 @@
 # A link that flaps stops new calls on its site's other links
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `Priority::on_link_change` (`relay/src/leader/priority.rs`) restarts `HOLD_DOWN` for the whole site at every change of any link.
 
-**Still to try.** This is untried. Hold down only for the failure of a link that had reservations.
+**Fix.** A link that changed less than 2.4 s ago, and has no primaries, starts no hold-down for the others.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/no_answer.py link`.
+**Tests.** `a_link_that_flaps_stops_no_new_calls_on_one_that_is_half_full`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/no_answer.py link`.

@@ -1,6 +1,6 @@
 # A leader that does not answer is never routed round
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A timeout only counts `silences` (`relay/src/edge/admission.rs`), and only a denial makes an edge avoid a site. `Leader::tick` renews `cold_until` while its relay catches up, with its links advertised as up. Each lane picks a leader by its own trunks (`Switch::step`), and a relay that does not lead drops what it is handed.
 
-**Still to try.** This is untried. After two timeouts avoid that transit site, or admit without that backup. A leader that can't grant should deny. A relay that is handed a leader's signal should pass it on from its first lane.
+**Fix.** After 3 s a new call takes a transit site that has not answered for down. If it then has no backup, it asks for one once it is admitted. A first lane that does not lead passes on the requests and refreshes that its other lanes hand it.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/no_answer.py waiting` and `relays/no_answer.py lane`.
+**Tests.** `a_new_call_does_without_a_transit_site_whose_leader_does_not_answer`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/no_answer.py waiting` and `relays/no_answer.py lane`.

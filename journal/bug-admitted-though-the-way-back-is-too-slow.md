@@ -1,6 +1,6 @@
 # A call is admitted though its way back is known to be too slow
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A's edge admits for both directions, but `Planner::age_bound`, `any_path` and `journey` (`routing/src/planner/mod.rs`) sum only its own. B's edge takes the reversed route unchecked.
 
-**Still to try.** This is untried. Until a trip is admitted, use the slower direction of each path, for the backup too.
+**Fix.** Until a call is admitted, the planner counts the slower direction of each path, for the backup too.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/slow_way_back.py`.
+**Tests.** `a_new_call_takes_no_path_whose_way_back_is_too_slow` (routing). Among [the findings' cases](../tests/outside/findings/README.md): `relays/slow_way_back.py`.

@@ -1,6 +1,6 @@
 # In a site of more than four relays, two leaders admit calls to a full link
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `Rivals::announce` (`relay/src/leader/rivals.rs`) needs a far gateway as its witness, and `on_leading` tells only gateways, so a leader that is no gateway neither tells nor hears. One that still hears probes never starts over (`Relay::handle_waited`), and returns with a table that has expired.
 
-**Still to try.** This is untried. A relay that gets `Tight` or `Deltas` from a sibling that is not its leader tells both. A leader announces itself through a gateway, and starts over if no sibling has acknowledged anything for `ISOLATED_AFTER`.
+**Fix.** A leader without a far gateway announces itself to one of its site's, which tells both leaders or passes it on. A rival's list of tight ledgers no longer replaces that of the leader which a relay follows. Nothing was changed for `unheard`.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/does_not_fit.py split 6`.
+**Tests.** `a_second_leader_that_is_no_gateway_admits_nothing_to_a_full_link`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/does_not_fit.py split 6`.

@@ -1,6 +1,6 @@
 # In a fleet of two sites, a cut of their link silences every call
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The verdict in `relay/src/isolation.rs` is `Isolation::Site` only if `own_links().count() > 1`. By the code, a site with one neighbour in a larger fleet has the same gap.
 
-**Still to try.** This is untried. With one link both sites would send their callers to each other, so break the tie: party B moves to A's site.
+**Fix.** A site with one link counts as isolated when that is down. So that the two parties do not change places, the one at that site moves, and party B if it is the only link of both (`Pass::is_the_one_to_move`). Only a library caller moves.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `time/two_sites.py`.
+**Tests.** `calls_go_on_when_the_only_link_of_a_site_is_cut`. Among [the findings' cases](../tests/outside/findings/README.md): `time/two_sites.py`.

@@ -19,6 +19,6 @@ and [former edges have no priority](bug-former-edges-carried-unreserved-media.md
 
 **Tried.** Nothing. The changes are kept: without them any user could degrade admitted calls at will, and these worlds fail about as often either way.
 
-**Tests.** The first three are in [`known-issues.txt`](../crates/testing/sim/tests/promises/known-issues.txt). The third is also `known_issue_no_call_is_slowed_in_that_world_on_its_own_seed`, and its own test now runs on four other seeds.
+**Tests.** The first two are in [`known-issues.txt`](../crates/testing/sim/tests/promises/known-issues.txt). The third has held again since the choice of backups changed.
 The fourth is `known_issue_nor_does_it_delay_audio_on_the_first_seed`, and its own test now runs on the second.
 The last is `known_issue_media_flows_on_a_path_that_is_only_just_in_time`. Both seeds are still checked for late packets, and the first for its audio.

@@ -98,7 +98,8 @@ impl Gateway {
     /// The link's metrics, from its healthiest trunks: one failing far gateway says nothing about the link.
     fn read(&self, now: Instant, cx: &Control, far: SiteId) -> Option<Reading> {
         let (link, neighbours) = (&cx.links[far], cx.neighbours);
-        let trunks = || link.far.ranked.iter().filter_map(|&relay| neighbours.quality(relay));
+        let gateways = link.far.ranked.iter().filter(|&&relay| !neighbours.is_slow(relay));
+        let trunks = || gateways.clone().filter_map(|&relay| neighbours.quality(relay));
         let best = trunks().map(|trunk| trunk.health).min().filter(|&best| best < trunk::Health::Silent);
         // Behind a deep queue every trunk is silent, yet the link works, and senders must be told to send less.
         let best =

@@ -3,6 +3,8 @@
 //! Idle trunks are probed too seldom to show that in time. So when one trunk stays silent, others are probed as
 //! witnesses: first the siblings, and then the gateways of the nearest sites. Any acknowledgement ends the suspicion.
 
+use std::collections::BTreeSet;
+
 use trunk::{Health, Peer, Quality};
 use wire::access::Isolation;
 use wire::{Instant, RelayId, SiteId, Span};
@@ -39,6 +41,10 @@ struct Check {
 pub(crate) struct IsolationWatch {
     siblings: Check,
     links: Check,
+    /// The site's gateways, if this relay is none.
+    gateways: Check,
+    /// It takes far longer than it should to reach any other relay.
+    is_slow: bool,
     verdict: Isolation,
     /// No neighbour answers, and there are too many for one failure elsewhere to explain that.
     is_total: bool,
@@ -50,8 +56,9 @@ pub(crate) struct IsolationWatch {
 
 impl IsolationWatch {
     pub fn new(now: Instant) -> Self {
-        let (siblings, links, verdict, is_total, is_cut_off) = Default::default();
-        Self { siblings, links, verdict, is_total, is_cut_off, next_review: now + GRACE, next_notice: now }
+        let (siblings, links, gateways, is_slow, verdict, is_total, is_cut_off) = Default::default();
+        let (next_review, next_notice) = (now + GRACE, now);
+        Self { siblings, links, gateways, is_slow, verdict, is_total, is_cut_off, next_review, next_notice }
     }
 
     /// Whether the relay has lost all its neighbours.
@@ -72,6 +79,13 @@ impl IsolationWatch {
     pub fn on_change(&mut self, now: Instant) {
         let wait = if self.verdict == Isolation::None { LASTING } else { Span::ZERO };
         self.next_review = self.next_review.min(now + wait);
+    }
+
+    /// Notes whether the relay [is slow](Neighbours::is_slow_itself), which no change of health shows.
+    pub fn set_slow(&mut self, now: Instant, is_slow: bool) {
+        if std::mem::replace(&mut self.is_slow, is_slow) != is_slow {
+            self.next_review = self.next_review.min(now);
+        }
     }
 
     /// Returns what callers must be told now, if anything.
@@ -101,11 +115,16 @@ impl IsolationWatch {
         let own_links = || links.iter().filter(|(_, link)| !link.near.ranked.is_empty());
         let needs_siblings = own_links().any(|(_, link)| !link.is_served);
         let is_down = |far| view.table.said(here, far).link_status == routing::LinkStatus::Down;
-        let verdict = if own_links().count() > 1 && own_links().all(|(far, _)| is_down(far)) {
+        let gateways = own_links().filter(|_| far.is_empty()).flat_map(|(_, link)| &link.near.ranked);
+        let gateways = Vec::from_iter(gateways.copied().collect::<BTreeSet<_>>());
+        let lost_gateways = self.gateways.review(now, neighbours, &gateways, trouble, |_| gateways.clone());
+        let verdict = if lost_gateways {
+            Isolation::Relay
+        } else if own_links().count() > 0 && own_links().all(|(far, _)| is_down(far)) {
             Isolation::Site
         } else if lost_links && (lost_siblings || siblings.is_empty()) || lost_siblings && needs_siblings {
             Isolation::Relay
-        } else if lost_siblings && siblings.len() > 1 {
+        } else if lost_siblings && siblings.len() > 1 || self.is_slow {
             Isolation::Siblings
         } else {
             Isolation::None
@@ -128,9 +147,10 @@ impl IsolationWatch {
             }
         }
         let awaits = |check: &Check| check.open.is_some_and(|(_, verdict)| now < verdict);
-        self.next_review = if awaits(&self.siblings) || awaits(&self.links) || !young.is_empty() {
+        let checks = [&self.siblings, &self.links, &self.gateways];
+        self.next_review = if checks.into_iter().any(awaits) || !young.is_empty() {
             now + REVIEW
-        } else if verdict != Isolation::None || self.siblings.open.or(self.links.open).is_some() {
+        } else if verdict != Isolation::None || checks.iter().any(|it| it.open.is_some()) {
             self.next_notice.max(now + REPEAT / 4)
         } else {
             Instant::NEVER

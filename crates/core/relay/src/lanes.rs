@@ -48,6 +48,11 @@ impl Relay {
     /// Takes a message from another lane.
     pub fn handle_lane_message(&mut self, now: Instant, message: LaneMessage) {
         match message.news {
+            // That lane's own trunk to the site's leader has failed, so it takes this relay for the leader.
+            News::Signal(envelope) if envelope.signal.is_for_ledgers() && !self.leader.is_leading() => {
+                let leader = self.parts.neighbours.leader(now);
+                self.parts.switch().pass_on(now, leader, &envelope);
+            }
             News::Signal(envelope) => self.handle_signal(now, *envelope),
             News::LinkState(lsas) => lsas.iter().for_each(|lsa| drop(self.parts.view.table.insert(lsa))),
             News::Silent(relay) if self.parts.neighbours.health(relay) < Health::Silent => {

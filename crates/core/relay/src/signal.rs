@@ -153,6 +153,8 @@ pub(crate) enum Local {
     Holds(ShortVersion),
     /// Site leader to all: "admitted calls lack capacity here, so other sites' callers should go home when they can."
     Crowded,
+    /// Site leader to all: "I go on leading, though a relay that outranks me may be back."
+    Incumbent,
 }
 
 /// The start of an encoded [`Envelope`].
@@ -195,7 +197,7 @@ impl Envelope {
             }
             Signal::Ice(ice::Message::Missed { .. } | ice::Message::Unheard { .. }) => self.lane.keys(),
             Signal::Ice(ice::Message::Ping(_)) => only(*self.lane.keys().start()),
-            Signal::Local(Local::Look(_) | Local::Bandwidth(..) | Local::Crowded)
+            Signal::Local(Local::Look(_) | Local::Bandwidth(..) | Local::Crowded | Local::Incumbent)
             | Signal::Audit(Audit::Overbooked(_)) => 0..=u16::MAX,
             // Link state and reservation tables are kept by the first lane.
             _ => only(0),
@@ -256,6 +258,11 @@ impl Signal {
             _ => true,
         };
         if is_assured { TrafficClass::Control } else { TrafficClass::BestEffort }
+    }
+
+    /// Whether it is about reservations, and for a site's leader.
+    pub fn is_for_ledgers(&self) -> bool {
+        matches!(self, Self::ReservationRequest(_) | Self::Withdraw(_) | Self::Refresh(_))
     }
 
     pub fn is_link_state(&self) -> bool {

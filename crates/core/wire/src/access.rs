@@ -101,7 +101,7 @@ pub enum Down {
         /// The state.
         state: State,
     },
-    /// "I am draining or full: use another edge if you have one." Media is still carried meanwhile.
+    /// "I am draining, or can start no call: use another edge if you have one." Media is still carried meanwhile.
     Elsewhere,
     /// "I am not your edge, yet you send through me": attach again.
     Detached,

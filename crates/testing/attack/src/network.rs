@@ -21,10 +21,10 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn send(&mut self, now: Instant, link_rate: Rate, datagram: Datagram) {
+    pub fn send(&mut self, now: Instant, link_rate: Rate, extra: Span, datagram: Datagram) {
         let (from, to) = (site_of(datagram.0), site_of(datagram.1));
         let mut arrival =
-            now + INSIDE_SITE + Span::from_millis(DELAYS[from % DELAYS.len()][to % DELAYS.len()]);
+            now + INSIDE_SITE + extra + Span::from_millis(DELAYS[from % DELAYS.len()][to % DELAYS.len()]);
         if from != to {
             let queue = self.queues.entry((from, to)).or_default();
             if !queue.take(now, datagram.2.len() + IP_UDP_OVERHEAD, link_rate, QUEUE) {

@@ -43,6 +43,8 @@ pub struct World {
     pub tap: Option<Vec<Datagram>>,
     /// Nothing gets from the first of each pair to the second.
     pub broken_paths: BTreeSet<[Handle; 2]>,
+    /// What goes from the first of each pair to the second takes so much longer.
+    pub slow_paths: BTreeMap<[Handle; 2], Span>,
     /// The requests that store proxies were given.
     pub mail: Vec<(Handle, MailJob)>,
     /// The relays that have had something for a page.
@@ -77,6 +79,7 @@ impl World {
             directory: directory.into(),
             tap: None,
             broken_paths: BTreeSet::new(),
+            slow_paths: BTreeMap::new(),
             mail,
             page_relays: BTreeSet::new(),
             reports: Vec::new(),
@@ -297,7 +300,8 @@ impl World {
     pub fn inject(&mut self, from: SocketAddr, to: SocketAddr, datagram: &[u8]) {
         self.tap.iter_mut().for_each(|tap| tap.push((from, to, datagram.to_vec())));
         if !self.severed.contains(&[from, to]) {
-            self.network.send(self.now, self.directory.link_rate, (from, to, datagram.to_vec()));
+            let extra = self.slow_paths.get(&[from, to]).copied().unwrap_or_default();
+            self.network.send(self.now, self.directory.link_rate, extra, (from, to, datagram.to_vec()));
         }
     }
 

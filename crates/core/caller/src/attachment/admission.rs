@@ -22,6 +22,10 @@ const REFRESH: Span = Span::from_secs(10);
 /// How long to wait for a second edge to confirm that the token has expired: a handshake, and a slow reply.
 const SECOND_OPINION: Span = Span::from_secs(2);
 
+/// How long a caller that its home site has sent away looks for another that answers: time to wait for the siblings,
+/// and for one dial that fails.
+const LOOK_ELSEWHERE: Span = Span::from_secs(5);
+
 /// The retry delay for a refusal that did not come with one from an edge. Capacity is freed about this fast.
 pub const RETRY_AFTER: Span = Span::from_secs(5);
 
@@ -34,6 +38,8 @@ pub struct AdmissionState {
     pub hung_up: bool,
     /// An edge has answered with something other than that the token has expired.
     pub was_let_in: bool,
+    /// Since when every edge that has answered has turned it away.
+    turned_away: Option<Instant>,
     /// The last edge was left because it had failed.
     pub is_failover: bool,
     pub refusal: Option<Refusal>,
@@ -70,6 +76,7 @@ impl AdmissionState {
             joined: None,
             hung_up: false,
             was_let_in: false,
+            turned_away: None,
             is_failover: false,
             refusal: None,
             placement: None,
@@ -233,6 +240,7 @@ impl Attachment {
             return;
         }
         admission.latest = order;
+        admission.turned_away.take_if(|_| !matches!(state, State::Refused(_)));
         admission.is_expired_here = matches!(state, State::Refused(Refusal { reason: Reason::Expired, .. }));
         admission.was_let_in |= !admission.is_expired_here;
         if epoch == admission.epoch {
@@ -277,6 +285,9 @@ impl Attachment {
     pub(super) fn note_rejection(&mut self, now: Instant, index: usize, reason: Reason) {
         self.session_mut(index).rejected_at.get_or_insert(now);
         self.candidates[index].refused = Some(reason);
+        if self.active == Some(index) {
+            self.admission.turned_away.get_or_insert(now);
+        }
     }
 
     /// Refuses the call once enough edges have turned it away.
@@ -296,6 +307,11 @@ impl Attachment {
             Reason::Expired => {
                 self.candidates.iter().filter(agrees).count() >= self.candidates.len().min(2)
                     || !self.admission.was_let_in && now - since >= SECOND_OPINION
+            }
+            // A relay that drains, or has no lease, says nothing of the other sites.
+            Reason::Unreachable => {
+                self.candidates.iter().all(|edge| agrees(&edge))
+                    || self.admission.turned_away.is_some_and(|at| now - at >= LOOK_ELSEWHERE)
             }
             _ => self.candidates.iter().filter(|edge| edge.distance == 0).all(|edge| agrees(&edge)),
         };

@@ -47,6 +47,9 @@ const LOSSY_SIBLING_HOLD_DOWN: Span = Span::from_secs(120);
 /// The most RTT that a farther site may add for the sake of less loss: the time of two retransmissions.
 const MAX_EXTRA_RTT: Span = Span::from_millis(50);
 
+/// A relay is avoided like a lossy one if its RTT is this much more than that of another which should be no nearer.
+const SLOW: Span = Span::from_millis(150);
+
 /// A standby keeps its role through a silence this short, since a change must be signalled to the other party.
 const STANDBY_GRACE: Span = Span::from_millis(500);
 
@@ -80,6 +83,7 @@ impl Attachment {
         if self.active.is_none() && self.nearest_site.is_in_doubt() {
             return;
         }
+        self.avoid_slow_relays(now);
         if let Some(next) = self.runner_up(now).filter(|&next| self.should_move(now, next)) {
             return self.move_to(now, next);
         }
@@ -87,6 +91,27 @@ impl Attachment {
         if self.active.is_some() && standby != self.standby {
             self.standby = standby;
             self.admission.start_epoch(now);
+        }
+    }
+
+    /// Avoids each relay that has grown slow. Its trunk soon takes the longer RTT for its path's, and is healthy again.
+    ///
+    /// The caller's own network slows every trunk, so the quicker one must have been measured at least as lately.
+    fn avoid_slow_relays(&mut self, now: Instant) {
+        let trunk = |this: &Self, index: usize| {
+            this.candidates[index].session.as_ref().filter(|it| it.health == Health::Good)?;
+            this.quality(index)
+        };
+        for index in 0..self.candidates.len() {
+            let Some(slow) = trunk(self, index).filter(|it| it.rtt > SLOW) else { continue };
+            let distance = self.candidates[index].distance;
+            let is_peer = |&other: &usize| distance == 0 || self.candidates[other].distance == distance;
+            let mut peers = (0..self.candidates.len()).filter(is_peer).filter_map(|it| trunk(self, it));
+            let is_slow =
+                peers.any(|it| it.rtt.max(it.last_rtt) + SLOW < slow.rtt && it.confirmed >= slow.confirmed);
+            if is_slow && slow.confirmed > self.session(index).since {
+                self.session_mut(index).avoided_until = now + LOSSY_HOLD_DOWN;
+            }
         }
     }
 
@@ -223,6 +248,7 @@ impl Attachment {
         let was_lossy = candidate.left_for_loss_at.is_some_and(|at| now - at < LOSSY_SIBLING_HOLD_DOWN);
         let is_no_worse =
             candidate.distance < edge.distance || !was_lossy && self.loss(next) <= self.loss(active);
+        let is_no_worse = is_no_worse && self.round_trip(next) <= self.round_trip(active) + SLOW;
         candidate.preference() < edge.preference() && is_no_worse && now - self.session(next).since >= wait
     }
 

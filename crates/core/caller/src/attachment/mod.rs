@@ -211,7 +211,7 @@ impl Attachment {
             Down::Detached if from_edge => self.admission.detached(now),
             Down::Detached => {}
             Down::Joined(proof) if from_edge => self.admission.joined = Some(proof),
-            Down::Elsewhere => self.note_rejection(now, index, Reason::Capacity),
+            Down::Elsewhere => self.note_rejection(now, index, Reason::Unreachable),
             Down::Prefer(sibling) if from_edge => self.prefer(now, sibling),
             Down::FallbackSite(site) if from_edge => self.fall_back_to(now, site),
             Down::Away { link } => {

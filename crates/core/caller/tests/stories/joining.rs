@@ -36,19 +36,31 @@ fn dead_edges_are_passed_over() {
 }
 
 #[test]
-fn a_full_edge_passes_the_call_to_its_sibling_and_a_full_site_refuses_it_promptly() {
+fn an_edge_that_starts_no_call_passes_it_to_a_sibling_or_another_site() {
     for full in 1..=3 {
         let mut world = World::new(3, true, 1);
         (0..full).for_each(|rank| world.relay(world.ranked(rank)).mood = Mood::Elsewhere);
         world.join(A);
         world.join(B);
-        world.run(ms(300));
-        if full < 3 {
-            assert_eq!(world.edge(), world.ranked(full));
-        } else {
-            assert_eq!(refusals(&world), [Reason::Capacity]);
-            assert_eq!(world.apps[A].ended().unwrap().reason, EndReason::Refused);
-        }
+        world.run(ms(if full < 3 { 300 } else { 1_300 }));
+        assert_eq!(world.edge(), world.ranked(full));
+        assert_eq!(refusals(&world), []);
+    }
+}
+
+#[test]
+fn a_call_that_every_site_sends_away_is_refused_as_unreachable() {
+    for is_fallback_dead in [false, true] {
+        let mut world = World::new(3, true, 1);
+        let home = world.ranked(0).site;
+        world.edges.retain(|id, _| id.site == home || !is_fallback_dead);
+        let relays: Vec<_> = world.edges.keys().copied().collect();
+        relays.into_iter().for_each(|id| world.relay(id).mood = Mood::Elsewhere);
+        world.join(A);
+        world.join(B);
+        world.run(ms(if is_fallback_dead { 5_500 } else { 2_500 }));
+        assert_eq!(refusals(&world), [Reason::Unreachable]);
+        assert_eq!(world.apps[A].ended().unwrap().reason, EndReason::Refused);
     }
 }
 

@@ -7,6 +7,7 @@ use wire::{Instant, Leg, RelayId, Span};
 
 use super::leg_state::Stage;
 use super::pass::Pass;
+use super::succession::has_hung_up_elsewhere;
 use super::ticket::RESERVED_FOR_S;
 use super::{CallLeg, Context, Edge};
 use crate::Ending;
@@ -25,6 +26,9 @@ pub(super) struct Absentee {
     pass: Pass,
     pub held: Reservation,
     until: Instant,
+    /// The relays that would know if it has moved, and when to ask them next.
+    witnesses: Vec<RelayId>,
+    next_inquiry: Instant,
 }
 
 impl Edge {
@@ -34,8 +38,8 @@ impl Edge {
         self.on_closed(now, parts, id, Ending::Vanished);
     }
 
-    /// Releases the reservations of parties that can no longer come back.
-    pub(super) fn expire_absentees(&mut self, now: Instant, parts: &Parts) {
+    /// Releases the reservations of parties that can no longer come back, and asks after the others.
+    pub(super) fn expire_absentees(&mut self, now: Instant, parts: &mut Parts) {
         self.edge_state.handovers.retain(|_, handover| handover.is_kept(now));
         self.edge_state.releases.retain(|_, release| now < release.until);
         let is_over = |_: &Leg, Absentee { pass, until, .. }: &mut Absentee| {
@@ -44,9 +48,15 @@ impl Edge {
         for (_, absentee) in self.edge_state.absentees.extract_if(.., is_over) {
             self.edge_state.local_reservations.release(absentee.held);
         }
+        for (&leg, absentee) in self.edge_state.absentees.iter_mut().filter(|(_, it)| now >= it.next_inquiry)
+        {
+            absentee.next_inquiry = now + MISSING_AFTER;
+            absentee.witnesses.iter().for_each(|&it| parts.out.tell(it, Signal::Audit(Audit::Missing(leg))));
+        }
     }
 
-    /// Tells `edge` if the caller that it misses is here, or is sending to the other party from another edge.
+    /// Tells `edge` if the caller that it misses is here, is sending to the other party from another edge, or has hung up
+    /// at another edge.
     pub fn on_missing(&mut self, now: Instant, parts: &mut Parts, edge: RelayId, leg: Leg) {
         let cx = Context::new(now, parts, &mut self.edge_state);
         let here = |leg| {
@@ -59,12 +69,15 @@ impl Edge {
             other.contact.peer.is_some_and(|peer| peer.location.edge != edge)
                 && now < port.last_packet + MISSING_AFTER / 2
         });
-        if is_here || is_elsewhere {
+        if is_here || is_elsewhere || has_hung_up_elsewhere(&cx, leg, edge) {
             cx.out.tell(edge, Signal::Audit(Audit::Found(leg)));
         }
     }
 
     pub fn on_found(&mut self, now: Instant, parts: &mut Parts, leg: Leg) {
+        if let Some(absentee) = self.edge_state.absentees.remove(&leg) {
+            self.edge_state.local_reservations.release(absentee.held);
+        }
         let Some(&Port { id, .. }) = parts.ports.get(&leg) else { return };
         self.with_call_leg(now, parts, id, |call_leg, cx| {
             if call_leg.silence(cx) >= MISSING_AFTER {
@@ -86,21 +99,22 @@ impl CallLeg {
     pub fn ask_after_caller(&mut self, cx: &mut Context) {
         if self.refreshed.is_some() && self.silence(cx) >= MISSING_AFTER && cx.now >= self.next_inquiry {
             self.next_inquiry = cx.now + MISSING_AFTER;
-            let far =
-                self.contact.peer.iter().flat_map(|peer| [Some(peer.location.edge), peer.location.standby]);
-            for relay in far.chain([self.location.standby]).flatten() {
-                cx.out.tell(relay, Signal::Audit(Audit::Missing(self.pass.leg)));
-            }
+            self.witnesses().for_each(|it| cx.out.tell(it, Signal::Audit(Audit::Missing(self.pass.leg))));
         }
+    }
+
+    fn witnesses(&self) -> impl Iterator<Item = RelayId> {
+        let far = self.contact.peer.iter().flat_map(|peer| [Some(peer.location.edge), peer.location.standby]);
+        far.chain([self.location.standby]).flatten()
     }
 
     fn keep_reservation(&self, cx: &mut Context) {
         let goes_on = self.contact.peer.is_some_and(|peer| peer.stage != Stage::HungUp);
         let Some(held) = self.refreshed.filter(|_| goes_on) else { return };
         cx.edge_state.local_reservations.hold(held);
-        cx.edge_state
-            .absentees
-            .insert(self.pass.leg, Absentee { pass: self.pass, held, until: cx.now + KEPT });
+        let (pass, witnesses) = (self.pass, self.witnesses().collect());
+        let absentee = Absentee { pass, held, until: cx.now + KEPT, witnesses, next_inquiry: cx.now };
+        cx.edge_state.absentees.insert(pass.leg, absentee);
     }
 
     /// Ends what was kept for this leg. If it has come back with its ticket, that is a handover like any other.

@@ -7,7 +7,7 @@
 //! be withdrawn. So before it is refused, a request that was granted in part is made once more, to one leader after
 //! another in the order of their sites. Those can't block each other, as with locks that are taken in a fixed order.
 
-use routing::{Requester, Reservation, ReservationRequest, Stream, Trip};
+use routing::{Requester, Reservation, ReservationRequest, Resource, Stream, Trip};
 use wire::access::{Reason, Refusal};
 use wire::{Instant, Party, Route, SiteId, Span, VideoRate};
 
@@ -26,6 +26,9 @@ const LONGEST_WAIT: Span = Span::from_millis(1_200);
 /// How long a call waits for paths and answers: enough for two changes of site leader in a row.
 pub(super) const PATIENCE: Span = Span::from_secs(6);
 
+/// After this long a call does without a transit site whose leader is silent. One change of leader takes less.
+const WAIT_FOR_TRANSIT: Span = Span(PATIENCE.0 / 2);
+
 /// A call is refused after this many routes were full, so that a refusal is prompt.
 pub(super) const MOST_ROUTES: u8 = 12;
 
@@ -42,6 +45,8 @@ pub(super) struct RequestState {
     attempt: u32,
     first_try: Option<Instant>,
     silences: u8,
+    /// The transit sites that left a new call's last request to them unanswered.
+    silent: Vec<SiteId>,
     denials: u8,
     /// No request is sent before this time.
     pub not_before: Instant,
@@ -82,6 +87,7 @@ impl RequestState {
             attempt: cx.roll() as u32,
             first_try: None,
             silences: 0,
+            silent: Vec::new(),
             denials: 0,
             not_before: cx.now,
             last_try: LastTry::Unearned,
@@ -100,7 +106,14 @@ impl RequestState {
 
     /// Whether no request is outstanding. One that has timed out is abandoned here.
     pub fn is_idle(&mut self, cx: &mut Context) -> bool {
-        if self.open.as_ref().is_some_and(|open| cx.now >= open.until) {
+        if let Some(open) = self.open.as_ref().filter(|open| cx.now >= open.until) {
+            if open.request.stream.held.is_none() && !open.is_in_order {
+                let Route { primary, backup } = open.request.route;
+                let is_transit =
+                    |site: &&SiteId| backup.iter().chain([&primary]).any(|it| it.transit().contains(site));
+                self.silent.retain(|site| !open.unanswered.contains(site));
+                self.silent.extend(open.unanswered.iter().filter(is_transit));
+            }
             self.silences = self.silences.saturating_add(1);
             cx.edge_state.window.on_congestion();
             self.abandon(cx);
@@ -176,9 +189,7 @@ impl CallLeg {
         let (video, far) = (self.video(), self.rates.far);
         let route = match cx.view.policy.steering {
             Steering::Reserved if self.requests.denials >= MOST_ROUTES => Err(Reason::Capacity),
-            Steering::Reserved => {
-                cx.view.planner_for(video.max(far)).route(trip, cx.edge_state.shortages.of(video.max(far)))
-            }
+            Steering::Reserved => self.plan(cx, trip, video.max(far)),
             Steering::Naive | Steering::Direct => {
                 return super::failover::unreserved_route(cx, trip)
                     .into_iter()
@@ -194,6 +205,23 @@ impl CallLeg {
             Err(_) => self.requests.not_before = cx.now + NO_PATH_RETRY,
             Ok(route) => self.request_as_new(cx, route, stream, Some(back)),
         }
+    }
+
+    /// The best route for a new call. A transit site whose leader has long been silent counts as down.
+    fn plan(&self, cx: &Context, trip: Trip, video: VideoRate) -> Result<Route, Reason> {
+        let (planner, is_full) = (cx.view.planner_for(video), cx.edge_state.shortages.of(video));
+        let RequestState { silent, first_try, .. } = &self.requests;
+        if silent.is_empty() || first_try.is_none_or(|at| cx.now < at + WAIT_FOR_TRANSIT) {
+            return planner.route(trip, is_full);
+        }
+        let is_silent = |resource| matches!(resource, Resource::Site(site) if silent.contains(&site));
+        if planner.route(trip, |it, _| is_silent(it)).is_ok() {
+            return planner.route(trip, |it, backup_of| is_silent(it) || is_full(it, backup_of));
+        }
+        // There is no backup without that site. The leg asks for one again once it is admitted.
+        let avoiding =
+            planner.route(trip, |it, backup_of| backup_of.is_none() && (is_silent(it) || is_full(it, None)));
+        avoiding.map(|route| Route { backup: None, ..route }).or_else(|_| planner.route(trip, is_full))
     }
 
     /// Whether a TURN call has a path, but a late one. Its last miles are not measured again while it waits, and its
@@ -314,6 +342,7 @@ impl CallLeg {
     ) {
         self.on_remote_access_answer(cx, request, is_granted);
         self.on_place_answer(cx, request, is_granted);
+        self.requests.silent.retain(|&site| site != from);
         let Some(open) = self.requests.open.as_mut().filter(|open| open.request == *request) else { return };
         let is_next = open.is_in_order && open.unanswered.first() == Some(&from);
         open.unanswered.retain(|&site| site != from);

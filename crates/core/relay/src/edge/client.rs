@@ -36,7 +36,7 @@ pub(super) struct ClientSession {
     pub next_keys: Instant,
     /// Its token is void, and its session is about to be closed.
     is_evicted: bool,
-    pass: Pass,
+    pub pass: Pass,
     token: Option<TokenDigest>,
     epoch: Option<Epoch>,
     revision: u32,

@@ -297,10 +297,14 @@ impl CallLeg {
         let planner = cx.view.planner();
         let cost = |path: Path| planner.cost_of_staying(&path, trip.call);
         let is_protected = backup.and_then(cost).is_some_and(|cost| cost <= route_state.costs.1 + WORSENED);
-        if is_protected || trip.from == trip.to {
+        let is_disjoint = |backup: Path| planner.are_disjoint(&primary, &backup);
+        if is_protected && backup.is_some_and(is_disjoint) || trip.from == trip.to {
             return;
         }
         match planner.backup(trip, &primary, cx.edge_state.shortages.of(self.video())) {
+            Ok(other) if is_protected && !other.is_some_and(is_disjoint) => {
+                self.requests.not_before = cx.in_about(LOOK_AGAIN)
+            }
             Ok(Some(other)) if Some(other) == backup => self.follow(cx, route_state, route_state.route),
             Ok(Some(other)) => self.request(cx, Route { backup: Some(other), ..here }, held),
             Ok(None) | Err(_) => self.requests.not_before = cx.in_about(LOOK_AGAIN),

@@ -1,6 +1,6 @@
 //! What an edge keeps of a caller's token.
 
-use wire::{CellId, Leg, SiteId, Term, UserId, VideoRate};
+use wire::{CellId, Leg, Party, SiteId, Term, UserId, VideoRate};
 
 use super::Context;
 
@@ -34,6 +34,23 @@ impl Pass {
             expires: u64::MAX,
             user: None,
             is_stray: false,
+        }
+    }
+
+    /// Whether the party should leave this site, which has lost its links, when the other party is at the `far` site.
+    ///
+    /// A site with one link can't tell whether it or its neighbour is cut off, and two parties that both moved would only
+    /// change places. So over such a link the party at that site moves, and party B if it is the only link of both.
+    pub fn is_the_one_to_move(&self, cx: &Context, far: SiteId) -> bool {
+        let (here, directory) = (cx.view.me.site, &cx.view.directory);
+        let is_stub = |site| {
+            directory.sites.keys().filter(|&&it| it != site && directory.has_link(site, it)).count() == 1
+        };
+        match (is_stub(here), is_stub(far) && directory.has_link(here, far)) {
+            // It has come from the other end, and goes back by itself if that works.
+            (true, _) if self.is_away(cx) => false,
+            (true, true) => self.leg.party == Party::B && self.homes[1] != here,
+            (_, is_far_stub) => !is_far_stub,
         }
     }
 

@@ -78,8 +78,13 @@ impl RemoteAccess {
         let (here, home) = (cx.view.me.site, pass.homes[0]);
         let crosses_a_link =
             pass.is_away(cx) && !pass.is_stray && cx.view.directory.sites.contains_key(&home);
-        let primary = Path::new([here, home])
-            .filter(|_| crosses_a_link && cx.view.policy.steering == Steering::Reserved)?;
+        // Where the two sites have no link, the caller comes some other way, on which nothing can be reserved.
+        let primary = if cx.view.directory.has_link(here, home) {
+            Path::new([here, home])
+        } else {
+            Some(Path::at(here))
+        };
+        let primary = primary.filter(|_| crosses_a_link && cx.view.policy.steering == Steering::Reserved)?;
         let (route, held) =
             (Route { primary, backup: None }, Route { primary: Path::at(home), backup: None });
         let stream = Stream { video, held: Some(Reservation { route: held, video: VideoRate::MOST }) };

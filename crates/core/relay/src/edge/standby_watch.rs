@@ -90,6 +90,7 @@ impl ClientSession {
                 _ if self.call_leg.is_some() && edge == Some(cx.view.me) => Isolation::None,
                 // A call inside the site needs no link.
                 Isolation::Site if site == cx.view.me.site => Isolation::None,
+                Isolation::Site if !self.pass.is_the_one_to_move(cx, site) => Isolation::None,
                 Isolation::Relay if site == cx.view.me.site => Isolation::Siblings,
                 _ => isolation,
             };

@@ -211,6 +211,12 @@ fn released_since(
         .map(|it| it.kept)
 }
 
+/// Whether another relay than `edge` has lately released all that it kept for `leg`.
+pub(super) fn has_hung_up_elsewhere(cx: &Context, leg: Leg, edge: RelayId) -> bool {
+    let [first, last] = [0, u8::MAX].map(|index| (leg, RelayId { index, ..cx.view.me }));
+    cx.edge_state.releases.range(first..=last).any(|(&(_, by), it)| by != edge && it.kept.is_none())
+}
+
 /// Sends `audit` to the siblings that would reserve bandwidth for `leg`.
 fn tell_siblings(cx: &mut Context, leg: Leg, audit: Audit) {
     let me = cx.view.me;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use routing::{REFRESH, Resource};
-use wire::{Instant, Span};
+use wire::{Instant, RelayId, Span};
 
 use crate::parts::Control;
 use crate::signal::{Local, Signal};
@@ -16,15 +16,19 @@ const LIFETIME: Span = Span(REFRESH.0 * 5 / 2);
 
 #[derive(Default)]
 pub(super) struct GracefulRestart {
-    heard: Option<(Instant, BTreeSet<Resource>)>,
+    heard: Option<(Instant, RelayId, BTreeSet<Resource>)>,
     /// How many tight ledgers this relay last announced, and when the next announcement is due.
     said: usize,
     next_announcement: Instant,
 }
 
 impl GracefulRestart {
-    pub fn hear(&mut self, now: Instant, tight: BTreeSet<Resource>) {
-        self.heard = Some((now, tight));
+    /// Takes a list `from` a sibling. That of a rival does not replace that of the `leader` which this relay follows.
+    pub fn hear(&mut self, now: Instant, from: RelayId, leader: RelayId, tight: BTreeSet<Resource>) {
+        let has_leaders = self.heard.as_ref().is_some_and(|&(at, by, _)| by == leader && now < at + LIFETIME);
+        if from == leader || !has_leaders {
+            self.heard = Some((now, from, tight));
+        }
     }
 
     pub fn forget(&mut self) {
@@ -33,7 +37,7 @@ impl GracefulRestart {
 
     /// The ledgers that may have been over half full for a site leader whose term began at `since`, if that is known.
     pub fn tight(&self, since: Instant) -> Option<&BTreeSet<Resource>> {
-        self.heard.as_ref().filter(|(at, _)| since < *at + LIFETIME).map(|(_, tight)| tight)
+        self.heard.as_ref().filter(|(at, ..)| since < *at + LIFETIME).map(|(.., tight)| tight)
     }
 
     /// Whether the siblings should be told again.

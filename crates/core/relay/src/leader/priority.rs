@@ -51,9 +51,12 @@ impl Priority {
     }
 
     /// One of this site's links has failed, or has come back.
-    pub fn on_link_change(&mut self, now: Instant, link: Resource) {
-        self.hold_down_until = now + HOLD_DOWN;
-        self.unsettled.insert(link, now + HOLD_DOWN);
+    /// If it flaps, and no longer `carries_calls`, that strands none, and only new calls on that link wait.
+    pub fn on_link_change(&mut self, now: Instant, link: Resource, carries_calls: bool) {
+        let flaps = self.unsettled.insert(link, now + HOLD_DOWN).is_some_and(|until| now < until + HOLD_DOWN);
+        if carries_calls || !flaps {
+            self.hold_down_until = now + HOLD_DOWN;
+        }
     }
 
     /// Decides the answer to `request`, given the resources that the reservation table found `short`, if any.

@@ -10,6 +10,7 @@ use routing::{ReservationRequest, Resource};
 use wire::{Instant, RelayId, Span};
 
 use super::{Leader, RESYNC};
+use crate::neighbours::Neighbours;
 use crate::parts::Control;
 use crate::signal::{Audit, Signal};
 
@@ -27,13 +28,19 @@ pub(super) struct Rivals {
 }
 
 impl Rivals {
+    /// Whether the site may have another leader.
+    pub fn exist(&self, now: Instant) -> bool {
+        now < self.until
+    }
+
     /// Whether `request` might be given what another leader has granted. The ledgers that are `tight` here include it.
     pub fn may_clash(&self, now: Instant, request: &ReservationRequest, tight: &BTreeSet<Resource>) -> bool {
         let is_tight = |it| tight.contains(&it) || self.tight.get(&it).is_some_and(|&until| now < until);
-        now < self.until && request.resources().any(is_tight)
+        self.exist(now) && request.resources().any(is_tight)
     }
 
-    /// Announces this leader if that is due, through each far gateway in turn.
+    /// Announces this leader if that is due, through each far gateway in turn. One that has none uses its site's
+    /// gateways, or else any sibling.
     pub fn announce(&mut self, now: Instant, cx: &mut Control, tight: &BTreeSet<Resource>) {
         let neighbours = cx.neighbours;
         if neighbours.siblings.iter().all(|&sibling| neighbours.tier(now, sibling).answers()) {
@@ -41,8 +48,13 @@ impl Rivals {
         } else if now >= *self.next_announcement.get_or_insert(now + ANNOUNCE_EVERY) {
             (self.next_announcement, self.announcements) =
                 (Some(now + ANNOUNCE_EVERY), self.announcements + 1);
-            let witnesses = neighbours.far_gateways.iter().filter(|&&it| neighbours.tier(now, it).answers());
-            if let Some(&witness) = witnesses.clone().nth(self.announcements % witnesses.count().max(1)) {
+            let in_turn = |relays: &[RelayId]| in_turn(now, neighbours, relays, self.announcements);
+            let near = || {
+                let gateways = cx.links.iter().flat_map(|(_, link)| &link.near.ranked);
+                Vec::from_iter(gateways.copied().filter(|&it| it != cx.view.me).collect::<BTreeSet<_>>())
+            };
+            let witness = in_turn(&neighbours.far_gateways).or_else(|| in_turn(&near()));
+            if let Some(witness) = witness.or_else(|| in_turn(&neighbours.siblings)) {
                 let leading = Audit::Leading { leader: cx.view.me, tight: tight.clone() };
                 cx.out.tell_neighbour(witness, Signal::Audit(leading));
             }
@@ -50,9 +62,15 @@ impl Rivals {
     }
 }
 
+/// The one of the `relays` that answer whose `turn` it is.
+fn in_turn(now: Instant, neighbours: &Neighbours, relays: &[RelayId], turn: usize) -> Option<RelayId> {
+    let answering = relays.iter().copied().filter(|&it| neighbours.tier(now, it).answers());
+    answering.clone().nth(turn % answering.count().max(1))
+}
+
 impl Leader {
-    /// Passes on the announcement of another site's `leader`. If it is this site's, and not the one that this relay
-    /// follows, tells both.
+    /// Passes on the announcement of another site's `leader`, or of the one that this relay follows. If it is of another
+    /// at this site, tells both.
     pub fn on_leading(
         &mut self,
         now: Instant,
@@ -65,7 +83,7 @@ impl Leader {
         if leader.site != own.site {
             let others =
                 cx.neighbours.far_gateways.iter().filter(|it| it.site == leader.site && **it != leader);
-            for &other in others.filter(|_| from == leader) {
+            for &other in others.filter(|&&it| from.site == leader.site && it != from) {
                 cx.out.tell_neighbour(other, Signal::Audit(Audit::Leading { leader, tight: tight.clone() }));
             }
         } else if leader != own {
@@ -77,6 +95,10 @@ impl Leader {
             if let Some(tight) = known.cloned() {
                 cx.out.tell_neighbour(from, Signal::Audit(Audit::Rival { of: leader, tight }));
             }
+        } else if from == leader
+            && let Some(far) = in_turn(now, cx.neighbours, &cx.neighbours.far_gateways, now.0 as usize)
+        {
+            cx.out.tell_neighbour(far, Signal::Audit(Audit::Leading { leader, tight }));
         }
     }
 

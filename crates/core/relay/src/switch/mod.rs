@@ -20,7 +20,7 @@ use trunk::{AccessId, Payload, Peer};
 use wire::access::{Down, State};
 use wire::embedded::FromEdge;
 use wire::reception::{Meter, Sample};
-use wire::{Address, Header, Instant, Kind, Leg, Path, SiteId, Span, Timestamp, TrafficClass};
+use wire::{Address, Header, Instant, Kind, Leg, Path, RelayId, SiteId, Span, Timestamp, TrafficClass};
 
 pub(crate) use self::duplicates::Repeats;
 pub(crate) use self::packet::Packet;
@@ -116,6 +116,13 @@ impl Switch<'_> {
             To::Routed(..) | To::Unassured(..) | To::Direct(..) => self.step(now, packet),
         };
         self.count(fate);
+    }
+
+    /// Sends another relay's signal on to a `sibling`.
+    pub fn pass_on(&mut self, now: Instant, sibling: RelayId, envelope: &Envelope) {
+        let header = Header::new(Kind::Signal, Address::Relay(sibling.index), Path::at(sibling.site));
+        let (header, body) = (Header { class: envelope.signal.class(), ..header }, &wire::encode(envelope));
+        self.forward(now, Packet { header, sent_at: now.into(), body, via: self.view.me });
     }
 
     pub fn send_to_caller(&mut self, now: Instant, id: AccessId, message: &Down) {

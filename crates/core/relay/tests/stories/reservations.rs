@@ -159,6 +159,11 @@ fn calls_are_admitted_promptly_while_a_leader_dies_and_while_it_returns() {
     world.run(ms(300));
     let after = world.call(VideoRate::USUAL, [0, 2]);
     assert!(after.iter().all(|&party| world.phone(party).placement.is_some()));
+    // It has the lead back when its probation ends.
+    for _ in 0..6 {
+        let later = world.call(VideoRate::USUAL, [0, 2]);
+        assert!(later.iter().all(|&party| world.phone(party).placement.is_some()));
+    }
     assert_eq!(leader(&mut world, 1), dead);
 }
 

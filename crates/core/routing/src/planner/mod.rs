@@ -69,13 +69,25 @@ impl Planner<'_> {
         let access = if trip.admitted { Span::ZERO } else { trip.access };
         self.search(trip, USABLE, None, |_, _| true)
             .filter(|path| self.is_heard(trip, path))
-            .or_else(|| quickest().filter(|path| self.table.delay(path) + access <= MAX_AGE))
+            .or_else(|| quickest().filter(|path| self.delay(trip, path) + access <= MAX_AGE))
             .filter(|path| trip.admitted || self.is_heard(trip, path))
+    }
+
+    /// The latency of `path`. A new call is admitted for both directions at once, so it counts the slower.
+    fn delay(&self, trip: Trip, path: &Path) -> Span {
+        let back = if trip.admitted { Span::ZERO } else { self.table.delay(&path.reversed()) };
+        self.table.delay(path).max(back)
+    }
+
+    /// The same for one link.
+    fn hop(&self, trip: Trip, from: SiteId, to: SiteId) -> Span {
+        let back = if trip.admitted { Span::ZERO } else { self.table.said(to, from).delay() };
+        self.table.said(from, to).delay().max(back)
     }
 
     /// The age that the receiver finds for a packet that has met no queue on `path`. It drops packets by this.
     fn age_bound(&self, trip: Trip, path: &Path) -> Span {
-        self.table.delay(path) + trip.access + trip.age_error
+        self.delay(trip, path) + trip.access + trip.age_error
     }
 
     /// Whether the receiver keeps the packets that come by `path`, with some slack.
@@ -85,7 +97,7 @@ impl Planner<'_> {
 
     /// How long the last packet of a burst takes from caller to caller.
     fn journey(&self, trip: Trip, path: &Path) -> Span {
-        self.table.delay(path) + trip.access + self.bursts(trip, path).sum::<Span>()
+        self.delay(trip, path) + trip.access + self.bursts(trip, path).sum::<Span>()
     }
 
     /// How long each link of `path` takes to send a burst.
@@ -112,7 +124,7 @@ impl Planner<'_> {
         };
         let delay = |from, to| {
             let burst = self.topology.time_to_send(trip.burst_bits, from, to);
-            self.table.said(from, to).delay() + TRANSIT + burst + caution(from, to)
+            self.hop(trip, from, to) + TRANSIT + burst + caution(from, to)
         };
         let cheapest = self.find(trip, &open, cost)?;
         let soonest = || self.find(trip, &open, delay);
@@ -124,7 +136,7 @@ impl Planner<'_> {
     }
 
     fn quickest(&self, trip: Trip, open: impl Fn(SiteId, SiteId) -> bool) -> Option<Path> {
-        self.find(trip, open, |from, to| self.table.said(from, to).delay() + TRANSIT)
+        self.find(trip, open, |from, to| self.hop(trip, from, to) + TRANSIT)
     }
 
     fn find(

@@ -105,12 +105,19 @@ impl Planner<'_> {
         let available =
             |from, to| other_link(from, to) && self.has_capacity(trip, from, to, |r| full(r, Some(primary)));
         let salt = Some(trip.call.0);
-        let found = self
-            .search(trip, USABLE, salt, |from, to| available(from, to) && other_site(to))
-            .or_else(|| self.search(trip, MAX_AGE, salt, available));
         // A faulty link keeps shedding for many seconds. Treat it as down, which is no reason to refuse a new call.
         let is_live = |from, to| other_link(from, to) && (trip.admitted || !self.is_out_of_order(from, to));
-        match found {
+        let disjoint =
+            |limit| self.search(trip, limit, salt, |from, to| available(from, to) && other_site(to));
+        if let Some(found) = disjoint(USABLE).or_else(|| disjoint(MAX_AGE)) {
+            return Ok(Some(found));
+        }
+        // An admitted call can't be refused, and half a backup is better than none.
+        if !trip.admitted && self.search(trip, MAX_AGE, None, |a, b| is_live(a, b) && other_site(b)).is_some()
+        {
+            return Err(Reason::Capacity);
+        }
+        match self.search(trip, MAX_AGE, salt, available) {
             None if self.search(trip, MAX_AGE, None, is_live).is_some() => Err(Reason::Capacity),
             found => Ok(found),
         }
@@ -243,6 +250,26 @@ mod tests {
         assert_eq!(on_ocean(cable(&[0, 2, 3]), detour), Some(path(&[0, 4, 1])));
         assert_eq!(on_ocean(cable(&[0, 2, 3]), full), Err(Reason::Capacity));
         assert!(on_ocean(cable(&[0, 2, 3, 4]), backup).is_ok_and(|backup| backup.is_some()));
+    }
+
+    #[test]
+    fn a_new_call_is_refused_rather_than_given_a_backup_through_its_primarys_transit_site() {
+        let links =
+            [(0, 2, 8), (2, 1, 8), (0, 3, 8), (3, 2, 8), (2, 4, 8), (4, 1, 8), (0, 5, 20), (5, 1, 20)];
+        assert_eq!(plan(&Table::of(6, &links), 1, &[]).unwrap().backup, Some(path(&[0, 5, 1])));
+        assert_eq!(plan(&Table::of(6, &links), 1, &[(0, 5)]), Err(Reason::Capacity));
+        assert_eq!(plan(&Table::of(6, &links[..6]), 1, &[]).unwrap().backup, Some(path(&[0, 3, 2, 4, 1])));
+    }
+
+    #[test]
+    fn a_new_call_takes_no_path_whose_way_back_is_too_slow() {
+        let slow_back = |mut table: Table| {
+            table.set(1, 0, LinkMetrics::up(Span::from_millis(410), 0.0, 0.0));
+            plan(&table, 1, &[])
+        };
+        assert_eq!(slow_back(Table::of(2, &[(0, 1, 180)])), Err(Reason::Unreachable));
+        let round = slow_back(Table::of(3, &[(0, 1, 20), (0, 2, 40), (2, 1, 40)]));
+        assert_eq!(round, Ok(Route { primary: path(&[0, 2, 1]), backup: None }));
     }
 
     fn ocean() -> Table {

@@ -304,16 +304,9 @@ fn backups_that_do_not_fit_are_revoked_although_a_path_meets_one_risk_twice() {
 /// It waited for a grant of the quick path, although it had none for the slow one either.
 #[test]
 fn a_call_without_a_reservation_does_not_stay_on_a_path_that_is_too_slow() {
-    for report in on_more_seeds(include_str!("stranded-on-a-slow-path.toml"), 4).skip(1) {
+    for report in on_more_seeds(include_str!("stranded-on-a-slow-path.toml"), 4) {
         assert_eq!(report.promises.admission, Verdict::Held, "{report}");
     }
-}
-
-#[test]
-#[should_panic(expected = "admitted calls are not degraded")]
-fn known_issue_no_call_is_slowed_in_that_world_on_its_own_seed() {
-    let report = run(include_str!("stranded-on-a-slow-path.toml"));
-    assert_eq!(report.promises.admission, Verdict::Held, "admitted calls are not degraded: {report}");
 }
 
 /// A caller took the stall for its edge's death, and went to a site where there was no bandwidth for its video.

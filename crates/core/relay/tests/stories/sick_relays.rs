@@ -1,0 +1,278 @@
+//! Faults that last, though some way still works: calls go on, and new ones are admitted if they fit.
+
+use attack::{Handle, World, address, directory, relay};
+use routing::Gateways;
+use wire::{Credential, Rate, RelayId, SiteId, Span, VideoRate};
+
+use crate::{ms, streams_held};
+
+const AUDIO: VideoRate = VideoRate::NONE;
+
+fn secs(seconds: u64) -> Span {
+    Span::from_secs(seconds)
+}
+
+fn at(world: &World, site: u8) -> Vec<RelayId> {
+    world.directory.relays_at(SiteId(site)).collect()
+}
+
+/// The relays of a site in their order as leaders.
+fn ranked(world: &World, site: u8) -> Vec<RelayId> {
+    let mut relays = at(world, site);
+    relays.sort_by_key(|it| std::cmp::Reverse(it.weight(0)));
+    relays
+}
+
+fn cut(world: &mut World, ours: &[RelayId], theirs: &[RelayId], is_cut: bool) {
+    for (&a, &b) in ours.iter().flat_map(|a| theirs.iter().map(move |b| (a, b))) {
+        world.sever(address(a), address(b), is_cut);
+    }
+}
+
+/// Starts a call for whose party A's credential `suits` is true.
+fn call_where(world: &mut World, video: VideoRate, suits: impl Fn(&Credential) -> bool) -> [Handle; 2] {
+    let credentials = (0..5_000).map(|_| world.mint(video, [0, 1])).find(|it| suits(&it[0])).unwrap();
+    credentials.map(|it| world.join(&it, video))
+}
+
+fn start_call(world: &mut World, homes: [u8; 2]) -> [Handle; 2] {
+    world.mint(AUDIO, homes).map(|it| world.join(&it, AUDIO))
+}
+
+#[track_caller]
+fn assert_heard(world: &mut World, calls: &[[Handle; 2]], longest_gap: Span) {
+    for party in calls.concat() {
+        let phone = world.phone(party);
+        assert!(phone.has_heard() && !phone.is_refused, "a call was not admitted");
+        assert!(phone.longest_gap < longest_gap, "media stopped for {:?}", phone.longest_gap);
+    }
+}
+
+#[test]
+fn calls_go_on_when_the_only_link_of_a_site_is_cut() {
+    let mut chain = directory(&[2, 2, 2], 100.0);
+    chain.links.insert((SiteId(0), SiteId(2)), Rate::ZERO);
+    for mut fleet in [directory(&[1, 1], 100.0), directory(&[2, 2], 100.0), chain] {
+        fleet.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(1)];
+        let mut world = World::new(fleet);
+        let calls = [[0, 1], [1, 0], [0, 0], [1, 1]].map(|homes| world.call(AUDIO, homes));
+        let (london, paris) = (at(&world, 0), at(&world, 1));
+        for is_cut in [true, false] {
+            cut(&mut world, &london, &paris, is_cut);
+            world.run(secs(12));
+            assert_heard(&mut world, &calls, secs(1));
+        }
+    }
+}
+
+#[test]
+fn callers_leave_an_edge_that_has_grown_slow_and_stay_away() {
+    for (relays, to_relays, to_callers) in
+        [(3, true, true), (3, true, false), (3, false, true), (2, true, false)]
+    {
+        let mut world = World::new(directory(&[relays, 2, 2], 100.0));
+        let calls = [0, 1].map(|index| call_where(&mut world, AUDIO, |it| it.edges[0].id.index == index));
+        world.run(secs(6));
+        let others = world.directory.relays().map(address).filter(|_| to_relays);
+        let slowed: Vec<_> = others.chain(calls.concat().into_iter().filter(|_| to_callers)).collect();
+        world.slow_paths = slowed.into_iter().map(|to| ([address(relay(0, 0)), to], ms(450))).collect();
+        world.run(secs(25));
+        assert_heard(&mut world, &calls, secs(1));
+
+        world.slow_paths.clear();
+        world.run(secs(25));
+        assert_eq!(world.phone(calls[0][0]).placement.as_ref().unwrap().edge, "london/0");
+    }
+}
+
+#[test]
+fn a_gateway_that_has_grown_slow_gets_no_calls_back() {
+    let mut world = World::new(directory(&[8, 4], 100.0));
+    let slow = Gateways::of(&world.directory, SiteId(0), SiteId(1)).ranked[0];
+    let is_elsewhere = |it: &Credential| it.edges.iter().all(|edge| edge.id != slow);
+    let calls: Vec<_> = (0..8).map(|_| call_where(&mut world, AUDIO, is_elsewhere)).collect();
+    world.run(secs(3));
+    world.slow_paths = world.directory.relays().map(|to| ([address(slow), address(to)], ms(450))).collect();
+    world.run(secs(12));
+    assert_heard(&mut world, &calls, secs(1));
+}
+
+#[test]
+fn a_caller_leaves_an_edge_and_a_standby_that_together_have_lost_the_gateways() {
+    let mut world = World::new(directory(&[8, 3], 100.0));
+    let (gateways, mut rest) = (Gateways::of(&world.directory, SiteId(0), SiteId(1)).ranked, at(&world, 0));
+    let pair: Vec<_> = rest.extract_if(.., |it| !gateways.contains(it)).take(2).collect();
+    let call = call_where(&mut world, AUDIO, |it| it.edges[..2].iter().all(|edge| pair.contains(&edge.id)));
+    world.run(secs(3));
+    cut(&mut world, &pair, &rest, true);
+    world.run(secs(8));
+    assert_heard(&mut world, &[call], secs(1));
+}
+
+#[test]
+fn a_second_leader_that_is_no_gateway_admits_nothing_to_a_full_link() {
+    let is_hidden = |world: &World| {
+        !Gateways::of(&world.directory, SiteId(0), SiteId(1)).ranked.contains(&ranked(world, 0)[1])
+    };
+    let fleet =
+        (6..12).map(|size| directory(&[size, 2], 8.0)).find(|it| is_hidden(&World::empty(it.clone())));
+    let mut world = World::new(fleet.unwrap());
+    let [leader, second] = ranked(&world, 0)[..2] else { unreachable!() };
+    let place = |world: &mut World, is_at_second: bool| {
+        let mint = |_| world.mint(VideoRate::USUAL, [0, 1]);
+        let [a, b] = (0..500).map(mint).find(|it| (it[0].edges[0].id == second) == is_at_second).unwrap();
+        let options = caller::Options { video: Some(AUDIO), ..Default::default() };
+        let call = [world.join(&a, VideoRate::USUAL), world.join_with(&b, AUDIO, options)];
+        world.run(secs(1));
+        world.phone(call[0]).placement.is_some()
+    };
+    let fitted = (0..8).filter(|_| place(&mut world, false)).count();
+    assert!((2..8).contains(&fitted));
+    cut(&mut world, &[leader], &[second], true);
+    world.run(secs(6));
+    assert!((0..4).all(|_| !place(&mut world, true)), "a call was admitted to a full link");
+}
+
+#[test]
+fn a_leader_that_fails_again_and_again_stops_no_new_calls() {
+    for is_crash in [true, false] {
+        let mut world = World::new(directory(&[2, 2, 3], 100.0));
+        let (first, mut calls) = (ranked(&world, 2)[0], Vec::new());
+        let span = if is_crash { secs(1) } else { ms(1_800) };
+        for round in 0..9 {
+            if is_crash {
+                world.kill(address(first))
+            } else {
+                world.pause(address(first))
+            }
+            world.run(span);
+            if is_crash {
+                world.start(first)
+            } else {
+                world.wake(address(first))
+            }
+            if (2..5).contains(&round) {
+                calls.push(start_call(&mut world, [1, 2]));
+            }
+            world.run(span);
+        }
+        assert_heard(&mut world, &calls, secs(1));
+        world.run(secs(6));
+        let leaders: Vec<_> = at(&world, 2).into_iter().filter(|&it| world.status(it).leader).collect();
+        assert_eq!(leaders, [first]);
+    }
+}
+
+#[test]
+fn a_relay_that_fails_again_and_again_does_not_take_the_lead() {
+    let mut world = World::new(directory(&[2, 2], 100.0));
+    let [first, second] = ranked(&world, 0)[..] else { unreachable!() };
+    for round in 0..12 {
+        match round % 3 {
+            0 => world.kill(address(second)),
+            1 => world.pause(address(second)),
+            _ => cut(&mut world, &[first], &[second], true),
+        }
+        world.run(secs(2));
+        if round % 3 == 0 {
+            world.start(second)
+        } else {
+            world.wake(address(second))
+        }
+        cut(&mut world, &[first], &[second], false);
+        for _ in 0..30 {
+            world.run(ms(100));
+            assert!(world.status(first).leader, "in round {round}");
+        }
+    }
+}
+
+#[test]
+fn a_new_call_does_without_a_transit_site_whose_leader_does_not_answer() {
+    for sites in [3, 4] {
+        let mut world = World::new(directory(&[1; 4][..sites], 100.0));
+        world.start(relay(2, 0));
+        world.relay(relay(2, 0)).set_catching_up(true);
+        world.run(secs(8));
+        let calls = [(); 4].map(|()| start_call(&mut world, [0, 1]));
+        world.run(secs(7));
+        assert_heard(&mut world, &calls, ms(200));
+        assert!(calls.iter().all(|it| world.phone(it[0]).placement.as_ref().unwrap().backup.is_some()));
+    }
+}
+
+#[test]
+fn a_link_that_flaps_stops_no_new_calls_on_one_that_is_half_full() {
+    let mut world = World::new(directory(&[2, 2, 2], 12.0));
+    let mut calls: Vec<_> = (0..3).map(|_| world.call(VideoRate::USUAL, [0, 1])).collect();
+    let (london, madrid) = (at(&world, 0), at(&world, 2));
+    for round in 0..20 {
+        cut(&mut world, &london, &madrid, round % 2 == 0);
+        if (6..10).contains(&round) {
+            calls.push(start_call(&mut world, [0, 1]));
+        }
+        world.run(ms(800));
+    }
+    assert_heard(&mut world, &calls, ms(200));
+}
+
+#[test]
+fn a_new_caller_goes_to_another_site_when_its_own_has_no_lease() {
+    let mut world = World::new(directory(&[2, 2, 2], 100.0));
+    let (now, madrid) = (world.now, at(&world, 2));
+    madrid.iter().for_each(|&it| world.relay(it).set_current_until(now));
+    let [a, b] = world.mint(AUDIO, [2, 1]);
+    let a = world.join(&a, AUDIO);
+    world.run(secs(20));
+    let b = world.join(&b, AUDIO);
+    world.run(secs(5));
+    assert_heard(&mut world, &[[a, b]], secs(1));
+}
+
+#[test]
+fn an_edge_that_was_cut_off_releases_the_calls_that_moved_or_ended_meanwhile() {
+    for (hangs_up, lasts, held) in [(true, 2, 0.0), (false, 33, 2.0)] {
+        let mut world = World::new(directory(&[2, 2], 20.0));
+        let edge = ranked(&world, 0)[1];
+        let call = call_where(&mut world, VideoRate::USUAL, |it| it.edges[0].id == edge);
+        world.run(secs(3));
+        let others: Vec<_> = world.directory.relays().map(address).collect();
+        others.iter().chain(&call).for_each(|&it| world.sever(address(edge), it, true));
+        world.run(secs(2));
+        if hangs_up {
+            let now = world.now;
+            world.phone(call[0]).caller.hang_up(now);
+        }
+        world.run(secs(lasts));
+        others.iter().for_each(|&it| world.sever(address(edge), it, false));
+        world.run(secs(9));
+        assert_eq!(streams_held(&world), held);
+    }
+}
+
+#[test]
+fn a_backup_that_shares_a_risk_is_replaced_when_a_disjoint_one_is_back() {
+    let mut fleet = directory(&[2; 4], 100.0);
+    fleet.risks = [("cable".to_owned(), [1, 2].map(|far| (SiteId(0), SiteId(far))).into())].into();
+    let mut world = World::new(fleet);
+    let call = world.call(AUDIO, [0, 1]);
+    let (london, rome) = (at(&world, 0), at(&world, 3));
+    for (is_cut, by) in [(true, "madrid"), (false, "rome")] {
+        cut(&mut world, &london, &rome, is_cut);
+        world.run(secs(8));
+        let backup = world.phone(call[0]).placement.clone().unwrap().backup.unwrap();
+        assert_eq!(backup[1], by);
+    }
+}
+
+#[test]
+fn a_caller_keeps_its_video_at_a_fallback_site_that_has_no_link_to_its_home() {
+    let mut fleet = directory(&[2, 2, 1], 100.0);
+    fleet.links.insert((SiteId(1), SiteId(2)), Rate::ZERO);
+    let mut world = World::new(fleet);
+    let call = world.call(VideoRate::USUAL, [2, 0]);
+    world.kill(address(relay(2, 0)));
+    world.run(secs(8));
+    assert!(world.phone(call[0]).placement.as_ref().unwrap().edge.starts_with("paris"));
+    assert_eq!(call.map(|party| world.phone(party).allowed), [VideoRate::USUAL; 2]);
+}
