@@ -59,6 +59,15 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Cell {{ $labels.cell }} fails requests from {{ $labels.instance }}" }
 
+      # A proxy of an earlier version has only its counters.
+      - alert: MeshlineMailboxUnreachable
+        expr: >
+          max by (cell) (meshline_mailbox_proxy) == 0
+            unless on (cell) (meshline_mailbox_stored_total unless on (instance) meshline_mailbox_proxy)
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No proxy of cell {{ $labels.cell }} is ready" }
+
       - alert: MeshlineReloadRejected
         expr: meshline_reload_rejected == 1
         for: 5m

@@ -1,6 +1,6 @@
 # A damaged ledger is not replaced if its store sent a snapshot
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** `scrub` (`mailbox/src/store/scrub.rs`) needs all three hashes before it asks `is_worse`, and `until_others_agree` never asks it.
 
-**Still to try.** This is untried. Ask it there, and have the store that stays out copy the sound one.
+**Fix.** A store that needs a snapshot, and finds that the other two differ, reads both (`etcd/audit.rs`). Where they differ, it asks which is at odds with itself: mail has a mark, which now holds its checksum, a mark has a countdown, and the history has a copy.
+If just one has lost anything, the other is made leader, and sends the snapshot. The damaged store gives way at its next comparison. A database that has missed a write of mail counts as having lost it, so none is replaced that alone has some.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `restores/copy_stays.py ledger`.
+**Cost.** Four bytes for each key of mail, and a change of leader.
+
+**Tests.** `a_copy_of_a_damaged_leader_is_replaced_by_one_of_the_sound_store` (store), those in `etcd/audit.rs`, and the case `restores/copy_stays.py ledger`.

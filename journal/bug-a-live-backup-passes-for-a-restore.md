@@ -1,6 +1,6 @@
 # A live backup makes sound stores report a loss
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `is_own_log` (`mailbox/src/store/age.rs`) wants the last log file's `ctime` within 100 ms of its `mtime`. `held` heals, since it is written each second, and a quiet log does not.
 
-**Still to try.** This is untried. Count the log as a copy only if its `ctime` is also later than `held` and `ONE_RENEWAL`.
+**Fix.** A log whose `ctime` is no later than the last write to `held` was changed while its store ran, and is its own. A restore at that time is left to [the note `reached`](bug-a-restore-into-the-member-folder.md).
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `restores/sound_stores.py backup` and `restores/sound_stores.py backup --tar`.
+**What is left.** Such a backup of a store that is stopped, or in its last second, leaves the same traces as files that are copied back. A possible loss is then reported if two stores start together.
+
+**Tests.** `a_backup_that_touches_a_running_stores_files_does_not_make_them_stale` (`store/age.rs`), and the cases `restores/sound_stores.py backup`, with and without `--tar`.

@@ -12,6 +12,9 @@ Status: mended
 
 **Cost.** If the backend's clock was ahead too, new calls are told of the loss until that call's time has come.
 
-**What is left.** If no proxy's mark outlives the loss, only the clocks can tell. Four that are behind together then still hide it, and so does a backend that was ahead with the stores. A store that is down can't withdraw its dispute.
+A store also remembers the date that it disputed, and when that would come by its monotonic clock. If its wall clock gets there sooner, it has been put forward, and the store restores the date. A file does the same with the time at which it was made.
 
-**Tests.** `a_dispute_is_withdrawn_once_its_clock_is_right` and `a_loss_that_the_gates_have_recorded_is_still_barred_from_going_back_before_its_calls` (`etcd/`), and the case `restores/loss_forgotten.py`.
+**What is left.** If no proxy's mark outlives the loss, only the clocks can tell. Four that are behind together hide it while they are, and for good if all three stores are restarted before they are right. So does a backend that was ahead with the stores.
+In each case the disks and clocks are just as after a loss that was dated ahead, which must be brought back. A store that is down can't withdraw its dispute.
+
+**Tests.** `a_date_that_was_brought_back_returns_only_if_the_clock_is_put_forward_to_it`, `a_dispute_is_withdrawn_once_its_clock_is_right` and `a_loss_that_the_gates_have_recorded_is_still_barred_from_going_back_before_its_calls` (`etcd/`), and the case `restores/loss_forgotten.py`.

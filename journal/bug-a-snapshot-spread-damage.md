@@ -11,6 +11,6 @@ Status: mended
 **Fix.** A disk with a log is lent all that it lacks, so it builds its own database. A learner that needs a snapshot first waits until the other two have the same hash.
 etcd also sends snapshots by itself, to a follower that was paused. The gate sees that in the log, and reports a copy until all three agree. A copy outvotes nobody, and steps out if the other two differ.
 
-**Cost.** Two databases that differ don't say which is right, so the cell then has no node to spare until the damage expires or the operator decides. A copy that etcd made serves until it has been hashed twice.
+**Cost.** Two databases that differ [mostly show which is damaged](bug-a-damaged-ledgers-store-sends-a-snapshot.md). If both are, or the damage is to a fragment that an earlier proxy wrote, or to bytes that the mailbox does not use, the cell has no node to spare until that expires or the operator decides. A copy that etcd made serves until it has been hashed twice.
 
 **Tests.** `a_store_that_was_off_for_long_does_not_copy_the_leaders_damage` and `a_snapshot_and_its_sender_do_not_outvote_the_sound_copy` (store).

@@ -12,6 +12,6 @@ Status: mended
 
 **Cost.** In that case the stores read each other's mail once, for up to 100 election timeouts, and the copy serves meanwhile.
 
-**What is left.** Other damage, such as in a fragment's key, proves nothing, so the copy still steps out. So it does if the reading takes too long.
+**Since then** [any damage to mail or to the history](bug-a-damaged-ledgers-store-sends-a-snapshot.md) is told in this way, a fragment's key included. If the reading takes too long, the copy still steps out.
 
 **Tests.** `a_sound_copy_does_not_give_way_to_a_damaged_ledger` (store), and the case `restores/sound_copy_leaves.py`.

@@ -1,6 +1,6 @@
 # A backend whose clock was ahead hid a store's loss
 
-Status: partly mended. It is mended as long as two of the stores' clocks are right, or one and the proxies'.
+Status: partly mended. It is mended as long as two of the stores' clocks are right, or the first proxy's.
 
 **How it showed.** A token's `since` was an hour ahead. Its fragment was acknowledged, and then the cell lost its disks. The receiver was told, with full assurance, that there was no mail.
 A token without `since` that lasts over a day looks the same to a store.
@@ -20,13 +20,15 @@ An earlier proxy can't decide, and waits for one that can.
 At first the later time was forgotten if a founding was broken off before the cell had recorded it, and the loss was hidden after all.
 So such a founding now counts as a loss, which the disks remember until it is recorded. That costs it one restart of etcd.
 
-**What is left.** A loss is still dated too early if no proxy that saw the cell before notices, and clocks are behind by more than the outage lasted: those of all three stores, or of two and the first proxy.
-To date every history by the first proxy alone would mend the case of three stores. It was not built: a healthy new cell would answer `Unknown` to calls that were minted before its relays started, and one proxy that is ahead would stop acknowledgements.
-A proxy whose clock is far ahead when it notices a loss dates it too late: the cell then answers `Unknown` [until a right clock corrects that](bug-a-loss-was-dated-in-the-future.md).
-That correction makes the unbuilt remedy cheaper, but it would still tell every call that was minted before the first proxy returned of a loss that came before it.
+**Three stores behind.** To date every history by the first proxy's arrival would tell calls of a loss that came before them. So the stores count the history's age on their monotonic clocks, in the key `a`.
+The first proxy takes that from its own clock. If the result is over 5 s later than the stores' date, it replaces that. With clocks that agree, nothing changes.
+
+**Cost.** A write a second until a proxy of this version has seen a new history. If that proxy is ahead, it dates the history too late, as it does a loss that it notices itself. The cell then answers `Unknown` [until a right clock corrects that](bug-a-loss-was-dated-in-the-future.md).
+
+**What is left.** If no proxy that saw the cell before notices, a loss is dated too early when the first proxy and two stores are all behind by more than the outage lasted. With three stores and that proxy, no clock is left that could tell. Nor is an error of under 8 s in all three stores' clocks corrected.
 
 **Tests.** `a_backend_whose_clock_is_ahead_hides_no_loss`, `two_stores_whose_clocks_are_behind_…` and `one_store_whose_clock_is_ahead_…` (store).
-`known_issue_three_stores_whose_clocks_are_behind_hide_a_loss` shows what is left.
+`three_stores_whose_clocks_are_behind_hide_no_loss` too. No test shows what is left.
 
 **Pages.** A page read its own record back, and took that for the store's word. Now only `stored` acknowledges, and a message whose answer was lost is put again.
 Test: "a record that the store only carries…" in `clients/js/test/control.test.mjs`.

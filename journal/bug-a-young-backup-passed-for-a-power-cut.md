@@ -10,7 +10,7 @@ Status: mended. Snapshots of whole file systems [can't be told](bug-mail-on-disk
 
 **Fix.** No tool can set when a file was made, or its `ctime`. The file `origin` says when `held` was made, which catches a copy that takes its place, also by a rename.
 A copy over the file itself either sets its `mtime`, which then differs from its `ctime`, or keeps no times, which changes the fixed `mtime` of `origin`.
-If only etcd's `member` folder is put back, its `ctime` is later than the last write to `held`. That misses only a plain `cp` over its files alone, which leaves the folder untouched.
+If only etcd's `member` folder is put back, its `ctime` is later than the last write to `held`. A plain `cp` over its files alone leaves the folder untouched, and is [noticed otherwise](bug-a-restore-into-the-member-folder.md).
 Comparing `ctime` with the time in the file was not used: after a real power cut the inode can be half a minute newer than the unsynced contents.
 
 **Cost.** If two stores start together after their folders were copied, or given another owner or mode, a possible loss is reported.

@@ -1,6 +1,6 @@
 # `relay --check` passes a configuration that can't start
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Those are checked only in `open_mailboxes` (`daemon/src/run.rs`).
 
-**Still to try.** This is untried. Check them in `Settings::load`.
+**Fix.** They are checked with the other settings, and so at each reload too. `--check` and a start call one function, so it also passes a relay that would take its directory from a seed.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `upkeep/check_passes_what_can_not_start.py endpoint`, `upkeep/check_passes_what_can_not_start.py limits`, `upkeep/check_passes_what_can_not_start.py certificate` and `fleet/reports.py check`.
+**Tests.** `a_proxys_mark_follows_its_directory_and_a_check_finds_what_a_start_would` (fleet), and the cases `upkeep/check_passes_what_can_not_start.py` and `fleet/reports.py check`.

@@ -1,6 +1,6 @@
 # With all of a cell's proxies down, nothing pages
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Only proxies count failures of the mailbox.
 
-**Still to try.** This is untried. Have edges count the requests that no proxy answers.
+**Fix.** Every relay exports `meshline_mailbox_proxy` for every cell: 1 if it is a proxy of it, and ready. `MeshlineMailboxUnreachable` pages when none is. Unlike a count of unanswered requests, that needs no call to fail first.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `operations/no_alert_for_the_mailbox.py proxies`.
+**Tests.** `every_panel_has_data_and_every_alert_can_be_evaluated` (fleet), and the case `operations/no_alert_for_the_mailbox.py proxies`.

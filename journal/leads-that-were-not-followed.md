@@ -26,16 +26,9 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - `mint.py` has a timeout only for each read, so one relay that trickles blocks `refresh`. Neither example tightens the mode of a credential file that exists.
 
 **Stores**
-- A store whose clock was ahead when `member` last changed counts as a backup at every start, until that time comes (`age.rs`).
-- `embedded.rs` moves a file's `made` back for good, on one clock that is behind.
 - `vouched` in a proxy's mark never falls, so one excursion far ahead dates every later loss there.
-- A restore of `member` alone within 2 s of the stop, or while the store waits at the gate, passes as fresh.
 - A proxy of `857a11e` takes a date that was brought back for a restore, and would raise it again.
-- `has_stand_in` uses the commit index in the log, which lacks the last write, and ignores terms. With a damaged host and one old disk, the last acknowledged write could go.
-- A guest without a vote is tried at each second failure. The host then waits up to 384 s for an election that can't happen.
 - After a short outage, a cell that had been beyond its quota answered `DiskFull` for over 10 s once its mail had expired. `stores/after_a_loss.py full --control` shows that now and then.
-- etcd renames a new log file after syncing it. With a sync of over 100 ms and no later write, [a false report of a loss](bug-a-live-backup-passes-for-a-restore.md) may need no backup.
-- `note_lost_call` must be written before any fetch is answered, so a cell that refuses writes after a restore may deliver nothing.
 - With a damaged stamp on one store and a sound one paused, one run got no acknowledgement (seen, and not examined).
 - A file that has filled its own disk can stay full after all its mail has expired (seen in 3 fleets of 13).
 
@@ -64,9 +57,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - The second serial of a removal resets `GracefulRemoval`, which cuts its grace short.
 - `Proposal::send` offers a denial only to the relays of the operator's draft, and stops at the first that refuses.
 - `predates_ballots` takes any 404 or 401, as from a proxy in front of a dead relay, for an old relay. `deny` then fails.
-- A reload neither reads nor checks a cell's certificates.
 - A relay whose stored directory is deleted while it runs goes on voting that it is on disk.
-- After a reload moves `directory`, the new `cell-N.mark` stays as it was. If the old folder is deleted, no mark is written, and nothing says so (seen). `copy_marks` is not tried again, and keeps an older mark on moving back.
 - Adding a site makes relays that have just started unready for about 9 s (seen, and not traced).
 - A link that is cut while its queue overflows stays `Up` for 3 s, and `deny` allows 2 s for noticing a cut.
 - If only datagrams of up to 150 bytes pass, a relay keeps its lease and never hears of a denial (seen).

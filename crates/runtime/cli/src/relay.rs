@@ -2,8 +2,6 @@
 
 use std::path::PathBuf;
 
-use daemon::Settings;
-
 use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
@@ -19,7 +17,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         if self.check {
-            Settings::load(&self.config)?;
+            daemon::check(&self.config)?;
         } else {
             daemon::run(&self.config)?;
         }

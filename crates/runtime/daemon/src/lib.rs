@@ -31,7 +31,7 @@ mod web;
 pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Proxy};
 pub use listing::Listing;
 pub use problem::Problem;
-pub use run::run;
+pub use run::{check, run};
 pub use settings::Settings;
 
 pub use crate::tcp::{Certificate, TcpConfig};

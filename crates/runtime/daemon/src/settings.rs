@@ -13,7 +13,7 @@ use crate::document::Document;
 use crate::spread::disk;
 use crate::tcp::Tls;
 use crate::turn::Keys;
-use crate::{Config, Listing, Problem, TurnConfig, secrets};
+use crate::{Config, Listing, Problem, Proxy, TurnConfig, secrets};
 
 /// Everything that a relay reads from disk.
 #[derive(Clone, Debug)]
@@ -137,6 +137,7 @@ impl Settings {
                 .map_err(|problem| document.problem(key, problem, "name a file that `meshline keygen` wrote"))
         };
         let optional = |key, path: &Option<PathBuf>| path.as_ref().map(|path| secret(key, path)).transpose();
+        check_mailboxes(&document, &config)?;
         let fleet_secrets = config.fleet_secret_files.iter().map(|path| secret("fleet_secret_files", path));
         Self {
             key: secret("key_file", &config.key_file)?,
@@ -244,6 +245,19 @@ impl Settings {
             }
         }
     }
+}
+
+fn check_mailboxes(document: &Document, config: &Config) -> Result<(), Problem> {
+    for (place, Proxy { cell, store }) in config.mailbox.iter().enumerate() {
+        let key = format!("mailbox.{place}.cell");
+        if matches!(&store.backend, mailbox::Backend::Etcd { endpoints, .. } if endpoints.len() == 1) {
+            let what = format!("the mailbox of cell {} would take one node's word", cell.0);
+            return Err(document.problem(&key, what, "list all three of its nodes under `endpoints`"));
+        }
+        let what = |error| format!("cannot open the mailbox of cell {}: {error}", cell.0);
+        store.check().map_err(|error| document.problem(&key, what(error), "check its [[mailbox]] table"))?;
+    }
+    Ok(())
 }
 
 /// The relay's own entry in the directory.

@@ -86,6 +86,15 @@ impl Limits {
 }
 
 impl Config {
+    /// Finds whatever would keep the mailbox from being opened. It reads the certificates, and touches no mail.
+    pub fn check(&self) -> Result<(), Error> {
+        self.limits.check()?;
+        match &self.backend {
+            Backend::Redb { .. } => Ok(()),
+            Backend::Etcd { endpoints, tls } => crate::etcd::endpoints(endpoints, tls.as_ref()).map(drop),
+        }
+    }
+
     /// A mailbox in the file at `path`, with the default limits.
     pub fn redb(path: impl Into<PathBuf>) -> Self {
         Self { backend: Backend::Redb { path: path.into() }, limits: Limits::default() }

@@ -14,7 +14,7 @@ use tracing::warn;
 use wire::Leg;
 use wire::mail::{Assurance, FETCH_LIMIT, MessageFragment, Rejection, Reply, Request};
 
-use crate::etcd::history::date_of_loss;
+use crate::etcd::history::{Disputed, date_of_loss};
 use crate::job::{Job, Posting};
 use crate::rules::{Account, Ledger, receipt};
 use crate::{Limits, keys};
@@ -48,6 +48,7 @@ pub struct Embedded {
     origin: (u64, Instant),
     /// See [`MADE`].
     made: u64,
+    disputed: Disputed,
     last_commit: Instant,
     /// The latest failure, which is logged only once.
     failure: String,
@@ -58,8 +59,16 @@ impl Embedded {
     pub fn open(path: &Path, limits: Limits) -> Self {
         let now = Instant::now();
         let (path, failure) = (path.into(), String::new());
-        let mut this =
-            Self { path, limits, database: None, origin: (0, now), made: 0, last_commit: now, failure };
+        let mut this = Self {
+            path,
+            limits,
+            database: None,
+            origin: (0, now),
+            made: 0,
+            disputed: Disputed::default(),
+            last_commit: now,
+            failure,
+        };
         _ = this.attempt(|_, _| Ok(()));
         this
     }
@@ -129,7 +138,9 @@ impl Embedded {
         }
         self.last_commit = Instant::now();
         // The file was made in the past, whatever a wrong clock said then.
-        let made = Some(crate::unix_time()).filter(|&now| self.made > date_of_loss(now));
+        let now = crate::unix_time();
+        let made =
+            self.disputed.vindicated(self.made, now).or((self.made > date_of_loss(now)).then_some(now));
         let verdicts = match self.attempt(|database, now| commit(database, &puts, now, made)) {
             Ok(verdicts) => {
                 self.made = made.unwrap_or(self.made);

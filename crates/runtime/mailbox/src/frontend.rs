@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 
 use serde::Serialize;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use wire::mail::{Reply, Request, Validity};
 use wire::{Leg, mix};
@@ -25,6 +25,7 @@ pub struct Mailbox(Arc<Frontend>);
 struct Frontend {
     queues: Vec<mpsc::Sender<Job>>,
     tally: Arc<Tally>,
+    watermark: watch::Sender<Option<PathBuf>>,
     backend: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
@@ -49,20 +50,32 @@ impl Mailbox {
 
     /// The same, with a file in which to remember how far an etcd cell had come, to notice if it is restored or replaced.
     pub fn open_remembering(config: &Config, watermark: Option<PathBuf>) -> Result<Self, Error> {
-        config.limits.check()?;
+        config.check()?;
+        let (watermark, file) = watch::channel(watermark);
         match &config.backend {
             Backend::Redb { path } => {
                 let embedded = Embedded::open(path, config.limits);
-                Self::start(1, |mut queues| embedded.serve(queues.remove(0)))
+                Self::start(1, watermark, |mut queues| embedded.serve(queues.remove(0)))
             }
             Backend::Etcd { endpoints, tls } => {
                 let endpoints = etcd::endpoints(endpoints, tls.as_ref())?;
-                Self::start(etcd::WORKERS, |queues| etcd::serve(endpoints, config.limits, watermark, queues))
+                Self::start(etcd::WORKERS, watermark, |queues| {
+                    etcd::serve(endpoints, config.limits, file, queues)
+                })
             }
         }
     }
 
-    fn start<F>(workers: usize, serve: impl FnOnce(Vec<mpsc::Receiver<Job>>) -> F) -> Result<Self, Error>
+    /// Remembers in another `file` from now on.
+    pub fn remember_in(&self, file: PathBuf) {
+        self.0.watermark.send_replace(Some(file));
+    }
+
+    fn start<F>(
+        workers: usize,
+        watermark: watch::Sender<Option<PathBuf>>,
+        serve: impl FnOnce(Vec<mpsc::Receiver<Job>>) -> F,
+    ) -> Result<Self, Error>
     where
         F: Future<Output = ()> + Send + 'static,
     {
@@ -77,7 +90,7 @@ impl Mailbox {
         };
         let thread = thread::Builder::new().name("mailbox".into()).spawn(run);
         let backend = Some((stop, thread.map_err(Error::system("start the mailbox's thread"))?));
-        Ok(Self(Arc::new(Frontend { queues, tally: Arc::default(), backend })))
+        Ok(Self(Arc::new(Frontend { queues, tally: Arc::default(), watermark, backend })))
     }
 
     /// Carries out `asker`'s request, without blocking. `then` is called once, as a rule on the mailbox's

@@ -5,9 +5,11 @@
 //! m <call> <party> <number>   a fragment
 //! m <call> <party + 128>      in etcd, a copy of the record in that ledger
 //! g <group>                   in etcd, the countdown of a group of keys that expire together
-//! x <group> <key>             in etcd, empty: the mark that a key was written in that group
+//! x <group> <key>             in etcd, the mark that a key was written in that group, with its checksum
 //! f <reason>                  in etcd, empty: the cell is full
 //! h                           in etcd, the time since which the cell has lost nothing
+//! a                           in etcd, the age of that time, until a proxy has compared it with its clock
+//! d                           in etcd, a copy of that, which shows if it is damaged
 //! c <store or call>           in etcd, a time before which that is not to be brought back
 //! w                           in etcd, the name of the proxy that wrote last
 //! w <name>                    in etcd, empty: written with each of that proxy's batches
@@ -19,7 +21,7 @@
 use wire::Leg;
 
 /// Prefix of all of the mailbox's ledgers and fragments.
-const MAIL: u8 = b'm';
+pub const MAIL: u8 = b'm';
 
 /// A key to put when a transaction needs a put.
 pub const QUOTA_CHECK: &[u8] = b"q";
@@ -31,8 +33,41 @@ pub const FULL_FILE_SYSTEMS: &[u8] = b"f file systems";
 /// The key of the cell's [history](crate::etcd::history).
 pub const HISTORY: &[u8] = b"h";
 
+pub const HISTORY_AGE: &[u8] = b"a";
+pub const HISTORY_COPY: &[u8] = b"d";
+
 /// The key that says whose [stamp](crate::etcd::watermark) is the latest.
 pub const LAST_WRITER: &[u8] = b"w";
+
+/// What a key in etcd is for.
+pub enum Kind<'a> {
+    Mail,
+    Mark {
+        group: u64,
+        of: &'a [u8],
+    },
+    Countdown {
+        group: u64,
+    },
+    History,
+    Stamp,
+    Other,
+    /// No version writes such a key.
+    Unknown,
+}
+
+pub fn kind(key: &[u8]) -> Kind<'_> {
+    let group = key.get(1..).and_then(<[u8]>::split_first_chunk);
+    match (key, group.map(|(group, rest)| (u64::from_be_bytes(*group), rest))) {
+        ([MAIL, ..], _) => Kind::Mail,
+        ([b'x', ..], Some((group, of @ [MAIL, ..]))) => Kind::Mark { group, of },
+        ([b'g', ..], Some((group, []))) => Kind::Countdown { group },
+        (HISTORY | HISTORY_COPY, _) => Kind::History,
+        ([b'w', ..], _) => Kind::Stamp,
+        (HISTORY_AGE | QUOTA_CHECK | FULL_QUOTA | FULL_FILE_SYSTEMS | [b'c', _, ..], _) => Kind::Other,
+        _ => Kind::Unknown,
+    }
+}
 
 pub fn stamp(writer: u64) -> Vec<u8> {
     [LAST_WRITER, &writer.to_be_bytes()].concat()
@@ -70,12 +105,12 @@ pub fn end(sender: Leg) -> Vec<u8> {
     [&fragment(sender, u64::MAX)[..], &[0]].concat()
 }
 
-/// The range of all ledgers and fragments.
-pub fn mail() -> [Vec<u8>; 2] {
-    [vec![MAIL], vec![MAIL + 1]]
+/// The range of the fragments that belong to the `ledger` at this key.
+pub fn fragments_of(ledger: &[u8]) -> [Vec<u8>; 2] {
+    [[ledger, &[0]].concat(), [ledger, &[u8::MAX; size_of::<u64>()], &[0]].concat()]
 }
 
-/// The key of the ledger that a `key` in that range is, or belongs to.
+/// The key of the ledger that a `key` of mail is, or belongs to.
 pub fn ledger_of(key: &[u8]) -> &[u8] {
     &key[..key.len().min(2 + size_of::<u64>())]
 }

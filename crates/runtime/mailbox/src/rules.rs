@@ -64,7 +64,7 @@ impl Ledger {
         }
     }
 
-    fn contains(&self, number: u64) -> bool {
+    pub(crate) fn contains(&self, number: u64) -> bool {
         self.next(number) == Some(number)
     }
 

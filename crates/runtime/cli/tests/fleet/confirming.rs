@@ -283,6 +283,29 @@ fn a_relay_whose_directory_is_moved_by_a_reload_keeps_its_denials() {
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
 }
 
+/// No node of the cell runs, so the mark stays as it was read.
+#[test]
+fn a_proxys_mark_follows_its_directory_and_a_check_finds_what_a_start_would() {
+    let mut fleet = Deployment::plan(&["london"], crate::deployment::ipv4, "");
+    let list = |fleet: &Deployment, nodes: usize| {
+        let endpoints = (0..nodes).map(|_| crate::deployment::ipv4().to_string()).collect();
+        fleet.configure("london/0", |config| config.mailbox[0].store = mailbox::Config::etcd(endpoints));
+        let config = fleet.file("london/0", "relay.toml");
+        fleet.command("relay --check --config").arg(config).output().unwrap().status.success()
+    };
+    assert_eq!([0, 1, 3].map(|nodes| list(&fleet, nodes)), [false, false, true]);
+
+    fleet.start();
+    let moved = fleet.file("london/0", "new-disk/directory.toml");
+    fs::create_dir(moved.parent().unwrap()).unwrap();
+    let mark = moved.with_file_name("cell-0.mark");
+    fs::write(&mark, "left from an earlier move").unwrap();
+    fleet.configure("london/0", |config| config.directory = moved.clone());
+    eventually("it is written there", || fs::read(&mark).unwrap().starts_with(b"0"));
+    fs::remove_file(&mark).unwrap();
+    eventually("it is kept up", || mark.exists());
+}
+
 /// By its own directory it is still half of the voters.
 #[test]
 fn no_later_command_vouches_for_a_relay_that_was_overruled() {

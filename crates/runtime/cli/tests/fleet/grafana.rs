@@ -91,7 +91,18 @@ fn every_panel_has_data_and_every_alert_can_be_evaluated() {
         !rules.is_empty() && rules.iter().all(|rule| rule["health"] == "ok")
     });
 
+    let is_raised = || prometheus.value("ALERTS{alertname='MeshlineMailboxUnreachable'}").is_some();
+    eventually("the cell has a proxy", || !is_raised());
+
     call.finish();
     fleet.stop("paris/0", nix::sys::signal::Signal::SIGKILL);
     shows("Relays that take no calls", 1.0);
+
+    fleet.start();
+    eventually("the cell has a proxy", || !is_raised());
+    let directory = fleet.listing().directory;
+    let proxy = directory.cells.values().next().unwrap().proxies[0];
+    let proxy = fleet.names().into_iter().find(|name| directory.relay_named(name) == Some(proxy)).unwrap();
+    fleet.stop(&proxy, nix::sys::signal::Signal::SIGKILL);
+    eventually("a cell without proxies is noticed", is_raised);
 }

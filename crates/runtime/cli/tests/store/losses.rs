@@ -190,6 +190,44 @@ fn files_that_are_copied_back_are_noticed_however_young_they_are() {
     assert_loss_is_told(&rig.proxy(0, 3), lost);
 }
 
+/// No witness is set, and no proxy outlives it.
+#[test]
+fn a_plain_copy_into_etcds_folder_is_noticed_at_once_even_while_its_store_waits() {
+    let mut rig = Rig::serving(quick);
+    let (proxy, lost) = back_up_and_ring(&rig);
+    wait_for_notes(proxy, &rig.cell.config(0).data_dir.join("reached"));
+    (0..3).for_each(|place| rig.crash(place, Disk::Kept));
+    rig.start(0);
+    for place in 0..3 {
+        let (from, to) =
+            (rig.old_disk(place).join("member/."), rig.cell.config(place).data_dir.join("member"));
+        run(Command::new("cp").arg("-r").args([from, to]));
+    }
+    (1..3).for_each(|place| rig.start(place));
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+/// Each write of the `note` follows a look at etcd, so the second is later than all that was stored before.
+fn wait_for_notes(proxy: Mailbox, note: &Path) {
+    for call in [10, 11] {
+        let before = std::fs::read(note).ok();
+        ring(&proxy, call);
+        wait_until("the note to be written", || std::fs::read(note).ok() != before);
+    }
+}
+
+#[test]
+fn young_snapshots_of_all_disks_are_noticed_if_a_machine_was_not_rebooted() {
+    let mut rig = Rig::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/under-systemd"), quick);
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_meshline"), rig.dir.path().join("meshline")).unwrap();
+    (0..3).for_each(|place| rig.start(place));
+    rig.settle();
+    let (proxy, lost) = back_up_and_ring(&rig);
+    wait_for_notes(proxy, &rig.dir.path().join(format!("{}.reached", rig.cell.config(0).listen.gate)));
+    rig.restart_all([Disk::Old; 3]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
 #[test]
 fn witnesses_that_can_not_be_written_stop_no_store_and_hide_no_restore() {
     let mut rig = Rig::serving(|config| Config {
@@ -328,8 +366,7 @@ fn two_stores_whose_clocks_are_behind_hide_no_loss_if_the_founding_is_broken_off
 }
 
 #[test]
-#[should_panic(expected = "a store that has lost mail says so")]
-fn known_issue_three_stores_whose_clocks_are_behind_hide_a_loss() {
+fn three_stores_whose_clocks_are_behind_hide_no_loss() {
     let mut rig = skewed();
     let lost = lose_with_clocks(&mut rig, Disk::Empty, [-1; 3]);
     assert_loss_is_told(&rig.proxy(0, 3), lost);
@@ -665,4 +702,25 @@ fn a_garbled_database_under_the_highest_log_does_not_keep_the_cell_down() {
         [1, 2].map(|call| collect(&rig.proxy(0, 3), call, before)),
         [(true, Assurance::Replicated); 2]
     );
+}
+
+/// A log learns only from its next entry that its last is committed.
+#[test]
+fn the_last_write_in_a_damaged_stores_log_is_kept_though_its_second_disk_has_gone_back() {
+    let mut rig = Rig::serving(quick);
+    let leader = rig.settle();
+    let [old, lagging] = [1, 2].map(|places| (leader + places) % 3);
+    let proxy = rig.proxy(leader, 3);
+    ring(&proxy, 0);
+    // The compaction that follows is an entry too.
+    std::thread::sleep(Duration::from_millis(2_500));
+    rig.back_up(old);
+    rig.crash(lagging, Disk::Kept);
+    let token = ring(&proxy, 1);
+    rig.crash(leader, Disk::Kept);
+    drop(proxy);
+    rig.crash(old, Disk::Old);
+    std::fs::write(rig.cell.config(leader).data_dir.join("member/snap/db"), [7; 65_536]).unwrap();
+    (0..3).for_each(|place| rig.start(place));
+    assert_eq!(collect(&rig.proxy(0, 3), 1, token), (true, Assurance::Replicated));
 }

@@ -1,9 +1,10 @@
 //! The gate destroys no sound copy, and the cell comes back from those that it has.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
+use std::process::{Child, Stdio};
 use std::thread::{scope, sleep};
 
 use super::losses::{ROTTEN, committed_database, flip_its_key_in};
@@ -146,16 +147,16 @@ fn a_store_with_no_room_waits_and_deletes_only_what_the_cell_has() {
     assert_eq!(count_lost(&rig.proxy(1, 1), &fragments), 0);
 }
 
-/// Flips a bit of the first fragment in the database of a running node.
-fn flip(rig: &Rig, place: usize) {
-    let (path, body) = (file(rig, place, "member/snap/db"), fragment(1, 1).body);
+/// Flips a bit of the first fragment of `call` in the database of a running node.
+fn flip(rig: &Rig, place: usize, call: u64) {
+    let (path, body) = (file(rig, place, "member/snap/db"), fragment(call, 1).body);
     let database = File::options().write(true).open(&path).unwrap();
     wait_until("the node to have the damage", || {
         let bytes = fs::read(&path).unwrap();
         for (at, _) in bytes.windows(body.len()).enumerate().filter(|(_, bytes)| *bytes == body) {
             database.write_all_at(&[body[0] ^ 1], at as u64).unwrap();
         }
-        count_lost(&rig.proxy(place, 1), &[(1, 1)].into()) == 1
+        count_lost(&rig.proxy(place, 1), &[(call, 1)].into()) == 1
     });
 }
 
@@ -168,7 +169,7 @@ fn damage_the_leader(rig: &mut Rig, leave: impl Fn(&mut Rig, usize)) -> [usize; 
     let leads = |&place: &usize| place != away && rig.cell.store_status(place).leader;
     wait_until("a leader", || (0..3).any(|place| leads(&place)));
     let leader = (0..3).find(leads).unwrap();
-    flip(rig, leader);
+    flip(rig, leader, 1);
     [leader, away, 3 - leader - away]
 }
 
@@ -180,7 +181,8 @@ fn a_store_that_was_off_for_long_does_not_copy_the_leaders_damage() {
     assert_eq!(count_lost(&rig.proxy(away, 1), &[(1, 1)].into()), 0);
 }
 
-/// etcd sends the snapshot by itself, so the gate can only notice it afterwards.
+/// etcd sends the snapshot by itself, so the gate can only notice it afterwards. The third store has other damage, so
+/// neither is the better.
 #[test]
 fn a_snapshot_and_its_sender_do_not_outvote_the_sound_copy() {
     let mut rig = rig(600);
@@ -189,6 +191,7 @@ fn a_snapshot_and_its_sender_do_not_outvote_the_sound_copy() {
         // More than its socket buffers hold.
         store(&rig.proxy((away + 1) % 3, 2), &(2..8_000).map(|call| (call, 1)).collect());
     });
+    flip(&rig, sound, 2);
     rig.cell.resume(away);
     wait_until("the copy to stand back", || log(&rig, away).contains("so this one copies neither"));
     assert_eq!(count_lost(&rig.proxy(sound, 1), &[(1, 1)].into()), 0);
@@ -227,6 +230,22 @@ fn a_sound_copy_does_not_give_way_to_a_damaged_ledger() {
     });
     assert!(!says(away, "so it is replaced"), "a sound copy stays");
     assert_eq!(count_lost(&rig.proxy(0, 3), &fragments), 0);
+}
+
+#[test]
+fn a_copy_of_a_damaged_leader_is_replaced_by_one_of_the_sound_store() {
+    let (rig, fragments) = (rig(600), [(ROTTEN, 1)].into());
+    store(&rig.proxy(0, 3), &fragments);
+    let away = leave_behind(&rig, 1);
+    let leads = |&place: &usize| place != away && rig.cell.store_status(place).leader;
+    wait_until("a leader", || (0..3).any(|place| leads(&place)));
+    let damaged = (0..3).find(leads).unwrap();
+    flip_its_key_in(&committed_database(&rig, damaged));
+    rig.cell.resume(away);
+    // An election on a busy machine may have the sound store send the snapshot.
+    wait_until("a verdict", || log(&rig, away).contains("another store's database is damaged"));
+    assert_eq!(count_lost(&rig.proxy(0, 3), &fragments), 0);
+    assert!(!log(&rig, 3 - away - damaged).contains("so it is replaced"));
 }
 
 /// etcd 3.7 refuses writes after a snapshot, until it has applied another entry.
@@ -333,6 +352,51 @@ fn break_things(rig: &mut Rig, fragments: &mut Fragments, round: u64, mut draw: 
     }
 }
 
+/// Holds up every sync of the process `etcd`, until the tracer that it gives is killed. That takes `strace`, and the right to trace.
+fn hold_syncs(etcd: &str) -> Option<Child> {
+    let mut strace = Command::new("strace");
+    strace.args(
+        "-f -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=600s -p".split(' '),
+    );
+    let (mut strace, mut said) = (strace.arg(etcd).stderr(Stdio::piped()).spawn().ok()?, String::new());
+    BufReader::new(strace.stderr.as_mut().unwrap()).read_line(&mut said).unwrap();
+    if said.contains("attached") {
+        Some(strace)
+    } else {
+        strace.kill().and_then(|()| strace.wait()).ok().and(None)
+    }
+}
+
+/// Hangs the disk at `place`, or else its whole etcd, while a fragment is stored. Then that goes on, or is killed.
+fn hang_disk(rig: &mut Rig, place: usize, is_killed: bool, fragment: (u64, u64)) {
+    let etcd = etcd_process(rig, place);
+    let strace = hold_syncs(&etcd);
+    println!("  store {place}: hung; only its syncs: {}; killed: {is_killed}", strace.is_some());
+    if strace.is_none() {
+        run(Command::new("sh").args(["-c", "kill -STOP $0", &etcd]));
+    }
+    let proxy = rig.proxy(place, 3);
+    let stored = scope(|scope| scope.spawn(|| store(&proxy, &[fragment].into())).join());
+    if is_killed {
+        rig.cell.pause(place);
+    }
+    strace.into_iter().for_each(|mut strace| _ = strace.kill().and_then(|()| strace.wait()));
+    stored.expect("the other two stores acknowledge");
+    if is_killed {
+        rig.crash(place, Disk::Kept);
+        rig.start(place);
+    }
+    rig.cell.resume(place);
+}
+
+fn etcd_process(rig: &Rig, place: usize) -> String {
+    let flag = format!("--data-dir={}\0", rig.cell.config(place).data_dir.display());
+    let is_it = |process: &fs::DirEntry| {
+        fs::read_to_string(process.path().join("cmdline")).is_ok_and(|it| it.contains(&flag))
+    };
+    fs::read_dir("/proc").unwrap().flatten().find(is_it).unwrap().file_name().into_string().unwrap()
+}
+
 /// Whether any file at or under `path` holds these bytes.
 fn is_in(path: &std::path::Path, bytes: &[u8]) -> bool {
     match fs::read_dir(path) {
@@ -345,7 +409,7 @@ fn is_in(path: &std::path::Path, bytes: &[u8]) -> bool {
     }
 }
 
-/// Short and long outages with a long log, bad disks, and starts that are slow or broken off. `STORE_SEED` and
+/// Short and long outages with a long log, bad or hung disks, and starts that are slow or broken off. `STORE_SEED` and
 /// `STORE_ROUNDS` pick another run, or a longer one.
 #[test]
 fn random_faults_cost_no_sound_copy() {
@@ -373,5 +437,12 @@ fn random_faults_cost_no_sound_copy() {
         fragments.retain(|&(call, _)| call + 5 > 1_000 + round);
         (0..3).for_each(|place| assert_eq!(count_lost(&rig.proxy(place, 1), &fragments), 0));
         rig.back_up(draw(3));
+        if let hung @ ..6 = mix(seed, round) as usize % 12 {
+            rig.settle();
+            hang_disk(&mut rig, hung % 3, hung < 3, (1_000 + round, 3));
+            fragments.insert((1_000 + round, 3));
+            rig.settle();
+            (0..3).for_each(|place| assert_eq!(count_lost(&rig.proxy(place, 1), &fragments), 0));
+        }
     }
 }

@@ -10,6 +10,7 @@ use relay::{Hop, Ledger, LinkStatus};
 
 use super::Report;
 use super::report::{HEALTHS, counts};
+use crate::Settings;
 use crate::lanes::Services;
 use crate::records::Totals;
 
@@ -19,6 +20,7 @@ pub(super) fn render(
     report: &Report,
     links: &[Hop],
     calls: &Totals,
+    settings: &Settings,
     Services { mailboxes, pages, .. }: &Services,
     turn: Option<(turn::Counters, turn::Population)>,
 ) -> String {
@@ -37,6 +39,13 @@ pub(super) fn render(
     let cells =
         mailboxes.iter().map(|(cell, mailbox)| (vec![cell.0.to_string()], counts(&mailbox.counters())));
     page.counters("mailbox", &["cell"], cells);
+    // Every relay names every cell, so that one whose proxies are all down does not vanish with them.
+    let family =
+        page.family("mailbox_proxy", "Whether this relay is ready, and a proxy of the cell.", &["cell"]);
+    for (id, cell) in &settings.listing.directory.cells {
+        let is_proxy = status.ready && cell.proxies.contains(&settings.id) && mailboxes.contains_key(id);
+        family.with_label_values(&[id.0.to_string()]).set(is_proxy.into());
+    }
     if let Some((counters, population)) = turn {
         page.counters("turn", &[], [(vec![], counts(&counters))]);
         page.gauge("turn_allocations", "TURN allocations.", population.allocations as f64);

@@ -114,7 +114,7 @@ async fn scrape(State(node): Shared) -> Answer<impl IntoResponse> {
     let calls = node.records().totals.clone();
     Ok((
         [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)],
-        metrics::render(&report, &links, &calls, &node.services, turn),
+        metrics::render(&report, &links, &calls, &node.settings(), &node.services, turn),
     ))
 }
 

@@ -51,18 +51,6 @@ pub fn mark_file(directory: &Path, cell: CellId) -> PathBuf {
     directory.with_file_name(format!("cell-{}.mark", cell.0))
 }
 
-/// Copies those files from beside the `former` place of the directory. The running proxies go on writing to the old ones.
-pub fn copy_marks(config: &Config, former: &Path) -> Result<(), Problem> {
-    for cell in config.mailbox.iter().map(|proxy| proxy.cell) {
-        let (from, to) = (mark_file(former, cell), mark_file(&config.directory, cell));
-        if from.exists() && !to.exists() {
-            let copied = fs::copy(&from, &to).and_then(|_| fs::File::open(&to)?.sync_all());
-            copied.map_err(|error| Problem::io("write", &to, &error))?;
-        }
-    }
-    Ok(())
-}
-
 /// The last ballot that the relay promised. Its signature is yet to be checked.
 pub fn read_promise(config: &Config) -> Option<Ballot> {
     serde_json::from_slice(&fs::read(config.directory.with_added_extension("promise")).ok()?).ok()

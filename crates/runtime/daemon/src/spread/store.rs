@@ -29,9 +29,6 @@ pub(crate) async fn run(node: Arc<Node>) {
             // A reload has moved it, and the next start will read only what is there.
             stored_promise = Version::default();
             spread.state().forget_disk();
-            if let Err(problem) = write(&node, move |config| disk::copy_marks(config, &former)).await {
-                report(&node, &problem.in_full());
-            }
         }
         let (promised, (version, file), stored) = {
             let state = spread.state();

@@ -107,6 +107,11 @@ impl Client {
         self.call("/etcdserverpb.Cluster/MemberPromote", MemberId { id }).await
     }
 
+    /// Has this node, which leads, hand over to the member `id`.
+    pub async fn hand_over(&self, id: u64) -> Result<Nothing, Status> {
+        self.call("/etcdserverpb.Maintenance/MoveLeader", MemberId { id }).await
+    }
+
     pub async fn remove(&self, id: u64) -> Result<Nothing, Status> {
         self.call("/etcdserverpb.Cluster/MemberRemove", MemberId { id }).await
     }

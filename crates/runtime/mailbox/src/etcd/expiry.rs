@@ -76,15 +76,31 @@ fn window(lifetime: Duration) -> Duration {
 impl Group {
     /// Writes a key, and its mark in this group. The same transaction must [`wind_up`] the group.
     pub fn put(self, key: Vec<u8>, value: Vec<u8>) -> [Operation; 2] {
-        [Put { key: keys::mark(self.id, &key), value: Vec::new() }, Put { key, value }].map(Operation::Put)
+        let mark = Put { key: keys::mark(self.id, &key), value: checksum(&key, &value).into() };
+        [mark, Put { key, value }].map(Operation::Put)
     }
+
+    /// Starts its countdown afresh. The margin is for the time from the commit to the acknowledgement.
+    pub(super) fn countdown(self) -> Operation {
+        set_countdown(self.id, self.lifetime + crate::job::REQUEST_TIMEOUT)
+    }
+}
+
+fn checksum(key: &[u8], value: &[u8]) -> [u8; 4] {
+    crc32c::crc32c_append(crc32c::crc32c(key), value).to_le_bytes()
+}
+
+/// Whether `mark` was written together with this very `entry`. The marks of earlier proxies have no checksum.
+pub(super) fn vouches_for(mark: &KeyValue, entry: &KeyValue) -> bool {
+    mark.mod_revision == entry.mod_revision
+        && mark.key.ends_with(&entry.key)
+        && (mark.value.is_empty() || mark.value == checksum(&entry.key, &entry.value))
 }
 
 /// Starts the countdowns of these `groups` afresh.
 pub fn wind_up(groups: impl Iterator<Item = Group>) -> Operation {
-    // The margin is for the time from the commit to the acknowledgement.
-    let left: BTreeMap<_, _> = groups.map(|it| (it.id, it.lifetime + crate::job::REQUEST_TIMEOUT)).collect();
-    Operation::Txn(Txn::new(None, left.into_iter().map(|(id, left)| set_countdown(id, left))))
+    let groups: BTreeMap<_, _> = groups.map(|it| (it.id, it)).collect();
+    Operation::Txn(Txn::new(None, groups.into_values().map(Group::countdown)))
 }
 
 /// A countdown is the seconds that are left, a random number that tells one write from another, and a checksum.
@@ -94,7 +110,7 @@ fn set_countdown(group: u64, left: Duration) -> Operation {
     Operation::Put(Put { key: keys::countdown(group), value })
 }
 
-fn time_left(countdown: &[u8]) -> Option<Duration> {
+pub(super) fn time_left(countdown: &[u8]) -> Option<Duration> {
     let (body, checksum) = countdown.split_last_chunk()?;
     let left = Duration::from_secs(u64::from_be_bytes(*body.first_chunk()?));
     (crc32c::crc32c(body).to_le_bytes() == *checksum).then_some(left)
@@ -215,9 +231,8 @@ async fn change(
     operations: impl IntoIterator<Item = Operation>,
 ) -> Result<bool, Status> {
     let work = Operation::Txn(Txn::new(conditions, operations));
-    // With this write the nodes' revisions stay level, even if they disagree. A full cell takes only deletions.
-    let always = Operation::Put(Put { key: keys::QUOTA_CHECK.into(), value: Vec::new() });
-    let answer = match own.transact(Txn::new(None, [work.clone(), always])).await {
+    // A full cell takes only deletions.
+    let answer = match own.transact(Txn::new(None, [work.clone(), super::level()])).await {
         Err(status) if super::is_full(&status) => own.transact(Txn::new(None, [work])).await?,
         answer => answer?,
     };

@@ -7,16 +7,19 @@
 //!
 //! A wrong clock can date a loss in the future, and so spoil every call until then. The loss itself is in the past, so
 //! the date is brought back to the present once all three stores and a proxy find it ahead of their clocks.
-//! It never goes back before a call that a proxy knows to have been struck.
+//! It never goes back before a call that a proxy knows to have been struck, and it returns if those clocks are put forward.
+//!
+//! Clocks that are behind date a loss too early. So the stores also count a new history's age, on their monotonic clocks,
+//! and the first proxy to see it works out the date by its own.
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tracing::warn;
 
 use super::Client;
-use super::proto::{Compare, KeyValue, Operation, Put, Range, Ranged, Txn};
+use super::proto::{Compare, Delete, KeyValue, Operation, Put, Range, Ranged, Txn};
 use crate::job::REQUEST_TIMEOUT;
 use crate::{keys, unix_time};
 
@@ -24,6 +27,9 @@ use crate::{keys, unix_time};
 pub const SKEW_S: u64 = 2;
 /// How often a store compares the history's date with its clock.
 const LOOK: Duration = Duration::from_millis(500);
+
+/// How many seconds of difference show that a clock is wrong, and not only that a reading is old.
+const WRONG_S: u64 = 5;
 
 /// The date of a loss that is found at `now`: later than any call from before can claim to have begun.
 pub fn date_of_loss(now: u64) -> u64 {
@@ -49,6 +55,11 @@ fn put_time(key: Vec<u8>, time: u64) -> Operation {
     Operation::Put(Put { key, value: time.to_string().into() })
 }
 
+/// Carries out `change` on each node on which the `condition` holds, and returns whether it does on this one.
+async fn change_if(client: &Client, condition: Compare, change: Operation) -> Result<bool, Status> {
+    Ok(client.transact(Txn::new(Some(condition), [change]).or_else([super::level()])).await?.succeeded)
+}
+
 /// Makes sure that the cell's history begins no earlier than `since`.
 pub async fn begin(client: &Client, since: u64) -> Result<(), Status> {
     begin_between(client, since, since).await
@@ -68,13 +79,81 @@ pub async fn note_lost_call(client: &Client, call: u64) -> Result<(), Status> {
     Ok(())
 }
 
-/// Gives a cell its first history. It leaves any other as it is, since that may have been brought back.
-pub async fn found(client: &Client, since: u64) -> Result<(), Status> {
+/// Gives a cell its first history, which was `dated` then. It leaves any other as it is, since that may have been brought back.
+pub async fn found(client: &Client, since: u64, dated: Instant) -> Result<(), Status> {
+    // A node that has the copy, and no history, is damaged.
+    if client.range(Range::of(keys::HISTORY_COPY)).await?.count > 0 {
+        return Ok(());
+    }
+    change_if(client, Compare::unchanged(keys::HISTORY.into(), 0), put_age(dated.elapsed())).await?;
     amend(client, |_, high| (high == 0).then_some((since, since))).await
 }
 
+/// Records a loss that the gates `dated` then, to `since` or as late as `latest`.
+pub async fn record_loss(client: &Client, since: u64, latest: u64, dated: Instant) -> Result<(), Status> {
+    client.transact(Txn::new(None, [put_age(dated.elapsed())])).await?;
+    begin_between(client, since, latest).await
+}
+
+fn put_age(age: Duration) -> Operation {
+    put_time(keys::HISTORY_AGE.into(), age.as_secs())
+}
+
+/// Dates a new history by this proxy's clock, if the stores' were behind that. Returns whether it still begins at `since`.
+pub async fn check_age(client: &Client, since: u64) -> Result<bool, Status> {
+    let ranges = [keys::HISTORY, keys::HISTORY_AGE].map(|key| Operation::Range(Range::of(key)));
+    let read = client.transact(Txn::new(None, ranges)).await?;
+    let mut times = read.outcomes.iter().map(|it| parse(it.range.as_ref()?));
+    let is_same = times.next().flatten() == Some(since);
+    let Some(age) = times.next().flatten().filter(|_| is_same) else { return Ok(is_same) };
+    let dated = unix_time().saturating_sub(age);
+    let is_early = dated > since + WRONG_S;
+    if is_early {
+        warn!("the stores' clocks are behind this one, so the cell's history is dated by this one");
+        begin(client, dated).await?;
+    }
+    client.transact(Txn::new(None, [Operation::Delete(Delete { key: keys::HISTORY_AGE.into() })])).await?;
+    Ok(!is_early)
+}
+
+/// Counts up the history's age, until a proxy has checked it. `seen` is the last age that this store saw, and when.
+async fn count_age(own: &Client, seen: &mut Option<(u64, Instant)>) -> Result<(), Status> {
+    let entry = own.range(Range { serializable: true, ..Range::of(keys::HISTORY_AGE) }).await?.found.pop();
+    let Some((age, entry)) = entry.and_then(|entry| Some((time_in(&entry)?, entry))) else {
+        *seen = None;
+        return Ok(());
+    };
+    let counted = |(first, at): (u64, Instant)| first + at.elapsed().as_secs();
+    // It is another's count if it is ahead of this one, and another history's if it has gone back.
+    let start = seen.filter(|&seen| (seen.0..=counted(seen)).contains(&age)).unwrap_or((age, Instant::now()));
+    let whole = Duration::from_secs(age - start.0);
+    *seen = Some((age, start.1 + whole));
+    if counted(start) > age {
+        let put = put_age(Duration::from_secs(counted(start)));
+        change_if(own, Compare::unchanged(entry.key, entry.mod_revision), put).await?;
+    }
+    Ok(())
+}
+
+/// A date that this host's clock has found ahead, and when it is going to come by that clock.
+#[derive(Default)]
+pub struct Disputed(Option<(u64, Instant)>);
+
+impl Disputed {
+    /// Notes the present `date`. Returns one that was disputed, if the clock has since been put forward to it: so it was
+    /// the clock that was wrong.
+    pub fn vindicated(&mut self, date: u64, now: u64) -> Option<u64> {
+        self.0.take_if(|(_, due)| due.saturating_duration_since(Instant::now()).as_secs() <= WRONG_S);
+        if date > date_of_loss(now) && self.0.is_none_or(|(earlier, _)| earlier < date) {
+            self.0 = Instant::now().checked_add(Duration::from_secs(date - now)).map(|due| (date, due));
+        }
+        let (disputed, _) = self.0.filter(|&(disputed, _)| disputed <= date_of_loss(now))?;
+        (disputed > date).then_some(disputed)
+    }
+}
+
 /// As [`begin`], and leaves it to a proxy to [`decide`] whether the history begins as late as `latest`.
-pub async fn begin_between(client: &Client, since: u64, latest: u64) -> Result<(), Status> {
+async fn begin_between(client: &Client, since: u64, latest: u64) -> Result<(), Status> {
     amend(client, |low, high| Some((low.max(since), high.max(latest)))).await
 }
 
@@ -85,28 +164,40 @@ pub async fn decide(client: &Client) -> Result<(), Status> {
 }
 
 /// For ever, has the store at `place` write its clock into the cell when it finds the date ahead of that clock.
-/// It does so again when it no longer does, which withdraws the dispute.
-pub async fn dispute_future_dates(own: Client, place: usize) {
-    let dispute = async || {
-        let read = async |key| own.range(Range { serializable: true, ..Range::of(key) }).await;
-        let Some(history) = read(keys::HISTORY.into()).await?.found.pop() else { return Ok(()) };
-        let said =
-            read(keys::clock(place)).await?.found.pop().filter(|it| it.mod_revision > history.mod_revision);
-        let (now, date) = (unix_time(), time_in(&history));
-        let disputes = |clock| date > Some(date_of_loss(clock));
-        if disputes(now) != said.as_ref().and_then(time_in).is_some_and(disputes) {
-            if disputes(now) {
-                warn!("the cell's last loss is dated ahead of this clock, so new calls are told of it too");
-            }
-            let unchanged = Compare::unchanged(history.key, history.mod_revision);
-            own.transact(Txn::new(Some(unchanged), [put_time(keys::clock(place), now)])).await?;
-        }
-        Ok::<_, Status>(())
-    };
+/// It does so again when it no longer does, which withdraws the dispute. It also keeps the history's copy and age up to date.
+pub async fn tend(own: Client, place: usize) {
+    let (mut disputed, mut age) = (Disputed::default(), None);
     loop {
         sleep(LOOK).await;
-        _ = timeout(REQUEST_TIMEOUT, dispute()).await;
+        _ = timeout(REQUEST_TIMEOUT, count_age(&own, &mut age)).await;
+        _ = timeout(REQUEST_TIMEOUT, dispute(&own, place, &mut disputed)).await;
     }
+}
+
+async fn dispute(own: &Client, place: usize, disputed: &mut Disputed) -> Result<(), Status> {
+    let read = async |key| own.range(Range { serializable: true, ..Range::of(key) }).await;
+    let Some(history) = read(keys::HISTORY.into()).await?.found.pop() else { return Ok(()) };
+    let copy = read(keys::HISTORY_COPY.into()).await?.found.pop();
+    if copy.is_none_or(|copy| copy.mod_revision < history.mod_revision) {
+        let put = Operation::Put(Put { key: keys::HISTORY_COPY.into(), value: history.value.clone() });
+        change_if(own, Compare::holds(keys::HISTORY.into(), history.value.clone()), put).await?;
+    }
+    let said =
+        read(keys::clock(place)).await?.found.pop().filter(|it| it.mod_revision > history.mod_revision);
+    let (now, date) = (unix_time(), time_in(&history));
+    if let Some(former) = date.and_then(|date| disputed.vindicated(date, now)) {
+        warn!("this clock was behind when the cell's last loss was dated anew, so that is undone");
+        return begin(own, former).await;
+    }
+    let disputes = |clock| date > Some(date_of_loss(clock));
+    if disputes(now) != said.as_ref().and_then(time_in).is_some_and(disputes) {
+        if disputes(now) {
+            warn!("the cell's last loss is dated ahead of this clock, so new calls are told of it too");
+        }
+        let unchanged = Compare::unchanged(history.key, history.mod_revision);
+        change_if(own, unchanged, put_time(keys::clock(place), now)).await?;
+    }
+    Ok(())
 }
 
 /// Brings the history's date back to the latest of this proxy's clock and the stores', if all three dispute it.
@@ -123,7 +214,7 @@ pub async fn bring_back(client: &Client) -> Result<(), Status> {
     let date = date_of_loss(clocks.iter().filter_map(time_in).fold(unix_time(), u64::max));
     if (0..3).all(disputes) && time_in(&history) > Some(date) {
         let unchanged = Compare::unchanged(history.key.clone(), history.mod_revision);
-        if client.transact(Txn::new(Some(unchanged), [put_time(history.key, date)])).await?.succeeded {
+        if change_if(client, unchanged, put_time(history.key, date)).await? {
             warn!(date, "a wrong clock had dated the cell's last loss in the future, so it is dated anew");
         }
     }
@@ -154,8 +245,26 @@ async fn amend(client: &Client, change: impl Fn(u64, u64) -> Option<(u64, u64)>)
             Some(entry) => Compare::holds(keys::HISTORY.into(), entry.value.clone()),
             None => Compare::unchanged(keys::HISTORY.into(), 0),
         };
-        if client.transact(Txn::new(Some(unchanged), [put])).await?.succeeded {
+        if change_if(client, unchanged, put).await? {
             return Ok(());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_date_that_was_brought_back_returns_only_if_the_clock_is_put_forward_to_it() {
+        let mut disputed = Disputed::default();
+        let looks = [(5_000, 5_010), (5_000, 1_410), (1_413, 1_411), (1_413, 5_012), (5_000, 5_013)];
+        assert_eq!(
+            looks.map(|(date, now)| disputed.vindicated(date, now)),
+            [None, None, None, Some(5_000), None]
+        );
+
+        let mut come_by_itself = Disputed(Some((5_000, Instant::now())));
+        assert_eq!(come_by_itself.vindicated(1_413, 5_000), None);
     }
 }

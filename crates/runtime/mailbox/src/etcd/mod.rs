@@ -5,6 +5,7 @@
 //! this one compare-and-swap covers write-if-absent, the quota and stale reads. The third has another node
 //! `confirm` the write, as one must each fetch. What is not confirmed is done again on the next node.
 
+pub mod audit;
 mod client;
 mod confirm;
 mod contact;
@@ -25,7 +26,7 @@ use contact::{Contact, Nodes};
 use expiry::{Group, Groups};
 use history::SKEW_S;
 use proto::{Compare, KeyValue, Operation, Put, Range, Ranged, Txn};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::transport::Endpoint;
@@ -57,19 +58,19 @@ const WATCH: Duration = Duration::from_millis(250);
 pub async fn serve(
     endpoints: Vec<Endpoint>,
     limits: Limits,
-    watermark: Option<PathBuf>,
+    mark_file: watch::Receiver<Option<PathBuf>>,
     queues: Vec<mpsc::Receiver<Job>>,
 ) {
     LazyLock::force(&STARTED);
     let proxy = Arc::new(Proxy {
         contact: Contact::new(&endpoints),
         groups: Groups::new(limits),
-        watermark: Watermark::load(watermark.as_deref()),
+        watermark: Watermark::load(mark_file.borrow().clone().as_deref()),
         name: rand::random(),
         limits,
     });
     tokio::spawn(proxy.clone().watch());
-    watermark.into_iter().for_each(|file| _ = tokio::spawn(proxy.clone().remember(file)));
+    tokio::spawn(proxy.clone().remember(mark_file));
     for queue in queues {
         tokio::spawn(proxy.clone().worker(queue));
     }
@@ -163,10 +164,19 @@ impl Proxy {
         jobs
     }
 
-    async fn remember(self: Arc<Self>, file: PathBuf) {
+    /// Saves the watermark, for ever. A write is given up when the `file` is moved, since its old disk may have hung.
+    async fn remember(self: Arc<Self>, mut file: watch::Receiver<Option<PathBuf>>) {
+        let mut has_failed = false;
         loop {
-            sleep(WATCH).await;
-            self.watermark.save(file.clone()).await;
+            _ = timeout_at(Instant::now() + WATCH, file.changed()).await;
+            let Some(path) = file.borrow_and_update().clone() else { continue };
+            let outcome = tokio::select! {
+                outcome = self.watermark.save(path.clone()) => outcome,
+                _ = file.wait_for(|file| file.as_ref() != Some(&path)) => continue,
+            };
+            if let (false, Err(error)) = (std::mem::replace(&mut has_failed, outcome.is_err()), outcome) {
+                warn!(file = %path.display(), %error, "this proxy can't save how far its cell has come");
+            }
         }
     }
 
@@ -337,9 +347,7 @@ impl Proxy {
             [keys::FULL_QUOTA, keys::FULL_FILE_SYSTEMS].into_iter().filter(|_| space == Space::Ordinary);
         let has_space = flags.map(|flag| Compare::unchanged(flag.into(), 0));
         let txn = Txn::new(has_space.chain([stamp.is_there()]), steps.map(Operation::Txn).chain(rest));
-        // With this write the nodes' revisions stay level, even if they disagree. So their hashes can be compared.
-        let level = Operation::Put(Put { key: keys::QUOTA_CHECK.into(), value: Vec::new() });
-        let answer = client.transact(txn.or_else([level].into_iter().chain(stamp.look_for(false)))).await?;
+        let answer = client.transact(txn.or_else([level()].into_iter().chain(stamp.look_for(false)))).await?;
         if !answer.succeeded {
             if Reading::<1>::from(answer).position.has(stamp) {
                 return Err(Status::resource_exhausted(NO_SPACE));
@@ -383,7 +391,14 @@ impl Proxy {
         while left.iter().any(Option::is_some) {
             let second =
                 others.next().await.ok_or(Status::data_loss("no other node has the same ledgers"))?;
-            let Some(since) = self.common_history(nodes, before, &first, &second).await? else { continue };
+            let since = match self.common_history(nodes, before, &first, &second).await {
+                // A cell that is too full to record its loss still hands out what it has.
+                Err(status) if is_full(&status) => {
+                    first.position.since.max(Some(self.watermark.get().latest_call() + 1))
+                }
+                Ok(None) => continue,
+                outcome => outcome?.flatten(),
+            };
             for ((job, ours), theirs) in jobs.iter_mut().zip(&mut left).zip(&second.items) {
                 if let Some(found) = ours.take_if(|ours| agree(wanted(job).1, ours, theirs)) {
                     let replies = answer(&nodes.chosen, wanted(job), found, second_opinion).await;
@@ -400,6 +415,12 @@ impl Proxy {
         }
         finish(job, self.limits, since, replies);
     }
+}
+
+/// What a transaction writes where its condition fails. The nodes' revisions then stay level even if they disagree, so
+/// they judge later conditions alike, and their hashes can be compared.
+fn level() -> Operation {
+    Operation::Put(Put { key: keys::QUOTA_CHECK.into(), value: Vec::new() })
 }
 
 /// Refuses the puts for which a full cell has no space: even a repeat, since its retention can't be renewed.
@@ -715,6 +736,41 @@ mod tests {
         })
         .await;
         assert_eq!(insist(async || client.range(Range::of(keys::lost_call(call))).await.ok()).await.count, 1);
+    }
+
+    #[tokio::test]
+    async fn a_cell_that_is_too_full_to_record_a_loss_hands_out_its_mail_and_says_so() {
+        let dir = tempfile::tempdir().unwrap();
+        let (stores, file) = (store::Config::local(dir.path()), dir.path().join("mark"));
+        let addresses = stores[0].nodes.clone().map(|node| node.client);
+        let _stores: JoinSet<_> = stores.into_iter().map(store::serve).collect();
+        let client = Client::new(&endpoints(&addresses, None).unwrap()[0]);
+        let config = Config::etcd(addresses.into());
+        let proxy = Mailbox::open(&config).unwrap();
+        let (leg, message) =
+            (Leg { call: CallId(1), party: Party::A }, MessageFragment { number: 1, body: vec![1] });
+        insist(async || proxy.answer(leg, Request::put(message.clone())).await.pop()).await;
+        let member = insist(async || client.status().await.ok()).await.header.member;
+        // The stores lift the alarm every 2 s, and a try counts only if it has lasted.
+        let replies = insist(async || {
+            let since = time_at(&client, keys::HISTORY).await?;
+            crate::note::update(&file, [since, 50, since, 1, 7, 40, since]).unwrap();
+            let raise = proto::AlarmRequest { action: 1, member, kind: proto::Alarm::NO_SPACE };
+            client.alarm(raise).await.ok()?;
+            let (proxy, (sender, replies)) = (
+                Mailbox::open_remembering(&config, Some(file.clone())).unwrap(),
+                tokio::sync::oneshot::channel(),
+            );
+            let token = Validity { since, lasts_s: 600, overdue_s: 0 };
+            proxy.ask(leg.other(), Some(token), Request::fetch(1), |replies| _ = sender.send(replies));
+            let replies = replies.await.ok().filter(|replies| !replies.is_empty())?;
+            (time_at(&client, keys::HISTORY).await? == since).then_some(replies)
+        })
+        .await;
+        assert!(matches!(
+            replies[..],
+            [_, Reply::Fetched { found: true, assurance: Assurance::Unknown, .. }]
+        ));
     }
 
     /// The request that never succeeds is a fetch of a ledger that no node can read.

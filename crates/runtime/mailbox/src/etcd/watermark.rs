@@ -12,7 +12,7 @@ use tracing::warn;
 
 use super::Client;
 use super::history::{self, SKEW_S};
-use super::proto::{Compare, Header, Operation, Put, Range, Ranged};
+use super::proto::{Compare, Header, KeyValue, Operation, Put, Range, Ranged};
 use crate::{keys, note, unix_time};
 
 /// Names one write to a cell. The default is none.
@@ -30,21 +30,25 @@ impl Stamp {
             .map(Operation::Put)
     }
 
-    fn parse(last_writer: &Ranged) -> Option<Self> {
-        let entry = last_writer.found.first()?;
+    /// From the `entry` at [`keys::LAST_WRITER`], unless that is damaged.
+    pub(super) fn parse(entry: &KeyValue) -> Option<Self> {
         let (writer, check) = (u64::from_be_bytes(*entry.value.first_chunk()?), entry.value.last_chunk()?);
         (u64::from_be_bytes(*check) == !writer)
             .then_some(Self { revision: entry.mod_revision as u64, writer })
     }
 
+    pub(super) fn key(self) -> Vec<u8> {
+        keys::stamp(self.writer)
+    }
+
     /// Holds in a cell that has this write.
     pub fn is_there(self) -> Compare {
-        Compare::written_since(keys::stamp(self.writer), self.revision as i64)
+        Compare::written_since(self.key(), self.revision as i64)
     }
 
     /// The operations that end each transaction whose answer is to give a [`Position`].
     pub fn look_for(self, serializable: bool) -> [Operation; 3] {
-        [keys::HISTORY.into(), keys::LAST_WRITER.into(), keys::stamp(self.writer)]
+        [keys::HISTORY.into(), keys::LAST_WRITER.into(), self.key()]
             .map(|key| Operation::Range(Range { serializable, ..Range::of(key) }))
     }
 }
@@ -73,7 +77,7 @@ impl Position {
             revision: header.revision as u64,
             since: history::parse(history),
             dated_at: written_at(history),
-            latest: Stamp::parse(last_writer),
+            latest: last_writer.found.first().and_then(Stamp::parse),
             stamped_at: written_at(stamp),
         }
     }
@@ -100,6 +104,8 @@ pub struct Progress {
     vouched: u64,
     /// Whether the cell has passed a comparison, since the proxy started or last had a reason to doubt it.
     is_compared: bool,
+    /// The revision of the last date whose age it has checked.
+    checked_date: u64,
     /// How often this process has found the cell to have gone back. Answers from before then count for nothing.
     losses: u32,
 }
@@ -123,7 +129,7 @@ impl Progress {
     }
 
     /// No call that the cell was seen to serve claims to have begun after this.
-    fn latest_call(&self) -> u64 {
+    pub fn latest_call(&self) -> u64 {
         (self.seen + SKEW_S).max(self.vouched).max(self.since)
     }
 }
@@ -140,10 +146,10 @@ impl Watermark {
     }
 
     /// A disk that is full or hung costs only this memory.
-    pub async fn save(&self, file: PathBuf) {
+    pub async fn save(&self, file: PathBuf) -> std::io::Result<()> {
         let Progress { since, revision, seen, cluster, stamp, vouched, .. } = self.get();
         let numbers = [since, revision, seen, cluster, stamp.writer, stamp.revision, vouched];
-        _ = tokio::task::spawn_blocking(move || note::update(&file, numbers)).await;
+        tokio::task::spawn_blocking(move || note::update(&file, numbers)).await?
     }
 
     fn lock(&self) -> MutexGuard<'_, Progress> {
@@ -173,6 +179,12 @@ impl Watermark {
         since: u64,
         answers: [Position; 2],
     ) -> Result<(), Status> {
+        if self.get().checked_date != answers[0].dated_at {
+            if !history::check_age(client, since).await? {
+                return Err(Status::aborted("the cell's history has been dated anew"));
+            }
+            self.lock().checked_date = answers[0].dated_at;
+        }
         // This comes first, since the mark forgets a loss that the cell has already recorded.
         if before.revision != 0 && !answers.iter().any(|answer| before.leads_to(answer)) {
             history::note_lost_call(client, self.get().vouched).await?;

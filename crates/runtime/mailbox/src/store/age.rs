@@ -53,9 +53,13 @@ impl Config {
         self.member_dir().exists() && !is_fresh
     }
 
-    fn last_log_file(&self) -> Option<Metadata> {
+    pub(super) fn last_log_file(&self) -> Option<Metadata> {
+        fs::metadata(self.last_log_path()?).ok()
+    }
+
+    fn last_log_path(&self) -> Option<PathBuf> {
         let files = fs::read_dir(self.member_dir().join("wal")).ok()?.flatten().map(|file| file.path());
-        fs::metadata(files.filter(|file| file.extension() == Some("wal".as_ref())).max()?).ok()
+        files.filter(|file| file.extension() == Some("wal".as_ref())).max()
     }
 
     fn has_own_origin(&self) -> bool {
@@ -72,7 +76,19 @@ impl Config {
             note::update(&self.origin(), [identity(&fs::metadata(self.held())?)])?;
             File::open(self.origin())?.set_modified(UNIX_EPOCH + Duration::from_secs(ORIGIN_MTIME))?;
         }
+        self.undo_times_after(fs::metadata(self.held())?.modified()? + LONGEST_LAG);
         Ok(now)
+    }
+
+    /// Has etcd's files count as changed now, if a clock that was ahead has dated them after the `present`.
+    fn undo_times_after(&self, present: SystemTime) {
+        for path in self.last_log_path().into_iter().chain([self.member_dir()]) {
+            if let Ok(file) = fs::metadata(&path)
+                && changed(&file) > present
+            {
+                _ = fs::set_permissions(path, file.permissions());
+            }
+        }
     }
 
     /// Leaves the disk, and any backup that is now taken of it, without an age.
@@ -89,9 +105,10 @@ fn is_as_written(file: &Metadata) -> bool {
     changed(file) <= file.modified().unwrap_or(UNIX_EPOCH) + ONE_WRITE
 }
 
-/// Whether this file of the `log` may have been left by a store that last ran at the time `held`.
+/// Whether this file of the `log` may have been left by a store that last ran at the time `held`. A backup can change
+/// its `ctime` while the store runs.
 fn is_own_log(log: &Metadata, held: SystemTime) -> bool {
-    is_as_written(log) && changed(log) <= held + LONGEST_LAG
+    changed(log) <= held || is_as_written(log) && changed(log) <= held + LONGEST_LAG
 }
 
 /// When a file was made, in nanoseconds, or else its inode number, which a copy may happen to get too.
@@ -176,6 +193,29 @@ mod tests {
             shell(&config, &format!("sleep 0.2; {change}"));
             assert!(!config.is_disk_stale(), "{change}");
         }
+    }
+
+    #[test]
+    fn a_backup_that_touches_a_running_stores_files_does_not_make_them_stale() {
+        for backup in ["cp -al store-0 backup", "tar --atime-preserve -cf backup store-0"] {
+            let dir = tempfile::tempdir().unwrap();
+            let (config, hold) = used(&dir);
+            shell(&config, &format!("sleep 0.2; {backup}; sleep 1"));
+            assert!(hold.renew(&config, false).is_some() && !config.is_disk_stale(), "{backup}");
+        }
+    }
+
+    #[test]
+    fn a_time_in_the_future_is_replaced_by_the_present() {
+        let dir = tempfile::tempdir().unwrap();
+        let (config, _) = used(&dir);
+        let folder = || changed(&fs::metadata(config.member_dir()).unwrap());
+        let before = folder();
+        shell(&config, "sleep 0.1");
+        config.undo_times_after(before);
+        assert_eq!(folder(), before);
+        config.undo_times_after(before - ONE_RENEWAL);
+        assert!(folder() > before);
     }
 
     #[test]

@@ -43,9 +43,17 @@ impl Lender {
 
     /// Serves one borrower, once a transfer slot is free. If none frees up, the borrower is left to time out: it would
     /// take a refusal to mean that its log can't be continued, and set its disk aside.
-    pub async fn lend(self, mut borrower: Connection, landmark: Option<Landmark>) -> io::Result<()> {
+    ///
+    /// A log that `is_bequeathed`, since etcd can't start from its disk, is lent beyond what it knows to be committed.
+    pub async fn lend(
+        self,
+        mut borrower: Connection,
+        landmark: Option<Landmark>,
+        is_bequeathed: bool,
+    ) -> io::Result<()> {
         let _loan = timeout(SILENCE * 2, self.loans.acquire()).await?;
         let wal = spawn_blocking(move || Wal::read(&self.member_dir)).await?.ok().flatten();
+        let wal = if is_bequeathed { wal.map(Wal::all_committed) } else { wal };
         let entries = wal.as_ref().and_then(|wal| wal.after(landmark));
         let cluster = wal.as_ref().filter(|_| entries.is_some()).map(|wal| wal.log.cluster);
         timeout(SILENCE, write_line(&mut borrower, &cluster)).await??;
@@ -126,7 +134,7 @@ mod tests {
         // A connection that holds one byte keeps its loan open until it is read.
         let mut borrowers = [(); LOANS + 1].map(|()| {
             let (ours, theirs) = duplex(1);
-            let mut loan = Box::pin(lender.clone().lend(Connection::new(Box::new(theirs)), None));
+            let mut loan = Box::pin(lender.clone().lend(Connection::new(Box::new(theirs)), None, false));
             assert!(loan.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
             tokio::spawn(loan);
             ours

@@ -46,6 +46,24 @@ impl Config {
         self.witness.as_deref().and_then(note::read::<2>).unwrap_or_default().into()
     }
 
+    /// Further witnesses, which need no setting. One outlives a restore of etcd's own folder. The other is in memory, if
+    /// systemd has given the store a folder there, and outlives any restore that needs no reboot.
+    fn progress_notes(&self) -> impl Iterator<Item = PathBuf> {
+        let in_memory = std::env::var_os("RUNTIME_DIRECTORY").map(PathBuf::from);
+        let in_memory = in_memory.map(|folder| folder.join(format!("{}.reached", self.listen.gate)));
+        in_memory.into_iter().chain([self.data_dir.join("reached")])
+    }
+
+    /// What those say: etcd's identifier of a cell, its history, and a commit index that it has reached.
+    pub(super) fn progress(&self) -> Vec<[u64; 3]> {
+        self.progress_notes().filter_map(|file| note::read(&file)).collect()
+    }
+
+    /// A note that can't be written only says less.
+    pub(super) fn note_progress(&self, progress: [u64; 3]) {
+        self.progress_notes().for_each(|file| _ = note::update(&file, progress));
+    }
+
     pub(super) fn bear_witness(&self, history: u64, committed: u64) -> io::Result<()> {
         self.witness.iter().try_for_each(|path| note::update(path, [history, committed]))
     }

@@ -100,7 +100,9 @@ pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Res
         Reverse((is_among(place, voters), !rejoining[place], is_abreast(place), rank(logs, place)))
     });
     // Alternate after each failure: a disk can be unfit to start from, and a rejoin's marker can be lost with its disk.
-    let guest = guests[failures as usize % 2];
+    // But of two voters, only the other can elect anyone.
+    let is_only_choice = voters.len() == 2 && is_among(guests[0], voters);
+    let guest = guests[if is_only_choice { 0 } else { failures as usize % 2 }];
     let guest_start = if is_among(guest, voters) || is_among(guest, learners) {
         Start::Resume
     } else if voters.len() + learners.len() == 2 {
@@ -211,6 +213,12 @@ mod tests {
             guests.map(|plan| (plan.guest, plan.guest_start)),
             [(1, blank_without(2)), (2, blank_without(1))]
         );
+    }
+
+    #[test]
+    fn a_node_without_a_vote_is_not_tried_in_place_of_the_other_voter() {
+        let [one, other, learner] = [1, 2, 4].map(|id| log(id, (2, 50), &[1, 2], &[4]));
+        assert_eq!(plan([Some(&one), Some(&other), Some(&learner)], [false; 3], 1).unwrap().guest, 1);
     }
 
     /// Which of these logs count, in such histories, if etcd can't start from the `unfit` ones.

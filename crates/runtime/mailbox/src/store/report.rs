@@ -32,6 +32,9 @@ pub struct Report {
     /// The history and the commit index in its witness file.
     #[serde(default)]
     pub witnessed: (u64, u64),
+    /// The same from its other notes, each after the identifier of the cell that it is about.
+    #[serde(default)]
+    pub progress: Vec<[u64; 3]>,
     /// Its wall clock while it waits, in seconds since 1970.
     #[serde(default)]
     pub clock: u64,
@@ -104,6 +107,13 @@ impl Report {
             Phase::Waiting { log, .. } => log.as_ref(),
             Phase::Inside { .. } => None,
         }
+    }
+
+    /// The latest history, and commit index, that it has seen the cell of `log` reach.
+    pub fn furthest(&self, log: Option<&Log>) -> (u64, u64) {
+        let is_of_cell = |note: &&[u64; 3]| log.is_some_and(|log| log.cluster == note[0]);
+        let notes = self.progress.iter().filter(is_of_cell).map(|note| (note[1], note[2]));
+        notes.fold(self.witnessed, Ord::max)
     }
 
     /// Whether it founded the cell, and has not waited at the gate since.

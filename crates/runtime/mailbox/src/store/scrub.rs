@@ -16,13 +16,13 @@ use tokio_rustls::TlsConnector;
 use tonic::Status;
 use tracing::{info, warn};
 
+use super::rejoin::step;
 use super::report::Report;
 use super::wal::Wal;
 use super::{Config, copy, port};
-use crate::etcd::Client;
-use crate::etcd::proto::{KeyValue, Operation, Range, Txn};
+use crate::etcd::proto::{Operation, Range, Txn};
+use crate::etcd::{Client, audit};
 use crate::job::REQUEST_TIMEOUT;
-use crate::rules::Ledger;
 use crate::{keys, note};
 
 /// The wait for the first comparison, in election timeouts. A node that has just started has enough to do.
@@ -33,8 +33,8 @@ const EVERY: u32 = 600;
 const REST_PER_COMPARISON: u32 = 3;
 /// How often the database is looked at, to see whether a snapshot has replaced it.
 const LOOK: Duration = Duration::from_millis(100);
-/// Keys that are read at once, in the search for a damaged ledger.
-const PAGE: i64 = 10_000;
+/// How often a damaged leader is asked to hand over. It gives up on that after one election timeout.
+const HAND_OVERS: u32 = 10;
 
 #[derive(Clone)]
 pub struct Scrubber {
@@ -76,7 +76,8 @@ impl Scrubber {
         let mut has_differed = false;
         loop {
             let (began, received) = (Instant::now(), *snapshots.borrow_and_update());
-            if let Some(hashes @ [own, one, other]) = self.all_hashes().await {
+            let all = [&self.own, &self.others[0], &self.others[1]];
+            if let Some(hashes @ [own, one, other]) = self.compare(all).await {
                 if own == one && one == other {
                     if *snapshots.borrow() == received {
                         _ = note::update(&self.copy_note(), [received, received]);
@@ -101,7 +102,7 @@ impl Scrubber {
             }
             let odd = usize::from(own == one);
             if [one, other].contains(&own) && self.is_worse(&self.others[odd], &self.own).await {
-                warn!(gate = self.gates[odd], "another store has a damaged ledger, so this copy stays");
+                warn!(gate = self.gates[odd], "another store's database is damaged, so this copy stays");
                 return None;
             }
             return Some("this store's database is a copy of one that may be damaged");
@@ -110,7 +111,7 @@ impl Scrubber {
             let report = port::ask(gate, self.tls.as_ref()).await;
             if !report.is_ok_and(|(report, _)| report.visit().is_none() && !report.is_copy) {
                 if self.is_worse(&self.own, &self.others[0]).await {
-                    return Some("this store's database has a damaged ledger");
+                    return Some("this store's database is damaged");
                 }
                 warn!("the other two databases are not like this one, but one may be a copy of the other");
                 return None;
@@ -119,27 +120,35 @@ impl Scrubber {
         Some("this store's database differs from the other two")
     }
 
-    /// Whether `suspect` is shown to have lost a ledger that `witness` has, and not the other way round.
+    /// Whether `suspect` is shown to have lost something that `witness` has, and not the other way round.
     async fn is_worse(&self, suspect: &Client, witness: &Client) -> bool {
-        let both =
-            async { tokio::try_join!(has_lost_ledger(suspect, witness), has_lost_ledger(witness, suspect)) };
-        matches!(timeout(self.config.election() * FIRST, both).await, Ok(Ok((true, false))))
+        self.worse([suspect, witness]).await == Some(0)
     }
 
-    /// Returns once the other two nodes have the same database, so that a snapshot of either is sound.
-    pub async fn until_others_agree(&self) {
+    async fn worse(&self, nodes: [&Client; 2]) -> Option<usize> {
+        timeout(self.config.election() * FIRST, audit::worse(nodes)).await.ok()?.ok()?
+    }
+
+    /// Returns once a snapshot from the leader, which is where etcd takes one, has no damage that the other node lacks.
+    pub async fn until_leader_is_sound(&self) {
+        self.until_others_agree(true).await;
+    }
+
+    /// Returns once the other two nodes have the same database, or if `one_will_do`, once the better one leads.
+    async fn until_others_agree(&self, one_will_do: bool) {
         let mut has_differed = false;
         loop {
             let began = Instant::now();
-            if let Some([one, other]) = self.hashes(self.others.each_ref()).await {
-                if one == other {
+            if let Some([one, other]) = self.compare(self.others.each_ref()).await {
+                let is_confirmed = one != other && std::mem::replace(&mut has_differed, true);
+                if one == other || is_confirmed && one_will_do && self.let_the_better_lead().await {
                     // A node applies no write while it hashes, so an etcd that keeps failing must not keep them at it.
                     if self.has_failed {
                         sleep(began.elapsed() * REST_PER_COMPARISON).await;
                     }
                     return;
                 }
-                if std::mem::replace(&mut has_differed, true) {
+                if is_confirmed {
                     warn!(
                         "the databases of the other two stores differ, so this one copies neither: \
                          if you know which is damaged, stop that store, move its data_dir away, and start it"
@@ -151,21 +160,46 @@ impl Scrubber {
         }
     }
 
+    /// Returns whether one of the other two nodes is shown to be damaged, and the other leads.
+    async fn let_the_better_lead(&self) -> bool {
+        let Some(worse) = self.worse(self.others.each_ref()).await else { return false };
+        warn!(gate = self.gates[worse], "another store's database is damaged, so this one copies the third");
+        for _ in 0..HAND_OVERS {
+            match step(self.others[1 - worse].status()).await {
+                Ok(better) if better.is_leader() => return true,
+                Ok(better) => _ = step(self.others[worse].hand_over(better.header.member)).await,
+                Err(_) => {}
+            }
+            sleep(self.config.election()).await;
+        }
+        false
+    }
+
     async fn rest(&self, began: Instant) {
         sleep((began.elapsed() * REST_PER_COMPARISON).max(self.config.election())).await;
     }
 
-    /// This node's hash and the other two. If its revisions are out of step with theirs, it has none to compare, and
-    /// gets one that is neither of theirs.
-    async fn all_hashes(&self) -> Option<[u32; 3]> {
-        let [one, other] = &self.others;
-        if let Some(hashes) = self.hashes([&self.own, one, other]).await {
+    /// A number for each of these `nodes`, which is the same where their databases are. Two whose revisions are out of
+    /// step may have no hashes to compare, and differ all the same.
+    async fn compare<const N: usize>(&self, nodes: [&Client; N]) -> Option<[u32; N]> {
+        if let Some(hashes) = self.hashes(nodes).await {
             return Some(hashes);
         }
-        let is_odd = async { is_out_of_step(&self.own, one).await && is_out_of_step(&self.own, other).await };
-        timeout(REQUEST_TIMEOUT, is_odd).await.ok().filter(|&is_odd| is_odd)?;
-        let [one, other] = self.hashes([one, other]).await?;
-        Some([(0..3).find(|own| ![one, other].contains(own))?, one, other])
+        let (mut in_step, mut is_any_odd) = (Vec::new(), false);
+        for (one, other) in (0..N).flat_map(|other| (0..other).map(move |one| (one, other))) {
+            match timeout(REQUEST_TIMEOUT, is_out_of_step(nodes[one], nodes[other])).await.ok()?.ok()? {
+                true => is_any_odd = true,
+                false => in_step.push((one, other)),
+            }
+        }
+        let mut numbers = is_any_odd.then(|| std::array::from_fn(|node| node as u32))?;
+        for (one, other) in in_step {
+            let hashes = self.hashes([nodes[one], nodes[other]]).await?;
+            if hashes[0] == hashes[1] {
+                numbers[other] = numbers[one];
+            }
+        }
+        Some(numbers)
     }
 
     /// The hashes of these `nodes`, if all serve and can be compared just now.
@@ -225,7 +259,7 @@ impl Scrubber {
     /// Makes room to set this store's disk aside, or deletes that instead. The other two must have just committed a write
     /// without this node.
     pub async fn make_room(&self) -> io::Result<()> {
-        self.until_others_agree().await;
+        self.until_others_agree(false).await;
         self.delete_what_the_cell_has(None).await;
         if !self.config.has_room_aside() && self.cell_has_all_of(&self.config, None).await {
             self.config.delete(self.config.member_dir())?;
@@ -265,42 +299,13 @@ impl Scrubber {
 }
 
 /// Whether two nodes have made different revisions of the same log. If not, no read shows a lower one than the last.
-async fn is_out_of_step(one: &Client, other: &Client) -> bool {
+async fn is_out_of_step(one: &Client, other: &Client) -> Result<bool, Status> {
     let mut revisions = Vec::new();
     for node in [one, other, one] {
         let read = Txn::new(None, [Operation::Range(Range::of(keys::HISTORY))]);
-        let Ok(answer) = node.transact(read).await else { return false };
-        revisions.push(answer.header.revision);
+        revisions.push(node.transact(read).await?.header.revision);
     }
-    !revisions.is_sorted()
-}
-
-/// Whether `suspect` has a sender's keys and no intact ledger for them, while `witness` has one. Ledgers have checksums.
-async fn has_lost_ledger(suspect: &Client, witness: &Client) -> Result<bool, Status> {
-    let is_ledger = |entry: &KeyValue, key: &[u8]| entry.key == key && Ledger::decode(&entry.value).is_some();
-    let has = async |node: &Client, key: &[u8]| {
-        Ok::<_, Status>(node.range(Range::of(key)).await?.found.iter().any(|it| is_ledger(it, key)))
-    };
-    let [mut from, end] = keys::mail();
-    loop {
-        let page =
-            suspect.range(Range { end: end.clone(), limit: PAGE, ..Range::of(from.clone()) }).await?.found;
-        for sender in page.chunk_by(|a, b| keys::ledger_of(&a.key) == keys::ledger_of(&b.key)) {
-            let key = keys::ledger_of(&sender[0].key);
-            // The ledger may be on the page before. And one that is written or expires meanwhile fails one of the reads.
-            if !is_ledger(&sender[0], key)
-                && has(witness, key).await?
-                && !has(suspect, key).await?
-                && has(witness, key).await?
-            {
-                return Ok(true);
-            }
-        }
-        match page.last().filter(|last| last.key >= from) {
-            Some(last) => from = [&last.key[..], &[0]].concat(),
-            None => return Ok(false),
-        }
-    }
+    Ok(!revisions.is_sorted())
 }
 
 async fn read(disk: &Config) -> Option<Wal> {

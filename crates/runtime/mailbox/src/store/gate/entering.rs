@@ -34,7 +34,7 @@ impl StartupGate {
                 has_log = self.start_over(&lenders).await?;
             }
             if !has_log {
-                self.scrubber().until_others_agree().await;
+                self.scrubber().until_leader_is_sound().await;
             }
             self.set_history(history, false)?;
             sleep_until(self.membership_after).await;

@@ -98,10 +98,10 @@ impl StartupGate {
     async fn record_history(&self) -> Result<(), Status> {
         let (own, is_loss) = (&self.clients[self.place], self.report.borrow().is_loss_untold);
         if !is_loss {
-            return history::found(own, self.next_history).await;
+            return history::found(own, self.next_history, self.invited).await;
         }
         janitor::disarm(own).await?;
-        history::begin_between(own, self.next_history, self.latest_start).await
+        history::record_loss(own, self.next_history, self.latest_start, self.invited).await
     }
 
     /// Starts etcd again without the limit that kept proxies out, now that the cell has recorded its loss.
@@ -192,6 +192,8 @@ impl StartupGate {
             self.report.send_modify(|report| (report.rejoining, report.is_stale) = (false, false));
         }
         if let Some(status) = status.filter(|_| store_status.serving) {
+            let history = self.report.borrow().history;
+            self.config.note_progress([status.header.cluster, history, status.committed]);
             self.bear_witness(status.committed);
         }
         self.report.send_modify(|report| report.store_status = store_status);

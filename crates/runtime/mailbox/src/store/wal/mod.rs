@@ -147,6 +147,12 @@ impl Wal {
         }))
     }
 
+    /// Takes every entry for committed, as those of the cell's highest log are going to be.
+    pub fn all_committed(mut self) -> Self {
+        self.state.commit = self.log.index;
+        self
+    }
+
     /// The member that has this peer address.
     pub fn membership_at(&self, peer: &str) -> Option<u64> {
         self.addresses.iter().find_map(|(&member, address)| (address == peer).then_some(member))

@@ -1,0 +1,264 @@
+//! Which of two databases that differ is damaged. Hashes don't say, but nearly every key is vouched for by another.
+//!
+//! Mail has a mark with its checksum, a mark has a countdown, and the history has a copy. So a flipped bit leaves its
+//! database at odds with itself. A database that has missed a write of mail is no better.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tonic::Status;
+use wire::mail::FETCH_LIMIT;
+
+use super::proto::{KeyValue, Operation, Range, Txn};
+use super::watermark::Stamp;
+use super::{Client, expiry};
+use crate::keys;
+use crate::rules::Ledger;
+
+/// Keys that are compared at once.
+const PAGE: usize = 10_000;
+/// Most operations that etcd allows in a transaction.
+const OPERATIONS: usize = 128;
+/// As a range's start, the first key there can be. As its end, beyond the last.
+const ANY: u8 = 0;
+
+/// One node's database.
+pub trait Database {
+    /// All that is in `ranges`, with every write that was committed before.
+    fn read(&self, ranges: Vec<Range>) -> impl Future<Output = Result<Vec<KeyValue>, Status>> + Send;
+}
+
+impl Database for Client {
+    async fn read(&self, ranges: Vec<Range>) -> Result<Vec<KeyValue>, Status> {
+        let mut found = Vec::new();
+        for some in ranges.chunks(OPERATIONS) {
+            let answer = self.transact(Txn::new(None, some.iter().cloned().map(Operation::Range))).await?;
+            found.extend(answer.outcomes.into_iter().filter_map(|it| it.range).flat_map(|it| it.found));
+        }
+        Ok(found)
+    }
+}
+
+/// The index of the one of two `nodes` that has lost something which the other has, if the other has lost nothing.
+pub async fn worse<D: Database>(nodes: [&D; 2]) -> Result<Option<usize>, Status> {
+    let (mut has_lost, mut from) = ([false; 2], vec![ANY]);
+    loop {
+        let page = Range { end: vec![ANY], limit: PAGE as i64, ..Range::of(from.clone()) };
+        let first = nodes[0].read(vec![page]).await?;
+        let last = first.iter().map(|it| &it.key).max().filter(|_| first.len() == PAGE);
+        let next = last.map(|key| [&key[..], &[0]].concat());
+        let same_keys = Range { end: next.clone().unwrap_or(vec![ANY]), ..Range::of(from) };
+        let pages = [first, nodes[1].read(vec![same_keys]).await?]
+            .map(|page| page.into_iter().map(|it| (it.key.clone(), it)).collect::<BTreeMap<_, _>>());
+        for key in pages.iter().flat_map(BTreeMap::keys).collect::<BTreeSet<_>>() {
+            let entries = pages.each_ref().map(|page| page.get(key));
+            // A node that takes no writes lacks any number of keys, and one is enough.
+            let is_known =
+                |node: usize| has_lost[node] && revision(entries[node]) < revision(entries[1 - node]);
+            if differ(entries) && !is_known(0) && !is_known(1) {
+                let losses = losses_at(nodes, key).await?;
+                has_lost = [0, 1].map(|node| has_lost[node] || losses[node]);
+            }
+            if has_lost == [true; 2] {
+                return Ok(None);
+            }
+        }
+        match next {
+            Some(next) => from = next,
+            None => return Ok(has_lost.iter().position(|&has_lost| has_lost)),
+        }
+    }
+}
+
+fn revision(entry: Option<&KeyValue>) -> i64 {
+    entry.map_or(0, |it| it.mod_revision)
+}
+
+fn differ(entries: [Option<&KeyValue>; 2]) -> bool {
+    let [one, other] = entries.map(|entry| entry.map(|it| (&it.key, &it.value)));
+    one != other
+}
+
+/// Whether each node has lost what belongs at `key`. One that is written meanwhile shows nothing.
+async fn losses_at<D: Database>(nodes: [&D; 2], key: &[u8]) -> Result<[bool; 2], Status> {
+    let both = async || Ok::<_, Status>([get(nodes[0], key).await?, get(nodes[1], key).await?]);
+    let before = both().await?;
+    let entries = before.each_ref().map(Option::as_ref);
+    if !differ(entries) {
+        return Ok([false; 2]);
+    }
+    let are_intact = [is_intact(nodes[0], key).await?, is_intact(nodes[1], key).await?];
+    if both().await? != before {
+        return Ok([false; 2]);
+    }
+    let matters = key == keys::HISTORY || key.first() == Some(&keys::MAIL);
+    Ok([0, 1].map(|node| match are_intact {
+        [true, true] => matters && revision(entries[node]) <= revision(entries[1 - node]),
+        _ => !are_intact[node] && are_intact[1 - node],
+    }))
+}
+
+async fn get(node: &impl Database, key: &[u8]) -> Result<Option<KeyValue>, Status> {
+    Ok(node.read(vec![Range::of(key)]).await?.pop())
+}
+
+/// Whether what a node has at `key`, or that it has nothing there, agrees with its other keys.
+async fn is_intact(node: &impl Database, key: &[u8]) -> Result<bool, Status> {
+    let entry = get(node, key).await?;
+    // etcd finds an entry by an index in memory, and gives the key that is on its disk.
+    if entry.as_ref().is_some_and(|it| it.key != key) {
+        return Ok(false);
+    }
+    Ok(match keys::kind(key) {
+        keys::Kind::Mail => is_mail_intact(node, key).await?,
+        keys::Kind::Mark { group, of } => {
+            (entry.is_none() || get(node, &keys::countdown(group)).await?.is_some())
+                && is_mail_intact(node, of).await?
+        }
+        keys::Kind::Countdown { group } => match entry {
+            Some(countdown) => expiry::time_left(&countdown.value).is_some(),
+            None => {
+                let [key, end] = keys::marks(group);
+                node.read(vec![Range { end, limit: 1, ..Range::of(key) }]).await?.is_empty()
+            }
+        },
+        keys::Kind::History => {
+            match (get(node, keys::HISTORY).await?, get(node, keys::HISTORY_COPY).await?) {
+                (Some(history), Some(copy)) => {
+                    history.key == keys::HISTORY
+                        && (copy.mod_revision < history.mod_revision || copy.value == history.value)
+                }
+                (history, _) => history.is_some(),
+            }
+        }
+        keys::Kind::Stamp => match get(node, keys::LAST_WRITER).await?.as_ref().map(Stamp::parse) {
+            Some(Some(stamp)) => get(node, &stamp.key()).await?.is_some(),
+            last_writer => last_writer.is_none(),
+        },
+        keys::Kind::Other => true,
+        keys::Kind::Unknown => entry.is_none(),
+    })
+}
+
+async fn is_mail_intact(node: &impl Database, key: &[u8]) -> Result<bool, Status> {
+    let (entry, [first, end]) = (get(node, key).await?, keys::countdowns());
+    let countdowns = node.read(vec![Range { end, ..Range::of(first) }]).await?;
+    let groups = countdowns.iter().filter(|it| expiry::time_left(&it.value).is_some());
+    let marks =
+        node.read(groups.map(|it| Range::of(keys::mark(keys::number(&it.key), key))).collect()).await?;
+    let Some(entry) = entry else { return Ok(marks.is_empty()) };
+    // A proxy of `84367a9` gives its keys a lease instead.
+    if entry.lease == 0 && !marks.iter().any(|mark| expiry::vouches_for(mark, &entry)) {
+        return Ok(false);
+    }
+    if keys::ledger_of(key) != key {
+        return Ok(true);
+    }
+    // A node that has lost a ledger begins another with the next put.
+    let Some(ledger) = Ledger::decode(&entry.value) else { return Ok(false) };
+    let [first, end] = keys::fragments_of(key);
+    let fragments = node.read(vec![Range { end, limit: FETCH_LIMIT as i64, ..Range::of(first) }]).await?;
+    Ok(fragments.iter().all(|it| ledger.contains(keys::number(&it.key))))
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::mail::MessageFragment;
+    use wire::{CallId, Leg, Party};
+
+    use super::*;
+    use crate::Limits;
+    use crate::etcd::expiry::Groups;
+    use crate::rules::Account;
+
+    #[derive(Clone, Default)]
+    struct Keys(BTreeMap<Vec<u8>, KeyValue>);
+
+    impl Database for Keys {
+        async fn read(&self, ranges: Vec<Range>) -> Result<Vec<KeyValue>, Status> {
+            let found = ranges.into_iter().flat_map(|Range { key, end, limit, .. }| {
+                let from_start = self.0.range(key.clone()..).map(|(_, entry)| entry.clone());
+                let is_in = move |it: &KeyValue| end == [ANY] || it.key == key || it.key < end;
+                from_start.take_while(is_in).take(if limit == 0 { usize::MAX } else { limit as usize })
+            });
+            Ok(found.collect())
+        }
+    }
+
+    impl Keys {
+        fn apply(&mut self, mod_revision: i64, operations: impl IntoIterator<Item = Operation>) {
+            for operation in operations {
+                let Operation::Put(put) = operation else { unreachable!() };
+                self.0.insert(
+                    put.key.clone(),
+                    KeyValue { key: put.key, mod_revision, value: put.value, lease: 0 },
+                );
+            }
+        }
+
+        /// Stores one fragment of `call`, with a ledger that lists no other.
+        fn store(&mut self, revision: i64, call: u64, number: u64) {
+            let (sender, mut account) = (Leg { call: CallId(call), party: Party::A }, Account::default());
+            account.admit(&MessageFragment { number, body: vec![7] }, None, None, 1).unwrap();
+            let [one, other] = Groups::new(Limits::default()).take(0, 1);
+            self.apply(revision, one.put(keys::fragment(sender, number), vec![7]));
+            self.apply(revision, other.put(keys::ledger(sender), account.ledger.encode()));
+            self.apply(revision, [one.countdown(), other.countdown()].into_iter().chain(Stamp::put(9)));
+        }
+
+        /// The same, with one `bit` flipped in the key and value of the entry at `key`.
+        fn flipped(&self, key: &[u8], bit: usize) -> Self {
+            let mut this = self.clone();
+            let mut entry = this.0.remove(key).unwrap();
+            *entry.key.iter_mut().chain(&mut entry.value).nth(bit / 8).unwrap() ^= 1 << (bit % 8);
+            this.0.entry(entry.key.clone()).or_insert(entry);
+            this
+        }
+    }
+
+    fn sound() -> Keys {
+        let mut keys = Keys::default();
+        for (revision, key) in [(2, keys::HISTORY), (3, keys::HISTORY_COPY)] {
+            let put = crate::etcd::proto::Put { key: key.into(), value: b"1700000000".into() };
+            keys.apply(revision, [Operation::Put(put)]);
+        }
+        keys.store(4, 1, 1);
+        keys
+    }
+
+    async fn verdicts(one: &Keys, other: &Keys) -> [Option<usize>; 2] {
+        [worse([one, other]).await.unwrap(), worse([other, one]).await.unwrap()]
+    }
+
+    #[tokio::test]
+    async fn any_flipped_bit_of_mail_or_of_the_history_is_blamed_on_its_database_and_none_on_the_other() {
+        let sound = sound();
+        for (key, entry) in &sound.0 {
+            for bit in 0..8 * (key.len() + entry.value.len()) {
+                let verdicts = verdicts(&sound.flipped(key, bit), &sound).await;
+                let is_harmless = [keys::HISTORY_COPY, keys::LAST_WRITER].contains(&&key[..]) && bit < 8;
+                assert!(
+                    verdicts == [Some(0), Some(1)] || is_harmless && verdicts == [None; 2],
+                    "{key:?} {bit}"
+                );
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_damaged_database_is_not_the_worse_if_the_other_has_missed_mail() {
+        let behind = sound();
+        let mut ahead = behind.clone();
+        ahead.store(5, 2, 1);
+        assert_eq!(verdicts(&behind, &ahead).await, [Some(0), Some(1)]);
+        assert_eq!(verdicts(&behind, &ahead.flipped(keys::HISTORY, 0)).await, [None; 2]);
+    }
+
+    #[tokio::test]
+    async fn a_ledger_that_was_begun_again_is_not_intact() {
+        let sound = sound();
+        let mut damaged = sound.flipped(&keys::ledger(Leg { call: CallId(1), party: Party::A }), 40);
+        damaged.store(5, 1, 2);
+        let ledger = keys::ledger(Leg { call: CallId(1), party: Party::A });
+        assert!(!is_intact(&damaged, &ledger).await.unwrap() && is_intact(&sound, &ledger).await.unwrap());
+    }
+}
