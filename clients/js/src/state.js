@@ -36,6 +36,9 @@ const fresh = () => ({
   lastReceipt: null,
   received: 0,
   wasAdmitted: false,
+  wasLetIn: false,
+  /** @type {{sent: number, hasHungUp: boolean} | null} What had been said in time, if no edge has let a load in since. Nothing later has left. */
+  inTime: null,
   hasHungUp: false,
   /** The other party's log says that it has hung up, up to `collected`. */
   hasPeerClosed: false,

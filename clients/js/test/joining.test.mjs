@@ -79,7 +79,8 @@ class Tab {
     } finally {
       Object.assign(globalThis, timers);
     }
-    for (const name of ["message", "refused", "error", "ended"]) this.call.on(name, (it) => this.events.push({ name, ...it }));
+    this.listen();
+    for (const name of ["refused", "error", "ended"]) this.call.on(name, (it) => this.events.push({ name, ...it }));
     page.isAway = false;
     page.control = {
       tick: () => {
@@ -89,6 +90,10 @@ class Tab {
       },
       handle: (message) => [...this.sockets].find(({ status }) => !status.is_cut_off)?.give(message),
     };
+  }
+
+  listen() {
+    this.deafen = this.call.on("message", (it) => this.events.push({ name: "message", ...it }));
   }
 
   get bodies() {
@@ -137,6 +142,67 @@ test("a party that has been in the call collects its mail with an expired token,
   const late = new Tab(b, EXPIRED);
   await world.runUntil(() => late.ended);
   assert.deepEqual([late.refusal, late.bodies, ringing.ended], ["expired", texts, undefined]);
+});
+
+/** B has joined and gone, and A has left it a message. */
+async function withMail() {
+  const [world, a, b] = empty();
+  const { storage } = new Tab(b);
+  await world.run(1000);
+  b.isAway = true;
+  const ringing = new Tab(a);
+  ringing.call.send("ring");
+  await world.runUntil(() => ringing.call.counts.acked === 1);
+  return [world, b, ringing, storage];
+}
+
+for (const hasStorage of [false, true]) {
+  test(`what a load with an expired token says is not sent, ${hasStorage ? "with" : "without"} its storage`, async () => {
+    const [world, b, ringing, storage] = await withMail();
+    const bodies = [];
+    for (const isClosed of [true, false, false]) {
+      const late = new Tab(b, EXPIRED, hasStorage ? storage : new Map());
+      late.call.send("unwelcome");
+      if (isClosed) continue;
+      late.call.hangUp();
+      await world.runUntil(() => late.ended);
+      assert.deepEqual([late.refusal, late.call.counts.acked], ["expired", 0]);
+      bodies.push(...late.bodies);
+    }
+    await world.run(3000);
+    assert.deepEqual([bodies, ringing.bodies, ringing.ended], [["ring"], [], undefined]);
+  });
+}
+
+for (const hasMail of [false, true]) {
+  test(`a load with an expired token does not replace a page that ${hasMail ? "leaves a message waiting" : "rings"}`, async () => {
+    const [world, a, b] = empty();
+    const [other, live] = [new Tab(a), new Tab(b)];
+    live.deafen();
+    if (hasMail) other.call.send("one");
+    await world.run(3000);
+    const late = new Tab(world.copy({ ...b, storage: new Map() }), EXPIRED);
+    await world.run(hasMail ? 70_000 : 8000);
+    live.listen();
+    await world.runUntil(() => late.ended);
+    assert.deepEqual([live.ended, live.bodies, late.bodies], [undefined, hasMail ? ["one"] : [], []]);
+  });
+}
+
+test("a page that was let in collects with an expired token, though it has stored nothing", async () => {
+  const [world, a, b] = empty();
+  world.isStoreDown = true;
+  const { storage } = new Tab(b);
+  await world.run(1000);
+  b.isAway = true;
+  await world.run(100);
+  world.isStoreDown = false;
+  const ringing = new Tab(a);
+  ringing.call.send("ring");
+  await world.runUntil(() => ringing.call.counts.acked === 1);
+  const late = new Tab(b, EXPIRED, storage);
+  await world.runUntil(() => late.ended);
+  assert.deepEqual(late.bodies, ["ring"]);
 });
 
 for (const [fault, status] of Object.entries({ "has a wrong clock": { is_expired: true }, "is cut off": { is_cut_off: true } })) {

@@ -21,6 +21,9 @@ export const OVERDUE_MS = 400;
 /** Between fetches that nothing is waiting for, while the other page is away. */
 export const POLL_MS = 1000;
 
+/** While mail waits, the live incarnation adds a summary at least this often. See `outside.js`. */
+const RENEW_MS = 20_000;
+
 /** Copies of a record that fail authentication before the app is told. */
 const MOST_DAMAGED = 3;
 
@@ -124,6 +127,7 @@ export class Log {
   #hasCarried = false;
   /** The last record was a summary, so it is the turn of messages. */
   #hasSummarized = false;
+  #storedAt = 0;
   /** @type {WeakSet<Message>} */
   #appended = new WeakSet();
   /** @type {ReturnType<typeof cut> & {isClosing: boolean} | undefined} The batch that is being stored. */
@@ -186,6 +190,12 @@ export class Log {
     return this.#batch?.last !== undefined && !this.#record?.isRefused;
   }
 
+  /** Whether the other party's log may hold a message that this party has not had. */
+  get hasMail() {
+    const { collected } = this.#state.saved;
+    return this.#isBehind || this.#inbox.logged.some(({ number, messages }) => number > collected && messages.length > 0);
+  }
+
   /** Whether the other party's log says that it has hung up. */
   get hasPeerClosed() {
     return this.#state.saved.hasPeerClosed || this.#hasReadClosed;
@@ -232,10 +242,14 @@ export class Log {
     this.#passFences();
     if (this.isCurrent) this.#append(now, isOverdue, isClosing);
     this.#sendCheck(now, isAway);
+    this.read(now, isAway);
+  }
+
+  /** Fetches what is due. @param {number} now @param {boolean} isAway Whether the other page is. */
+  read(now, isAway) {
     const awaitsFence = this.#stored.some(({ fence }) => fence === undefined);
     const isUnsure = !this.isCurrent || this.#inbox.checked < this.#read;
-    const isBehind = this.owesFetch || this.peerHighest > Math.max(this.#next - 1, this.#inbox.passed);
-    const isWaiting = isUnsure || isBehind || awaitsFence || this.#put.attempt > 1;
+    const isWaiting = isUnsure || this.owesFetch || this.#isBehind || awaitsFence || this.#put.attempt > 1;
     if (now < this.#fetch.at + (isWaiting ? OVERDUE_MS : isAway ? POLL_MS : Infinity)) return;
     const [attempt, copy] = [this.#fetch.attempt++ % 256, this.#fetch.copy % 256];
     Object.assign(this.#fetch, { at: now, from: this.#next });
@@ -285,6 +299,10 @@ export class Log {
     return Math.max(this.#read, this.#state.saved.collected) + 1;
   }
 
+  get #isBehind() {
+    return this.peerHighest > Math.max(this.#next - 1, this.#inbox.passed);
+  }
+
   /** Both pages may lose their storage. Only the log then keeps a message that had a receipt from being sent again. */
   get #owesReceipt() {
     const { safe, acked } = this.#state.saved;
@@ -316,7 +334,8 @@ export class Log {
   #append(now, isOverdue, isClosing) {
     const { pending, cursors, echo, safe } = this.#state.saved;
     const isFinal = this.isDenied || this.#isFinal;
-    const owesSummary = !this.hasTakenOver || this.#inbox.hasNews || this.#owesReceipt || this.#owesFence;
+    const owesRenewal = now - this.#storedAt > RENEW_MS && this.hasMail;
+    const owesSummary = !this.hasTakenOver || owesRenewal || this.#inbox.hasNews || this.#owesReceipt || this.#owesFence;
     // A summary needs no quota, so it does not wait behind messages that do.
     if (this.#batch?.last && (isFinal || (owesSummary && this.#record?.isRefused))) this.#dropBatch();
     /** @param {Message} message Nothing that was said after a hang-up is stored. */
@@ -365,7 +384,7 @@ export class Log {
     if (!batch || !record) return;
     this.#isFinal ||= record.isFinal;
     this.#proxy = this.#put.proxy + Math.max(this.#put.attempt - 1, 0);
-    [this.hasTakenOver, this.#hasSummarized] = [true, record.isSummary];
+    [this.hasTakenOver, this.#hasSummarized, this.#storedAt] = [true, record.isSummary, performance.now()];
     if (record.isSummary) [this.#recorded, this.#kept] = [record.cursors, Math.max(this.#kept, record.safe)];
     if (batch.last) this.logged = number;
     [this.highest, this.#record, this.#put.attempt] = [number, undefined, 0];

@@ -48,6 +48,7 @@ const PACKAGE: &[(&str, &str)] = files!["../../../../clients/js/src/" at "/meshl
     "control/format.js",
     "control/inbox.js",
     "control/log.js",
+    "control/outside.js",
     "control/receipts.js",
     "credential.js",
     "description.js",

@@ -30,8 +30,14 @@ pub struct Checkpoint {
     #[serde(default, with = "slot")]
     pub(crate) predecessor: Slot,
     /// If it began as the former version's: the last fragment that was dealt with in each of the other party's streams.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub(crate) former: Option<Vec<(u32, u64)>>,
+    /// An edge has let one of the lineage in.
+    #[serde(default)]
+    pub(crate) was_let_in: bool,
+    /// The writers of those of its messages that no incarnation has held since an edge let it in. None of them has left.
+    #[serde(default)]
+    pub(crate) outsiders: Vec<MessageStreamId>,
 }
 
 /// A checkpoint of another format does not decode.
@@ -79,6 +85,8 @@ impl Checkpoint {
             peer_origin,
             predecessor,
             former: None,
+            was_let_in: false,
+            outsiders: Vec::new(),
         }
     }
 

@@ -85,7 +85,7 @@ pub struct Findings {
     /// The slot of the fragment that it last gave under the number that was wanted.
     given: Slot,
     /// When a write of our record was last found to have succeeded.
-    recorded_at: Instant,
+    pub recorded_at: Instant,
 }
 
 impl Findings {
@@ -662,7 +662,10 @@ impl Control {
         if self.goodbye.is_some() {
             self.recorder.make_way_for_goodbye(now);
         }
-        if self.recorder.is_idle() && self.is_record_behind() {
+        if self.recorder.is_idle() {
+            if !self.is_record_behind() && now < self.renewal() {
+                return self.renewal();
+            }
             // Or the message after that would wait for two writes.
             let until = self.findings.recorded_at + WAIT_FOR_APP;
             if self.was_held_up && !self.incoming.is_saved() && now < until {

@@ -1,26 +1,50 @@
 //! An incarnation that no edge has accepted, and how it collects its party's mail if its token has expired.
 //!
-//! To collect is to take over, and it can't carry the call on. So it must not replace an incarnation that can.
+//! Such a run may collect, and finish what its party said in time. What was said from outside counts only once an edge has let
+//! the party in.
+//!
+//! To collect is to take over, and it can't carry the call on. So it must not replace an incarnation that can. That one holds
+//! its record as a lease: it writes it again for as long as mail waits.
 
 use wire::{Instant, Span};
 
-use super::{Control, Mailbox, Post};
+use super::{Checkpoint, Control, Mailbox, MessageStreamId, Post, Stage, slot};
 use crate::ending::LOST_AFTER;
-use crate::event::Events;
+use crate::event::{Event, Events};
 
 /// The most that counts of the time between two answers. While the mailbox is down, nobody can collect from it.
 const LONGEST_GAP: Span = Span::from_secs(3);
 
-/// What such an incarnation has seen of its party's record.
-#[derive(Default)]
+/// While mail waits, the live incarnation writes its record at least this often.
+const RENEW_AFTER: Span = Span::from_secs(20);
+
+/// What such an incarnation has said, and has seen of its party's record.
 pub struct Outside {
-    /// Its version, and when it was last read.
+    /// Its own mark, and [`Checkpoint::outsiders`].
+    writers: Vec<MessageStreamId>,
+    /// The party's goodbye is this incarnation's.
+    pub has_hung_up: bool,
+    /// The record's version, and when it was last read.
     last: Option<(Option<u64>, Instant)>,
     /// For how long it has been seen not to change.
     pub watched: Span,
 }
 
 impl Outside {
+    pub fn new(mut writers: Vec<MessageStreamId>, mark: MessageStreamId) -> Self {
+        writers.push(mark);
+        Self { writers, has_hung_up: false, last: None, watched: Span::ZERO }
+    }
+
+    /// Keeps a later run from taking what was said from outside for said in time.
+    pub fn qualify(&self, checkpoint: &mut Checkpoint) {
+        let has_written = |&mark: &MessageStreamId| checkpoint.sent.fragments.iter().any(|it| it.mark == mark);
+        checkpoint.outsiders = self.writers.iter().copied().filter(has_written).collect();
+        if self.has_hung_up {
+            (checkpoint.sent.closed, checkpoint.refusal) = (false, None);
+        }
+    }
+
     pub fn handle_read(&mut self, now: Instant, version: Option<u64>) {
         if let Some((before, then)) = self.last.replace((version, now)) {
             let gap = (now - then).min(LONGEST_GAP);
@@ -32,6 +56,16 @@ impl Outside {
 impl Control {
     pub fn is_outside(&self) -> bool {
         self.outside.is_some()
+    }
+
+    /// Begins to take part, since an edge has accepted the token.
+    pub fn let_in(&mut self, now: Instant, events: &mut Events) {
+        if self.outside.take().is_some() {
+            let is_news = !std::mem::replace(&mut self.was_let_in, true);
+            events.extend((self.durable && (is_news || self.outgoing.written.number > 0)).then_some(Event::Save));
+            self.deadline = now;
+            self.collecting.owe();
+        }
     }
 
     /// Reads the mailbox, and returns when to do so again.
@@ -49,24 +83,38 @@ impl Control {
             return (self.mailbox == Mailbox::Absent).then_some(false);
         }
         let record = self.recorder.stored.as_ref();
-        let has_joined = record.is_some() || self.succession.inherited > 0;
-        let is_over = self.findings.is_theirs_closed || record.is_some_and(|it| it.goodbye.is_some());
+        let has_joined = record.is_some() || self.was_let_in || self.succession.inherited > 0;
+        let is_heir = record.is_none_or(|it| self.succession.lineage.contains(&it.mark));
+        let is_over = self.findings.is_theirs_closed
+            || record.is_some_and(|it| it.goodbye.is_some())
+            || is_heir && self.goodbye.is_some() && !outside.has_hung_up;
         let has_mail = self.incoming.has_unread() || self.collecting.is_behind(&self.incoming);
         if !has_joined || is_over {
             return Some(has_joined);
         } else if !has_mail {
             return Some(false);
         }
-        // An incarnation that has left mail waiting for this long has lost the call.
-        let is_heir = record.is_none_or(|it| self.succession.lineage.contains(&it.mark));
+        // An incarnation that has not renewed its record for this long has lost the call.
         (is_heir || outside.watched > LOST_AFTER + LONGEST_GAP).then_some(true)
     }
 
-    /// Takes part without the messages that this incarnation has written, and returns how many those were.
+    /// Takes part, without what was said from outside. Returns how many messages that was.
     pub fn collect_only(&mut self, now: Instant, events: &mut Events) -> u64 {
-        let (before, mark) = (self.unacknowledged(), self.outgoing.mark);
-        self.restart_outgoing(now, |writer| writer != mark, events);
-        self.let_in(now);
+        let Some(outside) = self.outside.take() else { return 0 };
+        if outside.has_hung_up {
+            self.goodbye = self.recorder.stored.as_ref().and_then(|it| it.goodbye).map(|it| it.refusal);
+            self.stage = Stage::WindingDown;
+        }
+        let before = self.unacknowledged();
+        self.restart_outgoing(now, |writer| !outside.writers.contains(&writer), events);
+        self.collecting.owe();
         before - self.unacknowledged()
+    }
+
+    /// When the record must be written again, so that no such incarnation takes this one for gone.
+    pub(super) fn renewal(&self) -> Instant {
+        let recorded = self.recorder.stored.as_ref().map_or(0, |it| it.received.cursor.slot);
+        let has_mail = slot::stored(recorded) < self.collecting.highest.max(self.peer_stored);
+        if has_mail { self.findings.recorded_at + RENEW_AFTER } else { Instant::NEVER }
     }
 }

@@ -307,3 +307,60 @@ fn a_party_that_was_refused_collects_the_rest_after_its_token_has_expired() {
     world.run(ms(15_000));
     assert_eq!(world.apps[B].messages().last(), Some(&vec![49]));
 }
+
+#[test]
+fn what_an_expired_token_says_is_not_sent_however_often_it_is_run() {
+    for (is_durable, hangs_up) in [(true, false), (true, true), (false, true)] {
+        let mut world = with_mail_for_an_expired_token(is_durable, false);
+        for is_killed in [true, false, false] {
+            (world.apps[B].offline, world.store.down) = (is_killed, is_killed);
+            world.join(B);
+            world.send(B, b"unwelcome");
+            if hangs_up {
+                world.hang_up(B);
+            }
+            world.run(ms(if is_killed { 100 } else { 80_000 }));
+        }
+        assert_eq!(world.apps[B].messages().len(), 50);
+        assert_eq!((world.apps[A].messages().len(), world.apps[A].ended()), (0, None));
+    }
+}
+
+#[test]
+fn a_run_with_an_expired_token_does_not_replace_a_party_whose_app_is_busy() {
+    let mut world = World::new(2, true, 1);
+    world.apps[B].durable = true;
+    let mut world = world.joined();
+    world.set_expired(B, true);
+    world.apps[B].is_disk_full = true;
+    world.send(A, b"one");
+    world.run(ms(4_000));
+    let admitted = world.apps[B].pause();
+    world.replaced.push(admitted);
+    world.apps[B].address.set_port(6_000);
+    world.join(B);
+    world.run(ms(150_000));
+    world.replaced[0].is_disk_full = false;
+    world.run(ms(2_000));
+    assert_eq!((world.replaced[0].ended(), world.replaced[0].messages().len()), (None, 1));
+    assert_eq!(world.apps[B].ended().map(|it| it.reason), Some(EndReason::Refused));
+    assert!(world.apps[B].messages().is_empty());
+}
+
+#[test]
+fn a_party_that_was_let_in_collects_after_its_token_has_expired_though_it_has_no_record() {
+    let mut world = World::new(2, true, 1);
+    (world.apps[B].durable, world.store.down) = (true, true);
+    world.join(B);
+    world.run(ms(2_000));
+    world.edges.values_mut().for_each(|edge| edge.mood = Mood::Undecided);
+    (world.apps[B].caller, world.store.down) = (None, false);
+    world.join(A);
+    world.send(A, b"ring");
+    world.run(ms(3_000));
+    assert!(world.apps[A].acked() == 1 && world.store.records[B].is_none());
+    world.set_expired(B, true);
+    world.join(B);
+    world.run(ms(10_000));
+    assert_eq!(world.apps[B].messages(), [b"ring"]);
+}
