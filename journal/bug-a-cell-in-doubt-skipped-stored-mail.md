@@ -1,6 +1,6 @@
 # After a long power cut, stored messages were skipped
 
-Status: partly mended
+Status: mended, but for mail behind a lost fragment, for which no fix is possible
 
 **Found by** a tester.
 
@@ -10,7 +10,14 @@ Status: partly mended
 
 **Fix.** Doubt only stops the cell from vouching. A record that has gone back is written again, and then a sender stores again all that has had no receipt. In the other order, one history of 20,000 had a later incarnation take itself for the first, and overtake them. The judge now excuses only a message of which no copy can be left. It failed 35 of 1,500 such histories before the fix.
 
-**What is left.** If the sender is gone, a stream ends at its first lost fragment. A fragment does not say whether it begins a message, and the missing ones may yet come in a later stream. Passing the gap could cut a message, or reorder two.
+**What is left.** If the sender is gone, a stream ends at its first lost fragment. Puts overtake each other, so a backup can hold message 3 without message 2. Two histories then leave the same bytes in the cell:
+
+| message 2 | the receiver must |
+|---|---|
+| was stored after the backup, and both were acknowledged | deliver 3, as 2 is gone |
+| was never stored, and its sender was killed holding both | wait: the sender may resume, and 2 must come first |
+
+Only the sender's state tells them apart. To pass the gap in the second would lose message 2, and the receipt for 3 would acknowledge it.
 
 A backup can also bring a message back after a later one was delivered. An old incarnation that knows nothing of the later one is then handed it.
 

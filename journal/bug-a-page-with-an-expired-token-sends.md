@@ -1,6 +1,6 @@
 # A page with an expired token sends, and can end a page that rings
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,11 @@ Status: open
 
 **Cause.** `Expiry.isOutside` (`clients/js`) is false once `#hasJoined`, and pages have nothing like the library's `collect_only`.
 
-**Still to try.** This is untried. Drop a load's own messages unless `wasLetIn`. Let it take over only as the library does.
+A relay also gave the late load its party's one socket, so the page that rang had to open another, and was then too late itself.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `endings/expired_pages.py pages talks` and `endings/expired_pages.py pages rings`.
+**Fix.** Pages have the library's rule (`control/outside.js`). Until an edge lets it in, a load only reads the mailbox, and its storage says what had been said in time.
+If it is refused, it drops the rest, and takes over only as the library would. A relay tells a late load so, and keeps the socket of a page that came in time.
+
+**Cost.** A page sends its first note a round trip to its edge later. A new tab with an expired token waits 63 s for its mail, unless either party has hung up.
+
+**Tests.** "what a load with an expired token says…" and "a load with an expired token does not replace…" in `clients/js/test/joining.test.mjs`; `a_token_has_expired_only…` in `crates/runtime/cli/tests/fleet/pages.rs`; `endings/expired_pages.py` among [the findings' cases](../tests/outside/findings/README.md).

@@ -1,6 +1,6 @@
 # On a Unix socket that is also an input, `connect` can repeat a message
 
-Status: open
+Status: mended, unless another process has that socket as its input too
 
 **Found by** a tester.
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** Any read clears `ECONNRESET`, which is the only sign of unread bytes. So `hand_over` (`connect/src/output.rs`) takes every close of such a socket for a reset.
 
-**Still to try.** This is untried. Where only `connect` reads the socket, have `Input` record `ECONNRESET` when it takes it, for the watcher too.
+**Fix.** `Input` polls first, and never reads a stream that has ended and is empty. So the error stays, for the watcher too.
+Another process's read would still clear it, and the kernel keeps no other sign. There a close still counts as a reset, since a repeat is better than a loss.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `clients/readers.py read-then-gone`.
+**Tests.** `on_a_socket_that_is_the_input_too_…` (lab), and `clients/readers.py read-then-gone` among [the findings' cases](../tests/outside/findings/README.md).

@@ -1,6 +1,6 @@
 # `AlreadyDelivered` can name an earlier message after a later one
 
-Status: open
+Status: mended
 
 **Found by** a seeded random test.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A replaced incarnation dealt with message 2 after its replacement had left that stream. The sender's echo names 2, and the record, whose cursor is further, names 1. They have different writers, and nothing says which wrote first.
 
-**Still to try.** Cursors could carry the turn of the last message's writer.
+**Fix.** A second `AlreadyDelivered` is given only for a message that is known to be later: it has the same writer, or the writer of its cursor's stream, or comes with word of the first. The cursor moves as before.
 
-**Test.** `known_issue_already_delivered_can_name_…` in `incoming.rs`. The history's own seed passes since a change of timing.
+**Test.** `already_delivered_names_no_earlier_message_after_a_later` in `incoming.rs`.

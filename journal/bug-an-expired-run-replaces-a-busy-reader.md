@@ -1,6 +1,6 @@
 # A run with an expired token replaces an admitted party whose reader is busy
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** `may_collect` (`caller/src/control/outside.rs`) takes a record that stands still for a lost call.
 
-**Still to try.** This is untried. Let an incarnation with a ticket take over again from a collector, or have it touch its record while mail waits.
+**Fix.** The record is a lease. While the mailbox may hold something beyond its cursor, the live incarnation writes it again every 20 s.
+To let the party take over again from a collector was not chosen: by then the collector has had its messages.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `endings/expired_again.py busy`.
+**Cost.** A write every 20 s for each party whose app leaves a stored message waiting.
+
+**Tests.** `a_run_with_an_expired_token_does_not_replace_a_party_whose_app_is_busy` (the caller's stories), and `endings/expired_again.py busy` among [the findings' cases](../tests/outside/findings/README.md).

@@ -13,6 +13,7 @@ Status: mended
 **What the first fix broke.** A tester's refused run replaced an admitted incarnation that was offline for a moment, and had its own messages acknowledged. A party that waited recorded `expired` as its goodbye, which spoilt a token that was minted again.
 Now a run whose state did not write the record first watches it for longer than a call can be out of touch. It drops its own messages, and `expired` is never a goodbye. A hang-up also used to get an expired token in, and no longer does.
 
-**What is left.** An incarnation whose app leaves mail waiting for over a minute can still be replaced so. So can one whose state was copied before its admission. A party that never wrote a record can't collect.
+**A party that never wrote a record** could not collect. Its state now says that an edge has let it in, and that is enough. Without state it looks just like a party that comes too late, whose mail must wait for a token that is minted again.
+The proof of joining is not saved: a run that began after `exp` could then [send](bug-an-expired-token-sends-in-its-second-run.md). It collects without it.
 
-**Test.** `a_run_with_an_expired_token_…`, `a_party_that_is_refused_as_expired_…`, `a_party_that_has_a_record_collects_…`, `an_expired_token_writes_nothing_…` and the random histories (the caller's stories). `a_party_that_joined_in_time_…` (the relay's).
+**Test.** `a_run_with_an_expired_token_…`, `a_party_that_is_refused_as_expired_…`, `a_party_that_has_a_record_collects_…`, `a_party_that_was_let_in_collects_…`, `an_expired_token_writes_nothing_…` and the random histories (the caller's stories). `a_party_that_joined_in_time_…` (the relay's).

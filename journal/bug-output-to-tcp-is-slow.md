@@ -1,6 +1,6 @@
 # `connect` is slow and busy when it prints to TCP
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `waits_on_this_host` (`connect/src/output.rs`) reads all of `/proc/net/tcp` and `tcp6` at each look.
 
-**Still to try.** This is untried. Make one exact `sock_diag` query, which would also match addresses.
+**Fix.** One `sock_diag` query for that very socket (`tcp.rs`). It matches addresses too, and a reader's socket that has gone counts as a reset.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `clients/readers.py tcp-pace`.
+**Tests.** `it_finds_what_a_reader_has_left_…` there, and `clients/readers.py tcp-pace` among [the findings' cases](../tests/outside/findings/README.md).

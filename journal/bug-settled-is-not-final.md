@@ -1,6 +1,6 @@
 # A message can be acknowledged after its receiver has ended settled
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** A record says that its party has said goodbye, and not whether it has settled. So a later incarnation takes whatever comes, and gives receipts.
 
-**Still to try.** Notes and records could say that an incarnation has inherited its goodbye, so that its receipts acknowledge nothing new. To record the settling itself would cost each call a third write.
+**Fix.** Notes and records say that their incarnation has inherited its goodbye, and its receipts then acknowledge nothing new. It may still be handed such a message, since it can't tell which were acknowledged.
+To record the settling itself would cost each call a third write.
 
-**Test.** `known_issue_a_party_that_joins_again_after_a_settled_end_…` (the caller's stories).
+**Cost.** If a party is killed between its hang-up and its end, the other's last words may be delivered and stay unacknowledged. Both parties need this version.
+
+**Tests.** `a_party_that_joins_again_after_a_settled_end_…` (the caller's stories), and `recovery/ending.py after-settled` among [the findings' cases](../tests/outside/findings/README.md).

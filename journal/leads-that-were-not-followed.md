@@ -4,18 +4,10 @@ Testers noted these and had no time to show them. Each comes from reading the co
 One that is shown on real processes gets [a case](../tests/outside/findings/README.md) and an entry of its own.
 
 **Messages**
-- A party that starts in time while its cell is down, and is killed, has no record. After `exp` it can't collect acknowledged mail, even with its state file. Seen in three calls; whether an edge had let them in was not checked.
-- `Joined` is not in the checkpoint, so a ringing party that restarts after `exp` is refused (seen). It is never renewed, so it should not outlive a change of the fleet secret.
-- An answer that waited in the socket through a pause clears `is_in_doubt` (`Collecting::handle_fetched`). A replaced incarnation may then take one more message.
+- `Joined` is never renewed, so a party that rings beyond `exp` should not outlive a change of the fleet secret.
 - A fragment's retention starts when it is put. If the rest of its message waits long for a full mailbox, the message could be acknowledged as its first fragments expire.
 - With a state file, `meshline_next_event(call, 0, …)` waits for a sync, so an app of one thread stalls its media.
 - Two messages were once missing between `connect` and a C program. That program's short `write` is the likely cause. It did not repeat in 300 calls.
-
-**`connect`**
-- `Printer::print` sets `is_cut` even if nothing was written, so a full disk can leave a bare ` (cut short)` line.
-- With `2>&1`, a complaint behind a message keeps the pipe from being empty, so a reader's death can repeat that message.
-- `Output::new` looks at every `/proc/*/fd/0`, so another process's hung mount could hang `connect` as it starts.
-- A Unix datagram socket as output shows no error when its reader dies.
 
 **Pages and backends**
 - With a full storage, a reload repeated the last message if its receipt was lost too (seen twice in 150 calls, under Node). A reload may need room for two copies of its state.

@@ -25,7 +25,7 @@ import { fromBase64 } from "./seal.js";
 /**
  * The token's claims. A malformed token has none, and is left for a relay to refuse.
  * @param {Credential} credential
- * @returns {{cell?: number, pages?: boolean, one_file?: boolean} | undefined}
+ * @returns {{cell?: number, pages?: boolean, since?: number, edges?: number[], one_file?: boolean} | undefined}
  */
 function claimsOf({ token }) {
   try {
@@ -41,10 +41,14 @@ export const hasMailbox = (credential) => Number.isInteger(claimsOf(credential)?
 /** Whether that cell acknowledges nothing. @param {Credential} credential */
 export const isOneFile = (credential) => claimsOf(credential)?.one_file === true;
 
-/** Whether the other party may use the library, whose messages a page can't read. @param {Credential} credential */
+/**
+ * Whether the other party may use the library, whose messages a page can't read. A token of `84367a9` has none of these claims,
+ * and is for either. The mailbox acknowledges nothing more under it.
+ * @param {Credential} credential
+ */
 export function isForLibrary(credential) {
   const claims = claimsOf(credential);
-  return claims !== undefined && claims?.pages !== true;
+  return claims !== undefined && claims?.pages !== true && (claims?.since ?? claims?.edges) !== undefined;
 }
 
 /**

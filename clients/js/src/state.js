@@ -5,6 +5,8 @@
 // Tabs may share a storage, and one that wakes may see it as it was before. So each load writes under a key of its own,
 // and the party's key only names the load that owns the state.
 
+import { inherit } from "./control/former.js";
+
 /** @typedef {Pick<Storage, "getItem" | "setItem"> & Partial<Pick<Storage, "removeItem">>} StateStorage */
 /** @typedef {import("./control/format.js").Message} Message */
 
@@ -35,6 +37,8 @@ const fresh = () => ({
   /** @type {import("./control/format.js").Cursor | null} The last that is safe by a receipt, and not by the mailbox's word. */
   lastReceipt: null,
   received: 0,
+  /** The last fragment that has been handled, of the mail that the package of `84367a9` left. */
+  former: 0,
   wasAdmitted: false,
   wasLetIn: false,
   /** @type {{sent: number, hasHungUp: boolean} | null} What had been said in time, if no edge has let a load in since. Nothing later has left. */
@@ -65,7 +69,7 @@ export class State {
     this.#key = `meshline/2/${call}/${party}`;
     // Earlier versions kept the state itself under that key.
     const { owner, ...head } = this.#read(this.#key);
-    this.saved = { ...fresh(), ...head, ...(owner && this.#read(this.#keyOf(owner))) };
+    this.saved = { ...fresh(), ...inherit(this.#read(`meshline/${call}/${party}`)), ...head, ...(owner && this.#read(this.#keyOf(owner))) };
     const times = [this.saved, head].map(({ latest = "" }) => (parseInt(latest.slice(0, 9), 36) || 0) + 1);
     const time = Math.max(Date.now(), ...times);
     const random = crypto.getRandomValues(new Uint32Array(1))[0];

@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
 import { join } from "../src/index.js";
-import { World } from "./world.mjs";
+import { Seal, utf8 } from "../src/seal.js";
+import { World, settle } from "./world.mjs";
 
 const EDGES = [0, 1, 2].map((index) => ({ name: `london/${index}`, id: { site: 0, index }, address: `127.0.0.1:${index}` }));
 
@@ -274,10 +275,36 @@ test("party A offers audio though it has no track", async () => {
   assert.deepEqual(connections[0].transceivers, ["audio"]);
 });
 
-test("known_issue_a_page_does_not_collect_mail_from_the_package_of_84367a9", () => {
-  const [, , b] = empty({ pages: undefined });
-  // No token of that time has the claim. Nor could this package read that mail.
-  assert.throws(() => new Tab(b), /this token is for the library/);
+/** Stores fragments as the package of `84367a9` did, from the state 7. Each is its kind and its text, or is left out. */
+async function leaveFormerMail(page, fragments) {
+  for (const [place, fragment] of fragments.entries()) {
+    const number = 7 * 2 ** 26 + place + 1;
+    if (fragment) new Seal(page.credential).close(number, utf8(fragment)).then((body) => page.stored.set(number, body));
+  }
+  await settle();
+}
+
+test("a page collects the mail of the package of 84367a9 once, from where that had come", async () => {
+  const [world, a, b] = empty({ pages: undefined });
+  await leaveFormerMail(a, [null, "\x01had", "\x02offer", "\x00lo", "\x01ng", "\x01last", "\x03"]);
+  const storage = new Map([["meshline/test/b", JSON.stringify({ peerId: 7, cursor: 2, received: 2 })]]);
+  for (const bodies of [["long", "last"], []]) {
+    const tab = new Tab(b, undefined, storage);
+    await world.runUntil(() => tab.ended);
+    assert.deepEqual([tab.bodies, tab.call.counts.received], [bodies, 4]);
+    assert.deepEqual(tab.ended, { name: "ended", reason: "peer-hung-up", isSettled: false });
+  }
+});
+
+test("upgraded pages talk on, after that mail or after an error about what is missing of it", async () => {
+  for (const isWhole of [true, false]) {
+    const [world, a, b] = empty();
+    await leaveFormerMail(a, ["\x01one", isWhole && "\x00t", "\x01wo"]);
+    const [sender, receiver] = [new Tab(a), new Tab(b)];
+    sender.call.send("new");
+    await world.runUntil(() => sender.call.counts.acked === 1);
+    assert.deepEqual(receiver.events.map(({ name, body }) => body ?? name), ["one", isWhole ? "two" : "error", "new"]);
+  }
 });
 
 test("known_issue_without_a_mailbox_the_other_page_is_not_told_of_a_denial", async () => {

@@ -36,9 +36,6 @@ const CURSORS = 3;
 /** Most records that are kept while one before them is missing: the answers to a few fetches. */
 const MOST_EARLY = 128;
 
-/** The library's numbers are at least this. */
-const LIBRARY = 2 ** 41;
-
 /** A check is a fetch from a random number above this, which is beyond every record. Its answer names that number. */
 const CHECK = 2 ** 48;
 
@@ -481,7 +478,6 @@ export class Log {
     const { from, highest, own_highest, expired, assurance } = answer;
     if (assurance === "one_copy") return this.#hooks.acknowledgesNothing();
     this.owesFetch = false;
-    if (highest >= LIBRARY) return this.#hooks.trouble("the other party uses the library, which a page can't call");
     const [wasCurrent, before] = [this.isCurrent, this.#reported];
     this.#reported = Math.max(assurance === "replicated" ? (before ?? 0) : 0, own_highest);
     if (this.isLossy && own_highest < this.highest && this.#put.attempt > 1) this.#goBack(own_highest);

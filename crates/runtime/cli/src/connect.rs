@@ -58,6 +58,9 @@ pub struct Args {
     /// This party has never joined this call, so messages need not wait for the mailbox to say so. If that is untrue, they can be lost or repeated
     #[arg(long)]
     first_join: bool,
+    /// Print even to a socket whose reader can't be watched, such as TCP to another host. A message can then be called delivered, and be lost
+    #[arg(long)]
+    blind_output: bool,
 }
 
 #[derive(Deserialize)]
@@ -87,6 +90,12 @@ struct Session {
 
 impl Args {
     pub fn run(self) -> Outcome {
+        if !self.blind_output && connect::is_output_blind() {
+            give_up(
+                "standard output is a socket that does not show whether a line is read, so messages could be lost; \
+                 run `connect` on its reader's host with a pipe, or accept that with --blind-output",
+            );
+        }
         let credential = sdk::read_credential(&self.credential)?;
         let audio = Ports { stream: Stream::Audio, input: self.audio_in, output: self.audio_out };
         let video = self.video_in.zip(self.video_out);
@@ -311,7 +320,10 @@ fn tagged(name: &str, mut fields: Value) -> Value {
 
 /// Errors go to standard error for people, and are events for programs.
 fn complaint(message: &str) -> Value {
-    writeln!(io::stderr(), "meshline: {message}").ok();
+    // A line behind a message would hide whether that has been read.
+    if !connect::shares_output_with_errors() {
+        writeln!(io::stderr(), "meshline: {message}").ok();
+    }
     json!({"event": "error", "message": message})
 }
 

@@ -7,12 +7,14 @@ mod input;
 mod outlet;
 mod output;
 mod printer;
+mod tcp;
 mod watcher;
 
 use std::io;
 
 pub use bridge::{Bridge, Ports};
 pub use input::Input;
+pub use output::{is_output_blind, shares_output_with_errors};
 pub use printer::Printer;
 
 /// Why a [`Bridge`] could not be set up.

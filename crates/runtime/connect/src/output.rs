@@ -1,8 +1,8 @@
 //! Standard output, and the test of whether the app has what was written to it.
 
 use std::fs::{File, Metadata};
-use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::time::{Duration, Instant};
@@ -10,6 +10,9 @@ use std::time::{Duration, Instant};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::socket::{SockType, getsockopt, sockopt};
+
+use crate::tcp;
 
 /// The kernel tells nobody when a pipe becomes empty, so that is polled, at intervals that grow between these two.
 const LOOK_EVERY: (Duration, Duration) = (Duration::from_micros(20), Duration::from_millis(10));
@@ -19,8 +22,10 @@ enum Kind {
     Pipe,
     /// A socket. A reader that leaves bytes unread resets it, which shows as one of these flags.
     Socket(PollFlags),
-    /// A TCP socket, with its own port and the reader's.
-    Tcp(u16, u16),
+    /// A TCP socket, with its own address and that of a reader on this host.
+    Tcp(SocketAddr, SocketAddr),
+    /// A socket that does not show what becomes of a line: TCP to elsewhere, or one for datagrams.
+    Blind,
     File,
     /// A terminal or another device. It has a line as soon as that is written.
     Device,
@@ -36,13 +41,25 @@ impl Output {
     pub fn new(out: BorrowedFd) -> io::Result<Self> {
         let file = File::from(out.try_clone_to_owned()?);
         let (metadata, socket) = (file.metadata()?, TcpStream::from(out.try_clone_to_owned()?));
-        let kind = if let (Ok(ours), Ok(theirs)) = (socket.local_addr(), socket.peer_addr()) {
-            Kind::Tcp(ours.port(), theirs.port())
+        let is_stream = getsockopt(&file, sockopt::SockType) == Ok(SockType::Stream);
+        let kind = if getsockopt(&file, sockopt::SockType) == Ok(SockType::Datagram) {
+            Kind::Blind
+        } else if let (Ok(ours), Ok(theirs)) = (socket.local_addr(), socket.peer_addr()) {
+            if matches!(tcp::unread(ours, theirs), Ok(Some(_))) {
+                Kind::Tcp(ours, theirs)
+            } else {
+                Kind::Blind
+            }
         } else if metadata.file_type().is_socket() {
             // Reading a socket clears its error, so if it is also some process's input, any close may have been a reset.
-            let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten();
-            let mut inputs = processes.flat_map(|process| process.path().join("fd/0").metadata());
-            let is_read = inputs.any(|input| identity(&input) == identity(&metadata));
+            // Our own `Input` leaves the error of a stream.
+            let (name, us) = (format!("socket:[{}]", metadata.ino()), std::fs::read_link("/proc/self").ok());
+            let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten().filter(|it| {
+                let name = it.file_name();
+                name.as_encoded_bytes()[0].is_ascii_digit() && !(is_stream && us == Some(name.into()))
+            });
+            let mut inputs = processes.flat_map(|process| process.path().join("fd/0").read_link());
+            let is_read = inputs.any(|input| input.as_os_str() == name.as_str());
             Kind::Socket(if is_read { PollFlags::POLLERR | PollFlags::POLLHUP } else { PollFlags::POLLERR })
         } else if metadata.file_type().is_fifo() {
             Kind::Pipe
@@ -52,6 +69,11 @@ impl Output {
             Kind::Device
         };
         Ok(Self { file, kind })
+    }
+
+    /// Whether a line can be lost beyond it without a sign.
+    pub fn is_blind(&self) -> bool {
+        self.kind == Kind::Blind
     }
 
     /// Tells this pipe, socket or file from others.
@@ -101,7 +123,6 @@ impl Output {
     pub fn hand_over(&self, is_wanted: impl Fn() -> bool) -> io::Result<()> {
         let (began, broken) = (Instant::now(), PollFlags::POLLERR | PollFlags::POLLHUP);
         loop {
-            let looked = Instant::now();
             // A socket's queue is also emptied by a reset, so that is looked for afterwards. A pipe keeps its bytes.
             let (is_empty, has_failed) = match self.kind {
                 Kind::Device => return Ok(()),
@@ -112,19 +133,21 @@ impl Output {
                     (is_empty, has_no_reader && !is_empty)
                 }
                 Kind::Socket(reset) => (self.queued(libc::TIOCOUTQ) == 0, self.shows(reset)),
-                Kind::Tcp(ours, theirs) => (
-                    self.queued(libc::TIOCOUTQ) == 0 && !waits_on_this_host(ours, theirs),
-                    self.shows(broken),
-                ),
+                Kind::Blind => (self.queued(libc::TIOCOUTQ) == 0, self.shows(broken)),
+                Kind::Tcp(ours, theirs) => {
+                    let (has_left, unread) = (self.queued(libc::TIOCOUTQ) == 0, tcp::unread(ours, theirs));
+                    (
+                        has_left && matches!(unread, Ok(Some(0))),
+                        matches!(unread, Ok(None)) || self.shows(broken),
+                    )
+                }
             };
             if has_failed || !is_wanted() {
                 return Err(io::ErrorKind::BrokenPipe.into());
             } else if is_empty {
                 return Ok(());
             }
-            // A look at the kernel's table of TCP sockets can be slow.
-            let longest = LOOK_EVERY.1.max(looked.elapsed().min(LOOK_EVERY.1 * 5) * 20);
-            std::thread::sleep((began.elapsed() / 8).clamp(LOOK_EVERY.0, longest));
+            std::thread::sleep((began.elapsed() / 8).clamp(LOOK_EVERY.0, LOOK_EVERY.1));
         }
     }
 
@@ -147,27 +170,20 @@ pub fn is_transient(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted)
 }
 
-fn identity(metadata: &Metadata) -> u64 {
-    metadata.dev().rotate_left(32) ^ metadata.ino()
+/// Whether standard output is one that can lose a line without a sign, so that its message is called delivered.
+pub fn is_output_blind() -> bool {
+    Output::new(io::stdout().as_fd()).is_ok_and(|it| it.is_blind())
 }
 
-/// Whether the far end of a TCP connection is on this host, with bytes unread. TCP acknowledges them all the same.
-fn waits_on_this_host(ours: u16, theirs: u16) -> bool {
-    let has_unread = |row: &str| {
-        // The row's number, the local address and port, the remote ones, the state, and the two queues.
-        let mut fields =
-            row.split_whitespace().map(|it| u32::from_str_radix(it.rsplit(':').next()?, 16).ok());
-        let [_, local, remote, _, unread] = std::array::from_fn(|_| fields.next().flatten());
-        [local, remote] == [Some(theirs.into()), Some(ours.into())] && unread > Some(0)
-    };
-    ["/proc/net/tcp", "/proc/net/tcp6"].into_iter().flat_map(File::open).any(|mut table| {
-        // A read gives whole rows, up to a page.
-        let mut rows = [0; 64 << 10];
-        while let Ok(len @ 1..) = table.read(&mut rows) {
-            if str::from_utf8(&rows[..len]).is_ok_and(|rows| rows.lines().any(has_unread)) {
-                return true;
-            }
-        }
-        false
+/// Whether standard error goes to the very pipe or socket that messages are printed to.
+pub fn shares_output_with_errors() -> bool {
+    let [out, errors] = [io::stdout().as_fd(), io::stderr().as_fd()]
+        .map(|it| File::from(it.try_clone_to_owned().ok()?).metadata().ok());
+    out.zip(errors).is_some_and(|(out, errors)| {
+        identity(&out) == identity(&errors) && (out.file_type().is_fifo() || out.file_type().is_socket())
     })
+}
+
+fn identity(metadata: &Metadata) -> u64 {
+    metadata.dev().rotate_left(32) ^ metadata.ino()
 }

@@ -46,6 +46,7 @@ const PACKAGE: &[(&str, &str)] = files!["../../../../clients/js/src/" at "/meshl
     "control/channel.js",
     "control/control.js",
     "control/format.js",
+    "control/former.js",
     "control/inbox.js",
     "control/log.js",
     "control/outside.js",

@@ -18,7 +18,7 @@ def rings():
     a = Party(files[0]); time.sleep(14)
     two = None if CONTROL else Party(files[0]); two and two.ended(20)
     b = Party(files[1]); b.say("hi"); time.sleep(8)
-    return bool(a.ended()), f"A: {brief(a)}; second tab: {two and brief(two)}; B: {brief(b)}"
+    return bool(a.ended() or a.saw("refused")), f"A: {brief(a)}; second tab: {two and brief(two)}; B: {brief(b)}"
 def backlog():
     f = fleet(); files = f.mint("--pages"); a = Party(files[0]); big = "big" in WORDS
     want = [f"{n}:" + "x" * (16000 * big) for n in range(24 if big else 2600)]; step = 6 if big else 650

@@ -50,6 +50,8 @@ pub struct Collecting {
     pub is_unchecked: bool,
     /// After a pause or a cut, our own messages wait for that.
     pub is_in_doubt: bool,
+    /// No fetch has left since then, so any answer is from before.
+    pub is_unasked: bool,
 }
 
 impl Collecting {
@@ -110,8 +112,11 @@ impl Collecting {
 
     /// Handles the end of the answer to a fetch.
     pub fn handle_fetched(&mut self, now: Instant, highest: u64, incoming: &Incoming) {
-        (self.is_owing, self.unanswered, self.is_unchecked, self.checked) = (false, false, false, Some(now));
-        self.is_in_doubt = false;
+        self.unanswered = false;
+        if !self.is_unasked {
+            (self.is_owing, self.is_in_doubt, self.is_unchecked, self.checked) =
+                (false, false, false, Some(now));
+        }
         if highest > self.highest {
             self.highest = highest;
             if self.is_behind(incoming) {
@@ -196,7 +201,7 @@ impl Collecting {
             let has_tried_all = self.damaged >= DAMAGED_ANSWERS && self.copy.is_multiple_of(DAMAGED_ANSWERS);
             let pauses = post.mail(now, fetch, self.unanswered || has_tried_all);
             timer.tried(now, pauses);
-            self.unanswered = true;
+            (self.unanswered, self.is_unasked) = (true, false);
         }
         timer.at
     }

@@ -411,6 +411,7 @@ impl Control {
         }
         if let Some(Goodbye { refusal, .. }) = record.goodbye {
             self.goodbye.get_or_insert(refusal);
+            self.is_late = true;
             if own.is_none() {
                 // No message may follow a goodbye. Those that were carried over came before it.
                 self.restart_outgoing(now, |writer| writer != mark, events);
@@ -423,7 +424,8 @@ impl Control {
             self.meet_stream(now, theirs.stream);
             self.incoming.adopt(&Progress { cursor: theirs.delivered, earlier: Vec::new() }, events);
             self.incoming.recall(&theirs.passed);
-            self.handle_receipt(now, theirs.received.cursor, &theirs.received.earlier, events);
+            let is_late = theirs.goodbye.is_some_and(|it| it.is_late);
+            self.handle_receipt(now, theirs.received.cursor, &theirs.received.earlier, is_late, events);
             self.findings.is_theirs_closed |= theirs.goodbye.is_some();
             if self.is_peer_unproven {
                 self.peer_origin.get_or_insert(*theirs.replaced.first().unwrap_or(&theirs.origin));
@@ -626,7 +628,7 @@ impl Control {
 
     fn own_goodbye(&self, stream: Slot) -> Option<Goodbye> {
         let after = slot::at(stream, self.outgoing.written.number - u64::from(self.outgoing.written.closed));
-        self.goodbye.map(|refusal| Goodbye { after, refusal })
+        self.goodbye.map(|refusal| Goodbye { after, refusal, is_late: self.is_late })
     }
 
     /// Whether the record lacks something that another incarnation, of either party, could need.

@@ -38,7 +38,8 @@ impl Outside {
 
     /// Keeps a later run from taking what was said from outside for said in time.
     pub fn qualify(&self, checkpoint: &mut Checkpoint) {
-        let has_written = |&mark: &MessageStreamId| checkpoint.sent.fragments.iter().any(|it| it.mark == mark);
+        let has_written =
+            |&mark: &MessageStreamId| checkpoint.sent.fragments.iter().any(|it| it.mark == mark);
         checkpoint.outsiders = self.writers.iter().copied().filter(has_written).collect();
         if self.has_hung_up {
             (checkpoint.sent.closed, checkpoint.refusal) = (false, None);
@@ -62,7 +63,9 @@ impl Control {
     pub fn let_in(&mut self, now: Instant, events: &mut Events) {
         if self.outside.take().is_some() {
             let is_news = !std::mem::replace(&mut self.was_let_in, true);
-            events.extend((self.durable && (is_news || self.outgoing.written.number > 0)).then_some(Event::Save));
+            events.extend(
+                (self.durable && (is_news || self.outgoing.written.number > 0)).then_some(Event::Save),
+            );
             self.deadline = now;
             self.collecting.owe();
         }

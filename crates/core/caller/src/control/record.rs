@@ -78,6 +78,9 @@ pub struct Goodbye {
     #[serde(with = "slot")]
     pub after: Slot,
     pub refusal: Option<Refusal>,
+    /// See [`super::fragment::Receipt::is_late`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_late: bool,
 }
 
 impl Record {

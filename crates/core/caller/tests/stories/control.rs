@@ -380,3 +380,23 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn both_parties_settle_though_one_has_restarted_after_its_hang_up() {
+    use Step::*;
+    let mut world = durable(0).joined();
+    world.weather = Weather { delay: ms(20), jitter: ms(150), loss: 0.0, duplication: 0.2 };
+    let before = [StoreDown(true), Offline(B, true), Send(B, 0), HangUp(A)].map(|it| (it, 0));
+    let after = [
+        (Offline(A, false), 15),
+        (Restart(A), 0),
+        (Restart(B), 14),
+        (Send(B, 0), 0),
+        (Restart(A), 19),
+        (Send(A, 0), 19),
+        (Send(A, 0), 0),
+        (Send(A, 0), 12),
+    ];
+    play(&mut world, before.into_iter().chain(after).collect());
+    assert!(world.apps.iter().all(|app| app.ended().is_some_and(|it| it.settled)));
+}

@@ -192,18 +192,21 @@ fn an_incarnation_that_is_lost_does_not_hang_up_the_call() {
 }
 
 #[test]
-#[should_panic(expected = "nothing is acknowledged after its receiver has ended settled")]
-fn known_issue_a_party_that_joins_again_after_a_settled_end_can_be_handed_more() {
-    let mut world = World::talking(2);
-    world.apps[A].offline = true;
-    world.send(A, b"late");
-    world.hang_up(B);
-    world.run(ms(5_000));
-    assert!(world.apps[B].ended().is_some_and(|it| it.settled));
-    world.join(B);
-    world.apps[A].offline = false;
-    world.run(ms(10_000));
-    assert_eq!(world.apps[A].acked(), 0, "nothing is acknowledged after its receiver has ended settled");
+fn a_party_that_joins_again_after_a_settled_end_acknowledges_nothing() {
+    for (has_mailbox, is_durable) in [(true, false), (true, true), (false, true)] {
+        let mut world = World::new(2, has_mailbox, 1);
+        world.apps[B].durable = is_durable;
+        let mut world = world.joined();
+        world.apps[A].offline = true;
+        world.send(A, b"late");
+        world.hang_up(B);
+        world.run(ms(5_000));
+        assert!(world.apps[B].ended().is_some_and(|it| it.settled));
+        world.join(B);
+        world.apps[A].offline = false;
+        world.run(ms(10_000));
+        assert_eq!(world.apps[A].acked(), 0, "nothing is acknowledged after its receiver has ended settled");
+    }
 }
 
 /// The echo that the next message waits for can't come, and the goodbye follows that message.

@@ -189,6 +189,8 @@ fn a_token_has_expired_only_for_a_page_that_came_too_late() {
     assert!(!is_expired(&mut ringing));
     eventually("a new page is too late", || is_expired(&mut Page::open(&b, &certificate).unwrap()));
     assert!(!is_expired(&mut ringing));
+    assert!(is_expired(&mut Page::open(&a, &certificate).unwrap()));
+    assert!(!is_expired(&mut ringing), "a page that is too late does not take its place");
 }
 
 #[test]

@@ -230,6 +230,38 @@ fn a_bad_line_holds_up_no_later_one_while_a_message_is_unread() {
     b.event("error");
 }
 
+#[test]
+fn an_output_that_can_lose_a_line_without_a_sign_is_refused() {
+    let (_ours, theirs) = std::os::unix::net::UnixDatagram::pair().unwrap();
+    let mut command = meshline();
+    command.args(["connect", "no-credential", "--audio-in", "0", "--audio-out", "9"]);
+    let refusal = command.stdout(OwnedFd::from(theirs)).output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("--blind-output"));
+}
+
+#[test]
+fn on_a_socket_that_is_the_input_too_a_line_comes_again_only_if_it_was_left_unread() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    for is_read in [true, false] {
+        let ([for_a, for_b], (ours, theirs)) = (lab.credentials("london", "london"), UNIX());
+        let (mut a, mut ours) = (Party::connect(&for_a, &[]), File::from(ours));
+        let mut b = start(&for_b, theirs.try_clone().unwrap(), theirs);
+        a.command(r#"{"send": "one"}"#);
+        read_past(br#""control""#, &mut ours);
+        sleep(Duration::from_millis(300));
+        if is_read {
+            read_past(b"\n", &mut ours);
+        }
+        drop(ours);
+        eventually("connect exits", || b.0.try_wait().unwrap());
+
+        let mut again = meshline();
+        again.arg("connect").arg(&for_b).args(["--audio-in", "0", "--audio-out", "9", "--state"]);
+        let again = again.arg(for_b.with_extension("state")).stdin(Stdio::null()).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&again.stdout).contains(r#""one""#), !is_read);
+    }
+}
+
 /// As in `filter | meshline connect` under inetd. The filter takes the error that shows a line to be unread.
 #[test]
 fn a_line_that_is_left_in_a_socket_which_another_process_reads_comes_again() {

@@ -1,0 +1,74 @@
+//! Asks the kernel about the far end of a TCP connection, if that is on this host (sock_diag(7)).
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
+
+use nix::libc;
+use nix::sys::socket::{AddressFamily, MsgFlags, SockFlag, SockProtocol, SockType, recv, send, socket};
+
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const TCP_LISTEN: u8 = 10;
+
+/// How many bytes the socket at `reader` has had from `writer`, and not read. TCP acknowledges them all the same.
+/// It is absent if there is no such socket here. Nothing is allocated.
+pub fn unread(writer: SocketAddr, reader: SocketAddr) -> io::Result<Option<u32>> {
+    // A `nlmsghdr`, and an `inet_diag_req_v2` for any state and any cookie.
+    let mut request = [0; 72];
+    let mut put = |at: usize, bytes: &[u8]| request[at..at + bytes.len()].copy_from_slice(bytes);
+    put(0, &72_u32.to_ne_bytes());
+    put(4, &SOCK_DIAG_BY_FAMILY.to_ne_bytes());
+    put(6, &(libc::NLM_F_REQUEST as u16).to_ne_bytes());
+    let family = if reader.ip().to_canonical().is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
+    put(16, &[family as u8, libc::IPPROTO_TCP as u8]);
+    put(20, &[0xff; 4]);
+    put(64, &[0xff; 8]);
+    for (end, port, address) in [(reader, 24, 28), (writer, 26, 44)] {
+        put(port, &end.port().to_be_bytes());
+        match end.ip().to_canonical() {
+            IpAddr::V4(ip) => put(address, &ip.octets()),
+            IpAddr::V6(ip) => put(address, &ip.octets()),
+        }
+    }
+    if let SocketAddr::V6(reader) = reader {
+        put(60, &reader.scope_id().to_ne_bytes());
+    }
+    let kernel = socket(
+        AddressFamily::Netlink,
+        SockType::Datagram,
+        SockFlag::SOCK_CLOEXEC,
+        SockProtocol::NetlinkSockDiag,
+    )?;
+    send(kernel.as_raw_fd(), &request, MsgFlags::empty())?;
+    // A `nlmsghdr`, and an `inet_diag_msg` or an error. The kernel has written it by now.
+    let mut answer = [0; 88];
+    recv(kernel.as_raw_fd(), &mut answer, MsgFlags::MSG_DONTWAIT)?;
+    let word = |at: usize| [answer[at], answer[at + 1], answer[at + 2], answer[at + 3]];
+    if answer[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
+        return Ok((answer[17] != TCP_LISTEN).then_some(u32::from_ne_bytes(word(72))));
+    }
+    match -i32::from_ne_bytes(word(16)) {
+        libc::ENOENT => Ok(None),
+        error => Err(io::Error::from_raw_os_error(error)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn it_finds_what_a_reader_has_left_and_takes_no_listener_for_one() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let there = listener.local_addr().unwrap();
+        let (mut writer, (mut reader, here)) =
+            (TcpStream::connect(there).unwrap(), listener.accept().unwrap());
+        writer.write_all(b"four").unwrap();
+        reader.read_exact(&mut [0]).unwrap();
+        assert_eq!(unread(here, there).unwrap(), Some(3));
+        assert_eq!(unread(([192, 0, 2, 1], here.port()).into(), there).unwrap(), None);
+    }
+}
