@@ -26,6 +26,6 @@ TCP tells a sender only what the far kernel has, so a reader on another host tha
 If the socket is another process's standard input, every close now counts as a reset, so a line that was read just before can come again. A bad line of input waited for the printer, and held up later ones: errors are now queued.
 `resumed` did not count a line that was ahead of it in a shared pipe: it now waits for that. A relative state file under a closed folder was refused: it is used as it is given, which no test shows.
 
-**Cost.** Output to TCP can take 40 ms for each message, for a delayed acknowledgement. A slow reader holds up receipts at once, so more goes through the mailbox, and `connect` does not end until its messages are read. With `--state` there is a second process. A kill of both can repeat the last message. `FILE.printed` has grown; earlier ones are still read.
+**Cost.** A slow reader holds up receipts at once, so more goes through the mailbox, and `connect` does not end until its messages are read. With `--state` there is a second process. A kill of both can repeat the last message. `FILE.printed` has grown; earlier ones are still read.
 
 **Tests.** `whoever_dies_and_when_the_app_reads_each_message_once` and `a_message_is_not_delivered_until_it_is_read` (lab), with three more there for the second tester's finds. The story `reader_gone` now also leaves messages unread. The story `unread` demanded `delivered` for 16 unread messages, which was the bug: it now demands `acked`, and no `delivered`. The printer's test of 250 unread lines went for the same reason. `an_output_that_can_lose_a_line_without_a_sign_is_refused` (lab). Expected to fail: `known_issue_a_line_counts_as_delivered_though_its_reader_on_another_host_has_not_read_it` (lab).

@@ -48,6 +48,12 @@ class App {
   unrecorded = 0;
   /** @type {string[] | undefined} What it had had when it first ended settled. */
   settledWith;
+  /** Whether its token has expired, whether it had when this load began, and whether this load has been told. */
+  isExpired = false;
+  isLate = false;
+  isRefused = false;
+  /** What it has said in loads that were late. */
+  unwelcome = new Set();
   #troubles = 0;
 
   constructor(page) {
@@ -63,12 +69,14 @@ class App {
     const { page } = this;
     page.wake();
     page.restore(storage);
+    [this.isLate, this.isRefused] = [this.isExpired, false];
     this.#troubles = page.troubles.length;
     this.waiting = new Map(page.state.saved.pending.filter(({ seq }) => seq).map(({ seq, text }) => [seq, text]));
   }
 
   say(text) {
-    if (this.page.state.saved.hasHungUp || this.page.control.isFull) return;
+    if (this.page.state.saved.hasHungUp || this.page.control.isFull || this.isRefused) return;
+    if (this.isLate) this.unwelcome.add(text);
     say(this.page, text);
     this.waiting.set(this.page.state.saved.sent, text);
   }
@@ -79,11 +87,17 @@ class History {
   hasLost = false;
   #said = 0;
 
-  constructor(seed) {
+  /** A page has hung up in time, or was denied. */
+  #isOver = false;
+  #expires;
+
+  constructor(seed, expires) {
+    this.#expires = expires;
     seedNoise(seed);
     plains.clear();
     this.world = Object.assign(new World(Math.imul(seed, 0x9e3779b1)), { mayTrouble: /can't be read|can't tell|is full/ });
     this.apps = this.world.pages.map((page) => new App(page));
+    this.world.pages.forEach((page) => (page.beginsOutside = expires));
     this.backups = [this.world.backUp()];
     for (const [app, other] of this.#pairs) app.page.onAcked = (seq) => this.#judgeAck(app, other, seq);
   }
@@ -112,7 +126,9 @@ class History {
         if (chance(0.05)) app.say(`${++this.#said}${"é".repeat(chance(0.1) ? 1200 : 0)}`);
         if (chance(0.02)) app.copies.push(new Map(page.storage));
         if (chance(0.008)) page.isAway = !page.isAway;
-        if (chance(ends)) chance(0.5) ? hangUp(page) : (page.isDenied = true);
+        if (chance(ends)) chance(0.5) ? this.#hangUp(app) : (this.#isOver = page.isDenied = true);
+        if (this.#expires && chance(0.004)) app.isExpired = true;
+        if (app.isLate && chance(0.05)) this.#hangUp(app);
         if (chance(reloads)) app.load();
         if (!chance(forgets[place])) return;
         app.losses.push({ had: page.delivered.length, acked: new Set(other.acked) });
@@ -121,9 +137,23 @@ class History {
     }
     Object.assign(world, { harm: 0, quota: 4096, isStoreDown: false });
     world.pages.forEach((page) => page.wake());
-    if (chance(0.5)) await this.#talkOn();
+    if (chance(0.5) && !this.apps.some((app) => app.isExpired)) await this.#talkOn();
     for (const [app, other] of chance(0.5) ? this.#pairs : this.#pairs.toReversed()) await this.#collect(app, other);
     for (const [app, other] of this.#pairs) this.#judgeDeliveries(app, other);
+  }
+
+  #hangUp({ page, isLate, isRefused }) {
+    this.#isOver ||= !isLate;
+    if (!isRefused) hangUp(page);
+  }
+
+  /** An edge answers a load after a while. It lets a denied one in, to tell it that. */
+  #answer(app) {
+    const { page } = app;
+    if (page.isAway || !(app.isRefused || this.#chance(0.2))) return;
+    if (!app.isLate || (page.isDenied && !app.isRefused)) return page.control.letIn();
+    app.isRefused = true;
+    if (page.control.shutOut()) page.control.stop();
   }
 
   #doubt(keeps) {
@@ -151,6 +181,8 @@ class History {
       const { page } = app;
       if (page.unread) continue;
       if (page.isSuperseded) app.load();
+      if (this.#expires) this.#answer(app);
+      assert.ok(this.#isOver || !page.hasPeerHungUp, "an expired token ends no call");
       if (page.isDenied && !page.isAway) page.control.noteDenial();
       if (page.hasPeerHungUp || (page.isDenied && !page.isAway)) hangUp(page);
       if (!page.control.isSettled) continue;
@@ -195,17 +227,20 @@ class History {
   async #collect(app, other) {
     const { page } = app;
     [page.isAway, other.page.isAway] = [false, true];
-    if (this.#chance(0.5)) app.load();
-    hangUp(page);
+    if (this.#chance(0.5) || app.isLate) app.load();
+    // With neither, it looks like a party that comes too late.
+    if (app.isLate && !page.ledger.summary && !page.state.saved.wasLetIn) (app.isExpired = false), app.unwelcome.clear(), app.load();
+    this.#hangUp(app);
     const lacks = (text) => other.acked.has(text) && !page.delivered.includes(text);
     // No copy was left, so later ones went ahead. To deliver it now would break the order.
     const isTooLate = (text) => other.gone.has(text) && short(page.delivered).some((it) => it > parseInt(text));
     await this.#until("what the cell has is delivered", () => storedBy(other.page).filter(lacks).every(isTooLate));
-    await this.#until("the page is settled or warned", () => page.control.isSettled || app.isWarned);
+    await this.#until("the page is settled or warned", () => page.control.isSettled || app.isWarned || app.isLate);
     assert.ok(this.hasLost || ![...other.acked].some(lacks), "every acknowledged message comes");
   }
 
   #judgeDeliveries({ page: { delivered }, losses, unrecorded }, other) {
+    assert.deepEqual(short(delivered.filter((text) => other.unwelcome.has(text))), [], "an expired token sends nothing");
     const came = short([...new Set(delivered)].filter((text) => other.acked.has(text)));
     assert.deepEqual(came, came.toSorted((x, y) => x - y), "acknowledged messages keep their order");
     const again = (from, to) => delivered.slice(from, to).filter((text, at) => delivered.indexOf(text) < from + at);
@@ -217,14 +252,18 @@ class History {
   }
 }
 
-test("in any history, acknowledgements are true, and each message of which a copy is left comes once and in order", async () => {
-  const [first, end] = (process.env.HISTORIES ?? "0..60").split("..").map(Number);
+async function play(usual, expires) {
+  const [first, end] = (process.env.HISTORIES ?? usual).split("..").map(Number);
   const [failures, acked] = [[], { sound: 0, inDoubt: 0 }];
   for (let seed = first; seed < end; seed++) {
-    const history = new History(seed);
+    const history = new History(seed, expires);
     await history.run().catch(({ message }) => failures.push(`seed ${seed}: ${message.split("\n")[0]}`));
     for (const app of history.apps) acked[history.world.assurance === "unknown" ? "inDoubt" : "sound"] += app.acked.size;
   }
   assert.deepEqual(failures, []);
   assert.ok(end - first < 20 || Math.min(acked.sound, acked.inDoubt) > 3 * (end - first), JSON.stringify(acked));
-});
+}
+
+test("in any history, acknowledgements are true, and each message of which a copy is left comes once and in order", () => play("0..60", false));
+
+test("that holds if tokens expire at any moment too, and such a token only collects", () => play("0..40", true));

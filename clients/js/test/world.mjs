@@ -54,6 +54,8 @@ class Page {
   isListening = true;
   isStorageFull = false;
   isAway = false;
+  /** Each load waits for an edge's word on its token. */
+  beginsOutside = false;
   /** @type {Function[] | undefined} While its scripts stand still, what has come for it. */
   unread;
   /** Its fragments in the mailbox. One that is empty has expired. */
@@ -94,7 +96,7 @@ class Page {
       acked: (seq) => this.control === control && ((this.acked = seq), this.onAcked?.(seq)),
       superseded: () => this.control === control && (this.isSuperseded = true),
       trouble: (message) => this.troubles.push(message),
-    }));
+    }, this.beginsOutside));
   }
 
   pause() {

@@ -45,6 +45,8 @@ impl Output {
         let kind = if getsockopt(&file, sockopt::SockType) == Ok(SockType::Datagram) {
             Kind::Blind
         } else if let (Ok(ours), Ok(theirs)) = (socket.local_addr(), socket.peer_addr()) {
+            // Or a line would wait for the delayed acknowledgement of the last.
+            socket.set_nodelay(true).ok();
             if matches!(tcp::unread(ours, theirs), Ok(Some(_))) {
                 Kind::Tcp(ours, theirs)
             } else {
@@ -135,7 +137,8 @@ impl Output {
                 Kind::Socket(reset) => (self.queued(libc::TIOCOUTQ) == 0, self.shows(reset)),
                 Kind::Blind => (self.queued(libc::TIOCOUTQ) == 0, self.shows(broken)),
                 Kind::Tcp(ours, theirs) => {
-                    let (has_left, unread) = (self.queued(libc::TIOCOUTQ) == 0, tcp::unread(ours, theirs));
+                    let has_left = self.queued(libc::TIOCOUTQ) == 0 || tcp::has_arrived(ours, theirs);
+                    let unread = tcp::unread(ours, theirs);
                     (
                         has_left && matches!(unread, Ok(Some(0))),
                         matches!(unread, Ok(None)) || self.shows(broken),

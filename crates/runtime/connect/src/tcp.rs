@@ -8,11 +8,47 @@ use nix::libc;
 use nix::sys::socket::{AddressFamily, MsgFlags, SockFlag, SockProtocol, SockType, recv, send, socket};
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const INET_DIAG_INFO: u16 = 2;
 const TCP_LISTEN: u8 = 10;
+
+/// A `nlmsghdr`, an `inet_diag_msg`, and attributes.
+struct Answer([u8; 1_024]);
+
+impl Answer {
+    /// The field of `tcp_info` at this offset, if the kernel has it.
+    fn info<const N: usize>(&self, offset: usize) -> Option<[u8; N]> {
+        let mut rest = &self.0[88..];
+        loop {
+            let [len, kind] =
+                [rest, rest.get(2..)?].map(|it| it.first_chunk().copied().map(u16::from_ne_bytes));
+            let value = rest.get(4..len?.into())?;
+            if kind == Some(INET_DIAG_INFO) {
+                return value.get(offset..)?.first_chunk().copied();
+            }
+            rest = rest.get(4 + value.len().next_multiple_of(4)..)?;
+        }
+    }
+}
+
+/// Whether the socket at `reader` is known to have had all that `writer` has written. Its acknowledgement may take 40 ms more.
+pub fn has_arrived(writer: SocketAddr, reader: SocketAddr) -> bool {
+    let counts = || {
+        let (ours, theirs) = (ask(reader, writer).ok()??, ask(writer, reader).ok()??);
+        // `tcpi_notsent_bytes` and `tcpi_bytes_retrans`, then `tcpi_bytes_sent` and `tcpi_bytes_received`.
+        let is_plain = ours.info(144)? == [0; 4] && ours.info(208)? == [0; 8];
+        Some(is_plain && ours.info::<8>(200)? == theirs.info(128)?)
+    };
+    counts() == Some(true)
+}
 
 /// How many bytes the socket at `reader` has had from `writer`, and not read. TCP acknowledges them all the same.
 /// It is absent if there is no such socket here. Nothing is allocated.
 pub fn unread(writer: SocketAddr, reader: SocketAddr) -> io::Result<Option<u32>> {
+    Ok(ask(writer, reader)?.map(|Answer(it)| u32::from_ne_bytes([it[72], it[73], it[74], it[75]])))
+}
+
+/// Asks about the socket at `reader`.
+fn ask(writer: SocketAddr, reader: SocketAddr) -> io::Result<Option<Answer>> {
     // A `nlmsghdr`, and an `inet_diag_req_v2` for any state and any cookie.
     let mut request = [0; 72];
     let mut put = |at: usize, bytes: &[u8]| request[at..at + bytes.len()].copy_from_slice(bytes);
@@ -20,7 +56,7 @@ pub fn unread(writer: SocketAddr, reader: SocketAddr) -> io::Result<Option<u32>>
     put(4, &SOCK_DIAG_BY_FAMILY.to_ne_bytes());
     put(6, &(libc::NLM_F_REQUEST as u16).to_ne_bytes());
     let family = if reader.ip().to_canonical().is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
-    put(16, &[family as u8, libc::IPPROTO_TCP as u8]);
+    put(16, &[family as u8, libc::IPPROTO_TCP as u8, 1 << (INET_DIAG_INFO - 1)]);
     put(20, &[0xff; 4]);
     put(64, &[0xff; 8]);
     for (end, port, address) in [(reader, 24, 28), (writer, 26, 44)] {
@@ -40,14 +76,13 @@ pub fn unread(writer: SocketAddr, reader: SocketAddr) -> io::Result<Option<u32>>
         SockProtocol::NetlinkSockDiag,
     )?;
     send(kernel.as_raw_fd(), &request, MsgFlags::empty())?;
-    // A `nlmsghdr`, and an `inet_diag_msg` or an error. The kernel has written it by now.
-    let mut answer = [0; 88];
+    // The kernel has written it by now.
+    let mut answer = [0; 1_024];
     recv(kernel.as_raw_fd(), &mut answer, MsgFlags::MSG_DONTWAIT)?;
-    let word = |at: usize| [answer[at], answer[at + 1], answer[at + 2], answer[at + 3]];
     if answer[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
-        return Ok((answer[17] != TCP_LISTEN).then_some(u32::from_ne_bytes(word(72))));
+        return Ok((answer[17] != TCP_LISTEN).then_some(Answer(answer)));
     }
-    match -i32::from_ne_bytes(word(16)) {
+    match -i32::from_ne_bytes([answer[16], answer[17], answer[18], answer[19]]) {
         libc::ENOENT => Ok(None),
         error => Err(io::Error::from_raw_os_error(error)),
     }
@@ -68,7 +103,10 @@ mod tests {
             (TcpStream::connect(there).unwrap(), listener.accept().unwrap());
         writer.write_all(b"four").unwrap();
         reader.read_exact(&mut [0]).unwrap();
-        assert_eq!(unread(here, there).unwrap(), Some(3));
+        assert_eq!((unread(here, there).unwrap(), has_arrived(here, there)), (Some(3), true));
         assert_eq!(unread(([192, 0, 2, 1], here.port()).into(), there).unwrap(), None);
+        writer.set_nonblocking(true).unwrap();
+        while writer.write(&[0; 65_536]).is_ok() {}
+        assert!(!has_arrived(here, there));
     }
 }
