@@ -10,9 +10,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - Two messages were once missing between `connect` and a C program. That program's short `write` is the likely cause. It did not repeat in 300 calls.
 
 **Pages and backends**
-- With a full storage, a reload repeated the last message if its receipt was lost too (seen twice in 150 calls, under Node). A reload may need room for two copies of its state.
 - With one file, a new tab was not told of a hang-up whose goodbye an earlier tab had (seen in 7 calls of 81).
-- `Call.#onMessage` counts a message as handled when its listener throws.
 - Ended calls leave about 350 characters each in `localStorage`.
 - In Firefox, a second edge that was killed 0.5 s after the first gave a gap of 1.5 s (seen once).
 - `mint.py` has a timeout only for each read, so one relay that trickles blocks `refresh`. Neither example tightens the mode of a credential file that exists.

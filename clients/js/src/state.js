@@ -10,6 +10,9 @@ import { inherit } from "./control/former.js";
 /** @typedef {Pick<Storage, "getItem" | "setItem"> & Partial<Pick<Storage, "removeItem">>} StateStorage */
 /** @typedef {import("./control/format.js").Message} Message */
 
+/** Holds the space that the next cursor may take, so that a storage which fills can't make a reload repeat its message. */
+export const SPARE = " ".repeat(48);
+
 const fresh = () => ({
   /** The latest incarnation of this party that is known. */
   latest: "",
@@ -37,6 +40,7 @@ const fresh = () => ({
   /** @type {import("./control/format.js").Cursor | null} The last that is safe by a receipt, and not by the mailbox's word. */
   lastReceipt: null,
   received: 0,
+  spare: SPARE,
   /** The last fragment that has been handled, of the mail that the package of `84367a9` left. */
   former: 0,
   wasAdmitted: false,

@@ -268,6 +268,39 @@ test("a page that every edge turns away says so", async () => {
   assert.deepEqual(tab.events.map(({ name }) => name), ["error"]);
 });
 
+test("a message whose listener throws waits for another, and has no receipt", async () => {
+  const [world, a, b] = empty({ cell: null });
+  const [sender, receiver] = [new Tab(a), new Tab(b)];
+  receiver.deafen();
+  const stop = receiver.call.on("message", ({ body }) => JSON.parse(body));
+  sender.call.send("not JSON");
+  await world.run(5000);
+  assert.deepEqual([sender.call.counts.acked, receiver.events.map(({ name }) => name)], [0, ["error"]]);
+  stop(), receiver.listen();
+  await world.runUntil(() => sender.call.counts.acked === 1);
+  assert.deepEqual(receiver.bodies, ["not JSON"]);
+});
+
+test("a storage that is nearly full has space for the cursor of the message that is handed over", async () => {
+  const [world, a, b] = empty({ cell: null });
+  let quota = Infinity;
+  const storage = new (class extends Map {
+    set(key, text) {
+      if (text.length > quota) throw new Error("the storage is full");
+      return super.set(key, text);
+    }
+  })();
+  const [sender, receiver] = [new Tab(a), new Tab(b, undefined, storage)];
+  await world.run(2000);
+  quota = Math.max(...[...storage.values()].map(({ length }) => length));
+  sender.call.send("once");
+  await world.run(2000);
+  quota = Infinity;
+  const reloaded = new Tab(b, undefined, storage);
+  await world.runUntil(() => sender.call.counts.acked === 1);
+  assert.deepEqual([...receiver.bodies, ...reloaded.bodies], ["once"]);
+});
+
 test("party A offers audio though it has no track", async () => {
   const [world, a, b] = empty();
   [a, b].forEach((page) => new Tab(page));

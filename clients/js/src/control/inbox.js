@@ -6,6 +6,7 @@
 // The storage may go with its tab. So a message waits until the sender or the mailbox knows of the one before, and a page
 // without state is handed at most one again.
 
+import { SPARE } from "../state.js";
 import { Kind, MOST_PENDING_CHARACTERS, MOST_PENDING_MESSAGES, covers } from "./format.js";
 
 /** @typedef {import("./format.js").Message} Message */
@@ -124,10 +125,11 @@ export class Inbox {
     const received = this.#state.saved.received + Number(kind === Kind.APP);
     if (kind === Kind.APP) {
       if (this.#last && !this.#isRemembered(this.#last, isDirect && covers(this.receipt, this.#last))) return false;
+      if (!this.#state.saved.spare) this.#state.update({ spare: SPARE });
       if (!(this.#state.flush() && this.#deliver(message, received))) return false;
       this.#last = [from, number];
     }
-    this.#advance([from, number], received);
+    this.#advance([from, number], received, kind === Kind.APP ? { spare: "" } : {});
     return true;
   }
 
@@ -137,8 +139,8 @@ export class Inbox {
   }
 
   /** @param {Cursor} cursor */
-  #advance(cursor, received = this.#state.saved.received) {
+  #advance(cursor, received = this.#state.saved.received, more = {}) {
     const others = this.#state.saved.cursors.filter(([from]) => from !== cursor[0]);
-    this.#state.update({ cursors: [...others, cursor].slice(-MOST_CURSORS), received });
+    this.#state.update({ cursors: [...others, cursor].slice(-MOST_CURSORS), received, ...more });
   }
 }
