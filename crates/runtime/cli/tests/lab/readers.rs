@@ -243,7 +243,7 @@ fn an_output_that_can_lose_a_line_without_a_sign_is_refused() {
 fn on_a_socket_that_is_the_input_too_a_line_comes_again_only_if_it_was_left_unread() {
     let (_turn, lab) = (take_turn(), Lab::start(&[]));
     for is_read in [true, false] {
-        let ([for_a, for_b], (ours, theirs)) = (lab.credentials("london", "london"), UNIX());
+        let ([for_a, for_b], (ours, theirs)) = (lab.credentials_named(&is_read.to_string()), UNIX());
         let (mut a, mut ours) = (Party::connect(&for_a, &[]), File::from(ours));
         let mut b = start(&for_b, theirs.try_clone().unwrap(), theirs);
         a.command(r#"{"send": "one"}"#);
