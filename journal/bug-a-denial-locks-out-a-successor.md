@@ -1,6 +1,6 @@
 # Denying a user who has left locks her successor out of the call
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `ice/src/lib.rs` moves all of `Shown` into `Barred`, which bars every credential that the leg has seen, even one that names another user.
 
-**Still to try.** This is untried. Bar only credentials that name nobody, or the denied user.
+**Fix** (`ice/src/denials.rs`). A denial bars the credentials of that leg which name the user, name nobody, or were shown from the same address as hers. If the party now uses another, its call goes on, and only the barred addresses are forgotten.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `stock/second_credentials.py successor`.
+**Cost.** A user who holds another user's credential, and shows it from an address of its own, is taken for that user. [She always could be](bug-a-denied-party-returned-on-another-credential.md), by not showing her own.
+
+**Tests.** `a_users_denial_does_not_touch_her_successor` (relay stories). Among [the findings' cases](../tests/outside/findings/README.md): `stock/second_credentials.py successor`.

@@ -8,7 +8,7 @@ Status: partly mended. A relay can't deny a party by a credential that it has no
 
 **Cause.** What a party had shown was forgotten with its session, which the denial ends, and only 16 users were kept.
 
-**Fix** (`ice/src/denials.rs`). A relay refuses all that such a party had shown, for as long as the denial stands. A credential for yet another user, or with a later expiry, is admitted, so the backend can give the place to someone else.
+**Fix** (`ice/src/denials.rs`). A relay refuses all that such a party had shown, [but not its successor's](bug-a-denial-locks-out-a-successor.md), for as long as the denial stands. A credential for yet another user, or with a later expiry, is admitted, so the backend can give the place to someone else.
 No user is forgotten: a session refuses credentials for more than 1,024.
 
 **What is left.** The party holds a credential that is not denied. That works at a relay which had no session with both when the denial came, or has restarted since.

@@ -1,6 +1,6 @@
 # With `failOverTurn`, a short mute costs a call its video on a busy link
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `failOverTurn` (`clients/js/src/turn.js`) takes the silence for a dead server, and restarts ICE. The new pair is a new overlay call, whose video is refused, since the old pair keeps its reservation for `MEMORY`.
 
-**Still to try.** This is untried. Don't move while the pair's checks are answered. In the server, release a pair's idle video reservation when another pair of the same two users asks.
+**Fix.** It moves only once nothing at all has come through the server for 350 ms. In a call with video, RTCP or video goes on through a mute.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `pages/turn-pages.mjs mute-costs-video`.
+**Cost.** A move from a dead server begins 80 ms later. The spare is used as soon as before.
+
+**Tests.** `a server that still passes RTCP is not taken for dead when the other party mutes` (`clients/js/test/spare.test.mjs`). Among [the findings' cases](../tests/outside/findings/README.md): `pages/turn-pages.mjs mute-costs-video`.

@@ -1,6 +1,6 @@
 # A WebRTC party's media is delivered up to 2 s late when its uplink stalls or slows
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,8 +8,11 @@ Status: open
 
 **Cause.** `Session::uplink` (`ice/src/session.rs`, `on_media`) is fed only by media that this relay gets, so a new edge takes its first, queued packet for the baseline. `Path::uplink_delay` uses the least of three round trips, and `Uplink::on_echo` only lowers a wait.
 
-**Still to try.** This is untried. Pass the old edge's baseline on in its `Lead`.
+**Fix** (`wire/src/uplink.rs`). A packet that follows an echo was sent after that echo's challenge. So a stream that is new to a relay begins as old as that, and the next echo lowers it. That needs no word from the former edge, which may be dead.
+An echo no longer forgives the wait of a stream that has been elsewhere since. RTCP counts the queue that the challenges show, as far as audio is overdue.
 
-**Tried.** One attempt, at this and at [an uplink's copies](bug-an-uplinks-copies-pass-a-change-of-edge.md), held in stories for a stop of 1 s and a queue of 600 ms, but not for a queue of 2 s. It also changed the result of `known_issue_a_browsers_video_stops_when_a_long_links_mtu_falls`, and was left out. The testers had also proposed to start a new stream's wait from the latest echo, or from the age of an open challenge.
+**What went wrong before.** An attempt that began from the queue which the challenges had shown failed at 2 s: a relay keeps only 16 open, and may have sent none.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `stock/uplink_late.py slower`, `stock/uplink_late.py step`, `stock/uplink_late.py stall`, `stock/uplink_late.py crash` and `stock/uplink_late.py chromium-slower`.
+**Cost.** A stream that begins long after the last echo loses one round trip of its last mile. So an edge challenges every 40 ms between a handshake and the first stream, for a second at most. A party that does not follow media, such as Firefox, can still lose the start of a stream that begins later while it sends no audio.
+
+**Tests.** `nothing_is_late_from_an_uplink_that_…` (three relay stories), and `an_echo_does_not_hide_the_queue_of_a_stream_that_was_elsewhere_meanwhile` (`wire`). Among [the findings' cases](../tests/outside/findings/README.md): `stock/uplink_late.py`.

@@ -1,6 +1,6 @@
 # A reload of `rules.realm` ends allocations whose credentials have expired
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** With the new realm its key no longer matches the `held` one, so it needs an unexpired credential.
 
-**Still to try.** This is untried. `Authenticator::challenge` gives a held allocation its own realm.
+**Fix** (`turn/src/authenticator.rs`). An allocation keeps the realm that it was made in. Challenges to its client name that one.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `operations/stock_clients.py realm`.
+**Tests.** `an_allocation_keeps_its_realm_through_a_reload` (TURN stories). Among [the findings' cases](../tests/outside/findings/README.md): `operations/stock_clients.py realm`.

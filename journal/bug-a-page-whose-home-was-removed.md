@@ -1,6 +1,6 @@
 # A page whose home site was removed never got its mail
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -10,6 +10,6 @@ Status: partly mended
 
 **Fix.** It also takes one if the token names it, as for the library. A page whose home is gone is answered wherever it writes from. One that every edge turns away gets an `error`.
 
-**Not covered.** A stock WebRTC credential names no edges, so it starts no call after such a removal. Nor does a page's media.
+A page's media has [a fix of its own](bug-a-webrtc-credential-of-a-removed-site.md).
 
 **Tests.** `a_page_whose_home_is_not_listed…` in `crates/runtime/cli/tests/fleet/pages.rs`, and `notes_reach_a_page_whose_home_has_been_removed` in `crates/core/relay/tests/stories/pages.rs`.

@@ -1,6 +1,6 @@
 # A short pause of its relay stops a TURN client's video over TCP
 
-Status: open
+Status: partly mended
 
 **Found by** a tester.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `Dating` (`daemon/src/tcp/arrival.rs`) keeps the old date for `LONGEST_BACKLOG` unless a run is short.
 
-**Still to try.** This is untried. A socket that stays empty for a round trip shows as well that the client has caught up.
+**Fix.** A client that has a backlog is never silent for longer than a round trip, unless it waits to retransmit. So three such silences show that it has caught up.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `operations/stock_clients.py video-over-tcp`.
+**What is left.** If the last mile's round trip is longer than the time between two frames, and every frame is a segment or longer, the gap is still up to 2 s. Frames then look just like the bursts of a backlog.
+
+**Tests.** `a_client_that_sends_only_whole_segments_has_caught_up_once_it_pauses_between_them` (daemon), which also shows what is left. Among [the findings' cases](../tests/outside/findings/README.md): `operations/stock_clients.py video-over-tcp`.

@@ -1,6 +1,6 @@
 # After any second offer, Chromium has no standby
 
-Status: open
+Status: partly mended. Pages are. A bare client must take one more step, and no relay can take it instead.
 
 **Found by** a tester.
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** At the offer Chromium becomes `controlling`, and its writable pairs go from 5 to 1. The next 487 restores the role, but not the pairs, which fits libwebrtc's pruning. `Failover.#renew` (`clients/js/src/failover.js`) counts a pruned pair as checked until it is deleted.
 
-**Still to try.** This is untried. Follow every offer with an ICE restart in which the page is the answerer, also in `restartAlone`. In `#renew`, take a pair that has succeeded and is not `writable` for lost. Don't restart for silence while the edge hears the party. A bare client needs the same step in its guide.
+libwebrtc keeps the role that the offer which began its ICE gave it, and goes back to that at every description, whoever offers. An ICE restart in which it is the answerer changes that role for good.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `pages/bare-offer.mjs`, `pages/bare-offer.mjs SIGNAL=SIGTERM`, `pages/plain-pages.mjs reloaded-crash SWAP=1`, `pages/plain-pages.mjs muted-crash`, `pages/plain-pages.mjs video-crash` and `pages/plain-pages.mjs online-crash`.
+**Fix** (`clients/js/src/negotiation.js`). After an offer of its own that begins or restarts ICE, a page takes the answer without candidates, and at once restarts ICE as the answerer. Its own restarts are all of that kind. [The guide](../docs/webrtc.md#what-the-app-does) gives a bare client the same step.
+
+**What is left.** A bare client that offers first, and leaves that step out, still loses its standby at the next offer. A pair that was pruned is never used again. Once it is deleted only a signed check could make another, and no relay knows the party's password.
+
+**Tests.** `Chromium keeps its standby through later offers, whoever makes them` (`clients/js/test/calls.test.mjs`). Among [the findings' cases](../tests/outside/findings/README.md): `pages/bare-offer.mjs`, and the `…-crash` cases of `pages/plain-pages.mjs`. `pages/bare-offer.mjs ONLY_EDIT=1` is expected to fail.

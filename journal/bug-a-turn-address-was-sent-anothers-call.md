@@ -13,8 +13,11 @@ since two agents of a browser can share a socket. A request without a credential
 
 **Cost.** A client that only listens, and allocates again from the same socket, hears nothing until its next request.
 
-**What is left.** A newcomer is sent the call until it shows a credential to that server, or the permission ends. So is one that goes on sending on a channel of the same number, as after a NAT has moved it.
-TURN lets a client be silent for five minutes and has no challenge, so the server can't tell either from the owner. A client of ICE could be challenged, which has not been tried; a sender that does ICE stops within 30 s. SRTP rejects the packets.
+**A client of ICE** that has answered a challenge is challenged again when it is sent data and has been silent for 200 ms (`turn/src/presence.rs`). After eight more and a round trip it is sent only challenges, until it is heard.
+So a muted client answers up to five a second, and one whose uplink is dead for 0.7 s hears nothing either. One that comes back twice and sends no echo has shut its agent down, and is no longer asked.
 
-**Tests** (TURN stories). `an_address_at_which_another_client_allocates_is_sent_nothing_until_its_owner_is_heard`.
+**What is left.** For the first 0.7 s [no fix is possible](bug-reused-address.md). If the client does no ICE, a newcomer is sent the call until it shows a credential to that server, or the permission ends. So is one that goes on sending on a channel of the same number, as after a NAT has moved it.
+TURN lets a client be silent for five minutes and has no challenge, so the server can't tell either from the owner. SRTP rejects the packets.
+
+**Tests** (TURN stories). `an_address_at_which_another_client_allocates_is_sent_nothing_until_its_owner_is_heard`, `a_client_of_ice_that_stops_answering_is_sent_nothing_until_it_is_back` and `a_listener_whose_ice_agent_has_stopped_is_not_silenced_for_good`.
 `known_issue_an_address_is_sent_its_call_until_a_newcomer_shows_a_credential` is expected to fail.

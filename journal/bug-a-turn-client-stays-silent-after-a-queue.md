@@ -1,6 +1,6 @@
 # A TURN client stays silent after its downlink's queue has drained
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `LastMile::on_packet` (`turn/src/overlay/last_mile.rs`) challenges only every 2 s, though `excess` is dropping everything.
 
-**Still to try.** This is untried. Make `is_urgent` true while `excess()` is notable.
+**Fix.** A client is challenged every 80 ms while its latest echo is 40 ms slower than its quickest.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `stock/turn.py after-queue`.
+**Cost.** That goes on for the rest of the call if its last mile stays so much slower.
+
+**Tests.** `a_client_of_ice_is_heard_soon_after_a_queue_on_its_downlink_has_drained` (TURN stories). Among [the findings' cases](../tests/outside/findings/README.md): `stock/turn.py after-queue`.

@@ -1,6 +1,6 @@
 # Packets are late on a TURN client's second pair, if that has carried any data
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `begins_with` (`turn/src/overlay/last_mile.rs`) inherits only if the pair has never sent a challenge.
 
-**Still to try.** This is untried. Keep one `Uplink` for each allocation, or inherit whenever another pair has had the packet's SSRC more recently.
+**Fix** (`turn/src/overlay/last_mile.rs`). As [at a WebRTC edge](bug-a-new-edge-takes-a-queue-for-fresh.md), a stream that is new to a pair begins as old as the last challenge that was answered there.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `stock/second_credentials.py touched`.
+**Cost.** Such a stream can lose one round trip of the last mile, unless audio is flowing beside it. If the client's ICE agent has just stopped for good, it loses 10 s.
+
+**Tests.** `it_also_does_if_that_pair_has_carried_other_data` (TURN stories). Among [the findings' cases](../tests/outside/findings/README.md): `stock/second_credentials.py touched`.

@@ -1,6 +1,6 @@
 # A WebRTC credential whose home site was removed starts no call
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `of_webrtc` (`relay/src/edge/client.rs`) makes a party whose home is not listed a stray. Its credential names no edges, and the site's `neighbours` go with the site.
 
-**Still to try.** This is untried. Keep a removed site in the directory, without relays and with its `neighbours`, until its tokens are void.
+**Fix** (`Directory::ice_candidates`). Any site may have been a neighbour of a home that is no longer listed. So the candidates of such a party are the call's first two relays at every site, and they elect its edge as usual.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `procedures/webrtc_of_a_removed_site.py unused`.
+**Cost.** Its call can begin a second later, and its candidates' search goes to every site, as best effort.
+
+**Tests.** `a_credential_whose_home_has_been_removed_starts_a_call_that_outlives_its_edge` (relay stories). Among [the findings' cases](../tests/outside/findings/README.md): `procedures/webrtc_of_a_removed_site.py unused`.

@@ -1,6 +1,6 @@
 # A WebRTC party with a good credential is refused for its first one's expiry
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A relay's `Pass` keeps the first credential's `expires` and `video_limit` (`of_webrtc` and `objection`, `relay/src/edge/client.rs`).
 
-**Still to try.** This is untried. Renew the `Pass` when a session's claims change.
+**Fix.** The agent tells the relay when a party shows another credential, and the `Pass` takes its expiry, user and limit. One that is already denied is not renewed.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `operations/stock_clients.py fresh-socket` and `operations/stock_clients.py fresh-credential`.
+**Tests.** `a_waiting_webrtc_party_is_judged_by_the_credential_that_it_now_uses` (relay stories). Among [the findings' cases](../tests/outside/findings/README.md): `operations/stock_clients.py fresh-socket` and `fresh-credential`.

@@ -6,7 +6,7 @@ Status: partly mended
 
 **Cause.** A wait was worked out only for the newest packet of a stream. An older one was given the same wait.
 
-**Fix** (`wire/src/uplink.rs`). A packet that is behind the newest of its stream is older by the difference of their RTP timestamps, and of their arrivals. That holds for WebRTC and for TURN.
+**Fix** (`wire/src/uplink.rs`). A packet that is behind the newest of its stream is older by the difference of their RTP timestamps, and of their arrivals. That holds for WebRTC and for TURN. One that is over 4,096 behind counts so if the stream has had its timestamp, which a stream that starts again at random has not.
 
 **Cost.** A retransmission under the packet's old number is as old as the original. Browsers use a stream of their own for those. A sender that starts its numbers again under one SSRC can lose a second.
 
@@ -18,7 +18,6 @@ Status: partly mended
 
 - A copy that comes after its receiver's RTCP is passed on. SRTP hides what RTCP asks for, and the server can't see a loss on the last mile. So it sees the same packets as when the first was lost and asked for, and to drop one is to drop the other. With video, RTCP may come every 50 ms, so only a copy that is close behind its original is likely to be caught. SRTP rejects the rest.
 - For the same reason an overtaken copy is passed on to a client that sends no RTCP, and so is a copy of anything that is not RTP. That includes a stream with no two numbers in a row in the second before, which does not show that it is RTP.
-- A packet that is over 4,096 behind is taken for new, and SRTP rejects it. It must have been held for 15 s of video, or 80 s of audio. No fix was tried: a wider limit costs more of the senders that start their numbers again a second of media.
 
-**Tests.** `a_packet_that_was_overtaken_on_the_senders_last_mile_is_dated_by_those_that_overtook_it` (relay stories). In the TURN stories: `a_packet_that_was_overtaken_in_a_clients_uplink_is_not_delivered_late`, `a_copy_from_a_clients_uplink_is_dropped` and `so_is_a_copy_that_others_have_overtaken`. `a_packet_comes_again_each_time_that_its_receiver_may_have_asked` and `what_is_not_rtp_may_be_repeated` show what still gets through.
-`known_issue_a_copy_that_follows_its_receivers_rtcp_is_passed_on` and `known_issue_a_packet_that_thousands_have_overtaken_is_taken_for_new`, also there, are expected to fail.
+**Tests.** `a_packet_that_was_overtaken_on_the_senders_last_mile_is_dated_by_those_that_overtook_it` (relay stories). In the TURN stories: `a_packet_that_was_overtaken_in_a_clients_uplink_is_not_delivered_late`, `a_packet_that_thousands_have_overtaken_is_not_taken_for_new`, `a_copy_from_a_clients_uplink_is_dropped` and `so_is_a_copy_that_others_have_overtaken`. `a_packet_comes_again_each_time_that_its_receiver_may_have_asked` and `what_is_not_rtp_may_be_repeated` show what still gets through.
+`known_issue_a_copy_that_follows_its_receivers_rtcp_is_passed_on`, also there, is expected to fail.

@@ -1,6 +1,6 @@
 # A WebRTC party is sent packets twice as its edge changes
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Copies are dropped only at the last edge (`ice/src/downlink.rs`), whose `recent` does not move with the party.
 
-**Still to try.** This is untried. Drop copies at the sender's edge too, with a `RecentPackets` in `Session::on_media`, as a change of its own.
+**Fix** (`ice/src/session.rs`). The sender's edge drops copies too. A copy goes to the same relay as its original, so no change of edge at either end comes between the two.
 
-**Tried.** It held in stories as part of [an attempt](bug-a-new-edge-takes-a-queue-for-fresh.md) that was left out for other reasons.
+**Cost.** A digest of each packet. A repeat of the same bytes within 0.8 s no longer repairs a loss between the edges. Browsers resend video under other numbers.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `stock/webrtc_copies.py drain` and `stock/webrtc_copies.py crash`.
+**Tests.** `a_copy_from_the_senders_uplink_is_not_sent_by_the_receivers_next_edge` (relay stories). Among [the findings' cases](../tests/outside/findings/README.md): `stock/webrtc_copies.py`.

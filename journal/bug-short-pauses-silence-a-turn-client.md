@@ -1,6 +1,6 @@
 # Short pauses silence a TURN client without ICE
 
-Status: open
+Status: open. No fix is possible that delivers nothing late.
 
 **Found by** a tester.
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** `Audio::on_packet` (`turn/src/overlay/uplink.rs`) adds each such pause to `standing`, which falls by only 1 ms a second.
 
-**Still to try.** This is untried. Forgive a wait that comes in one step and does not drain, or test a standing wait with error 438.
+**Why no fix is possible.** Another client keeps its timestamps running, as RFC 3550 demands, and its uplink grows 80 ms slower eight times. It sends the same bytes at the same times, and its packets are 640 ms old. To forgive the one is to deliver the other's late.
+Error 438 would time the uplink, but only in answer to a request, and those can be minutes apart. A client that does ICE is challenged, and is not silenced.
 
 **Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `stock/turn.py short-pauses`.

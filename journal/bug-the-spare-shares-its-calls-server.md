@@ -1,6 +1,6 @@
 # `failOverTurn` can put its spare on the call's own server
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `clients/js/src/turn.js` compares the configured URL with the one in the statistics, to which Chromium adds the port, and falls back on the first server.
 
-**Still to try.** This is untried. Compare scheme, host and port, with the default ports filled in.
+**Fix.** URLs are compared with their default ports filled in.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `pages/turn-pages.mjs no-port`.
+**Tests.** `a server is known by a URL that has no port` (`clients/js/test/spare.test.mjs`). Among [the findings' cases](../tests/outside/findings/README.md): `pages/turn-pages.mjs no-port`.

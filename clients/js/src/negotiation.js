@@ -1,6 +1,6 @@
 // Offers and answers, by the "perfect negotiation" of the W3C's WebRTC, section 10.7. Party B is the polite one.
 
-import { throughEdges, ufragOf, withoutCandidates } from "./description.js";
+import { IS_FIREFOX, throughEdges, ufragOf, withoutCandidates } from "./description.js";
 
 /**
  * A description. It is for one incarnation of the other page, and useless to a later one.
@@ -73,7 +73,7 @@ export class Negotiation {
       this.#proposal = undefined;
       if (proposal && type === "answer") await this.#peer.setLocalDescription(proposal);
       const isOffering = this.#peer.signalingState === "have-local-offer";
-      if (type === "answer") return isOffering ? this.#setRemote(type, sdp) : undefined;
+      if (type === "answer") return isOffering ? this.#takeAnswer(sdp) : undefined;
       if (isOffering && this.#credential.party === "a") return;
       await this.#setRemote(type, sdp);
       await this.#peer.setLocalDescription();
@@ -90,15 +90,29 @@ export class Negotiation {
     return this.#queue(async () => {
       const remote = this.#peer.remoteDescription;
       if (!remote || this.isOffering) return;
-      if (remote.type === "answer") {
-        await this.#peer.setLocalDescription(await this.#peer.createOffer({ iceRestart: true }));
-        await this.#setRemote("answer", remote.sdp, candidates);
-      } else {
-        this.#generation++;
-        await this.#setRemote("offer", remote.sdp, candidates);
-        await this.#peer.setLocalDescription();
-      }
+      if (remote.type === "offer" || !IS_FIREFOX) return this.#restartAsAnswerer(remote.sdp, candidates);
+      await this.#peer.setLocalDescription(await this.#peer.createOffer({ iceRestart: true }));
+      await this.#setRemote("answer", remote.sdp, candidates);
     });
+  }
+
+  /**
+   * If libwebrtc made the offer that began its ICE, every later description makes it the controlling agent again, and
+   * it then gives up all candidates but its edge. So ICE begins once more, with this page as the answerer.
+   * @param {string} sdp
+   */
+  async #takeAnswer(sdp) {
+    const [before, offered] = [this.#peer.currentLocalDescription, this.#peer.pendingLocalDescription].map(ufragOf);
+    if (IS_FIREFOX || before === offered) return this.#setRemote("answer", sdp);
+    await this.#setRemote("answer", sdp, []);
+    await this.#restartAsAnswerer(sdp, this.#candidates());
+  }
+
+  /** @param {string} sdp The other party's description. @param {string[]} candidates */
+  async #restartAsAnswerer(sdp, candidates) {
+    this.#generation++;
+    await this.#setRemote("offer", sdp, candidates);
+    await this.#peer.setLocalDescription();
   }
 
   /** @param {RTCOfferOptions} [options] */

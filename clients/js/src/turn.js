@@ -7,6 +7,16 @@ import { Spare } from "./spare.js";
 /** While ICE stays broken, the next server is tried this often. */
 const RETRY_MS = 3000;
 
+/** A server that passes anything is well, and the other party has only muted. Beside video, RTCP comes every 250 ms or sooner. */
+const DEAD_MS = 350;
+
+/** Whether anything has lately come through the server in use. @param {any[]} stats */
+export function isServerHeard(stats) {
+  const own = selectedCandidate(stats, "localCandidateId");
+  const pairs = stats.filter((it) => it.type === "candidate-pair" && it.localCandidateId === own?.id);
+  return pairs.some((it) => it.timestamp - it.lastPacketReceivedTimestamp < DEAD_MS);
+}
+
 // A connection whose worker fails to load carries nothing for good, and is not ours to replace. So a worker is tried first.
 let workerRuns = false;
 const trial = new AbortController();
@@ -14,6 +24,19 @@ lateFilter(trial.signal)
   .then(() => (workerRuns = true))
   .catch(() => {})
   .finally(() => trial.abort());
+
+/**
+ * Which of the `servers` a candidate is from, or else the first. A browser adds the default port to its `url`.
+ * @param {RTCIceServer[]} servers
+ * @param {string} [url]
+ */
+export function serverOf(servers, url = "") {
+  const whole = (/** @type {string} */ it) => {
+    const address = it.split("?")[0].toLowerCase();
+    return /:\d+$/.test(address) ? address : `${address}:${address.startsWith("turns:") ? 5349 : 3478}`;
+  };
+  return servers.find(({ urls }) => [urls].flat().some((it) => whole(it) === whole(url))) ?? servers[0];
+}
 
 /**
  * Moves a relayed call to the next of its TURN servers when its audio stops. A browser would take seconds to
@@ -44,14 +67,14 @@ export function failOverTurn(peer, { signal, play, late } = {}) {
     ({ hasStopped }, stats) => {
       const configuration = peer.getConfiguration();
       const servers = configuration.iceServers ?? [];
-      const own = selectedCandidate(stats, "localCandidateId")?.url?.split("?")[0];
-      const inUse = servers.find(({ urls }) => [urls].flat().some((url) => url.split("?")[0] === own)) ?? servers[0];
+      const inUse = serverOf(servers, selectedCandidate(stats, "localCandidateId")?.url);
       const others = servers.filter((server) => server !== inUse);
       spare?.review(hasStopped, others);
 
       const isBroken = ["disconnected", "failed"].includes(peer.iceConnectionState);
       hasTried &&= hasStopped;
-      if (!(isBroken || (hasStopped && !hasTried)) || performance.now() - movedAt < RETRY_MS) return;
+      const isSilent = hasStopped && !hasTried && !isServerHeard(stats);
+      if (!(isBroken || isSilent) || performance.now() - movedAt < RETRY_MS) return;
       [movedAt, hasTried] = [performance.now(), true];
       peer.setConfiguration({ ...configuration, iceServers: [...others, inUse] });
       peer.restartIce();

@@ -113,6 +113,27 @@ test("pages", { concurrency: 2 }, async (suite) => {
     assert.deepEqual([...(await a.events("error")), ...(await b.events("error"))], []);
   });
 
+  it("Chromium keeps its standby through later offers, whoever makes them", async (t) => {
+    const lab = await Lab.start(t);
+    const browser = await Browser.start(t);
+    const [a, b] = await browser.connect(await lab.call("london", "new-york", "--video"));
+    const writableEdges = ({ page }) =>
+      page.evaluate(async () => {
+        const stats = await peer.getStats();
+        const pairs = [...stats.values()].filter((it) => it.type === "candidate-pair" && it.writable);
+        return new Set(pairs.map((it) => stats.get(it.remoteCandidateId)).map((it) => `${it.address} ${it.port}`)).size;
+      });
+    for (const [offerer, other] of [
+      [a, b],
+      [b, a],
+    ]) {
+      await until("standbys", async () => (await writableEdges(a)) > 1 && (await writableEdges(b)) > 1);
+      await offerer.page.evaluate(() => addVideo());
+      await other.hears("video");
+      assert.ok((await writableEdges(a)) > 1 && (await writableEdges(b)) > 1);
+    }
+  });
+
   it("a DTLS handshake that fails is made again, at either end or at both", async (t) => {
     const lab = await Lab.start(t);
     const [a, b] = await chromium.connect(await lab.call());

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
 import { Spare } from "../src/spare.js";
+import { isServerHeard, serverOf } from "../src/turn.js";
 
 class Connection {
   static last;
@@ -33,4 +34,19 @@ test("the spare stops sending a microphone that the app has muted", async () => 
     spare.review(true, []);
     assert.ok(Connection.last !== peer && Connection.last.sender.track === track);
   }
+});
+
+test("a server is known by a URL that has no port", () => {
+  const servers = ["turn:a", "turn:b?transport=udp", "turns:b", "turn:[::1]"].map((urls) => ({ urls }));
+  const found = ["turn:b:3478?transport=udp", "turns:b:5349?transport=tcp", "turn:[::1]:3478"].map((it) => serverOf(servers, it));
+  assert.deepEqual(found, servers.slice(1));
+});
+
+test("a server that still passes RTCP is not taken for dead when the other party mutes", () => {
+  const stats = (lastPacketReceivedTimestamp) => [
+    { type: "transport", selectedCandidatePairId: "pair" },
+    { type: "candidate-pair", id: "pair", localCandidateId: "own", timestamp: 1000, lastPacketReceivedTimestamp },
+    { type: "local-candidate", id: "own" },
+  ];
+  assert.deepEqual([900, 500, undefined].map(stats).map(isServerHeard), [true, false, false]);
 });

@@ -11,6 +11,13 @@ export function throughMeshline({ type, sdp }, { ufrag, pwd, candidates }) {
   return { type, sdp: lines.join("\r\n") };
 }
 
+/** What the party that made the first offer does with its answer, so as to keep its standby through later offers. */
+export async function takeFirstAnswer(party, answer, ice) {
+  await party.setRemoteDescription(throughMeshline(answer, { ...ice, ufrag: `${ice.ufrag}0`, candidates: [] }));
+  await party.setRemoteDescription(throughMeshline({ type: "offer", sdp: answer.sdp }, ice));
+  await party.setLocalDescription(await party.createAnswer());
+}
+
 /**
  * Connects two parties, each with its credential's `ice` part. Returns a function that reads their statistics.
  * If the call `isTimed`, which only Chromium can do, those say when each packet of audio came.

@@ -1,4 +1,7 @@
-//! Denies a party that has shown the credentials of several users with the user of any.
+//! Denies a party that has shown several credentials.
+//!
+//! A leg may have gone from one user to another. So a user's denial bars the credentials that name nobody, and those that
+//! were shown from the same address as hers. Any other is its own user's.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +25,16 @@ impl Shown {
             *expires = claims.expires.max(*expires);
         }
         true
+    }
+
+    /// Takes out the credentials that name nobody, a user who is `denied`, or one of her `aliases`.
+    pub fn take_barred(&mut self, denied: &Denied, aliases: &[UserId]) -> Self {
+        let is_barred = |user: UserId| denied.users.contains(&user) || aliases.contains(&user);
+        Self(self.0.extract_if(.., |user, _| user.is_none_or(is_barred)).collect())
+    }
+
+    pub fn has(&self, user: Option<UserId>) -> bool {
+        self.0.contains_key(&user)
     }
 
     pub fn denied_user(&self, denied: &Denied) -> Option<UserId> {

@@ -59,6 +59,7 @@ impl Relay {
                 }
                 edge.on_webrtc_arrival(now, parts, claims);
             }
+            Some(Action::Renewed(claims)) => edge.on_webrtc_renewal(now, parts, claims),
             Some(Action::Denied(leg, user)) => edge.on_webrtc_denial(now, parts, leg, user),
             Some(Action::Signal(leg, signal)) => edge.on_webrtc_signal(now, parts, leg, signal),
             Some(Action::Release(media, packet)) => self.send_webrtc_media(now, media, &packet),

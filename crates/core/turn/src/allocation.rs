@@ -14,6 +14,7 @@ use crate::authenticator::Login;
 use crate::message::{Code, Question};
 use crate::overlay::Near;
 use crate::ports::Grant;
+use crate::presence::Presence;
 use crate::users::{Permit, User};
 
 /// RFC 8656, sections 9 and 12.
@@ -41,6 +42,7 @@ pub struct Allocation {
     pub made_by: TransactionId,
     /// Another client has shown a credential at its address, and its own has not been heard since. It is sent no data.
     pub is_in_doubt: bool,
+    pub presence: Presence,
     /// Distinguishes it from other allocations that have had the same port.
     incarnation: u64,
     /// The RTT to its client. All of it counts in a packet's age, since one direction may be much the slower.
@@ -92,6 +94,7 @@ impl Allocation {
             grant,
             made_by,
             is_in_doubt: false,
+            presence: Presence::default(),
             incarnation,
             last_mile: Span::ZERO,
             by_nonce: Span::ZERO,
@@ -121,11 +124,14 @@ impl Allocation {
 
     /// Notes an authenticated request from its address, which a NAT may have given to another client. That one has
     /// another name, or asks for an allocation of its own.
-    pub fn note_request(&mut self, login: &Login, question: Question, is_allocate: bool) {
+    pub fn note_request(&mut self, now: Instant, login: &Login, question: Question, is_allocate: bool) {
         // Its owner may have renewed its credential.
         let is_own =
             login.user() == self.login.user() && (!is_allocate || question.transaction == self.made_by);
         self.is_in_doubt = !is_own && self.client.connection.is_none();
+        if is_own {
+            self.presence.on_heard(now);
+        }
     }
 
     /// Whether the RTT to its client is known well enough to admit a call by.

@@ -42,6 +42,8 @@ pub fn password(shared_secret: &str, username: &str) -> String {
 pub struct Login {
     pub username: String,
     pub key: IntegrityKey,
+    /// The realm that the key was made with. An allocation keeps it through a reload.
+    pub realm: String,
     /// An issuer had signed its name when it made an allocation.
     pub is_signed: bool,
 }
@@ -132,21 +134,35 @@ impl Authenticator {
             return Ok(held.clone());
         }
         let expiry = username.split([':', '.']).next().and_then(|digits| digits.parse::<u64>().ok());
-        if expiry.is_none_or(|expiry| expiry < unix_time) || realm.realm() != self.realm {
+        let realm = realm.realm();
+        if expiry.is_none_or(|expiry| expiry < unix_time)
+            || ![self.realm.as_str(), self.realm_of(held)].contains(&realm)
+        {
             return Err(Denial::BadCredential);
         }
         let mut keys = self.shared_secrets.iter().map(|secret| {
-            LongTermKeyCredentials::new(username.into(), password(secret, username), self.realm.clone())
+            LongTermKeyCredentials::new(username.into(), password(secret, username), realm.into())
                 .make_key(IntegrityAlgorithm::Sha1)
         });
         let key = keys.find(is_signed_by).ok_or(Denial::BadCredential)?;
-        Some(Login { username: username.into(), key, is_signed: false })
+        Some(Login { username: username.into(), key, realm: realm.into(), is_signed: false })
             .filter(|it| !self.is_denied(it))
             .ok_or(Denial::BadCredential)
     }
 
-    /// The answer to a request that was denied.
-    pub fn challenge(&self, now: Instant, from: SocketAddr, question: Question, denial: &Denial) -> Answer {
+    fn realm_of<'a>(&'a self, held: Option<&'a Login>) -> &'a str {
+        held.map_or(&self.realm, |held| &held.realm)
+    }
+
+    /// The answer to a request that was denied, from a client whose allocation was made with `held`, if it has one.
+    pub fn challenge(
+        &self,
+        now: Instant,
+        from: SocketAddr,
+        question: Question,
+        denial: &Denial,
+        held: Option<&Login>,
+    ) -> Answer {
         let code: Code = match denial {
             Denial::Incomplete => return question.failure(ErrorCode::BAD_REQUEST),
             Denial::StaleNonce => ErrorCode::STALE_NONCE,
@@ -154,7 +170,7 @@ impl Authenticator {
         };
         let (proof, issued) = (self.nonce(now.0 / NONCE_PERIOD.0, from), (now.0 / 1_000) as u32);
         let nonce = Nonce::new(&format!("{proof}{issued:0ISSUED_DIGITS$x}")).expect("a nonce is short");
-        let realm = Realm::new(&self.realm).expect("the realm was checked when it was read");
+        let realm = Realm::new(self.realm_of(held)).expect("the realm was checked when it was read");
         question.failure(code).with(&realm).with(&nonce)
     }
 

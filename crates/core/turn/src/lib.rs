@@ -8,6 +8,7 @@
 //! - `authenticator` checks credentials, and rate-limits replies to clients that have none.
 //! - `requests` creates and refreshes each `allocation`, on a port from `ports`.
 //! - `relaying` forwards data, directly or over the overlay as `peers` decides.
+//! - `presence` finds that a client has left its address.
 //! - `users` enforces each user's quotas, and `direct` shares the rate for peers outside the fleet.
 //! - `overlay` turns two allocations of the fleet into the two parties of a call.
 
@@ -20,11 +21,13 @@ mod message;
 mod overlay;
 mod peers;
 mod ports;
+mod presence;
 mod relaying;
 mod requests;
 mod settings;
 mod users;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -45,6 +48,9 @@ pub use crate::message::{MAX_PAYLOAD, framed_length};
 use crate::overlay::{News, Overlay, Packet};
 use crate::peers::Peers;
 pub use crate::settings::{Rules, Settings};
+
+/// The most requests that wait while a server catches up, and the longest. Each connection has one at a time.
+const MOST_WAITING: (usize, usize) = (4_096, 1_024);
 
 /// A client, identified by its transport address and connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -85,6 +91,8 @@ pub struct Server {
     random: ChaCha20Rng,
     is_draining: bool,
     is_catching_up: bool,
+    /// The requests that have come over TCP meanwhile, which their clients will not repeat (RFC 8489, section 6.2.2).
+    waiting: BTreeMap<u64, (Client, Vec<u8>)>,
     current_until: Instant,
     counters: Counters,
     scratch: Vec<u8>,
@@ -112,6 +120,7 @@ impl Server {
             random,
             is_draining: false,
             is_catching_up: false,
+            waiting: BTreeMap::new(),
             current_until: Instant::NEVER,
             counters: Counters::default(),
             scratch: Vec::new(),
@@ -146,7 +155,12 @@ impl Server {
         let whole = bytes.first_chunk().and_then(|&head| framed_length(head)) == Some(bytes.len());
         match whole.then(|| Message::from_bytes(bytes)) {
             Some(Ok(message)) => match message.class() {
-                MessageClass::Request if self.is_catching_up => {}
+                MessageClass::Request if self.is_catching_up => {
+                    let fits = self.waiting.len() < MOST_WAITING.0 && bytes.len() <= MOST_WAITING.1;
+                    if let Some(connection) = client.connection.filter(|_| fits) {
+                        self.waiting.insert(connection, (client, bytes.to_vec()));
+                    }
+                }
                 MessageClass::Request => self.handle_request(now, client, &message, sockets),
                 MessageClass::Indication if message.has_method(SEND) => {
                     self.handle_send(now, sent_at, client, &message, sockets);
@@ -161,6 +175,7 @@ impl Server {
 
     /// A client's connection has closed, and its allocation goes with it.
     pub fn handle_closed(&mut self, now: Instant, client: Client, sockets: &mut dyn Sockets) {
+        client.connection.and_then(|connection| self.waiting.remove(&connection));
         if let Some(port) = self.allocations.port_of(client) {
             self.release(now, port, sockets);
         }
@@ -170,6 +185,7 @@ impl Server {
     pub fn handle_edge(&mut self, now: Instant, leg: Leg, message: FromEdge, sockets: &mut dyn Sockets) {
         if let Some((port, peer, (sent_at, payload))) =
             self.overlay.handle_message(now, leg, message, &mut self.counters)
+            && self.is_still_there(now, port, peer, sockets)
         {
             self.deliver(now, port, peer, Packet { sent_at, payload: &payload }, sockets);
         }
@@ -177,6 +193,11 @@ impl Server {
 
     /// Runs the timers that are due, and sends what there is for the edge.
     pub fn advance(&mut self, now: Instant, sockets: &mut dyn Sockets) {
+        while !self.is_catching_up
+            && let Some((_, (client, request))) = self.waiting.pop_first()
+        {
+            self.handle_client(now, now, client, &request, sockets);
+        }
         while let Some(port) = self.allocations.next_due(now) {
             self.attend(now, port, sockets);
         }
@@ -195,10 +216,13 @@ impl Server {
 
     /// When [`Self::advance`] is next needed.
     pub fn deadline(&self) -> Instant {
-        self.allocations.deadline().min(self.overlay.deadline())
+        match self.is_catching_up || self.waiting.is_empty() {
+            true => self.allocations.deadline().min(self.overlay.deadline()),
+            false => Instant(0),
+        }
     }
 
-    /// Sets whether its directory may be out of date. Meanwhile it answers no request, and clients ask again.
+    /// Sets whether its directory may be out of date. Meanwhile it answers no request. Clients on UDP ask again.
     pub fn set_catching_up(&mut self, is_catching_up: bool) {
         self.is_catching_up = is_catching_up;
     }

@@ -59,6 +59,11 @@ impl Server {
         };
         // A newcomer at this address has no allocation, and so sends no data.
         allocation.is_in_doubt = false;
+        allocation.presence.on_heard(now);
+        // An error response of STUN, such as the answer to a challenge.
+        if packet.payload.starts_with(&[1, 0x11]) {
+            allocation.presence.on_echo();
+        }
         let near @ Near { port, .. } = allocation.near();
         let packet = Packet { sent_at: packet.sent_at - near.last_mile, ..packet };
         let (way, payload) = (self.peers.way_to(peer), packet.payload);
@@ -112,6 +117,30 @@ impl Server {
                 }
             }
         }
+    }
+
+    /// Whether the client at `port` may be sent what the overlay has brought from `peer`. A silent one is challenged.
+    pub(crate) fn is_still_there(
+        &mut self,
+        now: Instant,
+        port: u16,
+        peer: SocketAddr,
+        sockets: &mut dyn Sockets,
+    ) -> bool {
+        let Some(allocation) = self.allocations.at(port).filter(|it| it.client.connection.is_none()) else {
+            return true;
+        };
+        let Some(last_mile) = self.overlay.answering(port, peer) else {
+            return !allocation.presence.is_absent();
+        };
+        let is_due = allocation.presence.is_challenge_due(now, allocation.by_nonce.min(MAX_AGE));
+        let is_absent = allocation.presence.is_absent();
+        if is_due {
+            let payload = &last_mile.challenge(now);
+            self.deliver(now, port, peer, Packet { sent_at: now, payload }, sockets);
+        }
+        self.counters.unpermitted += u64::from(is_absent);
+        !is_absent
     }
 
     /// Hands a peer's packet to the client at `port`, if it has permitted that peer and still has its address.

@@ -200,11 +200,23 @@ impl Directory {
     /// The relays that a credential for `call` from `home` names, best first. They are ranked by the call
     /// alone, so that two parties at one site share an edge and save a hop.
     pub fn edges_for(&self, home: SiteId, call: CallId) -> impl Iterator<Item = RelayId> {
-        self.edge_sites(home, call).zip(EDGES_BY_SITE).flat_map(move |(site, count)| {
-            let mut relays: Vec<_> = self.relays_at(site).collect();
-            relays.sort_by_key(|relay| Reverse(relay.weight(call.0)));
-            relays.into_iter().take(count)
-        })
+        let counts = self.edge_sites(home, call).zip(EDGES_BY_SITE);
+        counts.flat_map(move |(site, count)| self.ranked(site, call).take(count))
+    }
+
+    fn ranked(&self, site: SiteId, call: CallId) -> impl Iterator<Item = RelayId> + use<> {
+        let mut relays: Vec<_> = self.relays_at(site).collect();
+        relays.sort_by_key(|relay| Reverse(relay.weight(call.0)));
+        relays.into_iter()
+    }
+
+    /// The relays that a WebRTC credential may have as its candidates, which its ufrag does not name. If its `home` has
+    /// been removed, any site may have been a neighbour.
+    pub fn ice_candidates(&self, home: SiteId, call: CallId) -> Vec<RelayId> {
+        match self.sites.contains_key(&home) {
+            true => self.edges_for(home, call).collect(),
+            false => self.sites.keys().flat_map(|&it| self.ranked(it, call).take(EDGES_BY_SITE[1])).collect(),
+        }
     }
 
     /// Their sites, starting with `home`.

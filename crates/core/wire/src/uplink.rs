@@ -3,6 +3,9 @@
 //! A packet's arrival less its timestamp is constant while nothing waits, so whatever is above the least is a wait. But
 //! a sender may also let its timestamps stand still. So while there seems to be a wait the client is challenged, and an
 //! echo, which has been through the same queue, says how much of it is real.
+//!
+//! Timestamps can't show a queue that a stream was already in when it came here, as after a change of edge. But a packet
+//! that follows an echo was sent after that echo's challenge. So a stream begins as old as that, until the next echo.
 
 use crate::{Instant, Span};
 
@@ -29,8 +32,11 @@ pub fn is_telephone(packet: &[u8]) -> bool {
 /// A longer silence, or step of the timestamps, says nothing of the rate.
 const PAUSE: Span = Span::from_millis(150);
 
-/// A packet may have been overtaken by so many others.
+/// A packet may have been overtaken by so many others. It may have been by more if its stream has had its timestamp.
 const MOST_OVERTAKING: i16 = 4_096;
+
+/// No sender resends a packet after this long, so one that is older has been overtaken, even if the numbers have wrapped.
+const OLDEST_RESENT: Span = Span::from_secs(10);
 
 /// A stream that has had only such packets for this long has begun again.
 const RESTART: Span = Span::from_secs(1);
@@ -51,12 +57,18 @@ struct Stream {
     sequence: u16,
     timestamp: u32,
     arrived: Instant,
+    /// How far its timestamps have gone since its first packet.
+    ticks: u64,
     /// Its rate, if that needs no measuring; and else so many ticks in so long.
     khz: Option<u64>,
     measured: (u64, Span),
     /// Its wait at each of `RATES_KHZ`, and at the one that counts.
     waits: [Span; RATES_KHZ.len()],
     wait: Span,
+    /// The shortest queue that an echo has met since its newest packet.
+    echoed: Option<Span>,
+    /// The wait that it was given when it began, while no echo has come since.
+    assumed: Span,
     /// Since when only packets have come that its newest has overtaken.
     behind_since: Option<Instant>,
 }
@@ -67,9 +79,13 @@ impl Uplink {
     pub fn lag(&mut self, arrived: Instant, packet: &[u8]) -> Span {
         let Some((ssrc, sequence, timestamp)) = header(packet) else { return Span::ZERO };
         let Some(stream) = self.streams.iter_mut().find(|it| it.ssrc == ssrc) else { return Span::ZERO };
-        let is_behind = (0..MOST_OVERTAKING).contains(&stream.sequence.wrapping_sub(sequence).cast_signed());
+        let behind = stream.sequence.wrapping_sub(sequence).cast_signed();
+        let is_behind = |&(ticks, khz): &(u64, u64)| {
+            (0..MOST_OVERTAKING).contains(&behind)
+                || (ticks <= stream.ticks && (behind > 0 || Span(ticks * 1_000 / khz) >= OLDEST_RESENT))
+        };
         let ticks = u64::try_from(stream.timestamp.wrapping_sub(timestamp).cast_signed()).ok();
-        let Some((ticks, khz)) = ticks.zip(stream.rate()).filter(|_| is_behind) else {
+        let Some((ticks, khz)) = ticks.zip(stream.rate()).filter(is_behind) else {
             stream.behind_since = None;
             return Span::ZERO;
         };
@@ -81,8 +97,15 @@ impl Uplink {
     }
 
     /// How long a `packet` that `arrived` then has waited. It has been in the same queue as the audio before it.
-    pub fn wait(&mut self, arrived: Instant, packet: &[u8], is_video: bool) -> Span {
-        let own = self.follow(arrived, packet, is_video);
+    ///
+    /// `longest` is the most that it can have waited, by the latest echo, if there has been one.
+    pub fn wait(&mut self, arrived: Instant, packet: &[u8], is_video: bool, longest: Option<Span>) -> Span {
+        let own = self.follow(arrived, packet, is_video, longest);
+        self.beside_audio(arrived, own)
+    }
+
+    /// The same for a packet whose `own` wait is only a guess.
+    pub fn beside_audio(&self, arrived: Instant, own: Span) -> Span {
         let audio = self.streams.iter().filter(|it| it.rate().is_some_and(|khz| khz < VIDEO_KHZ));
         // Video also waits for its encoder and its pacer, so its own wait counts only as far as audio is overdue.
         audio
@@ -90,23 +113,43 @@ impl Uplink {
             .map_or(own, |audio| own.clamp(audio.wait, audio.wait + (arrived - audio.arrived - OPUS_PACKET)))
     }
 
-    /// Takes the RTT of an echo, above the path's least. Nothing that came before it has waited for longer.
+    /// Takes the RTT of an echo, above the path's least.
     pub fn on_echo(&mut self, queue: Span) {
         for stream in &mut self.streams {
-            stream.waits.iter_mut().chain([&mut stream.wait]).for_each(|wait| *wait = queue.min(*wait));
+            (stream.wait, stream.assumed) = (stream.wait.min(queue), Span::ZERO);
+            stream.echoed = Some(stream.echoed.map_or(queue, |before| before.min(queue)));
         }
     }
 
-    fn follow(&mut self, arrived: Instant, packet: &[u8], is_video: bool) -> Span {
+    /// Takes back the waits that streams were given when they began, since no echo will come to lower them.
+    pub fn assume_no_queue(&mut self) {
+        for stream in &mut self.streams {
+            let assumed = std::mem::take(&mut stream.assumed);
+            stream.waits.iter_mut().chain([&mut stream.wait]).for_each(|wait| *wait -= assumed);
+        }
+    }
+
+    fn follow(&mut self, arrived: Instant, packet: &[u8], is_video: bool, longest: Option<Span>) -> Span {
         let Some((ssrc, sequence, timestamp)) = header(packet) else { return Span::ZERO };
         if let Some(stream) = self.streams.iter_mut().find(|it| it.ssrc == ssrc) {
-            stream.step(arrived, sequence, timestamp, is_video, is_telephone(packet));
+            stream.step(arrived, (sequence, timestamp), is_video, is_telephone(packet), longest);
             return stream.wait;
         }
         self.streams.sort_by_key(|it| std::cmp::Reverse(it.arrived));
         self.streams.truncate(MOST_STREAMS - 1);
-        self.streams.push(Stream { ssrc, sequence, timestamp, arrived, ..Stream::default() });
-        Span::ZERO
+        let wait = longest.unwrap_or_default();
+        let (waits, assumed) = ([wait; RATES_KHZ.len()], wait);
+        self.streams.push(Stream {
+            ssrc,
+            sequence,
+            timestamp,
+            arrived,
+            waits,
+            wait,
+            assumed,
+            ..Stream::default()
+        });
+        wait
     }
 }
 
@@ -121,7 +164,14 @@ fn header(packet: &[u8]) -> Option<(u32, u16, u32)> {
 }
 
 impl Stream {
-    fn step(&mut self, arrived: Instant, sequence: u16, timestamp: u32, is_video: bool, is_telephone: bool) {
+    fn step(
+        &mut self,
+        arrived: Instant,
+        (sequence, timestamp): (u16, u32),
+        is_video: bool,
+        is_telephone: bool,
+        longest: Option<Span>,
+    ) {
         let step = sequence.wrapping_sub(self.sequence).cast_signed();
         // A retransmission has an old timestamp under a new number.
         let Ok(ticks) = u64::try_from(timestamp.wrapping_sub(self.timestamp).cast_signed()) else { return };
@@ -130,6 +180,7 @@ impl Stream {
         }
         let (interval, sending) = (arrived - self.arrived, |khz| Span(ticks * 1_000 / khz));
         (self.sequence, self.timestamp, self.arrived) = (sequence, timestamp, arrived);
+        self.ticks += ticks;
         if interval < PAUSE && sending(VIDEO_KHZ) < PAUSE {
             self.measured = (self.measured.0 + ticks, self.measured.1 + interval);
         }
@@ -144,9 +195,18 @@ impl Stream {
         };
         // Until its rate is known, what may be audio has the highest, at which it has waited longest.
         let khz = self.rate().or((ticks > 0 && sending(TELEPHONE_KHZ) < PAUSE).then_some(OPUS_KHZ));
-        self.wait = Span::ZERO;
+        // An echo's queue counts for the packet before it only if no others came between. Otherwise the stream may
+        // have been elsewhere, while one queue drained and the next began.
+        let (before, after) = match self.echoed.take() {
+            Some(_) if step > 1 => (None, longest),
+            echoed => (echoed, None),
+        };
+        let at_most = |wait: Span, most: Option<Span>| most.map_or(wait, |most| wait.min(most));
+        // A stream that can't be timed keeps its wait until an echo comes, and begins anew after such a gap.
+        let has_gap = step > 1 && ticks > 0 && interval >= PAUSE;
+        self.wait = longest.map_or(Span::ZERO, |longest| if has_gap { longest } else { self.wait });
         for (rate, wait) in RATES_KHZ.into_iter().zip(&mut self.waits) {
-            *wait = *wait + interval - sending(rate);
+            *wait = at_most(at_most(*wait, before) + interval - sending(rate), after);
             if Some(rate) == khz {
                 self.wait = *wait;
             }
@@ -168,7 +228,7 @@ mod tests {
     fn wait_ms(uplink: &mut Uplink, ms: u64, sequence: u16, timestamp: u32, is_video: bool) -> u64 {
         let ssrc = [is_video.into(); 4];
         let packet = [&[0x80, 96][..], &sequence.to_be_bytes(), &timestamp.to_be_bytes(), &ssrc].concat();
-        uplink.wait(Instant(ms * 1_000), &packet, is_video).0 / 1_000
+        uplink.wait(Instant(ms * 1_000), &packet, is_video, None).0 / 1_000
     }
 
     /// The wait after a second on time, and then ten packets at this interval. Each has 20 ms in so many `ticks`.
@@ -192,7 +252,7 @@ mod tests {
         let mut uplink = Uplink::default();
         let waits = [(0, 0), (1, 20), (2, 540)].map(|(n, ms): (u8, u64)| {
             let packet = [&[0x80, 0, 0, n][..], &(u32::from(n) * 160).to_be_bytes(), &[0; 4]].concat();
-            uplink.wait(Instant(ms * 1_000), &packet, false).0 / 1_000
+            uplink.wait(Instant(ms * 1_000), &packet, false, None).0 / 1_000
         });
         assert_eq!(waits, [0, 0, 500]);
     }
@@ -219,10 +279,21 @@ mod tests {
                 let (arrived, sequence) = (Instant(u64::from(n) * 20_000), n % 100);
                 let timestamp = (u32::from(sequence) * 960).to_be_bytes();
                 let packet = [&[0x80, 96][..], &sequence.to_be_bytes(), &timestamp, &[0; 4]].concat();
-                (uplink.lag(arrived, &packet).0 / 1_000, uplink.wait(arrived, &packet, false)).0
+                (uplink.lag(arrived, &packet).0 / 1_000, uplink.wait(arrived, &packet, false, None)).0
             })
             .collect();
         assert_eq!([lags[99], lags[100], lags[150], lags[152], lags[199]], [0, 2_000, 2_000, 0, 0]);
+    }
+
+    #[test]
+    fn a_packet_is_dated_however_many_have_overtaken_it() {
+        let packet =
+            |n: u32| [&[0x80, 96][..], &n.to_be_bytes()[2..], &(n * 960).to_be_bytes(), &[0; 4]].concat();
+        for count in [5_000, 40_000, 70_000] {
+            let (mut uplink, at) = (Uplink::default(), |n: u32| Instant(u64::from(n) * 20_000));
+            (0..=count).for_each(|n| _ = uplink.wait(at(n), &packet(n), false, None));
+            assert_eq!(uplink.lag(at(count), &packet(5)), at(count) - at(5));
+        }
     }
 
     #[test]
@@ -232,6 +303,30 @@ mod tests {
             wait = wait_ms(&mut uplink, u64::from(frame) * 20, sequence, frame * 160_u32, false);
         }
         assert_eq!(wait, 0);
+    }
+
+    /// It begins behind a queue, and its next packets say nothing of its rate.
+    #[test]
+    fn a_new_stream_is_as_old_as_the_last_echo_allows() {
+        let (mut uplink, queue) = (Uplink::default(), Span::from_secs(2));
+        for (sequence, frame) in [(1_u16, 1_u32), (2, 1), (4, 4), (5, 5), (6, 6)] {
+            let packet =
+                [&[0x80, 96][..], &sequence.to_be_bytes(), &(frame * 960).to_be_bytes(), &[0; 4]].concat();
+            assert_eq!(uplink.wait(Instant(u64::from(frame) * 20_000), &packet, false, Some(queue)), queue);
+            uplink.on_echo(queue);
+        }
+    }
+
+    /// The stream leaves behind a queue of a second, which drains. It comes back behind another.
+    #[test]
+    fn an_echo_does_not_hide_the_queue_of_a_stream_that_was_elsewhere_meanwhile() {
+        let mut uplink = Uplink::default();
+        let wait = |uplink: &mut Uplink, n: u16, queue: u64| {
+            wait_ms(uplink, u64::from(n) * 20 + queue, n, u32::from(n) * 960, false)
+        };
+        assert_eq!([(0, 0), (1, 0), (2, 1_000)].map(|(n, queue)| wait(&mut uplink, n, queue)), [0, 0, 1_000]);
+        uplink.on_echo(Span::ZERO);
+        assert_eq!(wait(&mut uplink, 500, 900), 900);
     }
 
     #[test]

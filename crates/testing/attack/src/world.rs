@@ -386,7 +386,8 @@ impl World {
         Secret([7; 32]).derive(&self.serial.to_le_bytes()).0
     }
 
-    fn unix_time(&self) -> u64 {
+    /// The wall clock of all its hosts.
+    pub fn unix_time(&self) -> u64 {
         UNIX_START + (self.now - START).0 / Span::from_secs(1).0
     }
 }

@@ -1,4 +1,4 @@
-// Stock Chromium with only the edit of docs/webrtc.md. A makes a second offer, as for any new track. AFTER_S (60) later its edge is killed (or gets SIGNAL).
+// Stock Chromium as docs/webrtc.md says, or with ONLY_EDIT=1 without its step for the first answer. A makes a second offer, as for any new track. AFTER_S (60) later its edge is killed (or gets SIGNAL).
 // Usage: node bare-offer.mjs [--control]   The control makes no second offer.
 import { Fleet, Tab, chromium, isControl, log, main, need, sleep } from "./lib.mjs";
 
@@ -7,7 +7,7 @@ main(async () => {
   const { page } = await Tab.open(await chromium(), "page");
   const calls = [];
   while (calls.length < 3) { const it = fleet.mint(); if (it[0].edges[0].name === "london/0") calls.push(it); }
-  await page.evaluate(async (calls) => {
+  await page.evaluate(async (calls, isGuided) => {
     const stream = await navigator.mediaDevices.getUserMedia({ audio: { echoCancellation: false, noiseSuppression: false } });
     const edit = ({ type, sdp }, { ice }, suffix) => ({ type, sdp: sdp.split("\r\n").filter((it) => !/^a=(candidate|end-of-candidates|ice-lite)/.test(it)).flatMap((line) =>
       line.startsWith("a=ice-ufrag:") ? [`a=ice-ufrag:${ice.ufrag}${suffix}`] : line.startsWith("a=ice-pwd:") ? [`a=ice-pwd:${ice.pwd}`, ...ice.candidates.map((it) => `a=${it}`)] : [line]).join("\r\n") });
@@ -16,7 +16,10 @@ main(async () => {
       await a.setLocalDescription(await a.createOffer({ iceRestart }));
       await b.setRemoteDescription(edit(a.localDescription, calls[n][1], iceRestart ? "1" : ""));
       await b.setLocalDescription();
-      await a.setRemoteDescription(edit(b.localDescription, calls[n][0], iceRestart ? "1" : ""));
+      if (a.currentRemoteDescription || !isGuided) return a.setRemoteDescription(edit(b.localDescription, calls[n][0], iceRestart ? "1" : ""));
+      await a.setRemoteDescription(edit(b.localDescription, { ice: { ...calls[n][0].ice, candidates: [] } }, "0"));
+      await a.setRemoteDescription(edit({ type: "offer", sdp: b.localDescription.sdp }, calls[n][0], ""));
+      await a.setLocalDescription();
     }));
     window.look = async (peer) => {
       const stats = await peer.getStats(), all = [...stats.values()], transport = all.find((it) => it.type === "transport");
@@ -25,7 +28,7 @@ main(async () => {
         writable: [...new Set(all.filter((it) => it.type === "candidate-pair" && it.writable).map(remote))].length };
     };
     await negotiate(false);
-  }, calls);
+  }, calls, !process.env.ONLY_EDIT);
   const looks = () => page.evaluate(() => Promise.all(pairs.map(([a]) => look(a))));
   await need("audio", async () => (await looks()).every((it) => it.at));
   await sleep(6000);

@@ -87,9 +87,18 @@ impl ClientSession {
     pub fn of_webrtc(parts: &Parts, id: AccessId, claims: IceClaims) -> Self {
         let IceClaims { leg, video_limit, homes, expires, user } = claims;
         let video_limit = video_limit.min(VideoRate::MOST);
-        let is_stray = !parts.view.directory.is_near(homes[0], leg.call, parts.view.me);
+        let (directory, me) = (&parts.view.directory, parts.view.me);
+        let is_stray = !directory.is_near(homes[0], leg.call, me)
+            && !directory.ice_candidates(homes[0], leg.call).contains(&me);
         let (guessed_home, cell) = (homes[0], None);
         Self::new(id, Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray })
+    }
+
+    /// Takes the claims of a WebRTC party's new credential, unless the party has been denied.
+    pub fn renew(&mut self, cx: &Context, IceClaims { video_limit, expires, user, .. }: IceClaims) {
+        if !self.is_void(cx) {
+            self.pass = Pass { video_limit: video_limit.min(VideoRate::MOST), expires, user, ..self.pass };
+        }
     }
 
     pub fn set_user(&mut self, user: wire::UserId) {

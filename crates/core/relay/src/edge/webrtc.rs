@@ -18,7 +18,13 @@ impl Edge {
         self.on_proof(now, parts, id);
     }
 
-    /// Its pass is from its first credential, which may have named another user.
+    pub fn on_webrtc_renewal(&mut self, now: Instant, parts: &mut Parts, claims: IceClaims) {
+        if let Some(id) = session_of(parts, claims.leg) {
+            self.with(now, parts, id, |client, cx| client.renew(cx, claims));
+        }
+    }
+
+    /// Its pass is from its latest credential, which may name another user.
     pub fn on_webrtc_denial(&mut self, now: Instant, parts: &mut Parts, leg: Leg, user: UserId) {
         if let Some(id) = session_of(parts, leg) {
             self.with(now, parts, id, |client, _| client.set_user(user));

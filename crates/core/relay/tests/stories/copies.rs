@@ -1,13 +1,13 @@
 //! A stock WebRTC party drops no copies and no late packets, so none may be sent to it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use attack::{FLEET_SECRET, Handle, UNIX_START, World, address, directory, relay};
 use emulation::{Dice, Signer, Use};
 use ice::{Agent, Delivery, Title};
 use wire::{Lane, LaneId, RelayId, Secret, Span, VideoRate, WallClock};
 
-use crate::webrtc::call;
+use crate::webrtc::{call, edge_of};
 use crate::{ms, three_sites};
 
 fn is_rtp(datagram: &[u8]) -> bool {
@@ -105,6 +105,34 @@ fn a_packet_that_was_overtaken_on_the_senders_last_mile_is_dated_by_those_that_o
         world.tap.take().unwrap().iter().filter(|it| it.1 == b && it.2 == packet).count()
     });
     assert_eq!(times_sent, [1, 0, 1, 1]);
+}
+
+/// The sender's uplink repeats each packet 100 ms later, and the receiver's edge drains or dies.
+#[test]
+fn a_copy_from_the_senders_uplink_is_not_sent_by_the_receivers_next_edge() {
+    for is_killed in [false, true] {
+        let mut world = three_sites(100.0);
+        let (_, [a, b]) = call(&mut world, VideoRate::NONE);
+        let (edge, mut copied) = (edge_of(&mut world, b), VecDeque::new());
+        (world.tap, world.browser(b).is_judged) = (Some(Vec::new()), false);
+        for step in 0..100 {
+            let (now, before) = (world.now, world.tap.as_ref().unwrap().len());
+            match (step, is_killed) {
+                (20, true) => world.kill(address(edge)),
+                (20, false) => world.relay(edge).drain(now),
+                _ => {}
+            }
+            world.run(ms(20));
+            let sent = world.tap.as_ref().unwrap()[before..].iter().filter(|it| it.0 == a && is_rtp(&it.2));
+            copied.push_back(sent.cloned().collect::<Vec<_>>());
+            if step >= 5 {
+                copied.pop_front().into_iter().flatten().for_each(|it| world.inject(it.0, it.1, &it.2));
+            }
+        }
+        assert_ne!(edge_of(&mut world, b), edge);
+        let (sent, copies) = sent_to(&mut world, &[b]);
+        assert!(sent > 60 && copies == 0, "{copies} of {sent}");
+    }
 }
 
 /// One copy of a packet waits for the edge's own link. Then its lease lapses, and the standby is lent another copy.

@@ -185,6 +185,41 @@ fn a_denied_webrtc_user_does_not_return_with_another_credential_that_she_has_sho
     }
 }
 
+/// The leg has gone from Eve to Ada, who has her own credential.
+#[test]
+fn a_users_denial_does_not_touch_her_successor() {
+    let mut world = three_sites(100.0);
+    let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+    let of = |user: &str| attack::with_ice(amended(&credential, |it| it.sub = Some(user.into())));
+    let (eve, _) = (world.browse(&of("eve")), world.browse(&attack::with_ice(for_bob)));
+    world.run(Span::from_secs(3));
+    world.kill(eve);
+    let ada = world.browse(&of("ada"));
+    world.run(Span::from_secs(5));
+    deny(&mut world, Denied { users: [UserId::named("eve")].into(), ..Denied::default() });
+    let before = world.browser(ada).heard[0];
+    world.run(Span::from_secs(2));
+    assert!(world.browser(ada).heard[0] - before > 90);
+}
+
+#[test]
+fn a_waiting_webrtc_party_is_judged_by_the_credential_that_it_now_uses() {
+    let mut world = three_sites(100.0);
+    let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+    let soon = world.unix_time() + 5;
+    let first = world.browse(&attack::with_ice(amended(&credential, |it| it.exp = soon)));
+    world.run(Span::from_secs(3));
+    world.kill(first);
+    let party = world.browse(&attack::with_ice(credential));
+    world.run(Span::from_secs(6));
+    let edge = crate::webrtc::edge_of(&mut world, party);
+    world.kill(attack::address(edge));
+    world.run(Span::from_secs(2));
+    world.browse(&attack::with_ice(for_bob));
+    world.run(Span::from_secs(5));
+    assert!(!world.browser(party).is_refused && world.browser(party).heard[0] > 0);
+}
+
 /// No relay can tell her from the credential's rightful holder.
 #[test]
 #[should_panic(expected = "she is back")]

@@ -725,7 +725,35 @@ fn video_without_audio_is_not_delivered_late_either() {
     queue_on_the_uplink(Stream::Video);
 }
 
+/// The edge takes its party for lost, and others take over, which have never seen its stream without the queue.
+fn sudden_queue(depth_ms: u64, steps: usize) {
+    let heard = heard_through_a_queue(Stream::Audio, [vec![depth_ms; steps], vec![0; 2_500], vec![0; 500]]);
+    assert!(heard[2] >= 49, "{heard:?}");
+}
+
+#[test]
+fn nothing_is_late_from_an_uplink_that_stops_and_so_moves_its_party() {
+    sudden_queue(1_000, 1);
+}
+
+#[test]
+fn nothing_is_late_from_an_uplink_that_slows_and_so_moves_its_party() {
+    sudden_queue(600, 4_000);
+}
+
+#[test]
+fn nothing_is_late_from_an_uplink_that_takes_seconds() {
+    sudden_queue(2_000, 4_000);
+}
+
 fn queue_on_the_uplink(stream: Stream) {
+    // The queue grows to 600 ms, drains, and stays empty.
+    let heard = heard_through_a_queue(stream, [(0..600).collect(), (0..600).rev().collect(), vec![0; 500]]);
+    assert!(heard[0] > 20 && heard[2] >= 49, "{heard:?}");
+}
+
+/// How many packets are heard in each of the `phases`, which give the depth of the sender's queue for every 2 ms.
+fn heard_through_a_queue(stream: Stream, phases: [Vec<u64>; 3]) -> Vec<u64> {
     let mut world = three_sites(100.0);
     let is_video = stream == Stream::Video;
     let credentials = world.mint_ice(if is_video { VideoRate::USUAL } else { VideoRate::NONE }, [1, 0]);
@@ -734,8 +762,7 @@ fn queue_on_the_uplink(stream: Stream) {
     world.run(Span::from_secs(3));
     world.broken_paths.extend(world.directory.clone().relays().map(|relay| [a, address(relay)]));
     let (mut queue, mut heard) = (VecDeque::new(), Vec::new());
-    // The queue grows to 600 ms, drains, and stays empty.
-    for depths in [(0..600).collect::<Vec<_>>(), (0..600).rev().collect(), vec![0; 500]] {
+    for depths in phases {
         let before = world.browser(b).heard[stream as usize];
         for depth in depths {
             world.tap = Some(Vec::new());
@@ -752,7 +779,7 @@ fn queue_on_the_uplink(stream: Stream) {
         }
         heard.push(world.browser(b).heard[stream as usize] - before);
     }
-    assert!(heard[0] > 20 && heard[2] >= 49, "{heard:?}");
+    heard
 }
 
 /// The edge dies after it has sent a packet to its party, and before it has acknowledged that packet.
@@ -974,4 +1001,29 @@ fn known_issue_a_party_that_comes_back_with_only_a_new_stream_waits_for_a_check(
         (browser.has_microphone, browser.video_packets) = (false, 1);
         cut_off(world, party, false);
     });
+}
+
+#[test]
+fn a_credential_whose_home_has_been_removed_starts_a_call_that_outlives_its_edge() {
+    for homes in [[2, 0], [2, 2]] {
+        let mut world = three_sites(100.0);
+        let mut credentials = world.mint_ice(VideoRate::NONE, homes);
+        let gone: Vec<_> = world.directory.relays_at(SiteId(2)).collect();
+        world.reload(directory(&[2, 2], 100.0));
+        gone.into_iter().for_each(|relay| world.kill(address(relay)));
+        world.run(Span::from_secs(3));
+        // A party stands at the site of its first edge.
+        credentials.iter_mut().for_each(|it| it.edges.sort_by_key(|edge| edge.id.site == SiteId(2)));
+        let parties = credentials.each_ref().map(|it| world.browse(it));
+        world.run(Span::from_secs(5));
+        for has_crashed in [false, true] {
+            let before = parties.map(|it| world.browser(it).heard[0]);
+            world.run(Span::from_secs(1));
+            let heard = [0, 1].map(|it| world.browser(parties[it]).heard[0] - before[it]);
+            assert!(heard.iter().all(|&it| it >= 49), "{homes:?}, {has_crashed}: {heard:?}");
+            let edge = edge_of(&mut world, parties[0]);
+            world.kill(address(edge));
+            world.run(Span::from_secs(1));
+        }
+    }
 }

@@ -26,6 +26,9 @@ const MOST_UNANSWERED: u8 = 12;
 /// stopped answering.
 const MOST_IGNORED: u8 = 25;
 
+/// After so many, a stream that began meanwhile is no longer taken for as old as the last echo.
+const GIVEN_UP: u8 = 125;
+
 pub struct LastMile {
     /// The RTT that is counted in every age anyway.
     counted: Span,
@@ -39,6 +42,8 @@ pub struct LastMile {
     /// The latest RTTs, newest first, and the least of all.
     round_trips: [Option<Span>; 3],
     shortest: Option<Span>,
+    /// When the latest challenge that has been answered was sent.
+    echoed: Option<Instant>,
     /// This call has had a packet that is neither STUN, DTLS nor RTP.
     has_own_format: bool,
     /// When the latest challenge that has been answered since then was sent.
@@ -49,8 +54,8 @@ pub struct LastMile {
     unconfirmed: uplink::Uplink,
 }
 
-/// The latest RTTs, the least, and the streams' waits, as one pair hands them to another.
-pub struct Measured([Option<Span>; 3], Option<Span>, Uplink);
+/// The latest RTTs, the least, the last answered challenge and the streams' waits, as one pair hands them to another.
+pub struct Measured([Option<Span>; 3], Option<Span>, Option<Instant>, Uplink);
 
 impl LastMile {
     pub fn new(counted: Span, prefix: [u8; 8]) -> Self {
@@ -63,6 +68,7 @@ impl LastMile {
             challenges,
             round_trips,
             shortest,
+            echoed: None,
             has_own_format: false,
             answered: None,
             ignored: Default::default(),
@@ -85,8 +91,9 @@ impl LastMile {
         let shortest = self.shortest.unwrap_or(round_trip).min(round_trip);
         self.shortest = Some(shortest);
         self.confirmed.on_echo(round_trip - shortest);
-        let sent = Some(dated + self.counted - round_trip).filter(|_| self.has_own_format);
-        self.answered = self.answered.max(sent);
+        let sent = Some(dated + self.counted - round_trip);
+        self.echoed = self.echoed.max(sent);
+        self.answered = self.answered.max(sent.filter(|_| self.has_own_format));
         self.ignored.0 = 0;
         true
     }
@@ -101,8 +108,9 @@ impl LastMile {
     ) -> (Span, Option<Vec<u8>>) {
         let unconfirmed = self.unconfirmed.wait(dated, packet, kind == Kind::Audio);
         let lag = self.confirmed.lag(dated, packet);
-        let wait = self.confirmed.wait(dated, packet, kind == Kind::Video);
-        let is_urgent = wait >= NOTABLE || self.round_trips.contains(&None);
+        let longest = self.echoed.zip(self.shortest).map(|(sent, least)| dated + self.counted - sent - least);
+        let wait = self.confirmed.wait(dated, packet, kind == Kind::Video, longest);
+        let is_urgent = wait >= NOTABLE || self.has_queue() || self.round_trips.contains(&None);
         let is_due = now >= self.challenges.1 + if is_urgent { INTERVALS.0 } else { INTERVALS.1 };
         self.has_own_format |= matches!(packet, [64..=127 | 192..=255, ..]);
         let challenge = (is_due && self.is_willing() && is_data(packet)).then(|| self.challenge(now));
@@ -110,6 +118,9 @@ impl LastMile {
             self.ignored = (self.ignored.0.saturating_add(1), self.challenges.1);
         }
         self.answered.take_if(|_| self.ignored.0 >= MOST_IGNORED);
+        if self.ignored.0 >= GIVEN_UP {
+            self.confirmed.assume_no_queue();
+        }
         let measured = |shortest: Span| self.excess().max(shortest + wait - self.counted);
         let since_echo = self.answered.map_or(Span::ZERO, |sent| dated - sent);
         ((self.shortest.map_or(unconfirmed + self.excess(), measured) + lag).max(since_echo), challenge)
@@ -122,13 +133,14 @@ impl LastMile {
 
     /// What the latest measured of a client's `pairs` knows. They all share one uplink.
     pub fn latest<'a>(pairs: impl Iterator<Item = &'a Self>) -> Option<Measured> {
-        let Self { round_trips, shortest, confirmed, .. } =
+        let Self { round_trips, shortest, echoed, confirmed, .. } =
             pairs.filter(|it| it.shortest.is_some()).max_by_key(|it| it.challenges.1)?;
-        Some(Measured(*round_trips, *shortest, confirmed.clone()))
+        Some(Measured(*round_trips, *shortest, *echoed, confirmed.clone()))
     }
 
-    pub fn inherit(&mut self, Measured(round_trips, shortest, confirmed): Measured) {
-        (self.round_trips, self.shortest, self.confirmed) = (round_trips, shortest, confirmed);
+    pub fn inherit(&mut self, Measured(round_trips, shortest, echoed, confirmed): Measured) {
+        (self.round_trips, self.shortest, self.echoed, self.confirmed) =
+            (round_trips, shortest, echoed, confirmed);
     }
 
     /// When a challenge is next due though no packet comes.
@@ -152,6 +164,15 @@ impl LastMile {
             return self.by_nonce - self.counted;
         }
         self.round_trips.into_iter().min().flatten().unwrap_or_default() - self.counted
+    }
+
+    pub fn has_answered(&self) -> bool {
+        self.shortest.is_some()
+    }
+
+    /// Whether the latest echo met a queue. Packets may be dropped for it until one shows that it has drained.
+    fn has_queue(&self) -> bool {
+        self.round_trips[0].zip(self.shortest).is_some_and(|(latest, least)| latest >= least + NOTABLE)
     }
 
     fn is_willing(&self) -> bool {

@@ -164,6 +164,12 @@ impl Overlay {
         pair.map_or(Verdict::Refused, Pair::verdict)
     }
 
+    /// The last mile of a pair, if its client has answered a challenge there.
+    pub fn answering(&mut self, port: u16, peer: SocketAddr) -> Option<&mut LastMile> {
+        let pair = self.pairs.get_mut(&port)?.iter_mut().find(|pair| pair.far.address == peer)?;
+        Some(&mut pair.last_mile).filter(|it| it.has_answered())
+    }
+
     /// Returns a challenge for the client, which must seem to come from `far`, if one is due.
     pub fn send(
         &mut self,

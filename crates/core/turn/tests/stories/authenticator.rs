@@ -197,3 +197,34 @@ fn no_message_upsets_the_server_whether_or_not_it_is_signed() {
     outcome.unwrap();
     assert_eq!(bystander.refresh(&mut world.borrow_mut(), 700), Ok(700));
 }
+
+#[test]
+fn an_allocation_keeps_its_realm_through_a_reload() {
+    let mut world = World::lone(Rules::default());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    let host = world.host(LONDON);
+    host.settings.rules.realm = "other".into();
+    host.server.follow(host.settings.clone());
+    user.nonce = Some("stale".into());
+    let refresh = user.write(MessageClass::Request, turn_types::message::REFRESH, &[], &[]);
+    world.client_sends(user.client, LONDON, &refresh);
+    let (_, challenge) = world.host(LONDON).wires.to_clients.pop().unwrap();
+    let challenge = stun_types::message::Message::from_bytes(&challenge).unwrap();
+    assert_eq!(challenge.attribute::<stun_types::attribute::Realm>().unwrap().realm(), "meshline");
+    assert_eq!(user.refresh(&mut world, 600), Ok(600));
+}
+
+#[test]
+fn a_request_over_tcp_is_answered_once_its_server_has_caught_up() {
+    let mut world = World::lone(Rules::default());
+    world.host(LONDON).server.set_catching_up(true);
+    let mut user = User::new(LONDON, 1);
+    user.client.connection = Some(1);
+    let request = user.write(MessageClass::Request, ALLOCATE, &[], &[]);
+    world.client_sends(user.client, LONDON, &request);
+    world.run(Span::from_secs(1));
+    assert!(world.inboxes.is_empty());
+    world.host(LONDON).server.set_catching_up(false);
+    world.run(Span::from_millis(1));
+    assert_eq!(world.inboxes[&user.client.address].len(), 1);
+}

@@ -354,7 +354,77 @@ fn a_refresh_with_a_renewed_credential_silences_no_listener() {
     assert_eq!(reaching(&mut world, &parties), 50);
 }
 
-/// The server sees just what it would of a client that only listens.
+/// How many of so many `packets` from A reach B, a client of ICE that answers challenges after a `delay`, or never.
+fn reaching_ice(world: &mut World, [a, b]: &[User; 2], packets: usize, delay: Option<u64>) -> usize {
+    let (mut count, mut echoes) = (0, std::collections::VecDeque::new());
+    for _ in 0..packets {
+        a.send_on_channel(world, b"\x17for the first call");
+        world.run(Span::from_millis(20));
+        for (_, message) in world.inboxes.remove(&b.client.address).unwrap_or_default() {
+            let echo = |ms| (world.now + Span::from_millis(ms), [&[1, 0x11, 0, 0], &message[8..24]].concat());
+            match message[4] {
+                0 => echoes.extend(delay.map(echo)),
+                _ => count += 1,
+            }
+        }
+        while let Some((_, echo)) = echoes.pop_front_if(|(due, _)| *due <= world.now) {
+            b.send_on_channel(world, &echo);
+        }
+    }
+    count
+}
+
+/// A call in which B has checked its peer, sent it data, and answered a challenge.
+fn call_to_ice() -> (World, [User; 2]) {
+    let (mut world, Conversation { parties, .. }) = far_call(100.0);
+    parties[1].send_on_channel(&mut world, &[&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat());
+    parties[1].send_on_channel(&mut world, &[23; 40]);
+    reaching_ice(&mut world, &parties, 50, Some(0));
+    (world, parties)
+}
+
+#[test]
+fn a_client_of_ice_that_stops_answering_is_sent_nothing_until_it_is_back() {
+    let (mut world, parties) = call_to_ice();
+    for _ in 0..3 {
+        assert_eq!(reaching_ice(&mut world, &parties, 200, Some(0)), 200, "it may only listen");
+        assert!(reaching_ice(&mut world, &parties, 500, None) <= 40, "a newcomer is sent another's call");
+        assert!(reaching_ice(&mut world, &parties, 50, Some(0)) >= 38);
+    }
+}
+
+#[test]
+fn a_listener_whose_ice_agent_has_stopped_is_not_silenced_for_good() {
+    let (mut world, parties) = call_to_ice();
+    for _ in 0..2 {
+        reaching_ice(&mut world, &parties, 50, None);
+        parties[1].send_on_channel(&mut world, &[23; 40]);
+    }
+    assert_eq!(reaching_ice(&mut world, &parties, 200, None), 200);
+}
+
+#[test]
+fn a_client_of_ice_is_heard_soon_after_a_queue_on_its_downlink_has_drained() {
+    let (mut world, [a, b]) = call_to_ice();
+    let mut echoes = std::collections::VecDeque::new();
+    for n in 0..500 {
+        if n == 450 {
+            world.inboxes.remove(&a.client.address);
+        }
+        b.send_on_channel(&mut world, &[23; 40]);
+        world.run(Span::from_millis(20));
+        let due = world.now + Span::from_millis(if n < 420 { 500 } else { 0 });
+        for (_, challenge) in world.inboxes.remove(&b.client.address).unwrap_or_default() {
+            echoes.extend(challenge.get(8..24).map(|id| (due, [&[1, 0x11, 0, 0], id].concat())));
+        }
+        while let Some((_, echo)) = echoes.pop_front_if(|(due, _)| *due <= world.now) {
+            b.send_on_channel(&mut world, &echo);
+        }
+    }
+    assert!(a.collect(&mut world).len() >= 50);
+}
+
+/// The server sees just what it would of a client without ICE that only listens.
 #[test]
 #[should_panic(expected = "sent another's call")]
 fn known_issue_an_address_is_sent_its_call_until_a_newcomer_shows_a_credential() {
@@ -893,8 +963,7 @@ fn known_issue_a_copy_that_follows_its_receivers_rtcp_is_passed_on() {
 }
 
 #[test]
-#[should_panic(expected = "a packet was delivered late")]
-fn known_issue_a_packet_that_thousands_have_overtaken_is_taken_for_new() {
+fn a_packet_that_thousands_have_overtaken_is_not_taken_for_new() {
     let heard = heard_between_reports((1..20).chain(21..4_200).chain([20]));
     assert!(heard.len() > 4_000);
     assert!(!heard.contains(&20), "a packet was delivered late");
@@ -1026,9 +1095,19 @@ fn heard_from_ice_as<const N: usize>(first: u8, ticks: u32, runs: [(u32, u64, bo
     heard
 }
 
-/// Its uplink takes a second from the third second to the ninth, and in the sixth it moves its media to another pair.
 #[test]
 fn a_queue_still_counts_when_a_client_of_ice_moves_to_another_pair() {
+    move_behind_a_queue(0);
+}
+
+#[test]
+fn it_also_does_if_that_pair_has_carried_other_data() {
+    move_behind_a_queue(3);
+}
+
+/// Its uplink takes a second from the third second to the ninth, and in the sixth it moves its media to another pair.
+/// That has had so many `records` of DTLS at the start.
+fn move_behind_a_queue(records: u32) {
     let (mut world, Conversation { parties: [mut a, b], .. }) = far_call(100.0);
     let mut other = User::allocated(&mut world, NEW_YORK, 9);
     a.bind(&mut world, CHANNEL + 1, other.relayed).unwrap();
@@ -1043,6 +1122,9 @@ fn a_queue_still_counts_when_a_client_of_ice_moves_to_another_pair() {
         let position = [&n.to_be_bytes()[2..], &(n * 960).to_be_bytes()].concat();
         let packet = [&[0x80, 111][..], &position, &[1; 60], &now.0.to_be_bytes()].concat();
         queue.push_back((due, peers[usize::from(n >= 300)], packet));
+        if n % 5 == 0 && n / 5 < records {
+            queue.push_back((due, peers[1], vec![23; 60]));
+        }
         for (_, challenge) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
             let peer = peers[usize::from(challenge[..2] != CHANNEL.to_be_bytes())];
             queue.push_back((due, peer, [&[1, 0x11, 0, 0], &challenge[8..24]].concat()));
@@ -1053,7 +1135,7 @@ fn a_queue_still_counts_when_a_client_of_ice_moves_to_another_pair() {
         world.run(Span::from_millis(20));
     }
     let heard = other.collect(&mut world);
-    for packet in &heard[1..] {
+    for packet in &heard[1 + records as usize..] {
         let sent_at = Instant(u64::from_be_bytes(*packet.payload.last_chunk().unwrap()));
         assert!(packet.at - sent_at < wire::LIFETIME, "a packet was delivered late");
     }

@@ -18,7 +18,11 @@ const BACKLOG: (usize, Duration) = (4_096, Duration::from_millis(100));
 /// A client that has a backlog sends whole segments, which are at least this long. A shorter one shows that it has none.
 const SEGMENT: usize = 1_100;
 
-/// A client that sends nothing so short is taken to have caught up after this long.
+/// Nor does such a client fall silent for longer than a round trip, unless it waits to retransmit. So this many such
+/// silences show that it has none.
+const SILENCES: u8 = 3;
+
+/// A client that shows neither is taken to have caught up after this long.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(2);
 
 /// A time that the connections of one thread share.
@@ -68,19 +72,32 @@ pub(super) struct Dating {
     run: usize,
     /// The client may have a backlog until then.
     behind_until: Duration,
+    /// When the last run ended, and the long silences since it fell behind.
+    emptied: Duration,
+    silences: u8,
 }
 
 impl Dating {
     pub fn new(heartbeat: &mut Heartbeat, arrival: Arrival) -> Self {
-        Self { polled: heartbeat.hold(), arrival, run: 0, behind_until: Duration::ZERO }
+        Self {
+            polled: heartbeat.hold(),
+            arrival,
+            run: 0,
+            behind_until: Duration::ZERO,
+            emptied: Duration::ZERO,
+            silences: 0,
+        }
     }
 
-    /// Notes that so many `bytes` were read.
-    pub fn on_read(&mut self, bytes: usize) {
+    /// Notes that so many `bytes` were read, from a connection with this `round_trip`.
+    pub fn on_read(&mut self, bytes: usize, round_trip: impl FnOnce() -> Duration) {
         let polled = *self.polled.lock().expect("one thread uses it");
-        if self.run == 0 && polled >= self.behind_until {
+        if self.run == 0 && polled < self.behind_until {
+            self.silences += u8::from(polled.saturating_sub(self.emptied) > round_trip() + HEARTBEAT);
+        }
+        if self.run == 0 && (polled >= self.behind_until || self.silences >= SILENCES) {
             *self.arrival.0.lock().expect("one thread uses it") = polled;
-            self.behind_until = Duration::ZERO;
+            (self.behind_until, self.silences) = (Duration::ZERO, 0);
         }
         self.run += bytes;
     }
@@ -88,6 +105,9 @@ impl Dating {
     /// Notes that there was nothing to read.
     pub fn on_empty(&mut self) {
         let (run, now) = (std::mem::take(&mut self.run), since_boot());
+        if run > 0 {
+            self.emptied = now;
+        }
         if (1..SEGMENT).contains(&run) {
             self.behind_until = Duration::ZERO;
         } else if run >= BACKLOG.0 && self.behind_until.is_zero() && now > self.arrival.get() + BACKLOG.1 {
@@ -109,13 +129,31 @@ mod tests {
             arrival: Arrival::default(),
             run: 0,
             behind_until: Duration::ZERO,
+            emptied: Duration::ZERO,
+            silences: 0,
         };
         let is_old = [60_000, 1_448, 2_896, 120, 1_448, 2_896].map(|bytes| {
-            dating.on_read(bytes);
+            dating.on_read(bytes, || Duration::from_secs(9));
             dating.on_empty();
             *polled.lock().unwrap() = since_boot();
             dating.arrival.get() == paused
         });
         assert_eq!(is_old, [true, true, true, true, false, false]);
+    }
+
+    #[test]
+    fn a_client_that_sends_only_whole_segments_has_caught_up_once_it_pauses_between_them() {
+        for (round_trip_ms, caught_up_at) in [(10, Some(3)), (100, None)] {
+            let paused = since_boot() - Duration::from_secs(1);
+            let polled = Arc::new(Mutex::new(paused));
+            let mut dating = Dating::new(&mut Heartbeat(Arc::downgrade(&polled)), Arrival::default());
+            let first_fresh = [60_000, 5_770, 5_770, 5_770, 5_770].into_iter().position(|bytes| {
+                dating.on_read(bytes, || Duration::from_millis(round_trip_ms));
+                dating.on_empty();
+                *polled.lock().unwrap() = dating.emptied + Duration::from_millis(33);
+                dating.arrival.get() != paused
+            });
+            assert_eq!(first_fresh, caught_up_at);
+        }
     }
 }

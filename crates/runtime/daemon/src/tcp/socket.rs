@@ -77,13 +77,33 @@ impl Socket {
     }
 }
 
+/// A bound on the connection's RTT, by the kernel's estimate and its variation (RFC 6298).
+fn round_trip(stream: &TcpStream) -> Duration {
+    // SAFETY: it is all integers.
+    let (mut info, mut len): (libc::tcp_info, _) =
+        (unsafe { std::mem::zeroed() }, size_of::<libc::tcp_info>() as _);
+    // SAFETY: the kernel writes at most `len` bytes.
+    let status = unsafe {
+        libc::getsockopt(
+            stream.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &mut len,
+        )
+    };
+    let micros = u64::from(info.tcpi_rtt) + 2 * u64::from(info.tcpi_rttvar);
+    if status == 0 { Duration::from_micros(micros) } else { Duration::from_secs(1) }
+}
+
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = into.filled().len();
         let outcome = Pin::new(&mut self.0).poll_read(cx, into);
-        match &mut self.1 {
+        let Self(stream, dating, _) = &mut *self;
+        match dating {
             Some(dating) if outcome.is_pending() => dating.on_empty(),
-            Some(dating) => dating.on_read(into.filled().len() - before),
+            Some(dating) => dating.on_read(into.filled().len() - before, || round_trip(stream)),
             None => {}
         }
         outcome

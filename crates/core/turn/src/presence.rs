@@ -1,0 +1,52 @@
+//! Finds that a client on UDP has left, so that its call does not go to whoever a NAT gives its address next.
+//!
+//! TURN lets a client be silent for minutes. But one that has answered a challenge to its ICE agent can be asked again.
+
+use wire::{Instant, Span};
+
+/// A client that is sent data is challenged once it has been silent for this long, and then at this interval.
+const QUIET: (Span, Span) = (Span::from_millis(200), Span::from_millis(50));
+
+/// It may have left once so many of those have gone unanswered, beyond one RTT.
+const MOST_UNANSWERED: u64 = 8;
+
+/// A client that has come back from so many such silences, and has sent no echo, has shut its ICE agent down.
+const DEAF: u8 = 2;
+
+#[derive(Default)]
+pub struct Presence {
+    heard: Instant,
+    /// The challenges of the present silence: how many, and when the last was sent.
+    unanswered: (u64, Instant),
+    is_absent: bool,
+    /// How many absences have ended since its last echo.
+    returns: u8,
+}
+
+impl Presence {
+    /// Notes data or a request from the client.
+    pub fn on_heard(&mut self, now: Instant) {
+        self.returns = self.returns.saturating_add(std::mem::take(&mut self.is_absent).into());
+        (self.heard, self.unanswered.0) = (now, 0);
+    }
+
+    pub fn on_echo(&mut self) {
+        self.returns = 0;
+    }
+
+    /// Notes a packet for the client, and says whether to challenge it.
+    pub fn is_challenge_due(&mut self, now: Instant, round_trip: Span) -> bool {
+        let (count, last) = self.unanswered;
+        let interval = if self.is_absent { QUIET.0 } else { QUIET.1 };
+        if self.returns >= DEAF || now < self.heard + QUIET.0 || now < last + interval {
+            return false;
+        }
+        self.unanswered = (count + 1, now);
+        self.is_absent |= count >= MOST_UNANSWERED + round_trip.0 / QUIET.1.0;
+        true
+    }
+
+    pub fn is_absent(&self) -> bool {
+        self.is_absent
+    }
+}
