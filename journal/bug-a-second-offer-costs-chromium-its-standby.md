@@ -10,7 +10,8 @@ Status: partly mended. Pages are. A bare client must take one more step, and no 
 
 libwebrtc keeps the role that the offer which began its ICE gave it, and goes back to that at every description, whoever offers. An ICE restart in which it is the answerer changes that role for good.
 
-**Fix** (`clients/js/src/negotiation.js`). After an offer of its own that begins or restarts ICE, a page takes the answer without candidates, and at once restarts ICE as the answerer. Its own restarts are all of that kind. [The guide](../docs/webrtc.md#what-the-app-does) gives a bare client the same step.
+**Fix** (`clients/js/src/negotiation.js`). After its first offer, a page takes the answer without candidates, and at once restarts ICE as the answerer. It adds the candidates only after that: given them sooner, one call in six still lost its standby.
+Its own restarts are all of that kind, and its offer after the other page's reload no longer restarts ICE. [The guide](../docs/webrtc.md#what-the-app-does) gives a bare client the same step.
 
 **What is left.** A bare client that offers first, and leaves that step out, still loses its standby at the next offer. A pair that was pruned is never used again. Once it is deleted only a signed check could make another, and no relay knows the party's password.
 

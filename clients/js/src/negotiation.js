@@ -59,7 +59,7 @@ export class Negotiation {
     this.#queue(async () => {
       this.#peerIncarnation = peerIncarnation;
       this.#proposal = undefined;
-      if (own) await this.#offer({ iceRestart: true });
+      if (own) await this.#offer({ iceRestart: IS_FIREFOX });
       else if (!peer && this.#credential.party === "a") await this.#offer();
     });
   }
@@ -111,8 +111,10 @@ export class Negotiation {
   /** @param {string} sdp The other party's description. @param {string[]} candidates */
   async #restartAsAnswerer(sdp, candidates) {
     this.#generation++;
-    await this.#setRemote("offer", sdp, candidates);
+    // Until it has answered, libwebrtc would check them from its old sockets, and in its old role.
+    await this.#setRemote("offer", sdp, IS_FIREFOX ? candidates : []);
     await this.#peer.setLocalDescription();
+    for (const candidate of IS_FIREFOX ? [] : candidates) await this.#peer.addIceCandidate({ candidate, sdpMLineIndex: 0 });
   }
 
   /** @param {RTCOfferOptions} [options] */

@@ -14,8 +14,9 @@ export function throughMeshline({ type, sdp }, { ufrag, pwd, candidates }) {
 /** What the party that made the first offer does with its answer, so as to keep its standby through later offers. */
 export async function takeFirstAnswer(party, answer, ice) {
   await party.setRemoteDescription(throughMeshline(answer, { ...ice, ufrag: `${ice.ufrag}0`, candidates: [] }));
-  await party.setRemoteDescription(throughMeshline({ type: "offer", sdp: answer.sdp }, ice));
+  await party.setRemoteDescription(throughMeshline({ type: "offer", sdp: answer.sdp }, { ...ice, candidates: [] }));
   await party.setLocalDescription(await party.createAnswer());
+  for (const candidate of ice.candidates) await party.addIceCandidate({ candidate, sdpMLineIndex: 0 });
 }
 
 /**

@@ -1,10 +1,12 @@
 // Stock Chromium as docs/webrtc.md says, or with ONLY_EDIT=1 without its step for the first answer. A makes a second offer, as for any new track. AFTER_S (60) later its edge is killed (or gets SIGNAL).
 // Usage: node bare-offer.mjs [--control]   The control makes no second offer.
 import { Fleet, Tab, chromium, isControl, log, main, need, sleep } from "./lib.mjs";
+import { takeFirstAnswer, throughMeshline } from "../../webrtc/party.mjs";
 
 main(async () => {
   const fleet = await Fleet.start({ stores: 0, relays: 3 });
   const { page } = await Tab.open(await chromium(), "page");
+  await page.evaluate(`${throughMeshline}; ${takeFirstAnswer}`);
   const calls = [];
   while (calls.length < 3) { const it = fleet.mint(); if (it[0].edges[0].name === "london/0") calls.push(it); }
   await page.evaluate(async (calls, isGuided) => {
@@ -17,9 +19,7 @@ main(async () => {
       await b.setRemoteDescription(edit(a.localDescription, calls[n][1], iceRestart ? "1" : ""));
       await b.setLocalDescription();
       if (a.currentRemoteDescription || !isGuided) return a.setRemoteDescription(edit(b.localDescription, calls[n][0], iceRestart ? "1" : ""));
-      await a.setRemoteDescription(edit(b.localDescription, { ice: { ...calls[n][0].ice, candidates: [] } }, "0"));
-      await a.setRemoteDescription(edit({ type: "offer", sdp: b.localDescription.sdp }, calls[n][0], ""));
-      await a.setLocalDescription();
+      await takeFirstAnswer(a, b.localDescription, calls[n][0].ice);
     }));
     window.look = async (peer) => {
       const stats = await peer.getStats(), all = [...stats.values()], transport = all.find((it) => it.type === "transport");
