@@ -705,8 +705,7 @@ fn a_garbled_database_under_the_highest_log_does_not_keep_the_cell_down() {
 }
 
 /// A log learns only from its next entry that its last is committed.
-#[test]
-fn the_last_write_in_a_damaged_stores_log_is_kept_though_its_second_disk_has_gone_back() {
+fn lose_the_database_with_the_last_write(second: Disk) {
     let mut rig = Rig::serving(quick);
     let leader = rig.settle();
     let [old, lagging] = [1, 2].map(|places| (leader + places) % 3);
@@ -719,8 +718,31 @@ fn the_last_write_in_a_damaged_stores_log_is_kept_though_its_second_disk_has_gon
     let token = ring(&proxy, 1);
     rig.crash(leader, Disk::Kept);
     drop(proxy);
-    rig.crash(old, Disk::Old);
+    rig.crash(old, second);
     std::fs::write(rig.cell.config(leader).data_dir.join("member/snap/db"), [7; 65_536]).unwrap();
     (0..3).for_each(|place| rig.start(place));
     assert_eq!(collect(&rig.proxy(0, 3), 1, token), (true, Assurance::Replicated));
+}
+
+#[test]
+fn the_last_write_in_a_damaged_stores_log_is_kept_though_its_second_disk_has_gone_back() {
+    lose_the_database_with_the_last_write(Disk::Old);
+}
+
+#[test]
+fn a_damaged_stores_log_vouches_for_the_cell_beside_a_backup() {
+    lose_the_database_with_the_last_write(Disk::Copied);
+}
+
+#[test]
+fn one_stores_backup_can_be_restored_at_all_three() {
+    let mut rig = Rig::serving(quick);
+    let token = ring(&rig.proxy(0, 3), 1);
+    collect(&rig.proxy(1, 1), 1, token);
+    rig.back_up(1);
+    for place in [0, 2] {
+        run(Command::new("cp").arg("-a").args([rig.old_disk(1), rig.old_disk(place)]));
+    }
+    rig.restart_all([Disk::Copied; 3]);
+    assert_eq!(collect(&rig.proxy(0, 3), 1, token), (true, Assurance::Unknown));
 }

@@ -38,6 +38,8 @@ pub struct Disk<'a> {
     pub history: u64,
     /// Whether etcd can't start from it.
     pub is_unfit: bool,
+    /// Whether it may be a backup.
+    pub is_stale: bool,
 }
 
 /// The logs that a start may rest on. Any other counts as an empty disk, though it is kept if the host's continues it.
@@ -59,10 +61,10 @@ pub fn candidates(mut disks: [Disk<'_>; 3]) -> [Option<&Log>; 3] {
     if let [place] = unfit[..]
         && let Some(log) = logs[place]
     {
-        // What was acknowledged is on a second disk, even if this one did not yet know. With three voters that may be one that is lost.
-        let are_all_there =
-            log.voters.len() < 3 || others(place).iter().all(|&other| disks[other].log.is_some());
-        let needed = if are_all_there { log.committed } else { (log.term, log.index) };
+        // What was acknowledged is on a second disk, even if this one did not yet know. With three voters that may be one that is lost or old.
+        let is_there = |other: usize| logs[other].is_some() && !disks[other].is_stale;
+        let are_all_there = log.voters.len() < 3 || others(place).into_iter().all(is_there);
+        let needed = if are_all_there { log.committed } else { log.end() };
         let can_stand_in = |other: &Log| {
             other.voters.contains(&other.member) && other.term >= needed.0 && other.index >= needed.1
         };
@@ -223,8 +225,12 @@ mod tests {
 
     /// Which of these logs count, in such histories, if etcd can't start from the `unfit` ones.
     fn counted(logs: [Option<&Log>; 3], histories: [u64; 3], unfit: &[usize]) -> [bool; 3] {
-        let disk =
-            |place| Disk { log: logs[place], history: histories[place], is_unfit: unfit.contains(&place) };
+        let disk = |place| Disk {
+            log: logs[place],
+            history: histories[place],
+            is_unfit: unfit.contains(&place),
+            is_stale: false,
+        };
         candidates([0, 1, 2].map(disk)).map(|log| log.is_some())
     }
 
@@ -250,11 +256,22 @@ mod tests {
     }
 
     #[test]
+    fn an_unfit_disk_with_a_last_entry_of_its_own_does_not_stand_down_beside_a_backup() {
+        let [unfit, level, old] = [(1, 50), (2, 49), (3, 20)]
+            .map(|(id, index)| Log { committed: (2, index - 1), ..log(id, (2, index), &[1, 2, 3], &[]) });
+        let disk = |log, is_unfit, is_stale| Disk { log: Some(log), history: 1, is_unfit, is_stale };
+        assert!(
+            candidates([disk(&unfit, true, false), disk(&level, false, false), disk(&old, false, true)])[0]
+                .is_some()
+        );
+    }
+
+    #[test]
     fn an_unfit_disk_that_stands_down_hides_its_log_from_earlier_gates() {
         let own = Log { cluster: 7, committed: (2, 49), ..log(1, (2, 50), &[1, 2, 3], &[]) };
         let hides = |is_unfit, cluster, index| {
             let other = Log { cluster, ..log(2, (2, index), &[1, 2, 3], &[]) };
-            let disk = |log, is_unfit| Disk { log: Some(log), history: 1, is_unfit };
+            let disk = |log, is_unfit| Disk { log: Some(log), history: 1, is_unfit, is_stale: false };
             must_hide([disk(&own, is_unfit), disk(&other, false), disk(&other, false)], 0)
         };
         assert!(hides(true, 0, 49));

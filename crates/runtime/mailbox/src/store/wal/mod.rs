@@ -51,6 +51,11 @@ pub struct Log {
 }
 
 impl Log {
+    /// The term and the index of its last entry.
+    pub fn end(&self) -> (u64, u64) {
+        (self.term, self.index)
+    }
+
     /// Members whose addition is known to have been committed.
     pub fn memberships(&self) -> impl Iterator<Item = u64> {
         self.voters.iter().copied().chain([self.member]).filter(|&membership| membership != NO_MEMBERSHIP)
@@ -114,9 +119,15 @@ impl Wal {
         Ok(Some(wal).filter(|wal| wal.log.index > 0))
     }
 
-    /// Whether it is the log of a cell that is at none of these peer addresses.
+    /// Whether it is the log of a cell at other peer addresses than these. The two may share a machine.
     pub fn is_foreign(&self, peers: [&str; 3]) -> bool {
-        !self.addresses.is_empty() && peers.iter().all(|peer| self.membership_at(peer).is_none())
+        let shared = peers.iter().filter(|peer| self.membership_at(peer).is_some()).count();
+        shared < self.addresses.len().min(2)
+    }
+
+    /// Whether it is the log of another of these `peers` than the one at `place`.
+    pub fn is_misplaced(&self, peers: [&str; 3], place: usize) -> bool {
+        (0..3).any(|other| other != place && self.membership_at(peers[other]) == Some(self.log.member))
     }
 
     /// The latest entry that is committed, and that no other cell's log could hold by chance.

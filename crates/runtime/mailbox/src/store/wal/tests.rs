@@ -167,3 +167,13 @@ fn a_learner_that_etcd_refuses_is_no_member() {
         assert!(matches!(wal.membership_at("c:1"), None | Some(5)), "{why}");
     }
 }
+
+#[test]
+fn a_log_is_of_another_cell_if_they_share_one_machine_at_most() {
+    let is_foreign = |peers: &[&str]| {
+        let addresses = (1..).zip(peers.iter().map(|peer| peer.to_string())).collect();
+        Wal { addresses, ..Wal::default() }.is_foreign(["a", "b", "c"])
+    };
+    let logs = [&["a", "b", "c"][..], &["a", "b"], &["a", "b", "z"], &[], &["a", "y", "z"], &["y", "z"]];
+    assert_eq!(logs.map(is_foreign), [false, false, false, false, true, true]);
+}
