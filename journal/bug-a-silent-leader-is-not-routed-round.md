@@ -10,4 +10,4 @@ Status: mended
 
 **Fix.** After 3 s a new call takes a transit site that has not answered for down. If it then has no backup, it asks for one once it is admitted. A first lane that does not lead passes on the requests and refreshes that its other lanes hand it.
 
-**Tests.** `a_new_call_does_without_a_transit_site_whose_leader_does_not_answer`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/no_answer.py waiting` and `relays/no_answer.py lane`.
+**Tests.** `a_new_call_does_without_a_transit_site_whose_leader_does_not_answer` and `calls_are_admitted_and_counted_though_the_second_lane_of_a_leader_hears_nothing`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/no_answer.py waiting` and `relays/no_answer.py lane`.

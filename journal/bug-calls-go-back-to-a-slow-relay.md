@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** A trunk takes the longer round trip for its path after 250 ms, and is `Good` again. `Neighbours::tier` ranks by health and age alone, and the survey's median hides it from link state. `should_revert` (`caller/src/attachment/failover.rs`) compares only loss, and `should_move` leaves a late edge only for a nearer site.
 
-**Fix.** Round trips are compared. A neighbour that is 100 ms slower than its peers has the tier `Slow`, so it is no gateway and does not count in link state. A relay that finds itself slow tells its callers to prefer a sibling. A caller avoids a relay that is 150 ms slower than a peer, as it does a lossy one. A slow leader keeps the lead, and stock WebRTC parties are not told.
+**Fix.** Round trips are compared. A neighbour that is 100 ms slower than its peers has the tier `Slow`, so it is no gateway and does not count in link state. A relay that finds itself slow tells its callers to prefer a sibling. A caller avoids a relay that is 150 ms slower than a peer, as it does a lossy one. A standby takes a slow sibling for failed, so stock WebRTC parties move too, unless it is slow towards them alone. A slow leader keeps the lead.
 
 **Tests.** `callers_leave_an_edge_that_has_grown_slow_and_stay_away` and `a_gateway_that_has_grown_slow_gets_no_calls_back`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/slow_relay.py`, `relays/slow_relay.py callers`, `relays/slow_relay.py relays` and `relays/slow_gateway.py`.

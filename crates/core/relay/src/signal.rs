@@ -155,6 +155,8 @@ pub(crate) enum Local {
     Crowded,
     /// Site leader to all: "I go on leading, though a relay that outranks me may be back."
     Incumbent,
+    /// To all: "I have lost gateways that still work, so another relay should lead."
+    Unfit,
 }
 
 /// The start of an encoded [`Envelope`].
@@ -197,7 +199,8 @@ impl Envelope {
             }
             Signal::Ice(ice::Message::Missed { .. } | ice::Message::Unheard { .. }) => self.lane.keys(),
             Signal::Ice(ice::Message::Ping(_)) => only(*self.lane.keys().start()),
-            Signal::Local(Local::Look(_) | Local::Bandwidth(..) | Local::Crowded | Local::Incumbent)
+            Signal::Local(Local::Look(_) | Local::Bandwidth(..) | Local::Crowded)
+            | Signal::Local(Local::Incumbent | Local::Unfit)
             | Signal::Audit(Audit::Overbooked(_)) => 0..=u16::MAX,
             // Link state and reservation tables are kept by the first lane.
             _ => only(0),

@@ -113,8 +113,13 @@ impl World {
 
     /// The same, with other keys than its first.
     pub fn start_with(&mut self, id: RelayId, identity: Identity) {
+        self.start_lane(id, identity, Lane::of(0, self.directory.lanes(id)));
+    }
+
+    /// Starts one lane of a relay. The other ways to start one run only its first.
+    pub fn start_lane(&mut self, id: RelayId, identity: Identity, lane: Lane) {
         let setup = Setup {
-            lane: Lane::of(0, self.directory.lanes(id)),
+            lane,
             id,
             identity,
             directory: self.directory.clone(),
@@ -123,7 +128,8 @@ impl World {
             unix_time: self.unix_time(),
             seed: self.seed(),
         };
-        self.hosts.insert(address(id), Host::Relay(Relay::new(self.now, setup).into()));
+        self.hosts
+            .insert(lane_address(address(id), lane.index()), Host::Relay(Relay::new(self.now, setup).into()));
     }
 
     /// Ends a host without a word.
@@ -352,7 +358,7 @@ impl World {
             }
             woken.push(to);
         }
-        let (mut next, mut sent) = (Instant::NEVER, Vec::new());
+        let (mut next, mut sent, mut for_lanes) = (Instant::NEVER, Vec::new(), Vec::new());
         for (&handle, host) in self.hosts.iter_mut().filter(|(handle, _)| !self.paused.contains(handle)) {
             if host.deadline() <= now || woken.contains(&handle) {
                 let mut out = Outbox::default();
@@ -364,8 +370,18 @@ impl World {
                     _ => {}
                 });
                 sent.push((handle, out));
+                if let Host::Relay(relay) = host {
+                    let messages = std::iter::from_fn(|| relay.poll_lane_message());
+                    for_lanes.extend(messages.map(|it| (lane_address(handle, it.to), it)));
+                }
             }
             next = next.min(host.deadline());
+        }
+        for (to, message) in for_lanes {
+            if let Some(Host::Relay(relay)) = self.hosts.get_mut(&to) {
+                relay.handle_lane_message(now, message);
+                next = next.min(relay.deadline());
+            }
         }
         for (from, out) in sent {
             out.iter().for_each(|(to, datagram)| self.inject(from, to, datagram));
@@ -390,6 +406,11 @@ impl World {
     pub fn unix_time(&self) -> u64 {
         UNIX_START + (self.now - START).0 / Span::from_secs(1).0
     }
+}
+
+/// The address of a `lane` of the relay that has a lane at `other`.
+fn lane_address(other: Handle, lane: u8) -> Handle {
+    (other.ip(), address(crate::relay(0, 0)).port() + u16::from(lane)).into()
 }
 
 impl Host {

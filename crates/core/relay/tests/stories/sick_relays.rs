@@ -276,3 +276,34 @@ fn a_caller_keeps_its_video_at_a_fallback_site_that_has_no_link_to_its_home() {
     assert!(world.phone(call[0]).placement.as_ref().unwrap().edge.starts_with("paris"));
     assert_eq!(call.map(|party| world.phone(party).allowed), [VideoRate::USUAL; 2]);
 }
+
+#[test]
+fn calls_are_admitted_and_counted_though_the_second_lane_of_a_leader_hears_nothing() {
+    let mut fleet = directory(&[2, 3], 100.0);
+    fleet.sites.values_mut().flat_map(|site| site.relays.values_mut()).for_each(|member| member.lanes = 2);
+    let mut world = World::empty(fleet);
+    for id in world.directory.clone().relays() {
+        wire::Lane::all(2).for_each(|lane| world.start_lane(id, attack::identity(id), lane));
+    }
+    world.run(secs(6));
+    let first_lane = address(ranked(&world, 1)[0]);
+    world.deafen((first_lane.ip(), first_lane.port() + 1).into());
+    world.run(secs(5));
+    let calls = [(); 8].map(|()| world.call(VideoRate::USUAL, [0, 1]));
+    world.run(secs(8));
+    assert_heard(&mut world, &calls, secs(1));
+    assert_eq!(streams_held(&world), 16.0);
+}
+
+#[test]
+fn a_stock_webrtc_party_is_taken_from_an_edge_that_has_grown_slow() {
+    let mut world = World::new(directory(&[3, 2], 100.0));
+    let parties = world.mint_ice(AUDIO, [0, 1]).map(|it| world.browse(&it));
+    world.run(secs(6));
+    let slow = address(crate::webrtc::edge_of(&mut world, parties[0]));
+    let others = world.directory.relays().map(address);
+    world.slow_paths = others.map(|to| ([slow, to], ms(450))).collect();
+    world.run(secs(25));
+    let lost = crate::webrtc::lost(&mut world, parties)[0];
+    assert!(lost <= 100, "{lost} packets were lost");
+}

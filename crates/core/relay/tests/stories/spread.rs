@@ -474,8 +474,7 @@ fn a_site_keeps_its_lease_though_the_far_leader_has_lost_its_gateways() {
 }
 
 #[test]
-#[should_panic(expected = "a call is admitted over a link that works")]
-fn known_issue_a_leader_that_has_lost_its_gateways_refuses_calls_over_their_link() {
+fn a_leader_that_has_lost_the_gateways_of_a_link_stands_aside() {
     let mut world = World::new(directory(&[8, 3], 100.0));
     let leader = (0..8).map(|index| relay(0, index)).find(|&it| world.status(it).leader).unwrap();
     let gateways = routing::Gateways::of(&world.directory, SiteId(0), SiteId(1)).ranked;

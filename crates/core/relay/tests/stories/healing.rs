@@ -1,0 +1,149 @@
+//! Random faults, and then none: the fleet must heal. `SEEDS=100..200` chooses the seeds, and `TRACE=1` prints each fault.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use attack::{Handle, World, address, directory};
+use emulation::{Dice, Use};
+use wire::{Credential, RelayId, SiteId, Span, VideoRate};
+
+use crate::ms;
+
+/// The longest that any state should outlast its cause: a hold-down of 20 s, and the moves that wait for it.
+const HEALED_AFTER: Span = Span::from_secs(35);
+
+const VIDEO: VideoRate = VideoRate::USUAL;
+
+struct Story {
+    world: World,
+    dice: Dice,
+    relays: Vec<RelayId>,
+    calls: Vec<([Credential; 2], [Handle; 2])>,
+}
+
+impl Story {
+    fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed, Use::Sweep, 0);
+        let sizes: Vec<u8> =
+            (0..2 + dice.below(3)).map(|_| dice.pick(&[1, 2, 2, 3, 6, 8]).unwrap()).collect();
+        let mut fleet = directory(&sizes, 100.0);
+        fleet.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(1)];
+        trace(format_args!("sites of {sizes:?}"));
+        let relays = fleet.relays().collect();
+        let mut story = Self { world: World::new(fleet), dice, relays, calls: Vec::new() };
+        (0..3).for_each(|_| story.call());
+        story.world.run(Span::from_secs(2));
+        story
+    }
+
+    fn relay(&mut self) -> RelayId {
+        self.dice.pick(&self.relays).unwrap()
+    }
+
+    /// The parties are allowed video, but send only audio, which is cheaper to run.
+    fn call(&mut self) {
+        let homes = [self.relay().site.0, self.relay().site.0];
+        let credentials = self.world.mint(VIDEO, homes);
+        let parties = credentials.each_ref().map(|it| self.world.join(it, VideoRate::NONE));
+        trace(format_args!("a call between {homes:?}"));
+        self.calls.push((credentials, parties));
+    }
+
+    /// One fault, which comes up to three times, and is over when this returns.
+    fn fault(&mut self) {
+        let (one, kind) = (self.relay(), self.dice.below(10));
+        let (call, party) = (self.dice.below(self.calls.len()), self.dice.below(2));
+        let site: Vec<_> = self.world.directory.relays_at(one.site).collect();
+        let (far, some) = (self.relay().site, self.dice.bits());
+        let is_among = |&it: &RelayId| it == one || it.site == one.site && some >> it.index & 3 == 0;
+        let (ours, theirs): (Vec<RelayId>, Vec<_>) = match kind {
+            0 | 1 => self.relays.iter().partition(|it| is_among(it)),
+            2 => (site.clone(), self.world.directory.relays_at(far).filter(|_| far != one.site).collect()),
+            _ => (vec![one], self.relays.clone()),
+        };
+        let paths = ours.iter().flat_map(|&a| theirs.iter().map(move |&b| [a, b].map(address)));
+        let paths: Vec<_> = paths.collect();
+        let times = self.dice.pick(&[1, 1, 3]).unwrap();
+        for _ in 0..times {
+            let (lasts, phone) = (self.dice.within(Span::from_secs(7 / times)), self.calls[call].1[party]);
+            trace(format_args!(
+                "{:?}: fault {kind} of {ours:?} or {call}/{party}, far {far:?}, for {lasts:?}",
+                self.world.now
+            ));
+            let world = &mut self.world;
+            match kind {
+                0 => world.broken_paths.extend(&paths),
+                1 | 2 => world.broken_paths.extend(paths.iter().flat_map(|&[a, b]| [[a, b], [b, a]])),
+                3 => world.slow_paths.extend(paths.iter().map(|&path| (path, ms(450)))),
+                4 => world.pause(address(one)),
+                5 => world.kill(address(one)),
+                6 => site.iter().for_each(|&it| world.kill(address(it))),
+                7 => {
+                    // It is paused in its handshakes.
+                    world.start(one);
+                    world.run(self.dice.within(ms(40)));
+                    world.pause(address(one));
+                }
+                _ => world.pause(phone),
+            }
+            world.run(lasts);
+            world.broken_paths.clear();
+            world.slow_paths.clear();
+            [address(one), phone].into_iter().for_each(|host| world.wake(host));
+            match kind {
+                5 => world.start(one),
+                6 => site.iter().for_each(|&it| world.start(it)),
+                9 => {
+                    let (saved, (credentials, parties)) =
+                        (world.phone(phone).caller.checkpoint(), &mut self.calls[call]);
+                    world.kill(phone);
+                    parties[party] = world.resume(&credentials[party], VideoRate::NONE, saved);
+                }
+                _ => {}
+            }
+            world.run(self.dice.within(Span::from_secs(2)));
+        }
+    }
+
+    fn check(&mut self) {
+        self.call();
+        self.world.run(Span::from_secs(1));
+        let parties: Vec<_> = self.calls.iter().flat_map(|it| it.1).collect();
+        let world = &mut self.world;
+        let before: Vec<_> = parties.iter().map(|&it| world.phone(it).heard.len()).collect();
+        world.run(Span::from_secs(4));
+        let mut hops = 0;
+        for (index, (&party, before)) in parties.iter().zip(before).enumerate() {
+            let phone = world.phone(party);
+            let at = phone.placement.as_ref().unwrap_or_else(|| panic!("party {index} is not admitted"));
+            assert!(phone.heard.len() >= before + 199, "party {index} misses audio at {at:?}");
+            assert_eq!(phone.allowed, VIDEO, "party {index} lacks video at {at:?}");
+            hops += at.path.len() - 1;
+        }
+        assert_eq!(world.total(|status| status.callers), parties.len() as u64, "each party has one edge");
+        let sites = world.directory.sites.len();
+        assert_eq!(world.total(|status| usize::from(status.leader)), sites, "each site has one leader");
+        assert!(self.relays.iter().all(|&it| world.relay(it).is_ready()), "every relay is ready");
+        assert!(self.relays.iter().all(|&it| world.relay(it).links_down() == 0), "every link is up");
+        assert_eq!(crate::streams_held(world), hops as f64, "the ledgers hold just the running calls");
+    }
+}
+
+fn trace(what: std::fmt::Arguments) {
+    std::env::var_os("TRACE").inspect(|_| println!("{what}"));
+}
+
+fn play(seed: u64) {
+    let mut story = Story::new(seed);
+    (0..1 + story.dice.below(4)).for_each(|_| story.fault());
+    story.world.run(HEALED_AFTER);
+    story.check();
+}
+
+#[test]
+fn a_fleet_heals_when_its_faults_have_ended() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..24".into());
+    let [first, end] = <[_; 2]>::from(seeds.split_once("..").unwrap()).map(|it| it.parse::<u64>().unwrap());
+    let failed: Vec<_> =
+        (first..end).filter(|&seed| catch_unwind(AssertUnwindSafe(|| play(seed))).is_err()).collect();
+    assert!(failed.is_empty(), "these seeds did not heal: {failed:?}");
+}
