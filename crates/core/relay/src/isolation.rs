@@ -28,6 +28,10 @@ const REPEAT: Span = Span::from_secs(1);
 /// A relay that has just started gives its handshakes this long.
 const GRACE: Span = Span::from_secs(1);
 
+/// How long a site's only link must be down before callers leave. One that has only grown longer or lossy seems so for a
+/// moment, and a caller that moved would most likely reach the other site over that very link.
+const ONLY_LINK_DOWN: Span = Span::from_millis(450);
+
 /// The gateways of so many sites are witnesses. One link alone may have failed.
 const WITNESS_SITES: usize = 2;
 
@@ -45,6 +49,8 @@ pub(crate) struct IsolationWatch {
     gateways: Check,
     /// It takes far longer than it should to reach any other relay.
     is_slow: bool,
+    /// Since when every link of its site has been down.
+    down_since: Option<Instant>,
     verdict: Isolation,
     /// No neighbour answers, and there are too many for one failure elsewhere to explain that.
     is_total: bool,
@@ -58,7 +64,18 @@ impl IsolationWatch {
     pub fn new(now: Instant) -> Self {
         let (siblings, links, gateways, is_slow, verdict, is_total, is_cut_off) = Default::default();
         let (next_review, next_notice) = (now + GRACE, now);
-        Self { siblings, links, gateways, is_slow, verdict, is_total, is_cut_off, next_review, next_notice }
+        Self {
+            siblings,
+            links,
+            gateways,
+            is_slow,
+            down_since: None,
+            verdict,
+            is_total,
+            is_cut_off,
+            next_review,
+            next_notice,
+        }
     }
 
     /// Whether the relay has lost all its neighbours.
@@ -77,7 +94,8 @@ impl IsolationWatch {
 
     /// A trunk to a relay has changed its health, or one of this site's links its status.
     pub fn on_change(&mut self, now: Instant) {
-        let wait = if self.verdict == Isolation::None { LASTING } else { Span::ZERO };
+        let wait =
+            if self.verdict == Isolation::None && self.down_since.is_none() { LASTING } else { Span::ZERO };
         self.next_review = self.next_review.min(now + wait);
     }
 
@@ -118,12 +136,17 @@ impl IsolationWatch {
         let gateways = own_links().filter(|_| far.is_empty()).flat_map(|(_, link)| &link.near.ranked);
         let gateways = Vec::from_iter(gateways.copied().collect::<BTreeSet<_>>());
         let lost_gateways = self.gateways.review(now, neighbours, &gateways, trouble, |_| gateways.clone());
+        let are_all_down = own_links().count() > 0 && own_links().all(|(far, _)| is_down(far));
+        self.down_since = are_all_down.then(|| self.down_since.unwrap_or(now));
+        let believed_at = self.down_since.map_or(Instant::NEVER, |since| since + ONLY_LINK_DOWN);
         let verdict = if lost_gateways {
             Isolation::Relay
-        } else if own_links().count() > 0 && own_links().all(|(far, _)| is_down(far)) {
+        } else if are_all_down && own_links().count() > 1 {
             Isolation::Site
         } else if lost_links && (lost_siblings || siblings.is_empty()) || lost_siblings && needs_siblings {
             Isolation::Relay
+        } else if now >= believed_at {
+            Isolation::Site
         } else if lost_siblings && siblings.len() > 1 || self.is_slow {
             Isolation::Siblings
         } else {
@@ -155,6 +178,9 @@ impl IsolationWatch {
         } else {
             Instant::NEVER
         };
+        if now < believed_at {
+            self.next_review = self.next_review.min(believed_at);
+        }
         is_due.then_some(verdict)
     }
 }

@@ -26,6 +26,9 @@ const SECOND_OPINION: Span = Span::from_secs(2);
 /// and for one dial that fails.
 const LOOK_ELSEWHERE: Span = Span::from_secs(5);
 
+/// If it has found none after this long, it asks the same ones again.
+const ASK_AGAIN: Span = Span::from_secs(2);
+
 /// The retry delay for a refusal that did not come with one from an edge. Capacity is freed about this fast.
 pub const RETRY_AFTER: Span = Span::from_secs(5);
 
@@ -309,13 +312,18 @@ impl Attachment {
                     || !self.admission.was_let_in && now - since >= SECOND_OPINION
             }
             // A relay that drains, or has no lease, says nothing of the other sites.
-            Reason::Unreachable => {
-                self.candidates.iter().all(|edge| agrees(&edge))
-                    || self.admission.turned_away.is_some_and(|at| now - at >= LOOK_ELSEWHERE)
-            }
+            Reason::Unreachable => self.admission.turned_away.is_some_and(|at| now - at >= LOOK_ELSEWHERE),
             _ => self.candidates.iter().filter(|edge| edge.distance == 0).all(|edge| agrees(&edge)),
         };
         self.admission.refusal =
             self.admission.refusal.or(is_final.then_some(Refusal { reason, retry_after: RETRY_AFTER }));
+        // A lease that lapsed in a pause is soon renewed, but a relay starts no call in a session that it has sent away.
+        if reason == Reason::Unreachable && !is_final && now - since >= ASK_AGAIN {
+            for index in 0..self.candidates.len() {
+                if self.candidates[index].has_rejected() {
+                    self.drop_session(now, index, true);
+                }
+            }
+        }
     }
 }

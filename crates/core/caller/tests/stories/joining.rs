@@ -58,7 +58,7 @@ fn a_call_that_every_site_sends_away_is_refused_as_unreachable() {
         relays.into_iter().for_each(|id| world.relay(id).mood = Mood::Elsewhere);
         world.join(A);
         world.join(B);
-        world.run(ms(if is_fallback_dead { 5_500 } else { 2_500 }));
+        world.run(ms(7_000));
         assert_eq!(refusals(&world), [Reason::Unreachable]);
         assert_eq!(world.apps[A].ended().unwrap().reason, EndReason::Refused);
     }

@@ -86,12 +86,21 @@ impl ClientSession {
         }
         if std::mem::take(&mut self.owes_isolation) {
             let (isolation, (site, edge)) = (cx.edge_state.isolation, self.other_party());
+            let is_lone = |site| cx.view.directory.relays_at(site).count() == 1;
             let isolation = match isolation {
                 _ if self.call_leg.is_some() && edge == Some(cx.view.me) => Isolation::None,
                 // A call inside the site needs no link.
                 Isolation::Site if site == cx.view.me.site => Isolation::None,
                 Isolation::Site if !self.pass.is_the_one_to_move(cx, site) => Isolation::None,
                 Isolation::Relay if site == cx.view.me.site => Isolation::Siblings,
+                // Two sites of one relay each find themselves cut off at the same moment.
+                Isolation::Relay
+                    if is_lone(cx.view.me.site)
+                        && is_lone(site)
+                        && !self.pass.is_the_one_to_move(cx, site) =>
+                {
+                    Isolation::None
+                }
                 _ => isolation,
             };
             cx.out.tell_caller(self.id, Down::Isolated(isolation));

@@ -115,7 +115,11 @@ impl Story {
         for (index, (&party, before)) in parties.iter().zip(before).enumerate() {
             let phone = world.phone(party);
             let at = phone.placement.as_ref().unwrap_or_else(|| panic!("party {index} is not admitted"));
-            assert!(phone.heard.len() >= before + 199, "party {index} misses audio at {at:?}");
+            assert!(
+                phone.heard.len() >= before + 199,
+                "party {index} heard {} at {at:?}",
+                phone.heard.len() - before
+            );
             assert_eq!(phone.allowed, VIDEO, "party {index} lacks video at {at:?}");
             hops += at.path.len() - 1;
         }

@@ -307,3 +307,31 @@ fn a_stock_webrtc_party_is_taken_from_an_edge_that_has_grown_slow() {
     let lost = crate::webrtc::lost(&mut world, parties)[0];
     assert!(lost <= 100, "{lost} packets were lost");
 }
+
+#[test]
+fn a_new_call_is_admitted_though_every_relay_lacked_its_lease_for_a_moment() {
+    let mut world = World::new(directory(&[1, 1, 1], 100.0));
+    let (now, relays): (_, Vec<_>) = (world.now, world.directory.relays().collect());
+    relays.iter().for_each(|&it| world.relay(it).set_current_until(now));
+    let call = start_call(&mut world, [2, 1]);
+    world.run(secs(3));
+    relays.iter().for_each(|&it| world.relay(it).set_current_until(wire::Instant::NEVER));
+    world.run(secs(6));
+    assert_heard(&mut world, &[call], secs(1));
+}
+
+/// It then leads itself, and takes the site's only link for down.
+#[test]
+fn either_party_leaves_an_edge_that_the_other_relays_do_not_hear() {
+    for (sizes, site) in [([2, 2], 0), ([2, 2], 1), ([1, 2], 0), ([2, 1], 1)] {
+        let mut fleet = directory(&sizes, 100.0);
+        fleet.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(1)];
+        let mut world = World::new(fleet);
+        let calls = [[0, 1], [1, 0]].repeat(3).into_iter().map(|homes| world.call(AUDIO, homes));
+        let calls: Vec<_> = calls.collect();
+        world.broken_paths =
+            world.directory.relays().map(|to| [address(relay(site, 0)), address(to)]).collect();
+        world.run(secs(20));
+        assert_heard(&mut world, &calls, secs(1));
+    }
+}
