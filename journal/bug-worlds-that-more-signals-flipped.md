@@ -15,6 +15,8 @@ and [former edges have no priority](bug-former-edges-carried-unreserved-media.md
 
 `trickle-behind-the-gate` and `late-on-a-long-backup` each keep a promise that they broke, by the same luck.
 
+`away-from-a-full-home` broke later, with the changes to the choice of paths: 17 of one call's 878 packets take over 300 ms. Of 60 other seeds, 3 failed before and 2 after. It is on the same list.
+
 **Cause.** Not traced, except for the last, whose path is [only just in time](bug-silent-on-a-path-just-in-time.md).
 
 **Tried.** Nothing. The changes are kept: without them any user could degrade admitted calls at will, and these worlds fail about as often either way.
