@@ -1,6 +1,6 @@
 # At a fallback site, a change of rate cuts a call's video for good
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** `resize_remote_access` (`relay/src/edge/remote_access.rs`) releases the tenure and asks afresh, while the leader still counts the old one. `seek_increase` grants without asking for that link. `Tenure::Denied` means the minimum, and the request gives no credit for that.
 
-**Still to try.** This is untried. Lower the tenure in place. For an increase keep the old one, ask with it as `held`, and make the answer part of the increase.
+**Fix.** The tenure is lowered in place. For more, the edge keeps what it has, and asks in exchange for that. An increase waits for that answer, and is refused with it.
+If it is the other party that is away, the question and the answer go in the leg states (`RemoteIncrease`). Where that was not asked, as by an earlier version, the party is held to the rate that the link has.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/increases.py lower` and `relays/increases.py away`.
+An increase also waits, for its 6 s, while its leg has no reservation. It used to be refused at once.
+
+**Tests.** `a_call_that_is_away_changes_its_rate_as_far_as_the_link_to_its_home_allows` and `an_increase_waits_for_a_leg_that_has_lost_its_reservation` (relay), and `relays/increases.py lower` and `away`.

@@ -1,6 +1,6 @@
 # A joint increase goes to one party only
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** `seek_increase` (`relay/src/edge/rate.rs`) takes `self.rates.far >= video` for the other's consent, and asks alone. And B's edge gives up by its own timer while A's is granting both, after which `end_increase` ignores the reply.
 
-**Still to try.** This is untried. Let a granted joint request count as a partner for 6 s. Let A's edge alone decide: B's waits `PATIENCE` longer than its offer is good.
+**Fix.** A joint increase that is granted alone, because the other party has as much, stays in the leg state for 6 s. That party's joint increase then need not wait.
+When B's time is up its edge only withdraws the offer. It refuses once A's edge has acknowledged that, and A's edge gives up a request whose offer is gone.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/increases.py uneven` and `relays/increases.py late`.
+**Cost.** B's refusal comes a round trip later, and 6 s later if A's edge does not answer.
+
+**Tests.** `a_joint_increase_that_needed_no_partner_is_one_for_the_other_party` and the one after it in `rates.rs` (relay), and `relays/increases.py uneven` and `late`.

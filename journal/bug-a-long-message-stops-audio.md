@@ -1,6 +1,6 @@
 # One long message on a thin uplink stops audio, and may never arrive
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,12 @@ Status: open
 
 **Cause.** `Pace` (`caller/src/control/post.rs`) has a fixed rate and a burst of 42 kB. Notes and puts bypass the last mile's queues, and their retransmissions are not charged. A late receipt sends all fragments again, and to the mailbox too. The full queue makes the edge seem silent, and each return calls `Control::online`, which resets every backoff.
 
-**Still to try.** This is untried. Give fragments a congestion window that counts notes and puts together, is halved at a timeout, and outlasts `online`. Queue them behind audio, as video is. The edge's side of a downlink needs the same.
+**Fix.** Notes and mailbox requests share a congestion window (`caller/src/control/window.rs`), which the edge's acknowledgements open. It begins at one fragment, and doubles each round trip until the uplink has a queue of 40 ms, when it is halved.
+On an uplink that has never shown a queue of 2 ms, it begins with room for the longest message.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `control/thin_link.py uplink`.
+**Cost.** A message of 16 KiB takes three or four more round trips to the edge.
+
+**What is left.** At 128 kbit/s audio still stops once, for about 0.6 s, as the trunk sends the first fragment again before it has learnt how long that takes.
+The edge's side of a thin downlink has no such window. That has not been tried.
+
+**Tests.** `a_long_message_on_a_thin_uplink_leaves_room_for_audio` (caller), and `control/thin_link.py uplink`.

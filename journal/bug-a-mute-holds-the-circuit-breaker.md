@@ -1,6 +1,6 @@
 # Video stays at the minimum for as long as its sender is muted
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `handle_payload` (`caller/src/lib.rs`) calls `set_receivable` only when audio arrives, so nobody tells the edge that `held_until` has passed.
 
-**Still to try.** This is untried. Do that in `think` too, with a deadline at `held_until`.
+**Fix.** After a second without audio, the limit is also reviewed at each of the caller's turns, of which there is at least one a second.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `media/video_stays_off.py breaker`.
+**Tests.** `the_circuit_breaker_lets_go_although_the_sender_has_muted` (caller), and `media/video_stays_off.py breaker`.

@@ -1,6 +1,6 @@
 # A party that has been started 1,024 times in a call is never heard again
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `Seal::open` (`caller/src/seal.rs`) refuses any new salt beyond `MOST_INCARNATIONS`.
 
-**Still to try.** This is untried. Forget all but the salts of the oldest incarnations, and refuse just those.
+**Fix.** The incarnation that was heard longest ago is retired. Only its salt is kept, so that nothing of it can be replayed. The limit is now about a million, which is twelve starts a second for a day.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `media/many_restarts.py`.
+**Tests.** `a_party_in_a_crash_loop_is_heard_each_time_and_nothing_of_it_can_be_replayed` (caller), and `media/many_restarts.py`.

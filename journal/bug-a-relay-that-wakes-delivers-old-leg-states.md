@@ -1,6 +1,6 @@
 # A relay that wakes delivers old leg states, and calls keep a stale video limit
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `CallLeg::on_leg_state` (`relay/src/edge/contact.rs`) orders states only by epoch, so within one the last to arrive wins. An acknowledged state is never repeated. The same goes for `video`, `stage` and `joint_request`.
 
-**Still to try.** This is untried. Ignore a state with the same edge and epoch and an earlier `version`, at standbys and the rendezvous point too. Drop a signal that is seconds old.
+**Fix.** States of one edge and epoch are ordered by their `version` (`LegState::is_before`), at edges, standbys and the rendezvous point.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/stale_state.py`.
+**Tests.** `a_state_that_was_held_up_is_before_the_later_ones_of_its_edge` (relay), and `relays/stale_state.py`.

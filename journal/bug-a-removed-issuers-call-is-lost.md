@@ -1,6 +1,6 @@
 # A call whose issuer was removed is lost after an absence, or a restart of the fleet
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** Only a live session vouches for a former issuer's token (`Edge::vouches_for`, `relay/src/edge/vouching.rs`), and that ends after 30 s of silence. An `Absentee` has no digest of the token, and would die with its relay.
 
-**Still to try.** This is untried. Seal the token's digest in the ticket, and take a former issuer's token that comes with such a ticket.
+**Fix.** Once an issuer has been removed, an edge gives each admitted caller a *voucher*: a dated tag over its token, made with the fleet secret, and renewed as its ticket is. The caller saves it, and shows it in its hellos.
+For five minutes any relay then takes that token, if a former issuer signed it. Every third hello that is not answered goes without, since a relay of an earlier version can't read the others.
+An edge also vouches for a silent party's token for as long as it keeps its reservation.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `clients/clients.py removed-issuer`, `media/removed_issuer.py` and `procedures/removed_issuer.py fleet`.
+**What is left.** A party that is away at the removal has no voucher, so its edge must not restart before it is back.
+
+**Tests.** `a_call_outlives_its_issuer_and_a_restart_of_all_relays_together` and the two after it in `rotation.rs` (relay). The cases are `clients/clients.py removed-issuer`, `media/removed_issuer.py` and `procedures/removed_issuer.py fleet`.

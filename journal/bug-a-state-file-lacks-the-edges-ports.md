@@ -1,6 +1,6 @@
 # A party can't resume after its edges have changed their lanes
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `Checkpoint` (`caller/src/control/checkpoint.rs`) lacks the ports and keys that edges have told.
 
-**Still to try.** This is untried. Save those whenever they change.
+**Fix.** A checkpoint holds all that edges have told of relays, addresses, ports and keys (`Hearsay`), and is saved when that changes. Earlier versions skip the new field.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `recovery/lanes.py resume`.
+**Tests.** `a_party_resumes_at_the_relays_that_it_was_told_of` (relay), and `recovery/lanes.py resume`.

@@ -1,6 +1,6 @@
 # After a step of a clock, a failover on a full link cuts admitted video
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `TicketContents::has_lapsed` (`relay/src/edge/ticket.rs`) compares the writer's wall clock with the reader's, and allows for 2 s between them. The leg gives way, and waits for its own old reservation to end. By the code, tickets from a clock that is ahead don't lapse, and so skip admission.
 
-**Still to try.** This is untried. Trunks know a sibling's clock and its steps. Judge its tickets by those.
+**Fix.** A relay tells its siblings the time every 5 s, and at a step (`Clock`). They judge its tickets by that. After a step it also gives each caller a new ticket.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `time/clock_and_failover.py`.
+**What is left.** A ticket from another site is judged by the reader's clock. One that was written before its writer's step is judged by the new time, so a party that was offline just then can still be cut for a few seconds.
+
+**Tests.** `a_ticket_is_dated_by_the_clock_of_its_writer` (relay), and `time/clock_and_failover.py`.

@@ -1,6 +1,6 @@
 # An increase is refused because the other direction is full
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `on_own_way` (`routing/src/request.rs`) names a full link in the requester's direction, and `Shortages::note` caches it so for every call. By the code, a stranded call's video is shed for it too.
 
-**Still to try.** This is untried. Cache the true direction with its rate, and have a new call check both.
+**Fix.** The cache keeps the rates of both directions of a refused request. It answers only for a request that asks for as much in each.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/increases.py other-way`.
+**Tests.** `an_increase_is_granted_although_calls_are_refused_for_the_other_direction` (relay), and `relays/increases.py other-way`.

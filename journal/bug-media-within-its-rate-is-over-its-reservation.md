@@ -1,6 +1,6 @@
 # Media that keeps to the documents is over its reservation
 
-Status: open
+Status: mended for calls with video; open for audio alone
 
 **Found by** a tester.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `wire/src/video.rs` reserves 40 kbit/s of audio, and one header for 1,200 bytes of video. `Allowance::classify` charges the real headers, and a packet of over 1,232 bytes has two.
 
-**Still to try.** This is untried. Let a token name its audio rate. Police video by its payload, or lower the rate event by the headers that the app's packets really cost.
+**Fix.** The library measures what the app's packets and audio cost on the wire (`caller/src/wire_cost.rs`). If an app that follows its rate is over its reservation, the rate event falls to the video that fits.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `media/does_not_fit.py audio` and `media/does_not_fit.py video`.
+**Still to try.** A call without video has nothing to give up, and relays can't know its codec before they admit it. So a token must name its audio rate, and every ledger must count that beside the video.
+
+**Tests.** `an_app_whose_packets_cost_more_headers_is_told_the_rate_at_which_they_fit` (caller), and `media/does_not_fit.py video`. Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `media/does_not_fit.py audio`.

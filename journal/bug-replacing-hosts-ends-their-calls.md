@@ -1,6 +1,6 @@
 # Replacing hosts, or changing their addresses, ends the calls that are under way
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,12 @@ Status: open
 
 **Cause.** A caller dials only the edges of its credential. Edges correct their ports and keys (`relay/src/edge/rekeying.rs`), but never name a new relay or address.
 
-**Still to try.** This is untried. When a relay of a credential is removed or moves, an edge tells its callers of the one that takes its place, as it does of a new key.
+**Fix.** An edge tells a caller the relays that a new credential would name (`Edges`), if its token names others, or if the edge has seen one of them move. It repeats that as the caller attaches.
+The caller adds the new ones to those of its credential, and treats a new address as it does [a new key](bug-a-call-does-not-learn-a-new-key.md). It has each later edge check all that (`CheckEdges`), whose list replaces the last.
+An address in a credential stands unless the relay was seen to move from it, since it may be a forwarder's.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `upkeep/hosts_replaced_under_a_call.py replace`, `upkeep/hosts_replaced_under_a_call.py crash` and `upkeep/hosts_replaced_under_a_call.py address`.
+**Cost.** Such a caller is sent up to 500 bytes every 10 s. A stolen edge can make its callers send hellos to any address, at the pace of their dials, until they have another edge.
+
+**What is left.** A caller is not told of a move by an edge that has restarted since. Web pages and stock clients still know only their credential's relays.
+
+**Tests.** `a_call_outlives_every_relay_that_its_credentials_name` and the three after it in `rekeying.rs` (relay), and the three cases of `upkeep/hosts_replaced_under_a_call.py`.

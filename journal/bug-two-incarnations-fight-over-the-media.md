@@ -1,6 +1,6 @@
 # A party that joins again and its earlier process fight over the call
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** `Caller::send_media_stamped` calls `Control::spoke`, so audio counts as a heartbeat, and no note is sent. Each process takes the edge's port from the other (`Edge::on_proof`), and the other party binds its media to whichever it heard last (`Seal::open`).
 
-**Still to try.** This is untried. A party that hears media from any incarnation but the latest owes a note until that stops, and does not bind its media to it. A caller whose session was closed for a newer one sends a note, or reads its record.
+**Fix.** A party knows which incarnation wrote the other's latest stream. Media from any other, or that it can't open, draws a note every 200 ms, which asks for an answer. That tells an earlier incarnation that it is superseded, and tells this party of a later one.
+Media is still bound to whichever was heard last, so a later process that has died silences nobody.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `media/two_incarnations.py moved`, `media/two_incarnations.py paused`, `media/two_incarnations.py cut` and `media/two_incarnations.py cell`.
+**What is left.** Only the cell can say which is the later. While it is down the two share the media, and the earlier ends once it is back.
+
+**Tests.** `an_incarnation_that_talks_on_after_a_later_one_has_joined_is_superseded` (relay), and the four cases of `media/two_incarnations.py`.

@@ -1,6 +1,6 @@
 # Video stops for good after a short dip of a last mile, if there is little audio
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `handle_feedback` (`trunk/src/scheduler/last_mile.rs`) postpones probing while under `LEAST_USE` of the estimate is used, and only the app's traffic probes. At a limit of 0 the library drops all video, so nothing can raise the estimate.
 
-**Still to try.** This is untried. Let a limit of 0 lapse to the least rate after a few seconds, or pad while it is 0. The edge's downlink has the same code.
+**Fix.** A rate also counts as used if 55% of the video limit is. A limit of 0 is so always used, and the estimate rises until video is tried again. It is the same code for an edge's downlink.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `media/video_stays_off.py muted` and `media/video_stays_off.py quiet`.
+**Tests.** `video_comes_back_after_a_dip_of_the_uplink_although_its_sender_is_muted` (caller), and `media/video_stays_off.py muted` and `quiet`.

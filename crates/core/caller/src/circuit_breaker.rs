@@ -116,6 +116,8 @@ pub struct Reception {
     own_held_until: Instant,
     /// Since when all audio has been older than `FAR`.
     far_since: Option<Instant>,
+    /// When any last came.
+    audio_heard: Instant,
 }
 
 impl Reception {
@@ -172,6 +174,7 @@ impl Reception {
 
     /// Notes the `age` of a packet of audio.
     pub fn note_audio_age(&mut self, now: Instant, age: Span) {
+        self.audio_heard = now;
         self.far_since = (age > FAR).then(|| self.far_since.unwrap_or(now));
         self.old_since = (age > VIDEO_AGE).then(|| self.old_since.unwrap_or(now));
         if self.old_since.is_some_and(|since| now - since >= STAYS_OLD) {
@@ -180,6 +183,11 @@ impl Reception {
             }
             self.held_until = self.held_until.max(now + FIRST_HOLD);
         }
+    }
+
+    /// Whether audio has stopped for so long that the end of a hold must not wait for it.
+    pub fn is_muted(&self, now: Instant) -> bool {
+        now >= self.audio_heard + FIRST_HOLD
     }
 
     /// Whether this party should send the minimum, since a path that grows longer mostly does so both ways.

@@ -1,5 +1,7 @@
 //! Where the receiver drops media that is late (over 400 ms old) or a duplicate, and reassembles large packets.
 
+use std::ops::Range;
+
 use wire::replay_window::Seen;
 use wire::{Instant, LIFETIME, Span, Timestamp};
 
@@ -26,6 +28,19 @@ const MAX_INCOMPLETE: usize = 64;
 pub fn pieces(payload: &[u8]) -> impl Iterator<Item = ([u8; 2], &[u8])> {
     let count = payload.len().div_ceil(PIECE) as u8;
     (0..count).map(move |index| [index, count]).zip(payload.chunks(PIECE))
+}
+
+/// How many sealed packets a payload of so many `bytes` takes.
+pub fn piece_count(bytes: usize) -> usize {
+    if bytes > MAX_WHOLE { bytes.div_ceil(PIECE) } else { 1 }
+}
+
+/// The sequence numbers of the whole payload that `packet` is of.
+pub fn extent(packet: &Opened) -> Range<u32> {
+    let head = packet.plain.get(size_of::<Stamp>()..).and_then(<[u8]>::first_chunk);
+    let [index, count] = head.filter(|_| packet.form == Form::Piece).map_or([0, 1], |it| it.map(u32::from));
+    let first = packet.sequence.saturating_sub(index);
+    first..first + count.max(1)
 }
 
 struct Incomplete {
@@ -55,6 +70,11 @@ impl Arrivals {
         self.late.filter(|&(first, last)| last - first >= LATE_FOR && now - last < LATE_FOR).map(|it| it.0)
     }
 
+    /// One that predates this incarnation and is not bound to it is not, since the previous one may have delivered it.
+    pub fn is_for_us(&self, hops: Timestamp, packet: &Opened) -> bool {
+        packet.bound || hops.earliest() >= self.started
+    }
+
     /// The payload to deliver and when it was sent, if `packet` completes one that may be delivered.
     pub fn judge(
         &mut self,
@@ -70,10 +90,7 @@ impl Arrivals {
         match packet.seen {
             Seen::Before => summary.duplicates_dropped += counts,
             Seen::Unknown => summary.late_dropped += counts,
-            // It predates this incarnation and is not bound to it, so the previous one may have delivered it.
-            Seen::Never if !packet.bound && hops.earliest() < self.started => {
-                summary.unreadable_dropped += counts
-            }
+            Seen::Never if !self.is_for_us(hops, &packet) => summary.unreadable_dropped += counts,
             Seen::Never => {
                 if self.sender.0 != packet.incarnation {
                     self.sender = (packet.incarnation, SenderClock::default());

@@ -19,14 +19,22 @@ pub struct FramePolicer {
 }
 
 impl FramePolicer {
-    /// Whether to send a packet that was made at `sent_at`. The reservation itself is left to the edge to police.
-    pub fn passes(&mut self, now: Instant, sent_at: Instant, bytes: usize, allowed: AllowedVideo) -> bool {
+    /// Whether to send a packet that was made at `sent_at`. The reservation itself is left to the edge to police,
+    /// unless the packet `would_be_torn` there.
+    pub fn passes(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        bytes: usize,
+        allowed: AllowedVideo,
+        would_be_torn: bool,
+    ) -> bool {
         if allowed.video >= self.rate.0 || now >= self.rate.1 + REACTION {
             self.rate = (allowed.video, now);
         }
         let is_limited = allowed.reason != Bottleneck::None;
         let is_within_rate = !is_limited || (allowed.video.is_some() && self.bucket.debt(now) < BURST);
-        let passes = self.dropper.passes(sent_at, is_within_rate);
+        let passes = self.dropper.passes(sent_at, is_within_rate && !would_be_torn);
         if passes && is_limited {
             // The limit keeps one large frame at a low rate from stopping the picture for a second.
             self.bucket.charge(now, bytes, self.rate.0.payload(), BURST * 3);
@@ -42,7 +50,7 @@ mod tests {
     /// How many of the five packets of each frame pass, in ten seconds at 1.5 Mbit/s.
     fn frames(allowed: AllowedVideo) -> Vec<usize> {
         let mut policer = FramePolicer::default();
-        let mut send = |micros| policer.passes(Instant(micros), Instant(micros), 1_250, allowed);
+        let mut send = |micros| policer.passes(Instant(micros), Instant(micros), 1_250, allowed, false);
         (0..300).map(|frame| (0..5).filter(|packet| send(frame * 33_333 + packet * 100)).count()).collect()
     }
 
@@ -57,7 +65,7 @@ mod tests {
     fn the_last_large_frame_before_a_fall_does_not_stop_the_small_ones() {
         let (mut policer, least) = (FramePolicer::default(), VideoRate::LEAST);
         let mut send = |ms: u64, bytes, allowed| {
-            policer.passes(Instant(ms * 1_000), Instant(ms * 1_000), bytes, allowed)
+            policer.passes(Instant(ms * 1_000), Instant(ms * 1_000), bytes, allowed, false)
         };
         let limited = AllowedVideo { video: least, reason: Bottleneck::Access };
         assert!(send(0, 6_250, AllowedVideo::all_of(VideoRate::USUAL)) && send(33, 6_250, limited));

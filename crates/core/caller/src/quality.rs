@@ -1,5 +1,8 @@
 //! Call quality as reported to the app: RTT, loss and interruptions.
 
+use std::collections::VecDeque;
+use std::ops::Range;
+
 use wire::replay_window::Seen;
 use wire::{Instant, LIFETIME, Span};
 
@@ -10,6 +13,9 @@ use crate::{Caller, Event, Interruption, Stream};
 /// Loss is counted over intervals of at least this long, as in RTCP's receiver reports (RFC 3550).
 const LOSS_INTERVAL: Span = Span::from_secs(1);
 
+/// The most gaps in one stream that packets which were overtaken may still fill.
+const MOST_GAPS: usize = 256;
+
 /// The silence that counts as an interruption. Even a muted party sends a packet each second, and one may be lost.
 const PEER_SILENCE: Span = Span::from_millis(2_500);
 
@@ -18,7 +24,7 @@ const PEER_SILENCE: Span = Span::from_millis(2_500);
 pub struct Quality {
     /// The RTT to the other party, without queueing.
     pub round_trip: Span,
-    /// The share of the other party's media packets that were lost or late, in the last second that brought any.
+    /// The share of the other party's media packets that were lost or late, in the last second. It is 0 if none came.
     pub loss: f32,
     /// How many of those packets there have been in the whole call, as far as their sequence numbers show.
     pub packets_expected: u64,
@@ -33,62 +39,105 @@ pub struct Quality {
 impl Quality {
     /// The share lost or late since an `earlier` reading, so that an outage between the two is not missed.
     pub fn loss_since(&self, earlier: &Self) -> f32 {
-        match self.packets_expected.saturating_sub(earlier.packets_expected) {
-            0 => self.loss,
-            expected => {
-                (self.packets_lost.saturating_sub(earlier.packets_lost) as f32 / expected as f32).min(1.0)
-            }
-        }
+        let expected = self.packets_expected.saturating_sub(earlier.packets_expected);
+        share(self.packets_lost.saturating_sub(earlier.packets_lost), expected)
     }
 }
 
-/// Finds the loss of incoming media from the gaps in its sequence numbers.
+/// Counts the other party's packets by their sequence numbers. A large packet has a number for each piece.
 #[derive(Default)]
 pub(crate) struct LossMeter {
-    /// The sender's incarnation, and the highest sequence number seen on each of its streams.
+    /// The sender's incarnation, and what has come of each of its streams.
     incarnation: u64,
-    highest: [Option<u32>; 2],
-    /// For the current interval: its start, the count of late packets then, and the packets expected and seen.
-    since: Instant,
-    late_before: u64,
-    expected: u32,
-    seen: u32,
+    streams: [Numbers; 2],
+    /// The packets in the whole call.
+    sent: u64,
+    /// When the current interval began, and the packets that were expected and lost then.
+    interval: (Instant, u64, u64),
     loss: f32,
-    /// The packets expected and seen in the whole call.
-    totals: (u64, u64),
+}
+
+#[derive(Default)]
+struct Numbers {
+    /// Those of the latest packet, and how many of its pieces have yet to come.
+    latest: Option<Range<u32>>,
+    awaited: usize,
+    /// The latest that were skipped, each with the pieces that a packet there is taken to have.
+    gaps: VecDeque<(Range<u32>, usize)>,
+}
+
+impl Numbers {
+    /// Notes a piece of the packet with these `numbers`, and returns by how much that changes the count of packets.
+    fn note(&mut self, numbers: Range<u32>) -> i64 {
+        let latest = self.latest.clone().unwrap_or(numbers.start..numbers.start);
+        if numbers.start >= latest.end {
+            let pieces = numbers.len().max(latest.len());
+            (self.awaited, self.latest) = (numbers.len() - 1, Some(numbers.clone()));
+            return 1 + self.skip(latest.end..numbers.start, pieces);
+        }
+        self.awaited = self.awaited.saturating_sub(usize::from(numbers == latest));
+        let at = self.gaps.iter().position(|(gap, _)| gap.contains(&numbers.start));
+        let Some((gap, pieces)) = at.and_then(|at| self.gaps.remove(at)) else { return 0 };
+        1 + self.skip(gap.start..numbers.start, pieces) + self.skip(numbers.end..gap.end, pieces)
+            - gap.len().div_ceil(pieces) as i64
+    }
+
+    /// Notes a gap, and returns how many packets it is taken to be.
+    fn skip(&mut self, gap: Range<u32>, pieces: usize) -> i64 {
+        let packets = gap.len().div_ceil(pieces) as i64;
+        self.gaps.extend((packets > 0).then_some((gap, pieces)));
+        if self.gaps.len() > MOST_GAPS {
+            self.gaps.pop_front();
+        }
+        packets
+    }
 }
 
 impl LossMeter {
-    /// Notes an arrival. `late` is the running count of packets dropped as late.
-    pub fn note(&mut self, now: Instant, stream: Stream, packet: &Opened, late: u64) {
+    /// Notes an arrival.
+    pub fn note(&mut self, stream: Stream, packet: &Opened) {
         if packet.seen != Seen::Never {
             return;
         }
         if std::mem::replace(&mut self.incarnation, packet.incarnation) != packet.incarnation {
-            self.highest = [None; 2];
+            self.streams = Default::default();
         }
-        if now >= self.since + LOSS_INTERVAL {
-            let lost = u64::from(self.expected.saturating_sub(self.seen)) + late - self.late_before;
-            self.loss = (lost as f32 / self.expected.max(1) as f32).min(1.0);
-            (self.since, self.late_before, self.expected, self.seen) = (now, late, 0, 0);
-        }
-        let highest = &mut self.highest[stream as usize];
-        let step = highest.map_or(1, |highest| packet.sequence.saturating_sub(highest));
-        *highest = (*highest).max(Some(packet.sequence));
-        (self.expected, self.seen) = (self.expected.saturating_add(step), self.seen + 1);
-        self.totals = (self.totals.0 + u64::from(step), self.totals.1 + 1);
+        let more = self.streams[stream as usize].note(crate::delivery::extent(packet));
+        self.sent = self.sent.saturating_add_signed(more);
     }
+
+    /// The packets that were expected and lost, if so many were `received`. One that is still arriving is neither.
+    fn totals(&self, received: u64) -> (u64, u64) {
+        let arriving = self.streams.iter().filter(|it| it.awaited > 0).count() as u64;
+        let expected = self.sent.saturating_sub(arriving).max(received);
+        (expected, expected - received)
+    }
+
+    /// Ends the current interval, if that is due.
+    pub fn advance(&mut self, now: Instant, received: u64) {
+        let (since, expected_before, lost_before) = self.interval;
+        if now >= since + LOSS_INTERVAL {
+            let (expected, lost) = self.totals(received);
+            self.loss = share(lost.saturating_sub(lost_before), expected.saturating_sub(expected_before));
+            self.interval = (now, expected, lost);
+        }
+    }
+}
+
+fn share(lost: u64, expected: u64) -> f32 {
+    lost.min(expected) as f32 / expected.max(1) as f32
 }
 
 impl Caller {
     /// The latest measurements, once the call is admitted and while it has an edge.
     pub fn quality(&self) -> Option<Quality> {
         let access = self.attachment.edge_quality().filter(|_| self.is_admitted())?;
+        let (packets_expected, packets_lost) = self.loss.totals(self.summary.received);
         Some(Quality {
             round_trip: access.rtt + self.attachment.admission.round_trip_beyond_edge,
             loss: self.loss.loss,
-            packets_expected: self.loss.totals.0,
-            packets_lost: self.loss.totals.0.saturating_sub(self.loss.totals.1) + self.summary.late_dropped,
+            packets_expected,
+            packets_lost,
             access_round_trip: access.rtt,
             access_loss: access.loss,
         })

@@ -12,6 +12,8 @@
 //!
 //! The second form is *short*, for bound audio. The receiver works out the sequence number's high bits, as in SRTP.
 
+use std::collections::BTreeSet;
+
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use wire::prefetch::Pass;
 use wire::replay_window::{Seen, Window};
@@ -45,8 +47,11 @@ pub const MAX_PLAIN: usize = MAX_SEALED - 4 - 8 - TAG;
 /// third allows for a crash loop.
 const INCARNATIONS_TRIED: usize = 3;
 
-/// A hostile party could start a new incarnation with each packet. No honest one restarts this often in one call.
+/// The most incarnations whose keys are kept. Of earlier ones only the salts are, so that their packets can't be replayed.
 const MOST_INCARNATIONS: usize = 1_024;
+
+/// A hostile party could start a new incarnation with each packet. This allows twelve a second, for a day.
+const MOST_RETIRED: usize = if cfg!(test) { 500 } else { 1 << 20 };
 
 /// A decrypted and authenticated packet from the other party.
 pub struct Opened {
@@ -75,8 +80,9 @@ pub struct Seal {
     salt: u64,
     key: LessSafeKey,
     next: [u32; 3],
-    /// The other party's incarnations, the most recently heard first. Any of them may only be paused, so none is forgotten.
+    /// The other party's incarnations, the most recently heard first. Any of them may only be paused.
     incarnations: Vec<PeerIncarnation>,
+    retired: BTreeSet<u64>,
 }
 
 impl Seal {
@@ -87,7 +93,7 @@ impl Seal {
 
     pub fn new(root: Secret, party: Party, salt: u64) -> Self {
         let key = key_of(&root, party, salt);
-        Self { root, party, salt, key, next: [0; 3], incarnations: Vec::new() }
+        Self { root, party, salt, key, next: [0; 3], incarnations: Vec::new(), retired: BTreeSet::new() }
     }
 
     pub fn prefetch(&self, pass: Pass) {
@@ -193,7 +199,7 @@ impl Seal {
 
         let (index, (sequence, plain)) = match salt {
             Some(salt) if self.incarnations.iter().all(|incarnation| incarnation.salt != salt) => {
-                if self.incarnations.len() >= MOST_INCARNATIONS {
+                if self.retired.contains(&salt) || self.retired.len() >= MOST_RETIRED {
                     return None;
                 }
                 let key = key_of(&self.root, self.party.other(), salt);
@@ -217,6 +223,9 @@ impl Seal {
     }
 
     fn meet(&mut self, salt: u64, key: LessSafeKey) -> usize {
+        if self.incarnations.len() == MOST_INCARNATIONS {
+            self.retired.extend(self.incarnations.pop().map(|incarnation| incarnation.salt));
+        }
         self.incarnations.reserve_exact(1);
         self.incarnations.push(PeerIncarnation {
             salt,
@@ -364,6 +373,16 @@ mod tests {
                 Seal::new(root, Party::B, *salt).seal(Kind::Audio, Form::Full, &[], &mut buffer).to_vec();
             ours.open(Kind::Audio, &packet).is_some()
         };
-        assert_eq!((0..2_000).filter(&mut is_heard).count(), MOST_INCARNATIONS);
+        assert_eq!((0..2_000).filter(&mut is_heard).count(), MOST_INCARNATIONS + MOST_RETIRED);
+    }
+
+    #[test]
+    fn a_party_in_a_crash_loop_is_heard_each_time_and_nothing_of_it_can_be_replayed() {
+        let mut b = incarnation(Party::B, 0);
+        let packets: Vec<_> =
+            (1..1_200).map(|salt| packet(&mut incarnation(Party::A, salt), Kind::Audio)).collect();
+        let mut fresh =
+            |sealed: &&Vec<u8>| b.open(Kind::Audio, sealed).is_some_and(|o| o.seen == Seen::Never);
+        assert_eq!([(); 2].map(|()| packets.iter().filter(&mut fresh).count()), [packets.len(), 0]);
     }
 }

@@ -21,8 +21,7 @@ pub(crate) struct Rendezvous {
 
 impl Rendezvous {
     pub fn on_seek(&mut self, now: Instant, out: &mut Outputs, leg_state: LegState) {
-        if self.notices.get(&leg_state.leg).is_some_and(|(pinned, _)| leg_state.epoch.is_before(pinned.epoch))
-        {
+        if self.notices.get(&leg_state.leg).is_some_and(|(pinned, _)| leg_state.is_before(pinned)) {
             return;
         }
         self.notices.insert(leg_state.leg, (leg_state, now + NOTICE_LIFETIME));

@@ -127,6 +127,8 @@ pub(crate) enum Audit {
     Lowered { leg: Leg, kept: Option<VideoRate>, date: u64 },
     /// Edge to siblings: "this leg has come with a ticket that I wrote before I restarted." The answer is `Released`.
     Forgotten { leg: Leg, video: VideoRate, written: u64 },
+    /// Edge to siblings: "this is the time by the clock that dates my tickets."
+    Clock(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -201,7 +203,7 @@ impl Envelope {
             Signal::Ice(ice::Message::Ping(_)) => only(*self.lane.keys().start()),
             Signal::Local(Local::Look(_) | Local::Bandwidth(..) | Local::Crowded)
             | Signal::Local(Local::Incumbent | Local::Unfit)
-            | Signal::Audit(Audit::Overbooked(_)) => 0..=u16::MAX,
+            | Signal::Audit(Audit::Overbooked(_) | Audit::Clock(_)) => 0..=u16::MAX,
             // Link state and reservation tables are kept by the first lane.
             _ => only(0),
         }
@@ -252,7 +254,7 @@ impl Signal {
             | Self::Audit(
                 Audit::Missing(_) | Audit::Found(_) | Audit::Resumed { .. } | Audit::Released(..),
             )
-            | Self::Audit(Audit::Lowered { .. } | Audit::Forgotten { .. })
+            | Self::Audit(Audit::Lowered { .. } | Audit::Forgotten { .. } | Audit::Clock(_))
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {

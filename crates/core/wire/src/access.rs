@@ -4,18 +4,34 @@
 //! then either bytes sealed for the other party, or (for `Signal`) an encoded [`Up`] or [`Down`].
 //! Messages may be lost or duplicated, so each carries complete state, and the caller retries until answered.
 
+use std::net::{Ipv6Addr, SocketAddr};
+
 use serde::{Deserialize, Serialize};
 
 use crate::reception::Packed;
-use crate::{BaseRtt, PublicKey, RelayId, SiteId, Span, VideoRate, mail};
+use crate::{BaseRtt, EdgeHint, PublicKey, RelayId, SiteId, Span, VideoRate, mail};
 
 /// What a caller's hello carries: its token and, if that names the wrong home, a zero byte and the right one.
+/// A byte of 1 and a [`Voucher`] may come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Greeting<'a> {
     /// The signed [`crate::Claims`].
     pub token: &'a [u8],
     /// The site that the caller has measured to be nearer than the one in its token.
     pub home: Option<SiteId>,
+    /// What an edge gave it when an issuer was removed.
+    pub voucher: Option<Voucher>,
+}
+
+/// An edge's word that a token was lately in an admitted call. It is written and read only by edges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voucher(pub [u8; 16]);
+
+impl Voucher {
+    /// A `greeting` with this voucher.
+    pub fn before(self, greeting: &[u8]) -> Vec<u8> {
+        [&[1], &self.0[..], greeting].concat()
+    }
 }
 
 impl<'a> Greeting<'a> {
@@ -26,9 +42,11 @@ impl<'a> Greeting<'a> {
 
     /// Splits a greeting. Nothing is verified.
     pub fn parse(bytes: &'a [u8]) -> Self {
-        match bytes {
-            [token @ .., 0, home] => Self { token, home: Some(SiteId(*home)) },
-            token => Self { token, home: None },
+        let vouched = bytes.strip_prefix(&[1]).and_then(<[u8]>::split_first_chunk);
+        let voucher = vouched.map(|(&voucher, _)| Voucher(voucher));
+        match vouched.map_or(bytes, |(_, rest)| rest) {
+            [token @ .., 0, home] => Self { token, home: Some(SiteId(*home)), voucher },
+            token => Self { token, home: None, voucher },
         }
     }
 }
@@ -87,6 +105,8 @@ pub enum Up {
         /// The port of the call's lane there.
         port: u16,
     },
+    /// "An edge has told me of new relays or addresses." It is answered with [`Down::Edges`].
+    CheckEdges,
 }
 
 /// A message from an edge to a caller.
@@ -142,6 +162,48 @@ pub enum Down {
     /// "You joined before your token expired." Until the call is admitted, this goes in the place of the ticket, and
     /// lets the party go on waiting at another edge.
     Joined(Ticket),
+    /// "A credential that was minted now would name these relays."
+    Edges(Vec<ListedEdge>),
+    /// "Your token's issuer may have been removed. Show this in your hellos."
+    Vouched(Voucher),
+}
+
+/// Where a relay listens for one call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addresses {
+    /// That of the call's lane.
+    pub address: SocketAddr,
+    /// A second address, with the same ports.
+    pub ipv6: Option<Ipv6Addr>,
+    /// Its TCP port, at either address.
+    pub tcp_port: Option<u16>,
+}
+
+impl EdgeHint {
+    /// Where it listens.
+    pub fn addresses(&self) -> Addresses {
+        Addresses { address: self.address, ipv6: self.ipv6, tcp_port: self.tcp_port }
+    }
+
+    /// Changes that.
+    pub fn set_addresses(&mut self, to: Addresses) {
+        (self.address, self.ipv6, self.tcp_port) = (to.address, to.ipv6, to.tcp_port);
+    }
+}
+
+/// A relay, as an edge describes it to a caller.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedEdge {
+    /// Its identifier.
+    pub id: RelayId,
+    /// Its name.
+    pub name: String,
+    /// Where it listens.
+    pub addresses: Addresses,
+    /// Its key for handshakes.
+    pub key: PublicKey,
+    /// Where it was seen to listen before. Any other address in a credential stands, as it may be a forwarder's.
+    pub former: Vec<SocketAddr>,
 }
 
 /// How far a relay is cut off from the others, least first.

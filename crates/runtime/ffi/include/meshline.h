@@ -95,7 +95,7 @@ typedef struct MeshlineCall MeshlineCall;
 typedef struct MeshlineQuality {
   // To the other party and back, without queues, in microseconds.
   uint64_t round_trip_us;
-  // The share of the other party's media packets that were lost or late, in the last second that brought any.
+  // The share of the other party's media packets that were lost or late, in the last second. It is 0 if none came.
   float loss;
   // To the edge and back, without queues, in microseconds.
   uint64_t access_round_trip_us;

@@ -182,7 +182,7 @@ pub(crate) fn c_string(text: &impl ToString) -> CString {
 pub struct Quality {
     /// To the other party and back, without queues, in microseconds.
     pub round_trip_us: u64,
-    /// The share of the other party's media packets that were lost or late, in the last second that brought any.
+    /// The share of the other party's media packets that were lost or late, in the last second. It is 0 if none came.
     pub loss: f32,
     /// To the edge and back, without queues, in microseconds.
     pub access_round_trip_us: u64,

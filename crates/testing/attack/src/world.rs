@@ -232,8 +232,13 @@ impl World {
 
     /// A hand-made caller, which has had time to shake hands with `edge`.
     pub fn intrude(&mut self, edge: RelayId, token: &str) -> Handle {
+        self.greet(edge, token.as_bytes())
+    }
+
+    /// The same, with any bytes for its `greeting`.
+    pub fn greet(&mut self, edge: RelayId, greeting: &[u8]) -> Handle {
         let mut endpoint = Endpoint::for_caller(self.now, trunk::Settings::default(), self.seed());
-        let id = endpoint.dial(self.now, address(edge), identity(edge).exchange_key(), token.as_bytes());
+        let id = endpoint.dial(self.now, address(edge), identity(edge).exchange_key(), greeting);
         let rogue = Rogue::new(self.now, endpoint, Some(Peer::Access(id)), self.serial);
         let handle = self.settle(edge.site, Host::Rogue(rogue.into()));
         self.run(Span::from_millis(3));

@@ -9,6 +9,7 @@ use super::{Attachment, Video};
 use crate::backoff::Backoff;
 use crate::event::{Event, Events, Placement};
 use crate::frame_policer::FramePolicer;
+use crate::wire_cost::WireCost;
 
 /// The backoff before an unanswered `Attach` is retransmitted. It is short, because media is dropped meanwhile.
 const UNANSWERED: [Span; 2] = [Span::from_millis(60), Span::from_millis(250)];
@@ -69,6 +70,7 @@ pub struct AdmissionState {
     /// The highest video rate that the uplink can carry, if it is limited.
     pub uplink: Option<VideoRate>,
     policer: FramePolicer,
+    pub cost: WireCost,
 }
 
 impl AdmissionState {
@@ -96,6 +98,7 @@ impl AdmissionState {
             is_late: false,
             uplink: None,
             policer: FramePolicer::default(),
+            cost: WireCost::default(),
         }
     }
 
@@ -108,12 +111,18 @@ impl AdmissionState {
         let is_held = self.is_path_too_long || (self.caps_video && !self.is_attached());
         let on_the_way = if is_held { VideoRate::LEAST } else { VideoRate::MOST };
         let allowed = self.video.allowed_by_edge()?.at_most(on_the_way, Bottleneck::Overlay);
+        let allowed = allowed.at_most(self.cost.fitting(), allowed.reason);
         Some(allowed.at_most(self.uplink.unwrap_or(VideoRate::MOST), Bottleneck::Access))
     }
 
     /// Whether a last mile, ours or the other party's, is what keeps video below its reservation.
     pub fn is_access_limited(&self) -> bool {
         self.allowed_video().is_some_and(|allowed| allowed.reason == Bottleneck::Access)
+    }
+
+    /// Whether anything but the reservation limits video.
+    pub fn is_video_limited(&self) -> bool {
+        self.allowed_video().is_some_and(|allowed| allowed.reason != Bottleneck::None)
     }
 
     /// Tells the owner of any change in [`Self::allowed_video`].
@@ -124,7 +133,8 @@ impl AdmissionState {
     /// Whether a packet of video may be sent. If not, the app will be told.
     pub fn admits_video(&mut self, now: Instant, sent_at: Instant, bytes: usize) -> bool {
         let allowed = self.allowed_video().unwrap_or_default();
-        let passes = self.policer.passes(now, sent_at, bytes, allowed);
+        let passes = self.policer.passes(now, sent_at, bytes, allowed, self.cost.would_be_torn(now, bytes));
+        self.cost.note(now, true, bytes, passes);
         self.video.note_over_rate((!passes).into());
         passes
     }
@@ -268,6 +278,7 @@ impl Attachment {
                     Some(old) if old != placement => events.push_back(Event::Route(placement)),
                     Some(_) => {}
                 }
+                admission.cost.set_reserved(video.reserved);
                 admission.video.handle_status(video, events);
                 admission.announce_rate(now, events);
             }

@@ -2,7 +2,7 @@
 
 use trunk::Peer;
 use wire::access::Up;
-use wire::{EdgeHint, Instant, PublicKey, RelayId, Span};
+use wire::{EdgeHint, Instant, Span};
 
 use super::Attachment;
 use super::edges::{Edge, Fitness, Preference, Session};
@@ -165,59 +165,22 @@ impl Attachment {
         let free = self.candidates.iter_mut().filter(|edge| is_free(edge) && wanted(edge));
         // When no relay answers, try them all in turn, whatever their distance.
         let by_distance = usize::from(self.need < Need::Anything);
-        let promise =
-            |edge: &&mut Edge| (!edge.redial.is_due(now), edge.distance * by_distance, edge.redial.at);
+        let promise = |edge: &&mut Edge| {
+            let is_unlisted = by_distance > 0 && !self.listed.contains(&edge.hint.id);
+            (!edge.redial.is_due(now), edge.distance * by_distance, is_unlisted, edge.redial.at)
+        };
         let Some(edge) = free.min_by_key(promise) else { return };
         let key = edge.prepare_dial(self.need == Need::Anything);
-        let id = self.trunks.dial(now, edge.hint.address, key, &self.greeting);
+        // A relay of an earlier version can't read a greeting that has a voucher, so some go without.
+        let vouched =
+            self.voucher.filter(|_| !edge.dials.is_multiple_of(3)).map(|it| it.before(&self.greeting));
+        let id = self.trunks.dial(now, edge.hint.address, key, vouched.as_ref().unwrap_or(&self.greeting));
         edge.session = Some(Session::new(now, id, key));
     }
 
     /// The relays that it may dial, at their present addresses.
     pub fn edges(&self) -> impl Iterator<Item = &EdgeHint> {
         self.candidates.iter().map(|edge| &edge.hint)
-    }
-
-    /// Dials `relay` at another `port` from now on, unless it is the edge.
-    pub(super) fn change_port(&mut self, now: Instant, relay: RelayId, port: u16) {
-        let is_news = |it: &Edge| it.hint.id == relay && it.told_port.unwrap_or(it.own_port) != port;
-        let Some(index) = self.candidates.iter().position(is_news) else { return };
-        if self.candidates[index].hint.address.port() != port {
-            if Some(index) == self.active {
-                return;
-            }
-            self.drop_session(now, index, false);
-        }
-        let edge = &mut self.candidates[index];
-        edge.hint.address.set_port(port);
-        (edge.told_port, edge.redial) = (Some(port), Backoff::default());
-    }
-
-    /// Dials `relay` with another `key` from now on. A trunk that has connected is kept, in case the edge has lied.
-    pub(super) fn change_key(&mut self, now: Instant, relay: RelayId, key: PublicKey) {
-        let is_news = |it: &Edge| it.hint.id == relay && it.told_key.unwrap_or(it.hint.key) != key;
-        let Some(index) = self.candidates.iter().position(is_news) else { return };
-        if self.candidates[index].is_connecting() {
-            self.drop_session(now, index, false);
-        }
-        let edge = &mut self.candidates[index];
-        (edge.told_key, edge.redial) = (Some(key), Backoff::default());
-    }
-
-    /// Has the `edge` check the keys and ports that edges have told us, so that a stolen one's lies end with the next move.
-    pub(super) fn check_hearsay(&mut self, now: Instant, edge: usize) {
-        for index in 0..self.candidates.len() {
-            let Edge { hint: EdgeHint { id: relay, .. }, told_key, told_port, .. } = self.candidates[index];
-            told_key.into_iter().for_each(|key| self.tell(now, edge, &Up::CheckKey { relay, key }));
-            told_port.into_iter().for_each(|port| self.tell(now, edge, &Up::CheckPort { relay, port }));
-        }
-    }
-
-    /// Asks the edge about a relay that has not answered. Its key may have changed since the credential was minted.
-    fn ask_about(&mut self, now: Instant, index: usize) {
-        let Some(edge) = self.active.filter(|&edge| edge != index) else { return };
-        let Edge { hint: EdgeHint { id: relay, key, .. }, told_key, .. } = self.candidates[index];
-        self.tell(now, edge, &Up::CheckKey { relay, key: told_key.unwrap_or(key) });
     }
 
     fn drop_if_useless(&mut self, now: Instant, index: usize, reach: Preference) {

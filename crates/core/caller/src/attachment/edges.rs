@@ -1,7 +1,7 @@
-//! The edges named in the credential, and what is known of each.
+//! The edges named in the credential or by an edge, and what is known of each.
 
 use trunk::{AccessId, Health};
-use wire::access::Reason;
+use wire::access::{Addresses, Reason};
 use wire::{BaseRtt, EdgeHint, Instant, PublicKey, RelayId};
 
 use super::isolation::Report;
@@ -64,13 +64,17 @@ impl Session {
 
 /// A relay that could be the edge.
 pub struct Edge {
-    /// Its key here is the credential's, or the last with which it answered. Its port is the last that was dialled.
+    /// Its key here is the credential's, or the last with which it answered. Its addresses are the last that were dialled.
     pub hint: EdgeHint,
     /// The key that an edge last told us for it.
     pub told_key: Option<PublicKey>,
-    /// The credential's port, or the last at which it answered, and the port that an edge last told us.
-    pub own_port: u16,
-    pub told_port: Option<u16>,
+    /// The credential's addresses, or the last at which it answered, and those that an edge last told us.
+    pub own: Addresses,
+    pub told: Option<Addresses>,
+    /// The credential does not name it.
+    pub is_hearsay: bool,
+    /// How often it has been dialled since it last answered.
+    pub dials: u32,
     /// The last dial tried what we were told, while no relay answered.
     has_tried_told: bool,
     /// 0 at the home site, 1 at the next, and so on.
@@ -94,14 +98,22 @@ pub struct Edge {
 impl Edge {
     /// The edges of a credential, in its order.
     pub fn all(hints: &[EdgeHint]) -> Vec<Self> {
-        let edge = |(priority, hint): (usize, &EdgeHint)| Self {
-            hint: hint.clone(),
+        let distance =
+            |at: usize| hints[..=at].windows(2).filter(|pair| pair[0].id.site != pair[1].id.site).count();
+        hints.iter().enumerate().map(|(at, hint)| Self::new(hint.clone(), distance(at), at)).collect()
+    }
+
+    pub fn new(hint: EdgeHint, distance: usize, priority: usize) -> Self {
+        Self {
             told_key: None,
-            own_port: hint.address.port(),
-            told_port: None,
+            own: hint.addresses(),
+            told: None,
+            is_hearsay: false,
+            dials: 0,
             has_tried_told: false,
+            hint,
             priority,
-            distance: hints[..=priority].windows(2).filter(|pair| pair[0].id.site != pair[1].id.site).count(),
+            distance,
             session: None,
             redial: Backoff::default(),
             failed_over_at: None,
@@ -109,16 +121,16 @@ impl Edge {
             left_late_at: None,
             refused: None,
             report: Report::default(),
-        };
-        hints.iter().enumerate().map(edge).collect()
+        }
     }
 
-    /// Sets the port for the next dial, and gives the key. A stolen edge may have lied, so a caller that `is_stranded`
-    /// tries its own and those that it was told by turns.
+    /// Sets the addresses for the next dial, and gives the key. A stolen edge may have lied, so a caller that
+    /// `is_stranded` tries its own and those that it was told by turns.
     pub fn prepare_dial(&mut self, is_stranded: bool) -> PublicKey {
         let is_turn_of_own = is_stranded && self.has_tried_told;
         self.has_tried_told = is_stranded && !is_turn_of_own;
-        self.hint.address.set_port(self.told_port.filter(|_| !is_turn_of_own).unwrap_or(self.own_port));
+        self.dials = self.dials.wrapping_add(1);
+        self.hint.set_addresses(self.told.filter(|_| !is_turn_of_own).unwrap_or(self.own));
         self.told_key.filter(|_| !is_turn_of_own).unwrap_or(self.hint.key)
     }
 

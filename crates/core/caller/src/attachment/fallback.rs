@@ -13,7 +13,9 @@ impl Attachment {
     pub(super) fn fallback(&self) -> Option<usize> {
         let is_home = |role: Option<usize>| role.is_some_and(|index| self.candidates[index].distance == 0);
         let is_wanted = self.admission.ticket.is_some() && is_home(self.active) && is_home(self.standby);
-        self.candidates.iter().position(|edge| edge.distance == 1).filter(|_| is_wanted)
+        let there =
+            (0..self.candidates.len()).filter(|&index| is_wanted && self.candidates[index].distance == 1);
+        there.min_by_key(|&index| self.place_in_list(index))
     }
 
     /// Whether the session at `index` is the fallback's, and still worth having.

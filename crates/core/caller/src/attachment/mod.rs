@@ -3,6 +3,7 @@
 //! The logic is level-triggered. Whenever something changes, `failure_detection` decides whether the edge has failed,
 //! `failover` assigns the roles among the existing trunks, `dialling` opens the missing trunks, and `admission` tells
 //! the edge. Before all that, `nearest_site` checks the credential's guess of the caller's home.
+//! `hearsay` keeps the credential's relays up to date.
 
 mod admission;
 mod dialling;
@@ -10,12 +11,13 @@ mod edges;
 mod failover;
 mod failure_detection;
 mod fallback;
+mod hearsay;
 mod isolation;
 mod nearest_site;
 mod rate;
 
 use trunk::{AccessId, Endpoint, Health, Payload, Peer};
-use wire::access::{Down, Greeting, Isolation, Reason, STAY_AWAY_FOR, Up};
+use wire::access::{Down, Greeting, Isolation, Reason, STAY_AWAY_FOR, Up, Voucher};
 use wire::prefetch::Pass;
 use wire::reception::Meter;
 use wire::{BaseRtt, Credential, Instant, Kind, Span, TrafficClass, mail};
@@ -23,6 +25,7 @@ use wire::{BaseRtt, Credential, Instant, Kind, Span, TrafficClass, mail};
 pub use self::admission::{AdmissionState, RETRY_AFTER};
 use self::dialling::Need;
 use self::edges::{Edge, Fitness, Session};
+pub use self::hearsay::Hearsay;
 use self::nearest_site::NearestSite;
 pub use self::rate::Video;
 use crate::backoff::Backoff;
@@ -54,8 +57,11 @@ pub struct Attachment {
     pub nearest_site: NearestSite,
     /// The encoded [`Greeting`] for its hellos.
     greeting: Vec<u8>,
-    /// The relays that the credential names, in its order.
+    voucher: Option<Voucher>,
+    /// The relays that the credential names, in its order, and then any that an edge has named.
     candidates: Vec<Edge>,
+    /// Those that a new credential would name, if an edge has listed them.
+    listed: Vec<wire::RelayId>,
     /// The edge in use and its standby, as indexes into `candidates`. Both have a session.
     active: Option<usize>,
     standby: Option<usize>,
@@ -91,7 +97,13 @@ pub struct Attachment {
 
 impl Attachment {
     /// Dials the credential's first two edges.
-    pub fn new(now: Instant, credential: &Credential, trunks: Endpoint, admission: AdmissionState) -> Self {
+    pub fn new(
+        now: Instant,
+        credential: &Credential,
+        trunks: Endpoint,
+        admission: AdmissionState,
+        hearsay: Hearsay,
+    ) -> Self {
         let mut attachment = Self {
             trunks,
             jitter: f64::from(admission.epoch.incarnation) / f64::from(u32::MAX),
@@ -99,7 +111,9 @@ impl Attachment {
             admission,
             meter: Meter::default(),
             greeting: credential.token.clone().into_bytes(),
+            voucher: None,
             candidates: Edge::all(&credential.edges),
+            listed: Vec::new(),
             active: None,
             standby: None,
             reported: Instant::default(),
@@ -118,6 +132,7 @@ impl Attachment {
             loss_move_backoff: Backoff::default(),
             review_at: now,
         };
+        attachment.recall(now, hearsay);
         attachment.dial_home(now);
         attachment
     }
@@ -134,9 +149,13 @@ impl Attachment {
             return;
         }
         self.leave(now);
-        let mut hints: Vec<_> = self.candidates.iter().map(|edge| edge.hint.clone()).collect();
+        let hearsay = self.hearsay();
+        self.candidates.iter_mut().for_each(|edge| edge.hint.set_addresses(edge.own));
+        let mut hints: Vec<_> =
+            self.candidates.iter().filter(|edge| !edge.is_hearsay).map(|edge| edge.hint.clone()).collect();
         hints.sort_by_key(|hint| sites.iter().position(|&site| site == hint.id.site));
         self.candidates = Edge::all(&hints);
+        self.recall(now, hearsay);
         Greeting::add_home(&mut self.greeting, sites[0]);
         self.dial_home(now);
     }
@@ -226,6 +245,8 @@ impl Attachment {
             Down::Isolated(isolation) => self.handle_isolation(now, index, isolation),
             Down::Resized { relay, port } if from_edge => self.change_port(now, relay, port),
             Down::Rekeyed { relay, key } if from_edge => self.change_key(now, relay, key),
+            Down::Edges(list) if from_edge => self.handle_list(now, list),
+            Down::Vouched(voucher) if from_edge => self.voucher = Some(voucher),
             Down::StayAway(stays) if from_edge => {
                 self.stays_away_until = if stays { now + STAY_AWAY_FOR } else { now };
             }
@@ -237,6 +258,8 @@ impl Attachment {
             | Down::Failing(_)
             | Down::Resized { .. }
             | Down::Rekeyed { .. }
+            | Down::Edges(_)
+            | Down::Vouched(_)
             | Down::StayAway(_) => {}
         }
         self.review_at = now;
@@ -258,9 +281,11 @@ impl Attachment {
             self.review_at = now + self.next_review(now);
         }
         let dropped = self.trunks.expired(TrafficClass::Video);
-        self.admission
-            .video
-            .note_over_rate((dropped - std::mem::replace(&mut self.video_dropped, dropped)) as u32);
+        let dropped = dropped - std::mem::replace(&mut self.video_dropped, dropped);
+        // Video also expires in an outage, however little is sent.
+        if self.admission.uplink.is_some() && self.is_online() {
+            self.admission.video.note_over_rate(dropped as u32);
+        }
         self.admission.uplink = self.active.and_then(|index| self.trunks.video_limit(self.session(index).id));
         self.send_attach(now);
     }
@@ -323,7 +348,8 @@ impl Attachment {
         if returned {
             (session.connected, session.needed) = (session.connected.or(Some(now)), now);
             self.candidates[index].hint.key = self.session(index).key;
-            self.candidates[index].own_port = self.candidates[index].hint.address.port();
+            self.candidates[index].own = self.candidates[index].hint.addresses();
+            self.candidates[index].dials = 0;
             if self.active == Some(index) {
                 self.admission.hurry(now);
             } else if self.session(index).attached {

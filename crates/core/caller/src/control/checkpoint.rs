@@ -7,6 +7,7 @@ use wire::{Credential, Leg};
 use super::fragment::{Cursor, MessageFragment, MessageStreamId};
 use super::incoming::Progress;
 use super::slot::{self, Slot};
+use crate::attachment::Hearsay;
 
 /// All that a party needs to resume. It holds the text of unacknowledged messages, but no key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +39,9 @@ pub struct Checkpoint {
     /// The writers of those of its messages that no incarnation has held since an edge let it in. None of them has left.
     #[serde(default)]
     pub(crate) outsiders: Vec<MessageStreamId>,
+    /// What edges have told it of the fleet.
+    #[serde(default)]
+    pub(crate) hearsay: Hearsay,
 }
 
 /// A checkpoint of another format does not decode.
@@ -87,6 +91,7 @@ impl Checkpoint {
             former: None,
             was_let_in: false,
             outsiders: Vec::new(),
+            hearsay: Hearsay::default(),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Sends notes and mailbox requests, paced to stay under the edge's policer.
+//! Sends notes and mailbox requests, paced to stay under the edge's policer and within the uplink's [`Window`].
 
 use wire::access::Up;
 use wire::mail::{Reply, Request};
@@ -6,6 +6,7 @@ use wire::{Bucket, Instant, Kind, MAX_SEALED, Rate, Span};
 
 use super::MAIL_RETRY;
 use super::fragment::{Envelopes, Note};
+use super::window::Window;
 use crate::attachment::Attachment;
 use crate::seal::{Form, Seal};
 
@@ -18,6 +19,9 @@ const BURST: Span = Span::from_millis(1_500);
 
 /// Edges count each payload as at least this many bytes.
 const LEAST_COST: usize = 200;
+
+/// How often a closed window is looked at.
+const WINDOW_POLL: Span = Span::from_millis(5);
 
 /// The longest that a proxy is given to answer, however slow its answers have been.
 const LONGEST_ANSWER: Span = Span::from_secs(3);
@@ -52,6 +56,7 @@ impl Stopwatch {
 #[derive(Default)]
 pub struct Pace {
     bucket: Bucket,
+    window: Window,
     /// Selects the proxy. It changes only when a request times out.
     attempt: u8,
     rotated: Instant,
@@ -80,9 +85,20 @@ pub struct Post<'a> {
 }
 
 impl Post<'_> {
-    /// When the next note or fragment may leave. Fetches are few, and never wait.
-    pub fn opens_at(&self, now: Instant) -> Instant {
+    /// Opens the window as far as the edge has acknowledged.
+    pub fn review(&mut self, now: Instant) {
+        self.attachment.edge_quality().inspect(|trunk| self.pace.window.review(now, trunk));
+    }
+
+    /// When the next note without fragments may leave. Fetches are few, and never wait.
+    pub fn paces_until(&self, now: Instant) -> Instant {
         now + (self.pace.bucket.debt(now) - BURST)
+    }
+
+    /// When the next fragment may.
+    pub fn opens_at(&self, now: Instant) -> Instant {
+        let poll = if self.pace.window.is_open() { Span::ZERO } else { WINDOW_POLL };
+        self.paces_until(now).max(now + poll)
     }
 
     pub fn note(&mut self, now: Instant, note: &Note) {
@@ -108,6 +124,7 @@ impl Post<'_> {
 
     fn send(&mut self, now: Instant, kind: Kind, body: &[u8]) {
         self.pace.bucket.charge(now, body.len().max(LEAST_COST), RATE, BURST * 2);
+        self.pace.window.note_sent(now, body.len());
         self.attachment.send(now, now, kind, body);
     }
 }

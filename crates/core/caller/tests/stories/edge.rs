@@ -24,6 +24,10 @@ pub struct Packet {
 /// What all edges know at once, since there is no overlay here to spread it.
 #[derive(Default)]
 pub struct Fleet {
+    /// What is reserved for each party.
+    pub video: wire::VideoRate,
+    /// The most video that each has asked to be sent.
+    pub receivable: [Option<wire::VideoRate>; 2],
     /// Each party's edge and standby.
     pub locations: [Option<(RelayId, Option<RelayId>)>; 2],
     pub hung_up: [bool; 2],
@@ -223,7 +227,8 @@ impl Edge {
                 self.revision += 1;
                 self.tell(now, id, &Down::Status { epoch, revision: self.revision, state });
             }
-            Up::Attach { epoch, standby, ticket, hung_up, .. } => {
+            Up::Attach { epoch, standby, ticket, hung_up, video, .. } => {
+                fleet.receivable[client.party as usize] = video.receivable;
                 (client.epoch, client.admitted) = (Some(epoch), client.admitted || ticket.is_some());
                 fleet.locations[client.party as usize] = Some((self.id, standby));
                 fleet.hung_up[client.party as usize] = hung_up;
@@ -231,7 +236,7 @@ impl Edge {
             }
             Up::StandBy { .. } => client.epoch = None,
             // It is no witness, so callers must manage by their own probes.
-            Up::Watch(_) | Up::CheckKey { .. } | Up::CheckPort { .. } => {}
+            Up::Watch(_) | Up::CheckKey { .. } | Up::CheckPort { .. } | Up::CheckEdges => {}
             Up::Leave => {
                 self.clients.remove(&id);
                 self.trunks.close(id);
@@ -289,7 +294,12 @@ impl Edge {
                     ticket: Ticket(vec![1]),
                     path,
                     backup: None,
-                    video: VideoStatus { answered: Some(0), ..VideoStatus::default() },
+                    video: VideoStatus {
+                        answered: Some(0),
+                        reserved: fleet.video,
+                        allowed: wire::access::AllowedVideo::all_of(fleet.video),
+                        over_rate: 0,
+                    },
                     is_late: false,
                     is_fallback_site_narrow: false,
                     round_trip: Span::from_millis(80),

@@ -1,6 +1,7 @@
 //! What the app is told of how its call is going.
 
-use meshline_caller::{Event, Interruption};
+use meshline_caller::{Event, Interruption, Stream};
+use wire::VideoRate;
 
 use crate::world::{A, B, World, ms};
 
@@ -66,4 +67,142 @@ fn the_app_is_told_when_all_media_is_dropped_as_late_and_when_it_is_heard_again(
         world.run(ms(3_000));
     }
     assert_eq!(interruptions(&world, B), [Event::Interrupted(Interruption::Late), Event::Restored]);
+}
+
+/// Party A offers video in packets of this `size` for so many seconds, at `kbps` or else at the rate that it is told.
+/// Returns how many.
+fn send_video(world: &mut World, size: usize, kbps: Option<u32>, seconds: u64) -> u64 {
+    let (mut credit, mut sent) = (0, 0);
+    for _ in 0..seconds * 100 {
+        credit += kbps.unwrap_or(rate(world).0) as usize * 10 / 8;
+        while credit >= size {
+            let now = world.now;
+            world.caller(A).send_media(now, Stream::Video, &vec![0; size]).unwrap();
+            (credit, sent) = (credit - size, sent + 1);
+        }
+        world.run(ms(10));
+    }
+    sent
+}
+
+fn rate(world: &World) -> VideoRate {
+    world.apps[A]
+        .pick(|it| if let Event::Rate(allowed) = it { Some(allowed.video) } else { None })
+        .pop()
+        .unwrap()
+}
+
+fn over_rate(world: &World) -> u64 {
+    let counts =
+        world.apps[A].pick(|it| if let Event::OverRate { packets } = it { Some(*packets) } else { None });
+    counts.into_iter().map(u64::from).sum()
+}
+
+/// Both parties have talked, and are muted.
+fn muted() -> World {
+    let mut world = World::with_video();
+    (world.apps[A].talks, world.apps[B].talks) = (false, false);
+    world.run(ms(1_000));
+    world
+}
+
+#[test]
+fn the_counts_of_packets_are_those_that_were_sent_and_received() {
+    for (size, loss, jitter) in [(1_200, 0.2, 40), (5_000, 0.1, 40), (20_000, 0.05, 0), (20_000, 0.0, 150)] {
+        let mut world = muted();
+        let (before, heard) = (world.caller(B).quality().unwrap(), world.apps[B].media.len());
+        let mut sent = send_video(&mut world, size, Some(800), 1);
+        (world.weather.loss, world.weather.jitter) = (loss, ms(jitter));
+        sent += send_video(&mut world, size, Some(800), 4);
+        (world.weather.loss, world.weather.jitter) = (0.0, ms(0));
+        sent += send_video(&mut world, size, Some(800), 1);
+        world.run(ms(1_000));
+        let (after, heard) = (world.caller(B).quality().unwrap(), (world.apps[B].media.len() - heard) as u64);
+        let told =
+            (after.packets_expected - before.packets_expected, after.packets_lost - before.packets_lost);
+        assert_eq!((told, over_rate(&world)), ((sent, sent - heard), 0), "{size} bytes");
+    }
+}
+
+#[test]
+fn no_loss_is_reported_while_the_other_party_is_muted() {
+    let mut world = World::with_video();
+    world.weather.loss = 0.5;
+    world.run(ms(3_000));
+    (world.weather.loss, world.apps[A].talks) = (0.0, false);
+    world.run(ms(4_000));
+    let quality = world.caller(B).quality().unwrap();
+    assert_eq!((quality.loss, quality.loss_since(&quality)), (0.0, 0.0));
+}
+
+#[test]
+fn video_that_expires_in_an_outage_is_not_over_the_rate() {
+    let mut world = World::with_video();
+    for offline in [false, true, false] {
+        world.apps[A].offline = offline;
+        send_video(&mut world, 1_200, Some(750), 2);
+    }
+    assert_eq!(over_rate(&world), 0);
+}
+
+#[test]
+fn large_packets_beyond_the_rate_are_dropped_whole_and_each_is_counted() {
+    let mut world = muted();
+    let heard = world.apps[B].media.len();
+    let sent = send_video(&mut world, 20_000, Some(2_400), 6);
+    world.run(ms(2_500));
+    let heard = (world.apps[B].media.len() - heard) as u64;
+    assert!((sent * 6 / 10..sent * 8 / 10).contains(&heard), "{heard} of {sent}");
+    assert_eq!([over_rate(&world), world.caller(B).quality().unwrap().packets_lost], [sent - heard; 2]);
+}
+
+#[test]
+fn an_app_whose_packets_cost_more_headers_is_told_the_rate_at_which_they_fit() {
+    let mut world = World::with_video();
+    for (size, fitting) in
+        [(1_200, 1_500..=1_500), (300, 1_230..=1_260), (1_200, 1_500..=1_500), (1_400, 1_450..=1_475)]
+    {
+        send_video(&mut world, size, None, 4);
+        assert!(fitting.contains(&rate(&world).0), "{size} bytes at {:?}", rate(&world));
+    }
+    assert_eq!(over_rate(&world), 0);
+}
+
+#[test]
+fn video_comes_back_after_a_dip_of_the_uplink_although_its_sender_is_muted() {
+    let mut world = muted();
+    send_video(&mut world, 1_000, None, 3);
+    world.uplink = Some((wire::Rate::from_kbps(60), ms(400)));
+    send_video(&mut world, 1_000, None, 6);
+    assert!(rate(&world) <= VideoRate::LEAST, "the dip lowered the rate");
+    world.uplink = None;
+    send_video(&mut world, 1_000, None, 20);
+    assert!(rate(&world) > VideoRate(1_400), "{:?}", rate(&world));
+}
+
+#[test]
+fn a_long_message_on_a_thin_uplink_leaves_room_for_audio() {
+    let mut world = World::with_video();
+    world.uplink = Some((wire::Rate::from_kbps(128), ms(1_000)));
+    world.run(ms(2_000));
+    world.send(A, &[7; 16_384]);
+    world.run(ms(6_000));
+    assert_eq!(world.apps[B].messages().len(), 1);
+    assert!(
+        world.apps[B].longest_gap() < ms(700) && world.apps[B].missed() < 30,
+        "{}",
+        world.apps[B].missed()
+    );
+}
+
+#[test]
+fn the_circuit_breaker_lets_go_although_the_sender_has_muted() {
+    let mut world = World::with_video();
+    world.weather.loss = 0.5;
+    let has_tripped =
+        (0..10).any(|_| send_video(&mut world, 1_200, None, 1) > 0 && world.receivable(B).is_some());
+    assert!(has_tripped);
+    (world.weather.loss, world.apps[A].talks) = (0.0, false);
+    send_video(&mut world, 1_200, Some(50), 10);
+    assert_eq!(world.receivable(B), None);
 }

@@ -50,6 +50,9 @@ pub struct World {
     pub weather: Weather,
     /// What is added to the delay from party A to its relays, but not to the way back.
     pub uplink_queue: Span,
+    /// The rate of that uplink, if it is thin, and the time that its queue holds.
+    pub uplink: Option<(Rate, Span)>,
+    uplink_backlog: wire::Bucket,
     /// A stolen relay keeps every third packet of audio for this long, and then says that it is new.
     pub theft: Option<Span>,
     pub store: Store,
@@ -118,6 +121,8 @@ impl World {
             lossy: BTreeMap::new(),
             weather: Weather { delay: ms(30), jitter: Span::ZERO, loss: 0.0, duplication: 0.0 },
             uplink_queue: Span::ZERO,
+            uplink: None,
+            uplink_backlog: Default::default(),
             theft: None,
             store: Store::default(),
             store_queue: Span::ZERO,
@@ -141,6 +146,13 @@ impl World {
     /// Both parties have been talking for a while.
     pub fn talking(relays_per_site: u8) -> Self {
         Self::new(relays_per_site, true, 1).joined()
+    }
+
+    /// The same, with video reserved.
+    pub fn with_video() -> Self {
+        let mut world = Self::new(2, true, 1);
+        world.fleet.video = VideoRate::USUAL;
+        world.joined()
     }
 
     pub fn joined(mut self) -> Self {
@@ -174,6 +186,10 @@ impl World {
     /// Sends a payload as if the other party had.
     pub fn inject(&mut self, to: Party, payload: Vec<u8>) {
         self.fleet.packets.push(Packet { to, sent_at: self.now.into(), payload });
+    }
+
+    pub fn receivable(&self, party: usize) -> Option<VideoRate> {
+        self.fleet.receivable[party]
     }
 
     pub fn deny(&mut self, party: usize) {
@@ -325,7 +341,13 @@ impl World {
             let cut_off =
                 self.apps.iter().chain(&self.replaced).any(|app| app.offline && ends.contains(&app.address));
             if !cut_off && !self.random.random_bool(loss) {
-                let queue = if from == self.apps[A].address { self.uplink_queue } else { Span::ZERO };
+                let mut queue = if from == self.apps[A].address { self.uplink_queue } else { Span::ZERO };
+                if let Some((rate, depth)) = self.uplink.filter(|_| from == self.apps[A].address) {
+                    if !self.uplink_backlog.take(self.now, bytes.len() + wire::IP_UDP_OVERHEAD, rate, depth) {
+                        continue;
+                    }
+                    queue += self.uplink_backlog.debt(self.now);
+                }
                 let delay = ms(if site(from) == site(to) { 10 } else { 25 }) + queue;
                 self.launch(delay, InFlight::Datagram { from, to, bytes: bytes.to_vec() });
             }

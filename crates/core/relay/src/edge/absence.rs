@@ -9,7 +9,7 @@ use super::leg_state::Stage;
 use super::pass::Pass;
 use super::succession::has_hung_up_elsewhere;
 use super::ticket::RESERVED_FOR_S;
-use super::{CallLeg, Context, Edge};
+use super::{CallLeg, Context, Edge, TokenDigest};
 use crate::Ending;
 use crate::parts::Parts;
 use crate::signal::{Audit, Signal};
@@ -24,6 +24,7 @@ const MISSING_AFTER: Span = Span::from_secs(2);
 /// The reservation of a party whose session has timed out.
 pub(super) struct Absentee {
     pass: Pass,
+    pub token: Option<TokenDigest>,
     pub held: Reservation,
     until: Instant,
     /// The relays that would know if it has moved, and when to ask them next.
@@ -34,7 +35,9 @@ pub(super) struct Absentee {
 impl Edge {
     /// A caller's session has timed out.
     pub fn on_vanished(&mut self, now: Instant, parts: &mut Parts, id: AccessId) {
-        self.with(now, parts, id, |client, cx| client.call_leg.iter().for_each(|it| it.keep_reservation(cx)));
+        self.with(now, parts, id, |client, cx| {
+            client.call_leg.iter().for_each(|it| it.keep_reservation(cx, client.token))
+        });
         self.on_closed(now, parts, id, Ending::Vanished);
     }
 
@@ -108,12 +111,13 @@ impl CallLeg {
         far.chain([self.location.standby]).flatten()
     }
 
-    fn keep_reservation(&self, cx: &mut Context) {
+    fn keep_reservation(&self, cx: &mut Context, token: Option<TokenDigest>) {
         let goes_on = self.contact.peer.is_some_and(|peer| peer.stage != Stage::HungUp);
         let Some(held) = self.refreshed.filter(|_| goes_on) else { return };
         cx.edge_state.local_reservations.hold(held);
+        token.into_iter().for_each(|token| cx.edge_state.vouched.note(cx.now, token));
         let (pass, witnesses) = (self.pass, self.witnesses().collect());
-        let absentee = Absentee { pass, held, until: cx.now + KEPT, witnesses, next_inquiry: cx.now };
+        let absentee = Absentee { pass, token, held, until: cx.now + KEPT, witnesses, next_inquiry: cx.now };
         cx.edge_state.absentees.insert(pass.leg, absentee);
     }
 

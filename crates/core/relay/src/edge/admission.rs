@@ -121,6 +121,11 @@ impl RequestState {
         self.open.is_none()
     }
 
+    /// The video that the outstanding request is for on the way back, if it is for both directions.
+    pub fn back(&self) -> Option<VideoRate> {
+        Some(self.open.as_ref()?.request.back?.video)
+    }
+
     pub fn denials(&self) -> u8 {
         self.denials
     }
@@ -189,7 +194,7 @@ impl CallLeg {
         let (video, far) = (self.video(), self.rates.far);
         let route = match cx.view.policy.steering {
             Steering::Reserved if self.requests.denials >= MOST_ROUTES => Err(Reason::Capacity),
-            Steering::Reserved => self.plan(cx, trip, video.max(far)),
+            Steering::Reserved => self.plan(cx, trip, video, far),
             Steering::Naive | Steering::Direct => {
                 return super::failover::unreserved_route(cx, trip)
                     .into_iter()
@@ -208,8 +213,9 @@ impl CallLeg {
     }
 
     /// The best route for a new call. A transit site whose leader has long been silent counts as down.
-    fn plan(&self, cx: &Context, trip: Trip, video: VideoRate) -> Result<Route, Reason> {
-        let (planner, is_full) = (cx.view.planner_for(video), cx.edge_state.shortages.of(video));
+    fn plan(&self, cx: &Context, trip: Trip, video: VideoRate, far: VideoRate) -> Result<Route, Reason> {
+        let planner = cx.view.planner_for(video.max(far));
+        let is_full = cx.edge_state.shortages.of_request((video, Some(far)));
         let RequestState { silent, first_try, .. } = &self.requests;
         if silent.is_empty() || first_try.is_none_or(|at| cx.now < at + WAIT_FOR_TRANSIT) {
             return planner.route(trip, is_full);

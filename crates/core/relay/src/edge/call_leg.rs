@@ -95,12 +95,11 @@ impl CallLeg {
         let mut remembered = admission.as_ref().and_then(|admission| admission.peer);
         // A stale ticket's call may have ended long ago, so the other edge must confirm it, or it
         // must be admitted again.
-        if admission.take_if(|admission| admission.is_stale(cx.unix_time())).is_some() {
+        if admission.take_if(|admission| admission.is_stale(cx.unix_time_at(admission.edge))).is_some() {
             cx.out.counters.bad_tickets += 1;
             remembered.iter_mut().for_each(|peer| peer.stage = Stage::Waiting);
         }
-        let newer =
-            overheard.filter(|heard| !remembered.is_some_and(|known| heard.epoch.is_before(known.epoch)));
+        let newer = overheard.filter(|heard| !remembered.is_some_and(|known| heard.is_before(&known)));
         let video =
             admission.as_ref().map_or(wanted.min(pass.video_limit), |admission| admission.route_state.video);
         let far = newer.or(remembered).map_or(VideoRate::NONE, |peer| peer.video);
@@ -121,7 +120,7 @@ impl CallLeg {
             route_state: None,
             refreshed: None,
             refresh_from: cx.now,
-            has_given_way: admission.as_ref().is_some_and(|it| it.has_lapsed(cx.unix_time())),
+            has_given_way: admission.as_ref().is_some_and(|it| it.has_lapsed(cx.unix_time_at(it.edge))),
             was_preempted: false,
             is_homecoming: false,
             is_path_denied: false,
@@ -246,6 +245,7 @@ impl CallLeg {
         self.seek_place_at_home(cx);
         self.balance(cx);
         self.review_receivable(cx);
+        self.review_remote_increase(cx);
         self.review_history(cx);
         self.ask_after_caller(cx);
         let next = self

@@ -11,8 +11,8 @@ use super::history::Account;
 use super::leg_state::Stage;
 use super::pass::Pass;
 use super::policer::Allowance;
-use super::vouching::{TokenDigest, Vouched};
-use super::{CallLeg, Context, LegState};
+use super::vouching::TokenDigest;
+use super::{CallLeg, Context, EdgeState, LegState};
 use crate::Ending;
 use crate::outputs::Message;
 use crate::parts::Parts;
@@ -32,12 +32,17 @@ pub(super) struct ClientSession {
     pub owes_report: bool,
     /// It has yet to be told how far this relay is cut off from the others.
     pub owes_isolation: bool,
-    /// When it may next be told of relays' new keys.
-    pub next_keys: Instant,
+    /// When it was last told what has changed in the fleet, and last sent a list of edges.
+    pub told_changes: Instant,
+    pub told_edges: Instant,
+    /// A digest of the relays that its token names, if it names any.
+    pub named: Option<u32>,
+    /// How many removals of issuers this relay had seen when a listed one verified its token.
+    pub verified: Option<u32>,
     /// Its token is void, and its session is about to be closed.
     is_evicted: bool,
     pub pass: Pass,
-    token: Option<TokenDigest>,
+    pub token: Option<TokenDigest>,
     epoch: Option<Epoch>,
     revision: u32,
     /// The other party's latest location, kept by a standby in case both parties move at once.
@@ -57,13 +62,20 @@ impl ClientSession {
     pub fn greet(
         now: Instant,
         parts: &mut Parts,
-        vouched: &mut Vouched,
+        edge_state: &mut EdgeState,
         id: AccessId,
         greeting: &[u8],
     ) -> Option<Self> {
-        let Greeting { token, home: measured } = Greeting::parse(greeting);
-        let claims =
-            parts.view.directory.verify(token).ok().or_else(|| vouched.claims(now, parts, token, measured));
+        let Greeting { token, home: measured, voucher } = Greeting::parse(greeting);
+        let claims = parts.view.directory.verify(token).ok();
+        let verified = claims.is_some().then_some(edge_state.changes.issuers_removed);
+        let claims = claims.or_else(|| {
+            let (token_digest, unix_time) = (TokenDigest::of(token), edge_state.wall_clock.unix_time(now));
+            if voucher.is_some_and(|it| edge_state.seal.honours(it, token_digest, unix_time)) {
+                edge_state.vouched.note(now, token_digest);
+            }
+            edge_state.vouched.claims(now, parts, token, measured)
+        });
         let claims = claims.filter(|claims| !claims.call.starts_with(Claims::FLEET_CALLS));
         parts.out.counters.bad_tokens += u64::from(claims.is_none());
         let Claims { video_kbps, home, peer_home, cell, exp: expires, .. } = *claims.as_ref()?;
@@ -81,7 +93,8 @@ impl ClientSession {
             !claims.names(parts.view.me) && !parts.view.directory.is_near(home, leg.call, parts.view.me);
         let video_limit = video_kbps.min(VideoRate::MOST);
         let pass = Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray };
-        Some(Self { token: Some(TokenDigest::of(token)), ..Self::new(id, pass) })
+        let named = (!claims.edges.is_empty()).then(|| super::rekeying::digest(claims.edges.iter().copied()));
+        Some(Self { token: Some(TokenDigest::of(token)), named, verified, ..Self::new(id, pass) })
     }
 
     pub fn of_webrtc(parts: &Parts, id: AccessId, claims: IceClaims) -> Self {
@@ -113,7 +126,10 @@ impl ClientSession {
             watches: None,
             owes_report: false,
             owes_isolation: false,
-            next_keys: Instant(0),
+            told_changes: Instant(0),
+            told_edges: Instant(0),
+            named: None,
+            verified: None,
             is_evicted: false,
             pass,
             token: None,
@@ -285,6 +301,7 @@ impl ClientSession {
             Up::Watch(edge) => self.watch(cx, edge),
             Up::CheckKey { relay, key } => self.check_key(cx, relay, key),
             Up::CheckPort { relay, port } => self.check_port(cx, self.pass.leg.call, relay, port),
+            Up::CheckEdges => self.tell_edges(cx),
             Up::Leave => {
                 self.call_leg.iter_mut().for_each(|call_leg| call_leg.pass_on_refusal(cx));
                 return Stay::No;
@@ -365,7 +382,7 @@ impl ClientSession {
                 cx.out.tell_caller(self.id, Down::Joined(proof));
             }
         }
-        self.tell_keys(cx);
+        self.repeat_changes(cx);
         if cx.edge_state.is_draining {
             self.send_away(cx);
         }
@@ -407,9 +424,7 @@ impl ClientSession {
         if let Some(call_leg) = &mut self.call_leg {
             call_leg.on_leg_state(cx, leg_state, first_hand);
             self.attend(cx);
-        } else if first_hand
-            && !self.overheard.as_ref().is_some_and(|known| leg_state.epoch.is_before(known.epoch))
-        {
+        } else if first_hand && !self.overheard.as_ref().is_some_and(|known| leg_state.is_before(known)) {
             self.overheard = Some(Box::new(leg_state));
         }
     }

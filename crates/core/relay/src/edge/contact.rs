@@ -72,7 +72,7 @@ impl Contact {
 impl CallLeg {
     pub fn on_leg_state(&mut self, cx: &mut Context, leg_state: LegState, first_hand: bool) {
         let known = self.contact.peer;
-        if known.is_some_and(|known| leg_state.epoch.is_before(known.epoch)) {
+        if known.is_some_and(|known| leg_state.is_before(&known)) {
             return;
         }
         // An entry at the rendezvous point may be seconds old, so it must not replace leg state from the edge itself.
@@ -198,13 +198,14 @@ impl CallLeg {
             video: self.video(),
             peer_video: self.rates.far,
             receivable: self.rates.receivable,
-            joint_request: self.joint_request(cx),
+            joint_request: self.joint_request(),
             joint_reply: self.rates.joint_reply,
             version,
             last_mile_delay: self.access_delay(cx),
             acked_version,
             wants_answer: !is_known,
             age_errors_ms: self.age_errors_ms(cx),
+            remote_increase: self.rates.remote_increase,
         }
     }
 

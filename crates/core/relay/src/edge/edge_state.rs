@@ -11,7 +11,7 @@ use wire::{Instant, Leg, Rate, RelayId, Secret, Span, WallClock, mix};
 
 use super::absence::Absentee;
 use super::policer::Allowance;
-use super::rekeying::FormerKeys;
+use super::rekeying::FleetChanges;
 use super::request_window::RequestWindow;
 use super::shortages::Shortages;
 use super::succession::Handovers;
@@ -48,8 +48,9 @@ pub(super) struct EdgeState {
     pub best_paths: [Cached; 2],
     pub seal: TicketSealer,
     pub wall_clock: WallClock,
+    pub clocks: super::clocks::Clocks,
     pub vouched: Vouched,
-    pub former_keys: FormerKeys,
+    pub changes: FleetChanges,
     random: u64,
     pub is_draining: bool,
     pub isolation: Isolation,
@@ -77,7 +78,8 @@ impl EdgeState {
             best_paths: Default::default(),
             seal: TicketSealer::new(fleet_secrets),
             wall_clock,
-            former_keys: FormerKeys::default(),
+            clocks: Default::default(),
+            changes: FleetChanges::default(),
             vouched: Vouched::default(),
             random,
             is_draining: false,

@@ -22,8 +22,9 @@
 //! - `standby_watch`: telling callers that their edge has failed
 //! - `history`: a leg's moves and the quality of its media, for the call's record
 //! - `ticket`: proof of admission, with which another edge resumes a call
+//! - `clocks`: the wall clocks by which tickets are dated
 //! - `succession`: asking a ticket's edge whether its reservation is still there
-//! - `rekeying`: telling callers the new keys of relays
+//! - `rekeying`: telling callers of new relays, addresses and keys
 //! - `vouching`: the tokens of admitted calls whose issuer has been removed
 
 mod absence;
@@ -31,6 +32,7 @@ mod admission;
 mod balance;
 mod call_leg;
 mod client;
+mod clocks;
 mod contact;
 mod edge_state;
 mod embedded;
@@ -59,7 +61,7 @@ mod webrtc;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
-use routing::{Change, Reservation, ReservationRequest, Shortage};
+use routing::{Change, ReservationRequest, Shortage};
 use trunk::AccessId;
 use wire::access::Down;
 use wire::prefetch::Pass;
@@ -110,10 +112,6 @@ impl Edge {
         }
     }
 
-    pub fn set_wall_clock(&mut self, now: Instant, unix_time: u64) {
-        self.edge_state.wall_clock.set(now, unix_time);
-    }
-
     pub fn wall_clock(&self) -> wire::WallClock {
         self.edge_state.wall_clock
     }
@@ -121,6 +119,10 @@ impl Edge {
     /// Each caller gets a fresh ticket at its next review, so that an old secret can soon be retired.
     pub fn set_fleet_secrets(&mut self, secrets: &[Secret]) {
         self.edge_state.set_fleet_secrets(secrets);
+        self.renew_tickets();
+    }
+
+    fn renew_tickets(&mut self) {
         for call_leg in self.clients.iter_mut().flatten().filter_map(|client| client.call_leg.as_mut()) {
             call_leg.has_news = true;
         }
@@ -128,7 +130,7 @@ impl Edge {
 
     /// Opens a session for a caller that has presented a token, if that is authentic and the relay is serving.
     pub fn on_greeting(&mut self, now: Instant, parts: &mut Parts, id: AccessId, token: &[u8]) {
-        let client = ClientSession::greet(now, parts, &mut self.edge_state.vouched, id, token);
+        let client = ClientSession::greet(now, parts, &mut self.edge_state, id, token);
         let Some(mut client) = client.filter(|_| !self.edge_state.is_draining && !parts.view.is_catching_up)
         else {
             return parts.neighbours.endpoint.close(id);
@@ -223,11 +225,8 @@ impl Edge {
         request: &ReservationRequest,
         short: &[Shortage],
     ) {
-        self.edge_state.shortages.note(
-            now,
-            Reservation { route: request.route, video: request.video() },
-            short,
-        );
+        let back = request.back.map(|back| back.video);
+        self.edge_state.shortages.note(now, request.reservation(), back, short);
         if let Some(&Port { id, .. }) = parts.ports.get(&request.leg) {
             self.with_call_leg(now, parts, id, |call_leg, cx| {
                 call_leg.on_answer(cx, from, request, short.is_empty())
@@ -317,7 +316,7 @@ impl Edge {
         Context::new(now, parts, &mut self.edge_state).report_load();
         self.edge_state.shortages.forget(now);
         self.edge_state.vouched.forget(now);
-        self.edge_state.former_keys.forget(now);
+        self.edge_state.changes.forget(now);
         self.edge_state.window.follow(&parts.view.directory);
         self.edge_state.debts.retain(|_, allowance| allowance.is_in_debt(now));
         self.edge_state.states_sent.retain(|_, bucket| bucket.debt(now) > Span::ZERO);
@@ -325,6 +324,9 @@ impl Edge {
         for client in self.clients.iter_mut().skip(phase as usize).step_by(phases as usize).flatten() {
             if client.evict_if_void(&mut Context::new(now, parts, &mut self.edge_state)) {
                 self.void_sessions.push_back((now + VOID_STAY, client.id));
+            }
+            if client.told_changes < self.edge_state.changes.latest {
+                client.tell_changes(&mut Context::new(now, parts, &mut self.edge_state));
             }
         }
         while let Some((_, id)) = self.void_sessions.pop_front_if(|(until, _)| now >= *until) {

@@ -58,7 +58,7 @@ impl CallLeg {
         let Some(route_state) = self.route_state.filter(is_meant) else { return };
         let route = Route { backup: None, ..route_state.route };
         self.requests.abandon(cx);
-        cx.edge_state.shortages.note(cx.now, route_state.reservation(), &[Shortage { resource, role }]);
+        cx.edge_state.shortages.note(cx.now, route_state.reservation(), None, &[Shortage { resource, role }]);
         self.has_given_way = role == Role::Primary;
         self.was_preempted = self.has_given_way;
         self.set_route_state(

@@ -40,6 +40,8 @@ pub(super) struct RemoteAccess {
     /// both directions, at the greater of their rates.
     request: ReservationRequest,
     tenure: Tenure,
+    /// The request for a higher rate than was granted, and whether it has been denied.
+    growth: Option<(ReservationRequest, bool)>,
     next_request: Instant,
     pub place: PlaceAtHome,
 }
@@ -66,6 +68,23 @@ impl RemoteAccess {
     /// What it holds of the link.
     pub fn held(&self) -> Option<Reservation> {
         self.tenure.held(self.request.reservation())
+    }
+
+    /// The request for `video`, in exchange for what it holds.
+    fn request_for(&self, video: VideoRate) -> ReservationRequest {
+        ReservationRequest {
+            stream: Stream { video, held: self.held().or(self.request.stream.held) },
+            ..self.request
+        }
+    }
+
+    /// Changes the rate in place.
+    fn resize(&mut self, cx: &mut Context, video: VideoRate) {
+        let old = self.held();
+        (self.request.stream.video, self.growth) = (video, None);
+        if self.held() != old {
+            cx.edge_state.local_reservations.replace_at(cx.view.me.site, self.request.leg, old, self.held());
+        }
     }
 
     pub fn needed(
@@ -96,7 +115,7 @@ impl RemoteAccess {
         let request =
             ReservationRequest { leg: pass.leg, attempt: ATTEMPT, route, stream, back: None, requester };
         let place = PlaceAtHome::new(cx.now, home, admission);
-        Some(Box::new(Self { request, tenure: Tenure::Awaited, next_request, place }))
+        Some(Box::new(Self { request, tenure: Tenure::Awaited, growth: None, next_request, place }))
     }
 }
 
@@ -119,18 +138,38 @@ impl CallLeg {
             self.reserve_remote_access(cx, Tenure::Denied);
         } else if remote_access.tenure != Tenure::Granted && cx.now >= remote_access.next_request {
             remote_access.next_request = cx.now + REQUEST_AGAIN;
-            cx.out.tell_leader(cx.view.me.site, Signal::ReservationRequest(remote_access.request));
+            let request = remote_access.request_for(remote_access.request.video());
+            cx.out.tell_leader(cx.view.me.site, Signal::ReservationRequest(request));
+        } else if let Some((request, _)) =
+            remote_access.growth.filter(|_| cx.now >= remote_access.next_request)
+        {
+            remote_access.next_request = cx.now + REQUEST_AGAIN;
+            cx.out.tell_leader(cx.view.me.site, Signal::ReservationRequest(request));
         }
     }
 
-    /// Starts afresh if either party's rate has changed.
+    /// Follows the parties' rates. An admitted call keeps what it was granted while it asks for more.
     fn resize_remote_access(&mut self, cx: &mut Context) {
-        let video = self.call_video();
-        if self.remote_access.as_ref().is_some_and(|remote_access| remote_access.request.video() != video) {
-            self.reserve_remote_access(cx, Tenure::Awaited);
-            self.remote_access
-                .iter_mut()
-                .for_each(|it| (it.request.stream.video, it.next_request) = (video, cx.now));
+        let (video, increases) = (self.call_video(), self.increases());
+        let Some(remote_access) = &mut self.remote_access else { return };
+        let (sized, wanted) =
+            (remote_access.request.video(), increases.into_iter().flatten().fold(video, Ord::max));
+        if remote_access.tenure != Tenure::Granted || self.route_state.is_none() {
+            if sized != video {
+                if self.route_state.is_none() {
+                    self.reserve_remote_access(cx, Tenure::Awaited);
+                }
+                if let Some(remote_access) = &mut self.remote_access {
+                    remote_access.resize(cx, video);
+                    remote_access.next_request = cx.now;
+                }
+            }
+        } else if wanted <= sized {
+            remote_access.resize(cx, wanted);
+        } else if remote_access.growth.is_none_or(|(request, _)| request.video() != wanted) {
+            let requester = if wanted > video { Requester::New } else { Requester::Stranded };
+            let request = ReservationRequest { requester, ..remote_access.request_for(wanted) };
+            (remote_access.growth, remote_access.next_request) = (Some((request, false)), cx.now);
         }
     }
 
@@ -140,10 +179,17 @@ impl CallLeg {
         request: &ReservationRequest,
         is_granted: bool,
     ) {
-        if !self
-            .remote_access
-            .as_ref()
-            .is_some_and(|it| it.request == *request && it.tenure != Tenure::Granted)
+        let is_ours = |it: &&mut RemoteAccess| {
+            (it.request.attempt, it.request.route) == (request.attempt, request.route)
+        };
+        let Some(remote_access) = self.remote_access.as_deref_mut().filter(is_ours) else { return };
+        if let Some((_, is_denied)) = remote_access.growth.as_mut().filter(|it| it.0 == *request) {
+            *is_denied = true;
+            if is_granted {
+                remote_access.resize(cx, request.video());
+            }
+            return;
+        } else if remote_access.tenure == Tenure::Granted || remote_access.request.video() != request.video()
         {
             return;
         }
@@ -180,6 +226,20 @@ impl CallLeg {
         self.remote_access.as_ref().is_some_and(|remote_access| remote_access.tenure == Tenure::Denied)
     }
 
+    /// The rate that the link to the caller has been granted, and whether more was denied, if the caller is away.
+    pub fn remote_link(&self) -> Option<(VideoRate, bool)> {
+        self.remote_access.as_ref().map(|it| match it.tenure {
+            Tenure::Granted => (it.request.video(), it.growth.is_some_and(|(_, is_denied)| is_denied)),
+            tenure => (VideoRate::NONE, tenure == Tenure::Denied),
+        })
+    }
+
+    /// That rate, if the other party has reserved more than the link can have. Its edge may not have known of the link.
+    pub fn remote_access_limit(&self) -> Option<VideoRate> {
+        let (granted, is_denied) = self.remote_link()?;
+        (is_denied && granted < self.rates.far).then_some(granted.max(VideoRate::LEAST))
+    }
+
     pub fn end_remote_access(&mut self, cx: &mut Context) {
         self.reserve_remote_access(cx, Tenure::Awaited);
         self.remote_access = None;
@@ -192,6 +252,7 @@ impl CallLeg {
         };
         let (leg, wanted) = (remote_access.request.leg, remote_access.request.reservation());
         let before = std::mem::replace(&mut remote_access.tenure, tenure);
+        remote_access.growth = None;
         // The media crosses the link to the home site, but none of its relays.
         let (old, new) = (before.held(wanted), tenure.held(wanted));
         cx.edge_state.local_reservations.replace_at(cx.view.me.site, leg, old, new);

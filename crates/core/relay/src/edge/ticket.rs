@@ -3,13 +3,14 @@
 //! It is sealed with a secret that all relays share rather than signed: when an edge dies, its
 //! standbys check tens of thousands of tickets in the same few milliseconds.
 
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use serde::{Deserialize, Serialize};
-use wire::access::Ticket;
+use wire::access::{Ticket, Voucher};
 use wire::{Leg, RelayId, Secret};
 
 use super::route_state::RouteState;
-use super::{History, LegState};
+use super::{History, LegState, TokenDigest};
 
 /// All that an edge needs in order to carry on where another left off.
 #[derive(Serialize, Deserialize)]
@@ -82,6 +83,24 @@ impl TicketSealer {
 
     fn joining(leg: Leg, expires: u64) -> Vec<u8> {
         wire::encode(&("joined", leg, expires))
+    }
+
+    /// Says that `token` is in an admitted call at `unix_time`: four bytes of that date, and twelve of a tag.
+    pub fn vouch(&self, token: TokenDigest, unix_time: u64) -> Voucher {
+        Self::voucher(&self.0[0], token, unix_time as u32)
+    }
+
+    /// Whether a relay of this fleet wrote `voucher` for `token`, no longer ago than a ticket lasts.
+    pub fn honours(&self, voucher: Voucher, token: TokenDigest, unix_time: u64) -> bool {
+        let date = u32::from_be_bytes(std::array::from_fn(|at| voucher.0[at]));
+        let is_by = |key| verify_slices_are_equal(&Self::voucher(key, token, date).0, &voucher.0).is_ok();
+        unix_time.saturating_sub(date.into()) <= FRESH_FOR_S && self.0.iter().any(is_by)
+    }
+
+    fn voucher(key: &hmac::Key, token: TokenDigest, date: u32) -> Voucher {
+        let tag = hmac::sign(key, &wire::encode(&("vouched", token, date)));
+        let bytes = [&date.to_be_bytes(), tag.as_ref()].concat();
+        Voucher(std::array::from_fn(|at| bytes[at]))
     }
 
     /// What `ticket` says, if a relay of this fleet wrote it for `leg`.

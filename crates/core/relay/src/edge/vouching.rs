@@ -4,15 +4,18 @@
 //! token is in an admitted call there, it is honoured here too, at the caller's next try. A web page shows its
 //! token on each new socket, and is treated alike. It may have only one socket, so its edge also tells its other candidates.
 //!
+//! Those edges may all restart, or give a silent caller up. So they also give it a voucher, to show with its token.
+//!
 //! A stolen relay can vouch for anything, so the token must also bear the signature of a former issuer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
+use wire::access::Down;
 use wire::{Claims, Instant, Leg, RelayId, SiteId, Span};
 
-use super::Edge;
+use super::{ClientSession, Context, Edge};
 use crate::parts::Parts;
 use crate::signal::Signal;
 
@@ -76,12 +79,27 @@ impl Vouched {
         None
     }
 
+    /// Notes that `token` was in an admitted call a moment ago.
+    pub fn note(&mut self, now: Instant, token: TokenDigest) {
+        self.good.insert(token, now + VOUCHED_FOR);
+    }
+
     pub fn forget(&mut self, now: Instant) {
         self.asked.retain(|_, until| now < *until);
         self.good.retain(|_, until| now < *until);
         if now >= self.next_sweep {
             self.pages.retain(|_, (_, until)| now < *until);
             self.next_sweep = now + PAGE_KNOWN_FOR;
+        }
+    }
+}
+
+impl ClientSession {
+    /// Gives the caller a voucher, if its call is admitted and its token's issuer may have been removed.
+    pub(super) fn tell_voucher(&self, cx: &mut Context) {
+        let needs_one = self.verified != Some(cx.edge_state.changes.issuers_removed);
+        if let Some(token) = self.token.filter(|&token| needs_one && self.vouches_for(token)) {
+            cx.out.tell_caller(self.id, Down::Vouched(cx.edge_state.seal.vouch(token, cx.unix_time())));
         }
     }
 }
@@ -103,6 +121,7 @@ impl Edge {
     fn vouches_for(&mut self, now: Instant, parts: &mut Parts, leg: Leg, token: TokenDigest) -> bool {
         let id = parts.ports.get(&leg).map(|port| port.id);
         self.edge_state.vouched.pages.get(&leg).is_some_and(|&(known, until)| known == token && now < until)
+            || self.edge_state.absentees.get(&leg).is_some_and(|it| it.token == Some(token))
             || id.and_then(|id| self.with(now, parts, id, |client, _| client.vouches_for(token)))
                 == Some(true)
     }

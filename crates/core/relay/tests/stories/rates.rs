@@ -181,3 +181,81 @@ fn each_packet_that_the_edge_drops_is_counted_under_one_reason() {
     });
     assert_eq!(otherwise, 0);
 }
+
+#[test]
+fn a_joint_increase_that_needed_no_partner_is_one_for_the_other_party() {
+    for first in [0, 1] {
+        let mut world = three_sites(100.0);
+        let call = audio_call(&mut world, [0, 1]);
+        let (first, second) = (call[first], call[1 - first]);
+        for (party, kbps, is_joint) in [(second, 1_000, false), (first, 800, true), (second, 1_500, true)] {
+            request(&mut world, party, VideoRate(kbps), is_joint);
+            world.run(Span::from_secs(1));
+            assert_eq!(news(&mut world, party).0, [Event::VideoGranted(VideoRate(kbps))]);
+        }
+    }
+}
+
+#[test]
+fn a_joint_increase_that_is_matched_at_the_last_moment_goes_to_both_or_neither() {
+    let mut world = World::new(directory(&[1, 1, 1, 1, 1], 1_000.0));
+    let calls: Vec<_> = (0..40).map(|_| audio_call(&mut world, [2, 4])).collect();
+    calls.iter().for_each(|call| request(&mut world, call[1], USUAL, true));
+    world.run(ms(5_700));
+    for call in &calls {
+        request(&mut world, call[0], USUAL, true);
+        world.run(ms(30));
+    }
+    world.run(Span::from_secs(8));
+    for call in calls {
+        assert_eq!(news(&mut world, call[0]), news(&mut world, call[1]));
+    }
+}
+
+#[test]
+fn an_increase_is_granted_although_calls_are_refused_for_the_other_direction() {
+    let mut world = World::new(directory(&[1, 1], 3.0));
+    let ([a, _], [_, other]) = (audio_call(&mut world, [0, 1]), audio_call(&mut world, [0, 1]));
+    request(&mut world, other, USUAL, false);
+    world.run(Span::from_secs(1));
+    let [refused, _] = world.mint(USUAL, [0, 1]).map(|it| world.join(&it, NONE));
+    while !world.phone(refused).is_refused {
+        world.run(ms(10));
+    }
+    request(&mut world, a, USUAL, false);
+    world.run(ms(200));
+    assert_eq!(news(&mut world, a).0, [Event::VideoGranted(USUAL)]);
+}
+
+/// Party A's home is dark. The link from there to its fallback site has room for one stream of 1 Mbit/s, and not of 1.5.
+#[test]
+fn a_call_that_is_away_changes_its_rate_as_far_as_the_link_to_its_home_allows() {
+    let mut fleet = directory(&[2, 1, 2], 100.0);
+    fleet.links.insert((wire::SiteId(0), wire::SiteId(1)), wire::Rate::from_mbps(1.7));
+    let mut world = World::new(fleet);
+    let call = audio_call(&mut world, [1, 2]);
+    world.kill(address(attack::relay(1, 0)));
+    world.run(Span::from_secs(8));
+    let (some, less) = (VideoRate(1_000), VideoRate(900));
+    for party in call {
+        for (video, answer, rate) in [
+            (some, Event::VideoGranted(some), some),
+            (USUAL, Event::VideoRefused(USUAL), some),
+            (less, Event::VideoGranted(less), less),
+        ] {
+            request(&mut world, party, video, false);
+            world.run(Span::from_secs(2));
+            assert_eq!(news(&mut world, party), (vec![answer], rate));
+        }
+    }
+}
+
+#[test]
+fn an_increase_waits_for_a_leg_that_has_lost_its_reservation() {
+    let mut world = three_sites(100.0);
+    let [a, _] = audio_call(&mut world, [1, 2]);
+    (0..2).for_each(|index| world.kill(address(attack::relay(1, index))));
+    request(&mut world, a, USUAL, false);
+    world.run(Span::from_secs(7));
+    assert_eq!(news(&mut world, a), (vec![Event::VideoGranted(USUAL)], USUAL));
+}

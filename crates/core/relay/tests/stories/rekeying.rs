@@ -184,3 +184,85 @@ fn known_issue_a_credential_whose_keys_have_all_changed_is_useless() {
     let call = join(&mut world, &credentials);
     assert!(world.phone(call[0]).has_heard(), "the party is admitted");
 }
+
+fn publish(world: &mut World, change: impl FnOnce(&mut Directory)) {
+    let mut next = Directory::clone(&world.directory);
+    change(&mut next);
+    world.reload(next);
+    world.run(Span::from_secs(5));
+}
+
+/// Each of London's two relays gets a successor, and is then removed.
+fn replace_hosts(world: &mut World) {
+    for (old, new) in [(relay(0, 0), relay(0, 2)), (relay(0, 1), relay(0, 3))] {
+        let member = directory(&[4], 100.0).member(new).cloned().unwrap();
+        publish(world, |next| _ = next.sites.get_mut(&new.site).unwrap().relays.insert(new.index, member));
+        stop(world, old);
+        publish(world, |next| _ = next.sites.get_mut(&old.site).unwrap().relays.remove(&old.index));
+    }
+}
+
+#[test]
+fn a_call_outlives_every_relay_that_its_credentials_name() {
+    let mut world = World::new(directory(&[2], 100.0));
+    let call = world.call(VideoRate::NONE, [0, 0]);
+    replace_hosts(&mut world);
+    assert_eq!(world.lost(call), 0);
+    let edge = world.phone(call[0]).placement.clone().unwrap().edge;
+    let edge = world.directory.relay_named(&edge).unwrap();
+    assert!(outlives(&mut world, call, edge), "it has a standby");
+}
+
+#[test]
+fn a_party_resumes_at_the_relays_that_it_was_told_of() {
+    let (mut world, none) = (World::new(directory(&[2], 100.0)), VideoRate::NONE);
+    let [for_a, for_b] = world.mint(none, [0, 0]);
+    let a = world.join_with(&for_a, none, caller::Options { durable: true, ..Default::default() });
+    world.join(&for_b, none);
+    world.run(Span::from_secs(3));
+    replace_hosts(&mut world);
+    let saved = world.phone(a).saved.take().unwrap();
+    world.kill(a);
+    let a = world.resume(&for_a, none, saved);
+    world.run(Span::from_secs(3));
+    assert!(world.phone(a).has_heard(), "the call was lost");
+}
+
+#[test]
+fn a_caller_is_told_a_relays_new_address_and_keeps_a_forwarders() {
+    let mut world = World::new(directory(&[3], 100.0));
+    let mut credentials = world.mint(VideoRate::NONE, [0, 0]);
+    let (moved, forwarder, new) = (credentials[0].edges[1].id, address(relay(0, 98)), address(relay(0, 99)));
+    credentials[0].edges[2].address = forwarder;
+    let call = join(&mut world, &credentials);
+    stop(&mut world, moved);
+    let mut next = Directory::clone(&world.directory);
+    next.sites.get_mut(&moved.site).unwrap().relays.get_mut(&moved.index).unwrap().address = new;
+    let behind = credentials[0].edges[2].id;
+    next.sites.get_mut(&behind.site).unwrap().relays.get_mut(&behind.index).unwrap().tcp_port = Some(443);
+    let now = world.now;
+    world.relay(credentials[0].edges[0].id).set_directory(now, next.into());
+    world.run(Span::from_secs(2));
+    let addresses: Vec<_> = world.phone(call[0]).caller.edges().map(|it| it.address).collect();
+    assert_eq!(addresses[1..], [new, forwarder]);
+}
+
+#[test]
+fn the_relays_that_a_stolen_edge_names_are_forgotten_at_the_next_edge() {
+    let mut world = World::new(directory(&[3, 2], 100.0));
+    let lie = |thief, id| {
+        let addresses =
+            wire::access::Addresses { address: address(relay(0, 99)), ipv6: None, tcp_port: None };
+        let key = identity(thief).exchange_key();
+        let listed = |id| wire::access::ListedEdge {
+            id,
+            name: String::new(),
+            addresses,
+            key,
+            former: vec![address(id)],
+        };
+        Down::Edges(vec![listed(id), listed(relay(0, 99))])
+    };
+    let (call, _) = deceived(&mut world, false, lie);
+    assert!(world.phone(call[0]).caller.edges().all(|it| it.address == address(it.id) && it.id.index < 99));
+}

@@ -103,3 +103,25 @@ fn an_edge_does_not_speak_for_a_caller_that_has_fallen_silent() {
     let a = world.resume(&credentials[0], VideoRate::NONE, saved_a);
     assert!(are_in_touch(&mut world, [a, b]));
 }
+
+/// Nobody sends a message, and parties that talk send no heartbeats.
+#[test]
+fn an_incarnation_that_talks_on_after_a_later_one_has_joined_is_superseded() {
+    for is_paused in [true, false] {
+        let (mut world, none) = (crate::three_sites(100.0), wire::VideoRate::NONE);
+        let credentials = world.mint(none, [0, 1]);
+        let [earlier, _] = credentials.each_ref().map(|it| world.join(it, none));
+        world.run(crate::ms(3_007));
+        if is_paused {
+            world.pause(earlier);
+        }
+        let later = world.join(&credentials[0], none);
+        world.run(crate::ms(5_003));
+        world.wake(earlier);
+        world.run(crate::ms(8_000));
+        assert_eq!(world.phone(earlier).caller.summary().reason, caller::EndReason::Superseded);
+        let heard = world.phone(later).heard.len();
+        world.run(crate::ms(2_000));
+        assert_eq!(world.phone(later).heard.len(), heard + 100);
+    }
+}

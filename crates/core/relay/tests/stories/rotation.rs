@@ -229,3 +229,75 @@ fn a_credential_starts_no_call_from_the_moment_that_it_expires() {
         assert_eq!([connects(&mut world, parties), world.phone(party).has_heard()], [is_good; 2]);
     }
 }
+
+fn remove_issuer(world: &mut World) {
+    let issuers = vec![Issuer::new(&NEXT_KEY).public_key()];
+    world.reload(Directory { issuers, ..Directory::clone(&world.directory) });
+    world.run(Span::from_secs(2));
+}
+
+fn is_heard(world: &mut World, call: [Handle; 2]) -> bool {
+    world.run(Span::from_secs(12));
+    let before = call.map(|party| world.phone(party).heard.len());
+    world.run(Span::from_secs(1));
+    call.into_iter().zip(before).all(|(party, before)| world.phone(party).heard.len() >= before + 49)
+}
+
+#[test]
+fn a_call_outlives_its_issuer_and_a_restart_of_all_relays_together() {
+    let mut world = three_sites(100.0);
+    let call = world.call(VideoRate::NONE, [1, 0]);
+    remove_issuer(&mut world);
+    relays(&world).into_iter().for_each(|relay| world.start(relay));
+    assert!(is_heard(&mut world, call));
+}
+
+#[test]
+fn a_call_outlives_an_issuer_that_is_removed_while_a_party_is_away() {
+    let mut world = three_sites(100.0);
+    let call = world.call(VideoRate::NONE, [1, 0]);
+    world.pause(call[0]);
+    remove_issuer(&mut world);
+    world.run(Span::from_secs(38));
+    world.wake(call[0]);
+    assert!(is_heard(&mut world, call));
+}
+
+#[test]
+fn a_voucher_is_good_only_for_its_own_token_and_for_five_minutes() {
+    let mut world = three_sites(100.0);
+    let ([other, _], plot) =
+        (world.mint(VideoRate::NONE, [1, 0]), crate::Plot::hatch(&mut world, VideoRate::NONE, [1, 0]));
+    remove_issuer(&mut world);
+    let voucher = |down| if let wire::access::Down::Vouched(it) = down { Some(it) } else { None };
+    let voucher = world.rogue(plot.parties[0]).messages().find_map(voucher).unwrap();
+    let opens = |world: &mut World, token: &str| {
+        relays(world).into_iter().for_each(|relay| world.start(relay));
+        world.run(Span::from_secs(5));
+        let caller = world.greet(plot.edge(0), &voucher.before(token.as_bytes()));
+        world.run(ms(100));
+        world.rogue(caller).is_connected()
+    };
+    assert_eq!([&plot.credentials[0].token, &other.token].map(|it| opens(&mut world, it)), [true, false]);
+    world.run(Span::from_secs(300));
+    assert!(!opens(&mut world, &plot.credentials[0].token));
+}
+
+/// The link is full, so a leg whose ticket has lapsed waits for its own old reservation to end.
+#[test]
+fn a_ticket_is_dated_by_the_clock_of_its_writer() {
+    let mut world = World::new(attack::directory(&[2, 2], 3.0));
+    let call = world.call(VideoRate::USUAL, [0, 1]);
+    let edge = world.phone(call[0]).placement.clone().unwrap().edge;
+    let (edge, now) = (world.directory.relay_named(&edge).unwrap(), world.now);
+    for relay in relays(&world) {
+        let time = UNIX_START + (now - attack::START).0 / 1_000_000;
+        world.relay(relay).set_wall_clock(now, if relay == edge { time } else { time + 100 });
+    }
+    world.run(Span::from_secs(3));
+    world.kill(address(edge));
+    for _ in 0..50 {
+        world.run(ms(100));
+        assert_eq!(world.phone(call[0]).allowed, VideoRate::USUAL);
+    }
+}

@@ -50,6 +50,9 @@ const BEYOND_REPAIR: f32 = 0.33;
 const STANDING_QUEUE: Span = Span::from_millis(50);
 const LEAST_USE: f64 = 0.4;
 
+/// A low rate is mostly kept for audio, which may be muted. So it is also in use if this share of the video limit is.
+const LEAST_USE_OF_LIMIT: f64 = 0.55;
+
 /// Delay that remains after our video has drained is added to the base delay, at 1/8 of the elapsed time.
 const BASE_DELAY_PACE: u64 = 8;
 
@@ -139,7 +142,9 @@ impl LastMile {
         let elapsed = now - std::mem::replace(&mut self.last_feedback, now);
         self.update_demand(now, elapsed);
         self.update_delay(now, elapsed, feedback);
-        let is_unused = self.sent.rate(now) < self.estimator.sending_rate(now).scaled(LEAST_USE);
+        let sent = self.sent.rate(now);
+        let is_unused = sent < self.estimator.sending_rate(now).scaled(LEAST_USE)
+            && self.video_limit.is_none_or(|limit| sent < limit.payload().scaled(LEAST_USE_OF_LIMIT));
         if self.network_queue() > STANDING_QUEUE || is_unused {
             self.estimator.postpone_probing(now, elapsed);
         }

@@ -45,6 +45,22 @@ impl Sockets {
     }
 }
 
+/// Adds a socket for each address family that `edges` have and `udp` lacks.
+fn bind_missing(udp: &mut Vec<Socket>, edges: &[EdgeHint], poll: &Poll) -> io::Result<()> {
+    let mut outcome = Ok(());
+    for any in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
+        let is_needed =
+            edges.iter().flat_map(EdgeHint::udp).any(|address| address.is_ipv6() == any.is_ipv6());
+        if is_needed && udp.iter().all(|socket| socket.is_ipv6 != any.is_ipv6()) {
+            match Socket::bind(SocketAddr::new(any, 0), poll.registry()) {
+                Ok(socket) => udp.push(socket),
+                Err(error) => outcome = Err(error),
+            }
+        }
+    }
+    outcome
+}
+
 pub struct Network {
     sockets: Sockets,
     edges: Vec<EdgeHint>,
@@ -57,17 +73,8 @@ pub struct Network {
 
 impl Network {
     pub fn open(credential: &Credential) -> io::Result<(Self, Waker)> {
-        let (poll, edges) = (Poll::new()?, credential.edges.clone());
-        let (mut udp, mut failure) = (Vec::new(), None);
-        for any in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
-            if edges.iter().flat_map(EdgeHint::udp).any(|address| address.is_ipv6() == any.is_ipv6()) {
-                match Socket::bind(SocketAddr::new(any, 0), poll.registry()) {
-                    Ok(socket) => udp.push(socket),
-                    Err(error) => failure = Some(error),
-                }
-            }
-        }
-        if let Some(error) = failure.filter(|_| udp.is_empty()) {
+        let (poll, edges, mut udp) = (Poll::new()?, credential.edges.clone(), Vec::new());
+        if let Some(error) = bind_missing(&mut udp, &edges, &poll).err().filter(|_| udp.is_empty()) {
             return Err(error);
         }
         let waker = Waker::new(poll.registry(), Token(1))?;
@@ -89,7 +96,7 @@ impl Network {
             let mut inner = shared.lock();
             inner.caller.advance(shared.now(), &mut out);
             if !inner.caller.edges().eq(&self.edges) {
-                self.edges = inner.caller.edges().cloned().collect();
+                self.set_edges(inner.caller.edges().cloned().collect());
             }
             // Send before publishing events, since an app that sees the last event may exit at once.
             self.send(shared.now(), &mut out);
@@ -105,6 +112,16 @@ impl Network {
                 self.sockets.poll.poll(&mut ready, Some(sleep.into())).ok();
             }
         }
+    }
+
+    /// Takes the caller's present `edges`, and forgets the routes to any that are gone or have other addresses.
+    fn set_edges(&mut self, edges: Vec<EdgeHint>) {
+        let addresses =
+            |edges: &[EdgeHint], to| edges.iter().find(|it| it.address == to).map(EdgeHint::addresses);
+        self.routes.retain(|route| addresses(&edges, route.edge) == addresses(&self.edges, route.edge));
+        // An edge in a family that the device lacks is only one more that does not answer.
+        bind_missing(&mut self.sockets.udp, &edges, &self.sockets.poll).ok();
+        self.edges = edges;
     }
 
     /// Reads each socket once. Says whether there may be more.
