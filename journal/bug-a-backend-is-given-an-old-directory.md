@@ -1,6 +1,6 @@
 # A relay that has not caught up gives backends its old directory
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `publication::serve` (`daemon/src/admin/publication.rs`) does not look at `spread.is_serving()`.
 
-**Still to try.** This is untried. Answer 503 until the relay serves, unless the request says that it is a publisher's or an operator's.
+**Fix.** `GET /v1/directory` answers 503 until the relay serves. Relays, which compare directories themselves, ask for `/v1/directory?any`, and so can an operator.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `stock/backend.py stale`.
+**Cost.** A relay of an earlier version that has lost its directory gets none from a seed that has yet to catch up.
+
+**Tests.** `a_relay_gives_backends_no_directory_until_it_has_caught_up` (fleet). Among [the findings' cases](../tests/outside/findings/README.md): `stock/backend.py stale`.

@@ -1,6 +1,6 @@
 # `route` and the dashboard show a dead link as up, if the relay that they ask is cut off
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Such a relay keeps its last link table. `Console::ask_one` takes the first answer, and `sees_out_of` (`dashboard/src/links.rs`) believes that table. The relay also takes itself for the leader, and exports `meshline_link_up` from it.
 
-**Still to try.** This is untried. Have `/v1/route` and `/v1/links` answer 503 while the relay is isolated, or ask only relays that are ready.
+**Fix.** A relay that is too far out of touch to start calls shows each link as `unknown`, unless it knows it to be down, and gives no route. `meshline route` prefers a relay that is in touch. A link that is unknown has no metrics.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `upkeep/a_cut_off_relay_answers_for_its_site.py route` and `upkeep/a_cut_off_relay_answers_for_its_site.py dashboard`.
+**Tests.** `a_relay_that_is_cut_off_vouches_for_no_link_and_has_rejected_no_files` (fleet). Among [the findings' cases](../tests/outside/findings/README.md): `upkeep/a_cut_off_relay_answers_for_its_site.py route` and `dashboard`.

@@ -1,6 +1,6 @@
 # A relay that drains its TURN allocations is called ready
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Only `readiness` (`daemon/src/admin/server.rs`) looks at `is_stopping`.
 
-**Still to try.** This is untried. Make the status and the metrics from the same test.
+**Fix.** The status, and so the metrics, count a relay that has been told to stop as draining.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `upkeep/status_of_a_draining_turn_relay.py turn`.
+**Tests.** `a_draining_relay_serves_its_allocations_until_they_end` (fleet). Among [the findings' cases](../tests/outside/findings/README.md): `upkeep/status_of_a_draining_turn_relay.py turn`.

@@ -1,6 +1,6 @@
 # A silence that lasts until the hang-up is blamed on the listener's last mile
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** Only the library notes a silence at the end (`Caller::close`). The edges' meters don't (`close_history`, `relay/src/edge/history.rs`), so `blame` sees all the harm arise after the last edge.
 
-**Still to try.** This is untried. Each edge notes the time since its own last packet when the party reports a final silence.
+**Fix.** The party says how long its final silence was, since a meter can't tell that from a mute. Its edge notes as much of it as had begun there. The edge of a sender that vanished notes how long that had been silent. A final silence that is blamed on the overlay makes the call `is_hit`.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `upkeep/blame_for_a_silence_until_the_end.py link` and `upkeep/blame_for_a_silence_until_the_end.py sender`.
+**Formats.** The list of numbers in which a party reports its meter has an eleventh, which earlier relays ignore.
+
+**Tests.** In `relay/tests/stories/records.rs`: the two `a_silence_until_the_end_…`. Among [the findings' cases](../tests/outside/findings/README.md): `upkeep/blame_for_a_silence_until_the_end.py link` and `sender`.

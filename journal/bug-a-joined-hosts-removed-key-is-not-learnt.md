@@ -1,6 +1,6 @@
 # The key of a joined host that an earlier version removed is listed again
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `earlier_removals` (`daemon/src/fleet/mod.rs`) reads a folder's `directory.toml`, which is written only beside a `relay.key`. So it misses every joined host.
 
-**Still to try.** This is untried. Learn removals from joined hosts' folders too, and also after a join has written `hosts.applied`.
+**Fix.** That key can't be learnt, since the earlier version left no trace of it. Instead, [no line brings a key that is not listed](bug-a-stolen-key-came-back-around-an-upgrade.md).
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `fleet/joined_hosts.py join-first`.
+**Tests.** `no_line_brings_a_key_that_is_not_listed` (fleet). Among [the findings' cases](../tests/outside/findings/README.md): `fleet/joined_hosts.py join-first`.

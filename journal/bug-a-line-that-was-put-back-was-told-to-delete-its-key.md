@@ -1,6 +1,6 @@
 # A line that was put back was told to delete its key
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,7 @@ Status: partly mended
 
 **Cause.** The operator's file records a removal at once, and the command can't tell whether that has been published.
 
-**Fix.** It says to fetch the directory and run again, which keeps the relay's name and key. To list the key again unasked could undo a colleague's removal of it.
+**Fix.** The file's record [names the changes that it was given](bug-fleet-makes-an-undone-change-again.md), which shows that the removal is still only a draft. The relay is then listed as it was, with its cells, and its site's links.
+In any other file the key stays removed, since a colleague may have removed it too.
 
-**Tests.** In `cli/tests/fleet/hosts.rs`: `a_line_that_is_put_back_is_told_how_to_undo_its_removal`.
+**Tests.** In `cli/tests/fleet/hosts.rs`: `a_line_that_is_put_back_undoes_its_removal` and `a_line_that_is_put_back_does_not_undo_a_colleagues_removal`. Among [the findings' cases](../tests/outside/findings/README.md): `fleet/amendments.py undo-draft`.

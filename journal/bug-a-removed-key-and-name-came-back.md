@@ -1,6 +1,6 @@
 # A removed relay's key, and its name, came back
 
-Status: mended, for relays that this version removes
+Status: mended
 
 **Found by** a tester.
 
@@ -10,6 +10,6 @@ Status: mended, for relays that this version removes
 
 **Fix.** Each publication [records](../docs/directory.md#the-record) the names and keys that it takes out, and carries the earlier ones over. `join` and `meshline fleet` refuse those keys, and skip those names.
 
-**What is left.** What an earlier version removed was never recorded. Its names are still known only by their folders, and its keys not at all.
+**What is left.** What an earlier version removed was never recorded. Its names are known only by their folders. Its keys [stay out without a record](bug-a-stolen-key-came-back-around-an-upgrade.md).
 
 **Tests.** In `cli/tests/fleet/amending.rs`: `an_old_list_of_hosts_undoes_nothing_and_a_removed_key_and_name_stay_out`.

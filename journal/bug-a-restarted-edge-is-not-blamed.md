@@ -1,6 +1,6 @@
 # The crash of an edge that comes back is blamed on the last mile
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `inherit_history` (`relay/src/edge/history.rs`) wants `before != cx.view.me && has_failed(before)`. A relay that has restarted never counts as failed, and has not seen its siblings fail.
 
-**Still to try.** This is untried. Take a ticket that is older than this relay's start, from itself or a sibling that has restarted, to mean that the edge failed.
+**Fix.** A relay that is shown its own ticket from before its start knows that it failed. If that ticket is another's, it can't know, so the last mile is not blamed.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `upkeep/blame_for_a_restarted_edge.py one` and `upkeep/blame_for_a_restarted_edge.py four`.
+**Tests.** `the_gap_of_an_edge_that_comes_back_is_blamed_on_the_overlay` (relay). Among [the findings' cases](../tests/outside/findings/README.md): `upkeep/blame_for_a_restarted_edge.py one` and `four`.

@@ -1,6 +1,6 @@
 # A stolen key was listed again, around an upgrade
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -8,8 +8,9 @@ Status: partly mended
 
 **Cause.** Without `hosts.applied`, a line with no relay was taken for an addition. The record began with no removals.
 
-**Fix.** Such a line is refused until a run without it has noted the list. Only in a fleet that has no record yet is it let in, if it would get a new key. The first run records the keys that the folders of unlisted relays show to be gone.
+**Fix.** A key no longer needs a record of its removal to stay out. Only a join brings a host's own key into a fleet, so `meshline fleet` refuses a line whose key is neither listed nor waiting to be published.
+And a host that joins says whether its own files show that its key has been published. If the fleet no longer lists that key, the host is refused. Whoever has the token can make a new key, so a lie gains nothing.
 
-**What is left.** `deny`, `fleet` and `enrol` of `857a11e` drop the record, and with it the removed keys. A key that it removed is not learnt if no such folder shows it.
+Without `hosts.applied`, any line with no relay is refused until a run without it has noted the list. Only in a fleet that has no record yet is it let in, if it would get a new key. The first run records the keys that the folders of unlisted relays show to be gone.
 
-**Tests.** In `cli/tests/fleet/hosts.rs`: `a_line_whose_past_is_not_known_brings_no_relay_back` and `a_key_that_an_earlier_version_removed_is_learnt_from_its_folder`.
+**Tests.** In `cli/tests/fleet`: `a_removed_host_does_not_join_with_its_key_though_the_record_is_gone`, `a_line_whose_past_is_not_known_brings_no_relay_back` and `a_key_that_an_earlier_version_removed_is_learnt_from_its_folder`. Among [the findings' cases](../tests/outside/findings/README.md): `fleet/amendments.py old-tool`.

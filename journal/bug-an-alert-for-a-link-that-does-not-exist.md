@@ -1,6 +1,6 @@
 # A sound fleet raises `MeshlineLinkDown` for two sites that have no link
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `links_from` (`daemon/src/admin/server.rs`) lacks the filter that `Relay::links` has.
 
-**Still to try.** This is untried. Use that filter.
+**Fix.** The admin API and the metrics give only links that the directory has.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `upkeep/alerts_and_readiness.py unlinked`.
+**Tests.** `no_figure_is_given_for_a_link_that_does_not_exist` (fleet). Among [the findings' cases](../tests/outside/findings/README.md): `upkeep/alerts_and_readiness.py unlinked`.

@@ -1,6 +1,6 @@
 # An unpublished `--relay-mbps` was dropped after a fetch
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -8,8 +8,6 @@ Status: partly mended
 
 **Cause.** Only the options of the present run were applied to a line that is silent.
 
-**Fix.** A rate or a number of lanes that is yet to be published is applied again, though the line is silent.
+**Fix.** `hosts.applied` keeps the options that are yet to be published, and each run applies them again: to lines that are silent, and to the record from which later relays get theirs.
 
-**What is left.** The record's `options`, which later relays get, are those of the fetched file until the option is given again.
-
-**Tests.** In `cli/tests/fleet/hosts.rs`: `an_option_that_was_never_published_is_applied_again`.
+**Tests.** In `cli/tests/fleet/hosts.rs`: `an_option_that_was_never_published_is_applied_again` and `later_relays_get_an_option_that_was_never_published`.

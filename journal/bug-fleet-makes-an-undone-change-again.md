@@ -1,6 +1,6 @@
 # `meshline fleet` makes a change again that was undone in the directory
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `Word::settle` never clears `was`.
 
-**Still to try.** This is untried. Clear it once a later directory has been published from that draft.
+**Fix.** `meshline fleet` names its unpublished changes by a hash, in `hosts.applied` and in the directory's record. A file with that name has been given them, so one that it lacks was undone on purpose, and is forgotten. Only a file without the name is given them again.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `fleet/amendments.py edit-undone`.
+**Tests.** `a_change_that_is_undone_in_the_directory_is_not_made_again` (fleet). Among [the findings' cases](../tests/outside/findings/README.md): `fleet/amendments.py edit-undone`.

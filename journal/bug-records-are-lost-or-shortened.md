@@ -1,6 +1,6 @@
 # A rolling restart loses call records, and a party that joins again shortens one
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `Records` (`daemon/src/records.rs`) holds a half for up to 90 s, and a drain does not flush it. `Reports::record` takes the later `began` of the two parties.
 
-**Still to try.** This is untried. Log what is waiting before a relay exits. Take the earlier `began`.
+**Fix.** A relay logs the halves that wait before it exits. A record takes the earlier `began`.
 
-**Test.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `upkeep/records_in_upkeep.py restart` and `upkeep/records_in_upkeep.py rejoin`.
+**Tests.** `a_relay_that_stops_logs_the_calls_of_which_it_has_half_a_record` (fleet); `a_party_that_joins_again_does_not_shorten_its_call` (relay). Among [the findings' cases](../tests/outside/findings/README.md): `upkeep/records_in_upkeep.py restart` and `rejoin`.

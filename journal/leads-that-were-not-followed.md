@@ -44,7 +44,6 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 
 **The operator's tools**
 - A site's capacity is that of its smallest relay, and can fall by 39% when a fifth joins. Adding relays could then pre-empt admitted calls.
-- The second serial of a removal resets `GracefulRemoval`, which cuts its grace short.
 - `Proposal::send` offers a denial only to the relays of the operator's draft, and stops at the first that refuses.
 - `predates_ballots` takes any 404 or 401, as from a proxy in front of a dead relay, for an old relay. `deny` then fails.
 - A relay whose stored directory is deleted while it runs goes on voting that it is on disk.

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use wire::access::Epoch;
 use wire::reception::Reception;
-use wire::{CallId, Directory, Leg, Party};
+use wire::{CallId, Directory, Leg, Party, STALL, Span};
 
 use crate::Ending;
 use crate::edge::History;
@@ -81,12 +81,17 @@ impl Reports {
             (self.parties.each_ref().map(Option::as_ref), || self.parties.iter().flatten());
         let parties = [(a, b), (b, a)].map(|(own, other)| Some(PartyRecord::new(own?, other, directory)));
         let parties: Vec<_> = parties.into_iter().flatten().collect();
-        let began = reports().map(|it| it.history.began).max().unwrap_or_default();
+        // A party that joins again without its state is admitted anew.
+        let began = reports().map(|it| it.history.began).min().unwrap_or_default();
+        let was_silenced = |(report, party): (&LegReport, &PartyRecord)| {
+            let History { has_lost_edge, for_party, .. } = report.history;
+            (has_lost_edge || for_party.0.final_silence() >= STALL) && party.blame == Some(Blame::Overlay)
+        };
         CallRecord {
             call: call.to_string(),
             began,
             seconds: reports().map(|it| it.ended).min().unwrap_or_default().saturating_sub(began),
-            is_hit: reports().any(|it| it.history.is_hit),
+            is_hit: reports().any(|it| it.history.is_hit) || reports().zip(&parties).any(was_silenced),
             blame: parties.iter().filter_map(|party| party.blame).min(),
             parties,
         }
@@ -140,7 +145,15 @@ impl PartyRecord {
             edge: directory.relay_name(it.edge),
             path: it.path.sites().iter().map(|&site| directory.site_name(site).to_owned()).collect(),
         });
-        let at_far_edge = other.map(|other| other.history.from_party.0);
+        let at_far_edge = other.map(|other| {
+            // A sender that vanished may have been silent already when this party gave up.
+            let (mut sent, later) = (other.history.from_party.0, other.ended.saturating_sub(own.ended));
+            let silence = Span::from_millis(
+                u64::from(sent.final_silence_ms).saturating_sub(later.saturating_mul(1_000)),
+            );
+            sent.note_silence(silence.min(history.for_party.0.final_silence()));
+            sent
+        });
         Self {
             party: own.leg.party,
             ending: own.ending,

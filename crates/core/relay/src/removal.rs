@@ -22,37 +22,47 @@ const IDLE: Rate = Rate::from_kbps(20);
 /// The relays that were lately removed from the directory.
 #[derive(Default)]
 pub(crate) struct GracefulRemoval {
-    relays: Vec<RelayId>,
+    leavers: Vec<Leaver>,
+}
+
+struct Leaver {
+    relay: RelayId,
+    /// The last directory that listed it.
+    listed: Arc<Directory>,
     until: Instant,
 }
 
 impl GracefulRemoval {
-    /// Applies a new directory.
+    /// Applies a new directory. It neither shortens nor lengthens the grace that an earlier one began.
     pub fn reload(&mut self, now: Instant, parts: &mut Parts, directory: Arc<Directory>) {
         let carries_calls =
             |&relay: &RelayId| parts.neighbours.quality(relay).is_some_and(|trunk| trunk.sent > IDLE);
-        let gone = parts.view.directory.relays().filter(|&relay| directory.member(relay).is_none());
-        *self = Self { relays: gone.filter(carries_calls).collect(), until: now + GRACE };
-
-        let mut with_them = directory.clone();
-        for relay in &self.relays {
-            let old = &parts.view.directory.sites[&relay.site];
-            let emptied = || Site { relays: [].into(), ..old.clone() };
-            let site = Arc::make_mut(&mut with_them).sites.entry(relay.site).or_insert_with(emptied);
-            site.relays.insert(relay.index, old.relays[&relay.index].clone());
-        }
-        parts.neighbours.endpoint.set_directory(now, with_them);
+        let (listed, is_gone) = (&parts.view.directory, |relay| directory.member(relay).is_none());
+        self.leavers.retain(|it| is_gone(it.relay) && now < it.until);
+        let gone = listed.relays().filter(|&relay| is_gone(relay)).filter(carries_calls);
+        self.leavers.extend(gone.map(|relay| Leaver { relay, listed: listed.clone(), until: now + GRACE }));
+        parts.neighbours.endpoint.set_directory(now, self.with_them(directory.clone()));
         parts.follow(now, directory);
         self.notify_or_close(now, parts);
     }
 
+    fn with_them(&self, mut directory: Arc<Directory>) -> Arc<Directory> {
+        for Leaver { relay, listed, .. } in &self.leavers {
+            let old = &listed.sites[&relay.site];
+            let emptied = || Site { relays: [].into(), ..old.clone() };
+            let site = Arc::make_mut(&mut directory).sites.entry(relay.site).or_insert_with(emptied);
+            site.relays.insert(relay.index, old.relays[&relay.index].clone());
+        }
+        directory
+    }
+
     /// Tells the removed relays that they have been removed, or closes their trunks if the grace period is over.
     pub fn notify_or_close(&mut self, now: Instant, parts: &mut Parts) {
-        if now >= self.until && !std::mem::take(&mut self.relays).is_empty() {
-            parts.neighbours.endpoint.set_directory(now, parts.view.directory.clone());
+        if self.leavers.extract_if(.., |it| now >= it.until).count() > 0 {
+            parts.neighbours.endpoint.set_directory(now, self.with_them(parts.view.directory.clone()));
         }
-        for &relay in &self.relays {
-            parts.out.tell_neighbour(relay, Signal::StruckOff);
+        for leaver in &self.leavers {
+            parts.out.tell_neighbour(leaver.relay, Signal::StruckOff);
         }
     }
 }

@@ -30,9 +30,8 @@ impl Relay {
                 && (uptime >= LONGEST_WARM_UP || sites().all(|from| sites().all(|to| is_known(from, to))))
         };
         self.draining_since.is_none()
-            && !self.isolation.is_total()
+            && self.is_in_touch()
             && !parts.view.is_catching_up
-            && self.now < parts.view.current_until
             && (!parts.view.lane.is_first() || is_warm())
     }
 
@@ -76,7 +75,7 @@ impl Relay {
         let sites = || self.parts.view.directory.sites.keys().copied();
         let pairs = sites().flat_map(|from| sites().filter(move |&to| to != from).map(move |to| (from, to)));
         let pairs = pairs.filter(|&(from, to)| self.parts.view.directory.capacity(from, to) > Rate::ZERO);
-        pairs.map(|(from, to)| hop(&self.parts.view, from, to)).collect()
+        pairs.map(|(from, to)| self.link(from, to)).collect()
     }
 
     /// How many links, counting each direction, this relay takes for down.
@@ -87,9 +86,18 @@ impl Relay {
         sites().map(|from| sites().filter(|&to| is_down(from, to)).count()).sum()
     }
 
-    /// One link, as this relay knows it.
+    /// One link, as this relay knows it. One that is cut off knows of none that works, whatever it remembers.
     pub fn link(&self, from: SiteId, to: SiteId) -> Hop {
-        hop(&self.parts.view, from, to)
+        let mut hop = hop(&self.parts.view, from, to);
+        if !self.is_in_touch() && hop.link_status != routing::LinkStatus::Down {
+            hop.link_status = routing::LinkStatus::Unknown;
+        }
+        hop
+    }
+
+    /// Whether it hears enough of the fleet for its link table to be current.
+    pub fn is_in_touch(&self) -> bool {
+        !self.isolation.is_total() && self.now < self.parts.view.current_until
     }
 
     /// The legs of `call` whose edge this relay is.

@@ -68,6 +68,9 @@ pub struct Reception {
     pub audio: Tally,
     /// Its video.
     pub video: Tally,
+    /// For how long nothing had come when the call ended, if that was no pause of the sender's. Only [`Packed`] carries it.
+    #[serde(skip)]
+    pub final_silence_ms: u32,
 }
 
 impl Reception {
@@ -78,7 +81,18 @@ impl Reception {
 
     /// The total of this period and a `later` one.
     pub fn then(self, later: Self) -> Self {
-        Self { audio: self.audio.then(later.audio), video: self.video.then(later.video) }
+        Self { audio: self.audio.then(later.audio), video: self.video.then(later.video), ..later }
+    }
+
+    /// Notes a silence that lasted until the call ended.
+    pub fn note_silence(&mut self, silence: Span) {
+        self.audio.note_gap(silence);
+        self.final_silence_ms = millis(silence);
+    }
+
+    /// That silence.
+    pub fn final_silence(&self) -> Span {
+        Span::from_millis(self.final_silence_ms.into())
     }
 }
 
@@ -88,11 +102,12 @@ impl Reception {
 pub struct Packed(pub Reception);
 
 impl From<Packed> for Vec<u64> {
-    fn from(Packed(Reception { audio, video }): Packed) -> Self {
+    fn from(Packed(Reception { audio, video, final_silence_ms }): Packed) -> Self {
         let pack = |it: Tally| {
             [it.bytes, it.received.into(), it.worst_gap_ms.into(), it.lost.into(), it.slow.into()]
         };
         let mut numbers = [audio, video].map(pack).concat();
+        numbers.push(final_silence_ms.into());
         while numbers.pop_if(|last| *last == 0).is_some() {}
         numbers
     }
@@ -105,7 +120,7 @@ impl From<Vec<u64>> for Packed {
             let [received, worst_gap_ms, lost, slow] = rest.map(|number| number as u32);
             Tally { bytes, received, lost, slow, worst_gap_ms }
         });
-        Self(Reception { audio, video })
+        Self(Reception { audio, video, final_silence_ms: numbers.get(10).map_or(0, |&it| it as u32) })
     }
 }
 
@@ -167,12 +182,21 @@ impl Meter {
 
     /// Notes a silence that lasted until the call ended.
     pub fn note_silence(&mut self, silence: Span) {
-        self.stream(Kind::Audio).tally.note_gap(silence);
+        self.stream(Kind::Audio).final_silence = silence;
+    }
+
+    /// For how long nothing has counted, if anything has.
+    pub fn idle(&self, now: Instant) -> Option<Span> {
+        self.0.as_deref()?.iter().map(|it| now - it.last_arrival).min()
     }
 
     /// The totals so far.
     pub fn reception(&self) -> Reception {
-        let totals = |[audio, video]: &[StreamMeter; 2]| Reception { audio: audio.tally, video: video.tally };
+        let totals = |[audio, video]: &[StreamMeter; 2]| {
+            let mut totals = Reception { audio: audio.tally, video: video.tally, final_silence_ms: 0 };
+            totals.note_silence(audio.final_silence);
+            totals
+        };
         self.0.as_deref().map(totals).unwrap_or_default()
     }
 
@@ -195,6 +219,7 @@ struct StreamMeter {
     /// Bit `n` is set if the packet `n` before the highest has been counted. None is, until a stream is followed.
     window: u128,
     last_arrival: Instant,
+    final_silence: Span,
     tally: Tally,
 }
 
@@ -293,7 +318,7 @@ mod tests {
     fn packing_loses_nothing() {
         let tally = Tally { bytes: 1, received: 2, lost: 3, slow: 0, worst_gap_ms: 5 };
         for video in [Tally::default(), Tally { slow: 4, ..tally }] {
-            let packed = Packed(Reception { audio: tally, video });
+            let packed = Packed(Reception { audio: tally, video, final_silence_ms: video.lost });
             assert_eq!(crate::decode(&crate::encode(&packed)), Ok(packed));
         }
     }

@@ -44,8 +44,7 @@ pub(crate) async fn record(node: Arc<Node>, mut news: mpsc::Receiver<(u8, Event)
         let (lane, event) = tokio::select! {
             Some(news) = news.recv() => news,
             _ = sweep.tick() => {
-                let settings = node.settings();
-                std::iter::from_fn(|| node.records().give_up(clock.now(), &settings.listing.directory)).for_each(log_call);
+                log_overdue(&node, clock.now());
                 continue;
             }
         };
@@ -64,6 +63,12 @@ pub(crate) async fn record(node: Arc<Node>, mut news: mpsc::Receiver<(u8, Event)
             }
         }
     }
+}
+
+/// Logs the records that have had only one party's report, and would wait for the other's no longer than `until`.
+pub(crate) fn log_overdue(node: &Node, until: wire::Instant) {
+    let settings = node.settings();
+    std::iter::from_fn(|| node.records().give_up(until, &settings.listing.directory)).for_each(log_call);
 }
 
 fn log_call(record: CallRecord) {

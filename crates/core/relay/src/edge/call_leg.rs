@@ -138,8 +138,13 @@ impl CallLeg {
             policed: 0,
         };
         admission.iter_mut().for_each(|ticket| call_leg.check_ticket(cx, ticket));
-        if let Some(TicketContents { route_state, edge, history, .. }) = admission {
-            call_leg.inherit_history(cx, history, edge.unwrap_or(cx.view.me), route_state.route.primary);
+        if let Some(TicketContents { route_state, edge, history, written, .. }) = admission {
+            call_leg.inherit_history(
+                cx,
+                history,
+                (edge.unwrap_or(cx.view.me), written),
+                route_state.route.primary,
+            );
             if let Some(edge) = edge.filter(|edge| edge.site == cx.view.me.site) {
                 cx.edge_state.load.arrivals.insert(edge, cx.now);
             }

@@ -111,15 +111,23 @@ impl CallLeg {
         self.recorder.history.began
     }
 
-    /// Takes up the history from the ticket that the edge `before` wrote.
-    pub fn inherit_history(&mut self, cx: &Context, mut history: History, before: RelayId, path: Path) {
-        let here = cx.view.me.site;
+    /// Takes up the history from the ticket that the edge `before` had `written`.
+    pub fn inherit_history(
+        &mut self,
+        cx: &Context,
+        mut history: History,
+        (before, written): (RelayId, u64),
+        path: Path,
+    ) {
+        let (here, is_new_here) = (cx.view.me.site, !super::succession::is_of_this_run(cx, written));
         // No trunk need join two sites' edges, but a party leaves its home site only when that fails.
         let has_failed = match before.site == here {
-            true => before != cx.view.me && cx.neighbours.has_failed(before),
+            true if before == cx.view.me => is_new_here,
+            true => cx.neighbours.has_failed(before),
             false => before.site == self.pass.homes[0],
         };
-        history.has_lost_edge |= has_failed;
+        // A relay that has restarted does not know whether its siblings did so too.
+        history.has_lost_edge |= has_failed || is_new_here;
         let trunk = cx.neighbours.quality(before).filter(|_| has_failed && before.site == here);
         if let Some(trunk) = trunk.filter(|_| cx.webrtc.legs.contains_key(&self.id)) {
             history.for_party.0.audio.note_gap(cx.now - trunk.heard + Span::from_millis(PACKET_MS.into()));
@@ -186,7 +194,17 @@ impl CallLeg {
 
     /// Stops measuring. Unless the party has only moved, sends its history to the keepers.
     pub fn close_history(&mut self, cx: &mut Context, ending: Ending) {
-        let history = self.history(cx);
+        let mut history = self.history(cx);
+        // A meter can't tell a final silence from a pause of the sender's. Only the party that listened can.
+        let missed = self.recorder.at_party.unwrap_or_default().final_silence();
+        let port = cx.ports.get(&self.pass.leg).and_then(|port| port.meter.as_ref());
+        history
+            .for_party
+            .0
+            .note_silence(port.and_then(|it| it.meter.idle(cx.now)).unwrap_or(missed).min(missed));
+        if let Some(idle) = self.recorder.from_party.idle(cx.now).filter(|_| ending == Ending::Vanished) {
+            history.from_party.0.final_silence_ms = idle.as_millis_f64() as u32;
+        }
         cx.ports.get_mut(&self.pass.leg).into_iter().for_each(|port| port.meter = None);
         if ending == Ending::Moved {
             return;

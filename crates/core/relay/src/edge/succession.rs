@@ -230,7 +230,7 @@ fn tell_siblings(cx: &mut Context, leg: Leg, audit: Audit) {
 }
 
 /// Whether this relay was already running when a ticket was `written`.
-fn is_of_this_run(cx: &Context, written: u64) -> bool {
+pub(super) fn is_of_this_run(cx: &Context, written: u64) -> bool {
     cx.unix_time()
         .checked_sub(written)
         .is_some_and(|age| Span::from_secs(age + 1) < cx.now - cx.neighbours.started)

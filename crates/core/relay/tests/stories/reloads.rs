@@ -53,6 +53,16 @@ fn relays_that_are_removed_without_warning_hand_their_calls_on() {
 }
 
 #[test]
+fn a_second_directory_does_not_cut_their_grace_short() {
+    let mut world = World::new(directory(&[3, 3, 3], 100.0));
+    let calls = calls(&mut world, [0, 2]);
+    world.reload(directory(&[2, 2, 2], 100.0));
+    world.reload(directory(&[2, 2, 2], 100.0));
+    world.run(Span::from_secs(6));
+    assert_eq!(lost(&mut world, &calls), 0);
+}
+
+#[test]
 fn a_site_that_is_removed_is_left_by_old_calls_and_avoided_by_new_ones() {
     let mut whole = directory(&[2, 2, 2, 2], 100.0);
     whole.prices.insert((SiteId(0), SiteId(2)), 2.0);

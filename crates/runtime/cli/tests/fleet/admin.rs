@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use daemon::LogFormat;
 use daemon::admin::Client;
-use nix::sys::signal::Signal::SIGKILL;
+use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
 use serde_json::Value;
 use wire::CallId;
 
@@ -160,4 +161,56 @@ fn a_relay_that_cannot_start_says_where_and_what_to_do() {
     let said = String::from_utf8(output.stderr).unwrap();
     assert_eq!(output.status.code(), Some(2));
     assert!(said.contains("relay.toml:1") && said.contains("help: "), "{said}");
+}
+
+fn free_port() -> u16 {
+    std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
+}
+
+fn metrics(fleet: &Deployment, relay: &str) -> String {
+    fetch("GET", &format!("{}/metrics", fleet.url(relay)))
+}
+
+#[test]
+fn no_figure_is_given_for_a_link_that_does_not_exist() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
+    let link = "\n[[link]]\nbetween = [\"london\", \"rome\"]\nmbps = 0.0\n";
+    fs::write(fleet.shared("directory.toml"), crate::amending::file(&fleet) + link).unwrap();
+    fleet.start();
+    fleet.run("publish --wait");
+    eventually("the other link is shown", || metrics(&fleet, "london/0").contains("link_up{to=\"paris\"} 1"));
+    assert!(!metrics(&fleet, "london/0").contains("link_up{to=\"rome\"}"));
+}
+
+#[test]
+fn a_relay_that_is_cut_off_vouches_for_no_link_and_has_rejected_no_files() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
+    fleet.start();
+    ["paris/0", "rome/0"].into_iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
+    let london = fleet.admin("london/0");
+    eventually("its lease ends", || {
+        !london.is_ready() && fleet.report("london/0").directory.problem.is_some()
+    });
+    eventually("it vouches for no link", || {
+        london.links(None).unwrap().iter().all(|it| it.link_status != relay::LinkStatus::Up)
+    });
+    assert!(metrics(&fleet, "london/0").contains("\nmeshline_reload_rejected 0\n"));
+    assert_eq!(fleet.attempt("route london paris").status.code(), Some(1));
+}
+
+#[test]
+fn a_relay_that_stops_logs_the_calls_of_which_it_has_half_a_record() {
+    let mut fleet = Deployment::plan(&["london"], ipv4, "");
+    fleet.start();
+    let [a, _] = fleet.mint("london", "london");
+    let connect = format!("connect b.json --audio-in {} --audio-out 9", free_port());
+    let mut b = fleet.command(&connect).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    let a = sdk::Call::join(&a, sdk::Config::default()).unwrap();
+    while !matches!(a.next_event(Some(Duration::from_secs(30))).unwrap(), sdk::Event::Admitted(_)) {}
+    let call = fleet.admin("london/0").calls().unwrap()[0].call.clone();
+    b.kill().and_then(|()| b.wait()).unwrap();
+    a.hang_up();
+    eventually("one half is there", || fleet.admin("london/0").record(&call).unwrap().is_some());
+    assert!(fleet.stop("london/0", SIGTERM));
+    assert_eq!(fleet.log("london/0").matches("call ended").count(), 1);
 }

@@ -269,3 +269,23 @@ fn a_join_follows_the_fleets_record_and_lists_no_host_that_it_can_not_furnish() 
     let config = config_at(&fleet, "new");
     assert!(config.turn.is_some() && config.mailbox[0].store.limits.retention_s == 86_400);
 }
+
+/// As when a command of an earlier version has published last.
+#[test]
+fn a_removed_host_does_not_join_with_its_key_though_the_record_is_gone() {
+    let fleet = start(&["london", "paris", "rome"]);
+    let line = format!("{} london", ipv4());
+    assert!(join(&fleet, "stolen", &line).status.success());
+    edit_hosts(&fleet, |hosts| hosts.split_inclusive('\n').filter(|it| !it.contains("keys=")).collect());
+    fleet.run("fleet hosts");
+    let text: String = file(&fleet).split_inclusive('\n').filter(|it| !it.starts_with("# ")).collect();
+    fs::write(fleet.shared("directory.toml"), text).unwrap();
+    let signed = daemon::publish::sign(&fleet.shared("directory.toml"), Some(9)).unwrap();
+    fleet.admin("london/0").publish(&signed.file()).unwrap().unwrap();
+    eventually("it is in force", || fleet.names().iter().all(|it| in_force(&fleet, it) == signed.file()));
+
+    let said = String::from_utf8(join(&fleet, "stolen", &line).stderr).unwrap();
+    assert!(said.contains("no longer is") && listing(&fleet).directory.relays().count() == 3, "{said}");
+    fs::remove_file(fleet.folder.path().join("stolen/relay.key")).unwrap();
+    assert!(join(&fleet, "stolen", &line).status.success());
+}

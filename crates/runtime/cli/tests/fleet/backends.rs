@@ -8,7 +8,7 @@ use daemon::publish;
 use wire::{Cell, CellId, Claims, IceKey, Invitation, Issuer, VideoRate};
 
 use crate::conversation::Conversation;
-use crate::deployment::{Deployment, ipv4, repository, succeed};
+use crate::deployment::{Deployment, eventually, ipv4, repository, succeed};
 
 fn assert_mints_working_credentials(program: &str, script: &str) {
     let mut fleet = Deployment::plan(&["london", "london", "paris", "paris"], ipv4, "--lanes 3");
@@ -102,4 +102,17 @@ fn python_mints_a_call() {
 fn javascript_mints_a_call() {
     assert_mints_working_credentials("node", "examples/javascript/mint.mjs");
     assert_chooses_the_same_cells("node", "examples/javascript/mint.mjs");
+}
+
+#[test]
+fn a_relay_gives_backends_no_directory_until_it_has_caught_up() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
+    fleet.spawn("london/0");
+    eventually("it runs", || fleet.admin("london/0").status().is_ok());
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let url = format!("{}/v1/directory", fleet.url("london/0"));
+    assert!(matches!(agent.get(&url).call(), Err(ureq::Error::StatusCode(503))));
+    assert!(agent.get(format!("{url}?any")).call().is_ok());
+    fleet.start();
+    assert!(agent.get(&url).call().is_ok());
 }

@@ -274,17 +274,77 @@ fn a_cell_whose_run_failed_halfway_is_finished_by_the_next() {
 }
 
 #[test]
-fn a_line_that_is_put_back_is_told_how_to_undo_its_removal() {
+fn a_line_that_is_put_back_undoes_its_removal() {
+    for (line, is_fetched) in [
+        (joined("192.0.2.4", "rome"), false),
+        (joined("192.0.2.4", "rome"), true),
+        ("192.0.2.4 rome\n".into(), false),
+    ] {
+        let hosts = THREE.to_owned() + &line;
+        let fleet = plan(&hosts, "--open-admin");
+        fs::write(
+            fleet.shared("directory.toml"),
+            file(&fleet) + "\n[[link]]\nbetween = [\"london\", \"rome\"]\nmbps = 7.0\n",
+        )
+        .unwrap();
+        let (theirs, wanted) = (file(&fleet), fleet.listing());
+        edit_hosts(&fleet, |_| THREE.into());
+        fleet.run("fleet hosts");
+        fleet.run("fleet hosts");
+        edit_hosts(&fleet, |_| hosts.clone());
+        if is_fetched {
+            fs::write(fleet.shared("directory.toml"), &theirs).unwrap();
+        }
+        fleet.run("fleet hosts");
+        assert_eq!(fleet.listing(), wanted);
+        assert!(!is_fetched || file(&fleet) == theirs);
+    }
+}
+
+#[test]
+fn a_line_that_is_put_back_does_not_undo_a_colleagues_removal() {
     let hosts = THREE.to_owned() + &joined("192.0.2.4", "rome");
-    let fleet = plan(&hosts, "");
-    let theirs = file(&fleet);
-    edit_hosts(&fleet, |_| THREE.into());
-    fleet.run("fleet hosts");
+    let (fleet, colleague) = (plan(&hosts, ""), plan(&hosts, ""));
+    for (it, hosts) in [(&fleet, THREE.to_owned()), (&colleague, THREE.replace("mbps=100", "mbps=90"))] {
+        edit_hosts(it, |_| hosts.clone());
+        it.run("fleet hosts");
+    }
+    fs::write(fleet.shared("directory.toml"), file(&colleague)).unwrap();
     edit_hosts(&fleet, |_| hosts.clone());
-    assert!(run(&fleet, "").1.contains("fetch the directory"));
-    fs::write(fleet.shared("directory.toml"), &theirs).unwrap();
+    assert!(run(&fleet, "").1.contains("was rome/0's"));
+}
+
+#[test]
+fn a_change_that_is_undone_in_the_directory_is_not_made_again() {
+    let fleet = plan(THREE, "--link-mbps 500");
+    edit_hosts(&fleet, |hosts| hosts.replace("mbps=100", "mbps=900"));
+    fleet.run("fleet hosts --link-mbps 600");
+    edit(&fleet, "mbps = 900.0", "mbps = 100.0");
+    edit(&fleet, "link_mbps = 600.0", "link_mbps = 500.0");
+    let wanted = fleet.listing();
+    assert!(run(&fleet, "").1.contains("keeps mbps=100"));
+    assert_eq!(fleet.listing(), wanted);
+}
+
+#[test]
+fn later_relays_get_an_option_that_was_never_published() {
+    let fleet = plan(THREE, "");
+    let theirs = file(&fleet);
+    fleet.run("fleet hosts --turn --lanes 2");
+    fs::write(fleet.shared("directory.toml"), theirs).unwrap();
+    edit_hosts(&fleet, |hosts| hosts + "192.0.2.4 paris\n");
     fleet.run("fleet hosts");
-    assert_eq!(file(&fleet), theirs);
+    let directory = fleet.listing().directory;
+    assert!(config(&fleet, "paris/1").turn.is_some());
+    assert!(directory.relays().all(|id| directory.member(id).unwrap().lanes == 2));
+}
+
+/// An earlier version leaves no trace of a joined host's key when it removes that host.
+#[test]
+fn no_line_brings_a_key_that_is_not_listed() {
+    let fleet = plan(THREE, "");
+    edit_hosts(&fleet, |hosts| hosts + &joined("192.0.2.4", "rome"));
+    assert!(run(&fleet, "").1.contains("may have been removed") && fleet.names().len() == 3);
 }
 
 #[test]
@@ -308,9 +368,9 @@ fn a_line_whose_past_is_not_known_brings_no_relay_back() {
         assert!(run(&fleet, "").1.contains("may have been removed") && fleet.names().len() == 3);
         for hosts in [THREE.into(), format!("{THREE}{line}")] {
             edit_hosts(&fleet, |_| hosts.clone());
-            fleet.run("fleet hosts");
+            assert_eq!(run(&fleet, "").0, !hosts.contains("keys="));
         }
-        assert_eq!(fleet.names().len(), 4);
+        assert_eq!(fleet.names().len(), if line == stolen { 3 } else { 4 });
     }
 }
 

@@ -1,7 +1,9 @@
 //! Two operators change a running fleet at random, from folders that go back in time or lose their parts. Their commands are
 //! killed, and so are relays. After each step the directory in force differs by exactly what the step named.
 //!
-//! `MESHLINE_OPERATORS=SEED,STEPS` runs another history.
+//! A second history also has relays that answer nobody during a step, new publishers' keys, and edits of the other settings.
+//!
+//! `MESHLINE_OPERATORS=SEED,STEPS` runs other histories.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -11,8 +13,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use daemon::Listing;
-use nix::sys::signal::Signal::SIGKILL;
-use wire::{Member, Rate, RelayId, Secret, UserId};
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
+use wire::{Identity, Issuer, Member, Rate, RelayId, Secret, UserId};
 
 use crate::confirming::{copy_the_folder, in_force, start};
 use crate::deployment::{Deployment, eventually, ipv4, succeed};
@@ -203,6 +205,60 @@ impl World {
         }
     }
 
+    /// Edits a setting that no line of the list has.
+    fn edit_another_setting(&mut self) {
+        let (id, which, number) = (self.any_relay(0).unwrap(), self.roll(7), self.roll(1_000));
+        let (sites, issuer) =
+            (Vec::from_iter(self.model.directory.sites.keys().copied()), Issuer::new(&self.dice));
+        let edit = |listing: &mut Listing| match which {
+            0 => listing.directory.audience = Some(format!("audience-{number}")),
+            1 => listing.directory.issuers = vec![listing.directory.issuers[0], issuer.public_key()],
+            2 => listing.directory.signed_ufrags = number % 2 == 0,
+            3 => {
+                _ = listing.directory.links.insert((sites[0], sites[1]), Rate::from_mbps(1.0 + number as f64))
+            }
+            4 => _ = listing.directory.prices.insert((sites[0], sites[1]), 2.0 + (number % 5) as f64),
+            5 => member(listing, id).web = Some(format!("wss://relay-{number}.example")),
+            _ => {
+                member(listing, id).ipv6 =
+                    Some(format!("2001:db8::{}:{}", id.site.0, id.index + 1).parse().unwrap())
+            }
+        };
+        assert!(self.publish(|this| {
+            let mut listing = Listing::read(&this.path("directory.toml")).unwrap();
+            let is_listed = listing.directory.member(id).is_some();
+            is_listed.then(|| edit(&mut listing)).is_some()
+                && listing.write(&this.path("directory.toml")).is_ok()
+        }));
+        edit(&mut self.model);
+    }
+
+    /// As the runbook says. Both operators get the new key, also in their backups.
+    fn replace_the_publishers_key(&mut self) {
+        let secret = self.dice.derive(b"publisher");
+        let key = Identity::new(&secret).signing_key();
+        let trust = |fleet: &Deployment, keeps_old: bool| {
+            for relay in VOTERS {
+                let reloads = fleet.report(relay).reloads.accepted;
+                fleet.configure(relay, |config| {
+                    config.publishers.retain(|_| keeps_old);
+                    config.publishers.push(key);
+                });
+                eventually("it has reloaded", || fleet.report(relay).reloads.accepted > reloads);
+            }
+        };
+        trust(&self.fleet, true);
+        self.fetch();
+        fs::write(self.path("publisher.key"), String::from(secret)).unwrap();
+        self.run(&format!("publish --wait --directory {}/directory.toml", self.office)).unwrap();
+        for office in ["fleet", "other", "fleet.backup", "other.backup"] {
+            let office = self.fleet.folder.path().join(office);
+            fs::write(office.join("publisher.key"), String::from(secret)).ok();
+            fs::write(office.join("publisher.pub"), String::from(key)).ok();
+        }
+        trust(&self.fleet, false);
+    }
+
     fn crash_a_relay(&mut self) {
         let relay = VOTERS[self.roll(VOTERS.len())];
         self.fleet.stop(relay, SIGKILL);
@@ -213,7 +269,16 @@ impl World {
 
 #[test]
 fn each_step_changes_exactly_what_it_names() {
-    let chosen = std::env::var("MESHLINE_OPERATORS").unwrap_or("1,24".into());
+    play("1,24", false);
+}
+
+#[test]
+fn so_it_does_while_relays_are_cut_off_and_keys_are_replaced() {
+    play("1,12", true);
+}
+
+fn play(usual: &str, is_wide: bool) {
+    let chosen = std::env::var("MESHLINE_OPERATORS").unwrap_or(usual.into());
     let (seed, steps) = chosen.split_once(',').unwrap();
     let fleet = start(&["london", "london", "paris"]);
     fs::copy(fleet.folder.path().join("hosts"), fleet.shared("hosts")).unwrap();
@@ -222,8 +287,10 @@ fn each_step_changes_exactly_what_it_names() {
     let mut world = World { fleet, model, names, dice, office: "fleet" };
     for step in 0..steps.parse().unwrap() {
         world.office = ["fleet", "other"][world.roll(2)];
-        let action = world.roll(11);
-        println!("step {step}: action {action} in {}", world.office);
+        let action = world.roll(if is_wide { 15 } else { 11 });
+        let silent = (is_wide && action < 8 && world.roll(3) == 0).then(|| VOTERS[1 + world.roll(2)]);
+        println!("step {step}: action {action} in {}, without {silent:?}", world.office);
+        silent.inspect(|relay| world.fleet.signal(relay, SIGSTOP));
         match action {
             0 => world.deny(),
             1 => world.join(None),
@@ -231,7 +298,15 @@ fn each_step_changes_exactly_what_it_names() {
             3 | 4 => world.edit_the_directory(),
             5..=7 => world.edit_the_list(),
             8 | 9 => world.disturb_the_folder(),
-            _ => world.crash_a_relay(),
+            10 => world.crash_a_relay(),
+            11 => world.replace_the_publishers_key(),
+            _ => world.edit_another_setting(),
+        }
+        if let Some(relay) = silent {
+            world.fleet.signal(relay, SIGCONT);
+            eventually("it has caught up", || {
+                in_force(&world.fleet, relay) == in_force(&world.fleet, VOTERS[0])
+            });
         }
         assert_eq!(world.held().text(), world.model.text(), "after step {step}");
     }

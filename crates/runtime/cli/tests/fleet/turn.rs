@@ -166,6 +166,8 @@ fn a_draining_relay_serves_its_allocations_until_they_end() {
         eventually("the call has begun", || site.metric("meshline_turn_sent_overlay_total") > 0);
         site.fleet.signal(RELAY, SIGTERM);
         eventually("it is no longer ready", || !site.fleet.admin(RELAY).is_ready());
+        assert_eq!(site.fleet.report(RELAY).state(), "draining");
+        assert_eq!([site.metric("meshline_ready"), site.metric("meshline_draining")], [0, 1]);
         assert!(site.uclient("first", "-y -c").contains("508"));
     });
     assert!(site.fleet.wait(RELAY));

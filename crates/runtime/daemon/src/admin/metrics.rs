@@ -71,7 +71,9 @@ impl Page {
         self.gauge(
             "reload_rejected",
             "Whether the files on disk, or the newest directory, were refused.",
-            (report.reloads.problem.is_some() || report.directory.problem.is_some()).into(),
+            (report.reloads.problem.is_some()
+                || report.directory.problem.is_some() && !report.directory.is_waiting)
+                .into(),
         );
         self.gauge(
             "directory_serial",
@@ -86,7 +88,8 @@ impl Page {
 
     fn links(&self, links: &[Hop], ledgers: &[Ledger]) {
         let each_link = |name, help, value: fn(&Hop) -> f64| {
-            self.gauges(name, help, "to", links.iter().map(|link| (link.to.as_str(), value(link))));
+            let known = links.iter().filter(|link| link.link_status != LinkStatus::Unknown);
+            self.gauges(name, help, "to", known.map(|link| (link.to.as_str(), value(link))));
         };
         each_link("link_up", "Whether the link from this site works.", |link| {
             matches!(link.link_status, LinkStatus::Up | LinkStatus::Unsettled).into()

@@ -42,6 +42,9 @@ pub struct DirectoryReport {
     pub version: String,
     /// Why a newer one is not in force, or is not on disk.
     pub problem: Option<String>,
+    /// Whether that is only that it has yet to hear from enough relays.
+    #[serde(default)]
+    pub is_waiting: bool,
     /// Directories that were refused: forged, older or invalid.
     pub refused: u64,
     /// The totals of its spread.
@@ -102,6 +105,9 @@ pub struct RouteReport {
     pub primary: Option<Vec<Hop>>,
     /// The links of the backup path.
     pub backup: Option<Vec<Hop>>,
+    /// Whether the relay hears too little of the fleet to start calls. It then gives no route, though a sibling may.
+    #[serde(default)]
+    pub is_cut_off: bool,
 }
 
 pub(super) fn cpu_s() -> f64 {

@@ -84,7 +84,7 @@ async fn turn_figures(node: &Node) -> Answer<Option<(turn::Counters, turn::Popul
 async fn readiness(State(node): Shared) -> Answer<&'static str> {
     let lanes = promptly(node.lanes.ask(|lane, _| lane.relay.is_ready())).await?;
     if node.is_stopping() || lanes.contains(&false) {
-        return Err((StatusCode::SERVICE_UNAVAILABLE, "starting or draining\n".into()));
+        return Err((StatusCode::SERVICE_UNAVAILABLE, "starting, cut off or draining\n".into()));
     }
     Ok("ready\n")
 }
@@ -92,10 +92,13 @@ async fn readiness(State(node): Shared) -> Answer<&'static str> {
 async fn status(State(node): Shared) -> Answer<Json<Report>> {
     let lanes = promptly(node.lanes.ask(|lane, now| (lane.relay.status(now), lane.traffic()))).await?;
     let (lanes, traffic): (Vec<_>, Vec<_>) = lanes.into_iter().unzip();
+    // The lanes go on serving while the TURN server drains.
+    let (mut status, is_stopping) = (report::merge(lanes), node.is_stopping());
+    (status.ready, status.draining) = (status.ready && !is_stopping, status.draining || is_stopping);
     Ok(Json(Report {
         version: env!("CARGO_PKG_VERSION").into(),
-        lanes: lanes.len() as u8,
-        status: report::merge(lanes),
+        lanes: traffic.len() as u8,
+        status,
         cpu_s: report::cpu_s(),
         traffic: traffic.iter().fold(Default::default(), |all, lane| report::sum(&all, lane)),
         reloads: node.reloads(),
@@ -143,7 +146,7 @@ async fn links_from(node: &Node, from: SiteId) -> Answer<Vec<Hop>> {
             .directory
             .sites
             .keys()
-            .filter(|&&to| to != from)
+            .filter(|&&to| to != from && listing.directory.has_link(from, to))
             .map(|&to| lane.relay.link(from, to))
             .collect()
     }))
@@ -169,8 +172,9 @@ async fn route(
 
 fn describe_route(relay: &Relay, to: SiteId) -> RouteReport {
     let hops = |path: wire::Path| path.links().map(|(from, to)| relay.link(from, to)).collect();
-    let route = relay.route_to(to);
+    let route = relay.route_to(to).filter(|_| relay.is_in_touch());
     RouteReport {
+        is_cut_off: !relay.is_in_touch(),
         primary: route.map(|route| hops(route.primary)),
         backup: route.and_then(|route| route.backup).map(hops),
     }

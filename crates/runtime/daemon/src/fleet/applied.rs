@@ -1,7 +1,8 @@
 //! What the list of hosts said when it was last applied. It tells an edit of the list from an edit of the directory: the
 //! common ancestor of a three-way merge.
 //!
-//! A change counts as made only once it is published. Until then it is made again if the operator's file is replaced.
+//! A change counts as made only once it is published. Until then it is made again if the operator's file is replaced, but
+//! not if it is undone in that file. The file's record names the changes that it was given, which tells the two apart.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -9,14 +10,16 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::SystemTime;
 
+use directory::Version;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Directory, PublicKey, RelayId};
 
 use super::hosts::Host;
-use super::record::Record;
+use super::record::{Defaults, Record};
 use super::{at_address, folder, with_key};
 use crate::config::DIRECTORY_FILE;
 use crate::document::{self, Document};
+use crate::publish::preamble;
 use crate::{Listing, Problem};
 
 pub(super) const FILE: &str = "hosts.applied";
@@ -34,6 +37,15 @@ pub(super) struct Applied {
     /// The cells that have been founded, and are yet to be published.
     #[serde(default)]
     pub new_cells: BTreeSet<CellId>,
+    /// The options that have been given, and are yet to be published.
+    #[serde(default)]
+    pub options: Defaults,
+    /// The name of the changes that are yet to be published.
+    #[serde(default)]
+    pub draft: Option<String>,
+    /// The directory before each run whose removals are yet to be published, so that a line can be put back.
+    #[serde(default)]
+    pub before_removals: Vec<String>,
 }
 
 /// One relay's line.
@@ -94,6 +106,10 @@ impl Word {
     fn settle(&mut self, published: &str) {
         self.was.take_if(|_| self.said == published);
     }
+
+    fn forget_if_undone(&mut self, drafted: &str) {
+        self.was.take_if(|_| self.said != drafted);
+    }
 }
 
 impl Line {
@@ -108,6 +124,10 @@ impl Line {
             words: host.words().map(|(word, said)| (word.into(), Word::new(said))).collect(),
             unpublished: None,
         }
+    }
+
+    fn is_settled(&self) -> bool {
+        self.unpublished.is_none() && self.words.values().all(|it| it.was.is_none())
     }
 
     pub fn is_of(&self, host: &Host) -> bool {
@@ -204,13 +224,46 @@ impl Applied {
         lines.map(|it| (it.host.clone(), it.address)).collect()
     }
 
-    /// Takes those changes for made that a published `directory` has.
-    pub fn settle(&mut self, directory: &Directory) {
+    /// Names the changes that are yet to be published, if there are any, as made in a file whose head has this `version`.
+    pub fn name_draft(&mut self, version: Version) {
+        let lines: Vec<_> = self.lines.iter().filter(|it| !it.is_settled()).collect();
+        let link = self.link.as_ref().filter(|it| it.was.is_some());
+        let has_changes = !lines.is_empty() || link.is_some() || self.options != Defaults::default();
+        let changes = serde_json::to_string(&(version.in_full(), lines, link, &self.options));
+        self.draft = has_changes.then(|| preamble::short_hash(&changes.expect("it is plain data")));
+    }
+
+    /// If the file with this `directory` and `record` was given the changes, forgets those that it no longer has. Otherwise
+    /// it has none of the removals, so there are none to put back.
+    pub fn forget_undone(&mut self, directory: &Directory, record: &Record) {
+        let Some(options) = record.options.as_ref().filter(|it| it.draft.is_some() && it.draft == self.draft)
+        else {
+            return self.before_removals.clear();
+        };
+        self.options = self.options.without(&self.options.without(options));
+        self.link.iter_mut().for_each(|it| it.forget_if_undone(&directory.link_rate.as_mbps().to_string()));
+        self.lines.retain_mut(|line| {
+            if line.is_settled() {
+                return true;
+            }
+            let Some(id) = line.find(directory) else {
+                line.unpublished.take_if(|it| *it == Step::Addition);
+                return true;
+            };
+            for (word, drafted) in Host::of(directory, id).words() {
+                line.words.get_mut(word).into_iter().for_each(|it| it.forget_if_undone(&drafted));
+            }
+            line.unpublished != Some(Step::Removal)
+        });
+    }
+
+    /// Takes those changes for made that a published `directory` and its `record` have.
+    pub fn settle(&mut self, directory: &Directory, record: &Record) {
+        self.options = self.options.without(&record.options.clone().unwrap_or_default());
         self.link.iter_mut().for_each(|it| it.settle(&directory.link_rate.as_mbps().to_string()));
         self.new_cells.retain(|id| !directory.cells.contains_key(id));
-        let is_settled = |it: &Line| it.unpublished.is_none() && it.words.values().all(|it| it.was.is_none());
         self.lines.retain_mut(|line| {
-            if is_settled(line) {
+            if line.is_settled() {
                 return true;
             }
             let Some(id) = line.find(directory) else { return line.unpublished != Some(Step::Removal) };
@@ -220,6 +273,9 @@ impl Applied {
             }
             true
         });
+        if self.lines.iter().all(|it| it.unpublished != Some(Step::Removal)) {
+            self.before_removals.clear();
+        }
     }
 }
 
@@ -227,7 +283,11 @@ impl Applied {
 pub fn note_published(path: &Path, file: &str) -> Result<(), Problem> {
     let out = document::folder_of(path);
     let Some(mut applied) = Applied::stored(out)? else { return Ok(()) };
-    applied.settle(&Listing::parse(path, file.into())?.directory);
+    let (directory, record) = (Listing::parse(path, file.into())?.directory, Record::read(file)?);
+    if record.options.as_ref().is_some_and(|it| it.draft == applied.draft) {
+        applied.forget_undone(&directory, &record);
+    }
+    applied.settle(&directory, &record);
     applied.write(out)
 }
 

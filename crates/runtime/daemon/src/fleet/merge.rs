@@ -9,7 +9,7 @@ use super::applied::{Applied, Conflict, Line, Step, Word};
 use super::furnish::admin_url;
 use super::hosts::Host;
 use super::record::{Defaults, Record};
-use super::{DEFAULT_RATE, Options, numbering};
+use super::{DEFAULT_RATE, Options, cells, numbering, with_key};
 use crate::document::Document;
 use crate::{Listing, Problem, secrets};
 
@@ -37,12 +37,16 @@ impl Merge<'_> {
         let addresses: BTreeMap<_, _> =
             before.relays().filter_map(|id| Some((before.member(id)?.address, id))).collect();
         for host in hosts {
-            let line = earlier.remove(&(host.address, host.site.clone()));
+            let mut line = earlier.remove(&(host.address, host.site.clone()));
             let listed = addresses.get(&host.address).filter(|id| before.site_name(id.site) == host.site);
             let id = listed.copied().or_else(|| line.as_ref()?.find(&before));
+            let id = id.or_else(|| self.put_back(line.as_mut()?, &applied.before_removals));
             lined.extend(id);
-            if id.is_none() && line.is_none() && !applied.is_whole && !before.sites.is_empty() {
-                self.check_new(host)?;
+            if id.is_none() && !before.sites.is_empty() {
+                self.check_own_key(host, &before, line.iter().chain(earlier.values()))?;
+                if line.is_none() && !applied.is_whole {
+                    self.check_new(host)?;
+                }
             }
             applied.lines.push(self.apply(host, id, line)?);
         }
@@ -64,6 +68,37 @@ impl Merge<'_> {
         }
         applied.is_whole = true;
         self.apply_link_rate(&mut applied.link)
+    }
+
+    /// Lists the relay of `line` as it was, if one of the runs that began with the directories `before` removed it.
+    fn put_back(&mut self, line: &mut Line, before: &[String]) -> Option<RelayId> {
+        line.unpublished.filter(|it| *it == Step::Removal)?;
+        let mut before = before.iter().rev().filter_map(|it| Listing::parse("directory", it.clone()).ok());
+        let (id, old) = before.find_map(|it| Some((it.directory.relay_named(&line.relay)?, it)))?;
+        restore(self.listing, id, &old)?;
+        // Its addition may not have been published either.
+        line.unpublished = Some(Step::Addition);
+        Some(id)
+    }
+
+    /// Only a join brings a host's own key into a fleet. One that the `directory` does not list, and that none of the `known`
+    /// lines had, may have been removed by a version that kept no record of that.
+    fn check_own_key<'l>(
+        &self,
+        host: &Host,
+        directory: &Directory,
+        mut known: impl Iterator<Item = &'l Line>,
+    ) -> Result<(), Problem> {
+        let Some([key, _]) = host.keys else { return Ok(()) };
+        // The record has more to say of a key that it knows.
+        if with_key(directory, key).is_some()
+            || self.record.former_owner(key, directory).is_some()
+            || known.any(|it| it.key == key && it.unpublished != Some(Step::Removal))
+        {
+            return Ok(());
+        }
+        let what = "this key is not listed, and may have been removed";
+        Err(self.list.problem_at(host.line.clone(), what, "take out this line, and let the host join"))
     }
 
     /// Refuses a line whose past is not known, since its relay may have been removed. An upgraded fleet has no such past
@@ -244,6 +279,38 @@ pub(super) fn update(
         unpublished: unpublished.filter(|it| *it == Step::Addition),
         ..Line::new(host, id, directory)
     })
+}
+
+/// Undoes what [`remove`] did to the `old` listing, unless the relay's id or its key has been given to another.
+fn restore(listing: &mut Listing, id: RelayId, old: &Listing) -> Option<()> {
+    let (directory, was) = (&mut listing.directory, &old.directory);
+    let (site, member) = (&was.sites[&id.site], was.member(id)?);
+    let is_site_gone = !directory.sites.contains_key(&id.site);
+    let is_taken = directory.member(id).is_some() || with_key(directory, member.exchange_key).is_some();
+    if is_taken || directory.site_named(&site.name) != (!is_site_gone).then_some(id.site) {
+        return None;
+    }
+    let site = directory.sites.entry(id.site).or_insert(Site { relays: BTreeMap::new(), ..site.clone() });
+    site.relays.insert(id.index, member.clone());
+    listing.admin.extend(old.admin.get(&id).map(|url| (id, url.clone())));
+    for cell in cells::served_by(id, was) {
+        let place = was.cells[&cell].proxies.iter().position(|&it| it == id)?;
+        directory.cells.entry(cell).and_modify(|it| it.proxies.insert(place.min(it.proxies.len()), id));
+    }
+    if is_site_gone {
+        let sites: BTreeSet<_> = directory.sites.keys().copied().collect();
+        let returns =
+            |&(a, b): &_| (a == id.site || b == id.site) && sites.contains(&a) && sites.contains(&b);
+        directory.links.extend(was.links.clone().into_iter().filter(|it| returns(&it.0)));
+        directory.prices.extend(was.prices.clone().into_iter().filter(|it| returns(&it.0)));
+        for (risk, link) in was.risks.iter().flat_map(|(risk, links)| links.iter().map(move |it| (risk, it)))
+        {
+            if returns(link) {
+                directory.risks.entry(risk.clone()).or_default().extend([*link]);
+            }
+        }
+    }
+    Some(())
 }
 
 /// Takes out a relay, and its site if that has no other. Two lines may have stood for it.

@@ -64,7 +64,8 @@ pub(super) fn choose_neighbours(directory: &mut Directory, old: &Directory) {
         let (best, mut more) = (&after.sites[id], after.sites[id].neighbours.clone());
         let is_edited =
             |was: &wire::Site| !site.neighbours.starts_with(&was.neighbours) || site.spread != was.spread;
-        if before.sites.get(id).is_some_and(is_edited) {
+        // Only a site that is put back has a list, and is not in the old directory.
+        if before.sites.get(id).map_or(!site.neighbours.is_empty(), is_edited) {
             more.retain(|it| !old.sites.contains_key(it));
         } else {
             std::mem::swap(&mut site.neighbours, &mut more);

@@ -15,6 +15,8 @@ use super::{Options, folder};
 use crate::publish::preamble;
 use crate::{Config, Listing, Problem, secrets};
 
+pub(super) const MAKE_A_NEW_KEY: &str = "delete the host's relay.key, and let it join with a new one";
+
 #[derive(Clone, Default, Deserialize)]
 #[serde(default)]
 pub(super) struct Record {
@@ -27,7 +29,7 @@ pub(super) struct Record {
 }
 
 /// What a new relay gets.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct Defaults {
     /// It has another name in the file, so that a search for `mbps` finds only capacities that are in force.
@@ -37,6 +39,8 @@ pub(super) struct Defaults {
     pub open_admin: bool,
     pub turn: bool,
     pub state: Option<PathBuf>,
+    /// Names the changes that `meshline fleet` last made in this file, or in one that it was made from.
+    pub draft: Option<String>,
 }
 
 /// What a new proxy must know of its cell.
@@ -96,7 +100,7 @@ impl Record {
     pub fn check_key(&self, key: PublicKey, directory: &Directory) -> Result<(), Problem> {
         self.former_owner(key, directory).map_or(Ok(()), |name| {
             let what = format!("this key was {name}'s, and has been removed from the fleet");
-            Err(Problem::new(what, "delete the host's relay.key, and let it join with a new one"))
+            Err(Problem::new(what, MAKE_A_NEW_KEY))
         })
     }
 
@@ -121,12 +125,32 @@ impl Record {
 impl Defaults {
     /// These, under the options that a command was `given`.
     pub fn under(&self, given: &Options) -> Self {
+        let Options { relay_rate, lanes, open_admin, turn, .. } = *given;
+        let (relay_mbps, state) = (relay_rate.map(Rate::as_mbps), given.state.clone());
+        self.with(&Self { relay_mbps, lanes, open_admin, turn, state, draft: None })
+    }
+
+    /// These, with each option that the `other` sets.
+    pub fn with(&self, other: &Self) -> Self {
         Self {
-            relay_mbps: given.relay_rate.map(Rate::as_mbps).or(self.relay_mbps),
-            lanes: given.lanes.or(self.lanes),
-            open_admin: given.open_admin || self.open_admin,
-            turn: given.turn || self.turn,
-            state: given.state.clone().or(self.state.clone()),
+            relay_mbps: other.relay_mbps.or(self.relay_mbps),
+            lanes: other.lanes.or(self.lanes),
+            open_admin: other.open_admin || self.open_admin,
+            turn: other.turn || self.turn,
+            state: other.state.clone().or(self.state.clone()),
+            draft: self.draft.clone(),
+        }
+    }
+
+    /// Those of these options that the `other` does not have.
+    pub fn without(&self, other: &Self) -> Self {
+        Self {
+            relay_mbps: self.relay_mbps.filter(|_| self.relay_mbps != other.relay_mbps),
+            lanes: self.lanes.filter(|_| self.lanes != other.lanes),
+            open_admin: self.open_admin && !other.open_admin,
+            turn: self.turn && !other.turn,
+            state: self.state.clone().filter(|_| self.state != other.state),
+            draft: None,
         }
     }
 

@@ -86,7 +86,12 @@ pub(super) fn former_publisher(key: PublicKey) -> String {
 
 /// How the record names a key: by 64 bits of the SHA-256 of its text. A search for a removed key then finds nothing.
 pub(crate) fn fingerprint(key: PublicKey) -> String {
-    let hash = digest(&SHA256, String::from(key).as_bytes());
+    short_hash(&String::from(key))
+}
+
+/// The first 64 bits of the SHA-256 of `text`, in hexadecimal.
+pub(crate) fn short_hash(text: &str) -> String {
+    let hash = digest(&SHA256, text.as_bytes());
     format!("{:016x}", u64::from_be_bytes(*hash.as_ref().first_chunk().expect("32 bytes")))
 }
 

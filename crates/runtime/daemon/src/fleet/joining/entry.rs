@@ -7,8 +7,8 @@ use wire::{CellId, Directory, RelayId, Secret};
 
 use crate::fleet::applied::{Line, Word};
 use crate::fleet::hosts::Host;
-use crate::fleet::record::{Defaults, Record};
-use crate::fleet::{Options, at_address, cells, folder, merge, numbering};
+use crate::fleet::record::{Defaults, MAKE_A_NEW_KEY, Record};
+use crate::fleet::{Options, at_address, cells, folder, merge, numbering, with_key};
 use crate::publish::Edition;
 use crate::{Listing, Problem};
 
@@ -16,6 +16,8 @@ pub(super) struct Entry<'a> {
     pub host: &'a Host,
     /// Whether it may take the place of a relay with other keys.
     pub replaces: bool,
+    /// Whether its key has been in a published directory.
+    pub was_published: bool,
     /// Its earlier line in the list of hosts.
     pub line: Option<Line>,
     /// The operator's file, whose unpublished relays keep their names, and its record.
@@ -111,6 +113,10 @@ impl Entry<'_> {
         let (Host { address, site, .. }, draft) = (self.host, self.draft.0);
         let keys = self.host.keys.expect("a host that joins has made its keys");
         [fleet, self.draft].iter().try_for_each(|(it, record)| record.check_key(keys[0], it))?;
+        // Commands of earlier versions keep no record of removals, and drop that of later ones.
+        if self.was_published && with_key(directory, keys[0]).is_none() {
+            return Err(Problem::new("this key has been listed, and no longer is", MAKE_A_NEW_KEY));
+        }
         let is_unpublished = |&id: &RelayId| {
             let site = directory.site_named(draft.site_name(id.site));
             directory.member(id).is_none()

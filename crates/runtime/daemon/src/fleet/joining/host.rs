@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use directory::Signed;
 use ureq::Agent;
-use wire::{Identity, Secret};
+use wire::{Identity, PublicKey, Secret};
 
 use super::message::{Answer, Application, Ephemeral, seal};
 use crate::config::DIRECTORY_FILE;
-use crate::fleet::{hosts, make_folder};
+use crate::fleet::{hosts, make_folder, with_key};
+use crate::publish::Edition;
 use crate::spread::disk::PROVISIONAL_FILE;
 use crate::{Config, Problem, document, secrets};
 
@@ -50,6 +51,7 @@ pub fn join(
         keys,
         state,
         replaces,
+        was_published: was_published(out, keys[0]).unwrap_or_default(),
         challenge,
         ephemeral: own.public(),
     };
@@ -67,6 +69,23 @@ pub fn join(
             Ok((name, is_published))
         }
     }
+}
+
+/// Whether the relay in `out` has had a published directory that lists its `key`. One that has heard of its removal may
+/// have only a later directory, and then its key is older than the configuration that it was given.
+fn was_published(out: &Path, key: PublicKey) -> Option<bool> {
+    let path = out.join("relay.toml");
+    let config = Config::read(&path).ok()?.anchored(&path);
+    let modified = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
+    let shows_it = |copy: &PathBuf| {
+        let copy = Edition::parse(copy, std::fs::read_to_string(copy).ok()?).ok()?;
+        let directory = &copy.listing.directory;
+        let has_left = directory.relay_named(&config.name).is_none()
+            && !out.join(PROVISIONAL_FILE).exists()
+            && modified(&out.join("relay.key")) <= modified(&path);
+        Some(copy.version.serial > 0 && (with_key(directory, key).is_some() || has_left))
+    };
+    Some([&config.directory, &out.join(DIRECTORY_FILE)].into_iter().any(|it| shows_it(it) == Some(true)))
 }
 
 /// The copy that is there may be the relay's own, and have a change that this `file` lacks.

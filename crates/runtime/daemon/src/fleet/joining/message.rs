@@ -26,6 +26,9 @@ pub struct Application {
     pub state: Option<PathBuf>,
     /// Whether it may take the place of a relay that is listed at that address with other keys.
     pub replaces: bool,
+    /// Whether its own files show that a published directory has listed those keys.
+    #[serde(default)]
+    pub was_published: bool,
     /// What the registrar has just given it, to show that this request is no recording.
     #[serde(default)]
     pub challenge: Vec<u8>,
@@ -108,6 +111,7 @@ mod tests {
             keys: [own.public(); 2],
             state: None,
             replaces: false,
+            was_published: false,
             challenge: Vec::new(),
             ephemeral: own.public(),
         };

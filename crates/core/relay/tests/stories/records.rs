@@ -1,0 +1,73 @@
+//! What a call's record says, beside what happened to the call.
+
+use attack::{Handle, World, address, directory};
+use meshline_relay::{Blame, CallRecord, Reports};
+use wire::{Credential, Party, SiteId, Span, VideoRate};
+
+fn call(sites: &[u8], homes: [u8; 2]) -> (World, [Credential; 2], [Handle; 2]) {
+    let mut world = World::new(directory(sites, 100.0));
+    let credentials = world.mint(VideoRate::NONE, homes);
+    let phones = credentials.each_ref().map(|credential| world.join(credential, VideoRate::NONE));
+    world.run(Span::from_secs(5));
+    (world, credentials, phones)
+}
+
+fn hang_up(world: &mut World, phone: Handle) {
+    let now = world.now;
+    world.phone(phone).caller.hang_up(now);
+    world.run(Span::from_secs(1));
+}
+
+fn record(mut world: World) -> CallRecord {
+    world.run(Span::from_secs(80));
+    let (call, mut reports) = (world.reports[0].call(), Reports::default());
+    world.reports.drain(..).for_each(|report| _ = reports.add(report));
+    reports.record(call, &world.directory)
+}
+
+#[test]
+fn a_silence_until_the_end_is_blamed_on_a_sender_that_died() {
+    let (mut world, _, [a, b]) = call(&[2, 2], [0, 1]);
+    world.kill(a);
+    world.run(Span::from_secs(6));
+    hang_up(&mut world, b);
+    assert_eq!(record(world).blame, Some(Blame::LastMile(Party::A)));
+}
+
+#[test]
+fn a_silence_until_the_end_is_blamed_on_the_overlay_if_it_began_there() {
+    let (mut world, _, [a, b]) = call(&[2, 2], [0, 1]);
+    let [london, paris] =
+        [0, 1].map(|site| Vec::from_iter(world.directory.relays_at(SiteId(site)).map(address)));
+    for (&near, &far) in london.iter().flat_map(|near| paris.iter().map(move |far| (near, far))) {
+        world.broken_paths.extend([[near, far], [a, far], [near, b]]);
+    }
+    world.run(Span::from_secs(6));
+    hang_up(&mut world, b);
+    world.broken_paths.clear();
+    let record = record(world);
+    assert_eq!((record.blame, record.is_hit), (Some(Blame::Overlay), true));
+}
+
+#[test]
+fn the_gap_of_an_edge_that_comes_back_is_blamed_on_the_overlay() {
+    let (mut world, credentials, [a, _]) = call(&[1], [0, 0]);
+    world.kill(address(credentials[0].edges[0].id));
+    world.run(Span::from_secs(1));
+    world.start(credentials[0].edges[0].id);
+    world.run(Span::from_secs(6));
+    hang_up(&mut world, a);
+    let record = record(world);
+    assert_eq!((record.blame, record.is_hit), (Some(Blame::Overlay), true));
+}
+
+#[test]
+fn a_party_that_joins_again_does_not_shorten_its_call() {
+    let (mut world, credentials, [a, _]) = call(&[2, 2], [0, 1]);
+    world.run(Span::from_secs(10));
+    world.kill(a);
+    let a = world.join(&credentials[0], VideoRate::NONE);
+    world.run(Span::from_secs(5));
+    hang_up(&mut world, a);
+    assert!((19..=21).contains(&record(world).seconds));
+}
