@@ -25,6 +25,8 @@ pub(crate) struct Versions {
     held: BTreeMap<u8, (ShortVersion, Instant)>,
     /// What link state should say of them. One relay may hold what no other will take, and must not cost their votes.
     pub site: SiteVersions,
+    /// The sequence number of each site's LSA, and when it was first seen.
+    lsas_seen: BTreeMap<SiteId, (u64, Instant)>,
 }
 
 impl Versions {
@@ -84,7 +86,9 @@ impl Relay {
     pub fn voters_out_of_reach(&mut self, voters: &BTreeSet<RelayId>) -> BTreeSet<RelayId> {
         let (me, silent) = (self.parts.view.me, BTreeSet::from_iter(self.silent_neighbours()));
         let heard = &BTreeSet::from_iter(self.neighbours().into_iter().chain([me])) - &silent;
-        let reached = self.sites_within_reach();
+        let speaking =
+            self.sites_with_a_recent_lsa().into_iter().chain(heard.iter().map(|it| it.site)).collect();
+        let reached = self.sites_within_reach(&speaking);
         let mut lost: BTreeSet<_> = voters.iter().copied().filter(|it| !reached.contains(&it.site)).collect();
         for site in reached {
             let here = RelayId { site, index: 0 }..=RelayId { site, index: u8::MAX };
@@ -118,11 +122,25 @@ impl Relay {
         advertised
     }
 
+    fn sites_with_a_recent_lsa(&mut self) -> Vec<SiteId> {
+        let (now, view) = (self.now, &mut self.parts.view);
+        let patience = time_to_notice_a_cut(&view.directory);
+        let mut is_recent = |&site: &SiteId| {
+            let seq = view.table.seq(site);
+            let seen = view.versions.lsas_seen.entry(site).or_insert((seq, now));
+            if seen.0 != seq {
+                *seen = (seq, now);
+            }
+            now < seen.1 + patience
+        };
+        view.directory.sites.keys().copied().filter(|it| is_recent(it)).collect()
+    }
+
     /// Its own site, and those to which link state shows a way. If it hears no relay at all, its link state shows nothing.
-    fn sites_within_reach(&self) -> BTreeSet<SiteId> {
+    /// They must also be `speaking`, since a site on the way may never live long enough to say that its links are down.
+    fn sites_within_reach(&self, speaking: &BTreeSet<SiteId>) -> BTreeSet<SiteId> {
         let view = &self.parts.view;
-        let mut unreached: Vec<_> =
-            view.directory.sites.keys().copied().filter(|&it| it != view.me.site).collect();
+        let mut unreached: Vec<_> = speaking.iter().copied().filter(|&it| it != view.me.site).collect();
         let (mut reached, mut next) = (Vec::new(), 0);
         let mut from = Some(view.me.site).filter(|_| self.hears_neighbours().contains(&Some(true)));
         while let Some(here) = from {

@@ -396,6 +396,29 @@ fn relays_of_a_large_fleet_notice_a_cut_within_the_time_that_a_publisher_allows(
     }
 }
 
+/// That relay never measures its links for long enough to advertise them as down.
+#[test]
+fn a_minority_loses_its_lease_though_one_of_its_relays_keeps_restarting() {
+    for phase in 0..6 {
+        let mut world = World::new(directory(&[1, 1, 3, 2], 100.0));
+        let all: Vec<_> = world.directory.relays().collect();
+        let (voters, (few, most)) = (all.iter().copied().collect(), all.split_at(2));
+        let mut lost = 0;
+        for look in 0..24 {
+            if look % 6 == 0 {
+                world.start(few[0]);
+            }
+            if look == 6 + phase {
+                few.iter()
+                    .for_each(|&a| most.iter().for_each(|&b| world.sever(address(a), address(b), true)));
+            }
+            lost = world.relay(few[1]).voters_out_of_reach(&voters).len();
+            world.run(ms(250));
+        }
+        assert_eq!(lost, most.len(), "in phase {phase}");
+    }
+}
+
 /// Such a part of a site has a leader, but may have no gateway to measure a link. Rome is reached only by way of Paris.
 #[test]
 fn no_minority_of_a_fleet_with_large_sites_keeps_its_lease() {

@@ -289,3 +289,27 @@ fn a_removed_host_does_not_join_with_its_key_though_the_record_is_gone() {
     fs::remove_file(fleet.folder.path().join("stolen/relay.key")).unwrap();
     assert!(join(&fleet, "stolen", &line).status.success());
 }
+
+#[test]
+fn a_join_does_not_make_an_old_list_pass_for_an_edit() {
+    let fleet = start(&["london", "paris"]);
+    edit_hosts(&fleet, |hosts| format!("{hosts}{} rome\n", ipv4()));
+    let hosts = fs::File::open(fleet.folder.path().join("hosts")).unwrap();
+    hosts.set_modified(std::time::UNIX_EPOCH).unwrap();
+    join_changes_nothing_else(&fleet);
+    assert!(!fleet.attempt("fleet hosts").status.success());
+}
+
+#[test]
+fn a_site_keeps_its_settings_if_a_host_joins_it_while_its_last_is_being_removed() {
+    let fleet = start(&["london", "paris", "basement at=48.9,2.3"]);
+    let link = "\n[[link]]\nbetween = [\"london\", \"basement\"]\nmbps = 5.0\n";
+    fs::write(fleet.shared("directory.toml"), file(&fleet) + link).unwrap();
+    fleet.run("publish");
+    edit_hosts(&fleet, |hosts| hosts.split_inclusive('\n').filter(|it| !it.contains("basement")).collect());
+    fleet.run("fleet hosts");
+    assert!(join(&fleet, "successor", &format!("{} basement", ipv4())).status.success());
+    let directory = fleet.listing().directory;
+    assert_eq!(directory.sites[&directory.site_named("basement").unwrap()].position, (48.9, 2.3));
+    assert_eq!(directory.links, listing(&fleet).directory.links);
+}

@@ -387,3 +387,52 @@ fn a_key_that_an_earlier_version_removed_is_learnt_from_its_folder() {
     edit_hosts(&fleet, |hosts| format!("{hosts}192.0.2.3 paris keys={keys}\n"));
     assert!(run(&fleet, "").1.contains("was paris/0's"));
 }
+
+#[test]
+fn a_list_is_not_refused_for_a_date_that_a_backup_or_a_wrong_clock_gave_it() {
+    let fleet = plan(THREE, "");
+    let date = |it| fs::File::open(fleet.folder.path().join("hosts")).unwrap().set_modified(it).unwrap();
+    date(std::time::UNIX_EPOCH);
+    fleet.run("fleet hosts");
+    date(std::time::SystemTime::now() + std::time::Duration::from_secs(3_600));
+    fleet.run("fleet hosts");
+    edit_hosts(&fleet, |hosts| hosts + "192.0.2.4 rome\n");
+    fleet.run("fleet hosts");
+}
+
+#[test]
+fn a_proxy_that_is_added_again_gets_the_limits_that_the_fleet_has_now() {
+    let fleet = plan(&format!("{THREE}{STORES}"), "");
+    let theirs = file(&fleet).replace("retention_s = 600", "retention_s = 86400");
+    edit_hosts(&fleet, |hosts| hosts.replace("2.1 ", "2.4 "));
+    fleet.run("fleet hosts");
+    fs::write(fleet.shared("directory.toml"), theirs).unwrap();
+    fleet.run("fleet hosts");
+    assert_eq!(config(&fleet, "london/2").mailbox[0].store.limits.retention_s, 86_400);
+}
+
+#[test]
+fn no_proxy_is_certified_by_an_authority_that_is_not_its_cells() {
+    let hosts = format!("{THREE}{STORES}");
+    let (fleet, colleague) = (plan(&hosts, ""), plan(&hosts, ""));
+    fs::write(fleet.shared("directory.toml"), file(&colleague)).unwrap();
+    assert!(run(&fleet, "").1.contains("Do NOT use cell-0-ca"));
+    edit_hosts(&fleet, |hosts| hosts.replace("2.1 ", "2.4 "));
+    assert!(run(&fleet, "").1.contains("not the authority"));
+    for file in ["cell-0-ca.pem", "cell-0-ca.key"] {
+        fs::copy(colleague.shared(file), fleet.shared(file)).unwrap();
+    }
+    fleet.run("fleet hosts");
+}
+
+#[test]
+fn a_folder_is_set_aside_if_a_colleagues_host_has_got_its_name() {
+    let (fleet, colleague) = (plan(THREE, ""), plan(THREE, ""));
+    for (it, line) in [(&fleet, "192.0.2.4 paris tcp=443\n"), (&colleague, "192.0.2.5 paris\n")] {
+        edit_hosts(it, |hosts| hosts + line);
+        it.run("fleet hosts");
+    }
+    fs::write(fleet.shared("directory.toml"), file(&colleague)).unwrap();
+    fleet.run("fleet hosts");
+    assert!(!fleet.shared("paris-1").exists() && config(&fleet, "paris/2").tcp.is_some());
+}

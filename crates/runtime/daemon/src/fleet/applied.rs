@@ -31,6 +31,9 @@ pub(super) struct Applied {
     /// When the list had last been modified.
     #[serde(default)]
     modified: Option<SystemTime>,
+    /// The hash of its text. A backup may give it back with a less exact date.
+    #[serde(default)]
+    hash: Option<String>,
     /// What `--link-mbps` said.
     pub link: Option<Word>,
     pub lines: Vec<Line>,
@@ -189,24 +192,39 @@ impl Applied {
     }
 
     /// Notes the date of the `list`, and refuses one that is older than the last. It would look like an edit.
-    pub fn dated(self, list: &Path) -> Result<Self, Problem> {
-        if modified(list) < self.modified {
-            let what = format!("{} is older than the list that was last applied", list.display());
+    pub fn dated(mut self, list: &Document) -> Result<Self, Problem> {
+        if self.is_newer_than(list) {
+            let what = format!("{} is older than the list that was last applied", list.path.display());
             return Err(Problem::new(what, "bring it up to date, or `touch` it if you mean its differences"));
         }
-        Ok(Self { modified: modified(list), ..self })
+        self.note_date(list);
+        Ok(self)
     }
 
-    /// Forgets the lines if the `list` is gone or is older, so that it removes nobody once a line has been added to it.
-    pub fn forget_if_lost(&mut self, list: &Path) {
-        if !list.exists() || modified(list) < self.modified {
-            self.lines.clear();
+    /// Whether the list that was applied is another than this `list`, and a later one.
+    pub fn is_newer_than(&self, list: &Document) -> bool {
+        // A date that is yet to come was that of a wrong clock.
+        let noted = self.modified.filter(|&it| it <= SystemTime::now());
+        modified(&list.path) < noted && self.hash != Some(preamble::short_hash(&list.text))
+    }
+
+    pub fn note_date(&mut self, list: &Document) {
+        let date = modified(&list.path).filter(|&it| it <= SystemTime::now());
+        (self.modified, self.hash) = (date, Some(preamble::short_hash(&list.text)));
+    }
+
+    /// Renames the folder of each unpublished relay whose name the `directory` gives to another host.
+    pub fn set_aside_overtaken_folders(&self, directory: &Directory, out: &Path) -> Result<(), Problem> {
+        for line in self.lines.iter().filter(|it| it.unpublished == Some(Step::Addition)) {
+            let Some(id) = directory.relay_named(&line.relay) else { continue };
+            let folder = folder(out, directory, id);
+            let aside =
+                folder.with_added_extension(format!("unpublished-{}", preamble::fingerprint(line.key)));
+            if line.find(directory) != Some(id) && folder.exists() && !aside.exists() {
+                fs::rename(&folder, aside).map_err(|error| Problem::io("rename", &folder, &error))?;
+            }
         }
-    }
-
-    /// Notes the date of a `list` to which a line has been added.
-    pub fn note_date(&mut self, list: &Path) {
-        self.modified = modified(list);
+        Ok(())
     }
 
     /// This, with the new cells of a `later` one.

@@ -61,7 +61,7 @@ pub(super) fn learn(record: &mut Record, stores: &[Host], directory: &Directory,
     }
 }
 
-fn raise(limits: &mut Limits, others: impl Iterator<Item = Limits>) {
+pub(super) fn raise(limits: &mut Limits, others: impl Iterator<Item = Limits>) {
     let greater = |a: Limits, b: Limits| Limits {
         retention_s: a.retention_s.max(b.retention_s),
         memory_s: a.memory_s.max(b.memory_s),
@@ -180,7 +180,19 @@ fn access(id: CellId, record: &Record, out: &Path) -> Result<(Store, Option<Auth
     let unknown =
         || Problem::new(format!("the stores of cell {} are not known", id.0), "list them in the hosts");
     let store = record.cell.get(&id).ok_or_else(unknown)?;
+    if has_another_authority(id, record, out) {
+        let what =
+            format!("cell-{}-ca.pem in {} is not the authority that the cell has", id.0, out.display());
+        return Err(Problem::new(what, "get that file and its key from whoever founded the cell"));
+    }
     Ok((store.clone(), needs_tls(store).then(|| Authority::load(id, out)).transpose()?))
+}
+
+/// Whether `folder` has a certificate for an authority of the cell `id` that is not the recorded one. Each operator who runs
+/// `meshline fleet` with a new cell's lines makes one, and only one of them is published.
+pub(super) fn has_another_authority(id: CellId, record: &Record, folder: &Path) -> bool {
+    let recorded = record.cell.get(&id).and_then(|it| it.authority.as_ref());
+    recorded.zip(Authority::fingerprint(id, folder)).is_some_and(|(recorded, it)| *recorded != it)
 }
 
 /// The cells of which `relay` is a proxy.
@@ -188,14 +200,19 @@ pub(super) fn served_by(relay: RelayId, directory: &Directory) -> impl Iterator<
     directory.cells.iter().filter(move |(_, cell)| cell.proxies.contains(&relay)).map(|(&id, _)| id)
 }
 
-/// Checks that `relay` can be admitted to each of those.
+/// Checks that `relay` can be admitted to each of those, unless its folder shows that it has been.
 pub(super) fn check_access(
     relay: RelayId,
     directory: &Directory,
     record: &Record,
     out: &Path,
 ) -> Result<(), Problem> {
-    let mut cells = served_by(relay, directory).filter(|&id| !is_one_file(id, directory, out));
+    let folder = super::folder(out, directory, relay);
+    let mailboxes = Config::read(&folder.join("relay.toml")).map(|it| it.mailbox).unwrap_or_default();
+    let is_admitted =
+        |id| mailboxes.iter().any(|it| it.cell == id) && !has_another_authority(id, record, &folder);
+    let mut cells =
+        served_by(relay, directory).filter(|&id| !is_one_file(id, directory, out) && !is_admitted(id));
     cells.try_for_each(|id| access(id, record, out).map(drop))
 }
 
@@ -246,6 +263,17 @@ pub(super) fn notes_on_limits(record: &Record, old: &Directory, new: &Directory)
     record.cell.iter().filter_map(note).collect()
 }
 
+/// Says which of the `directory`'s cells have an authority that `out` lacks.
+pub(super) fn notes_on_authorities(record: &Record, directory: &Directory, out: &Path) -> Vec<String> {
+    let note = |CellId(id): &CellId| {
+        format!(
+            "Cell {id} was published from other files. Do NOT use cell-{id}-ca.*, or the folders here of its stores and \
+             proxies: get them from whoever founded it."
+        )
+    };
+    directory.cells.keys().filter(|&&id| has_another_authority(id, record, out)).map(note).collect()
+}
+
 /// What the operator should know about the mailbox of the fleet in `out`.
 pub fn warnings(directory: &Directory, out: &Path) -> Vec<String> {
     let warning = |(id, cell): (&CellId, &Cell)| match is_one_file(*id, directory, out) {
@@ -269,11 +297,12 @@ impl ListedCell<'_> {
         Store {
             nodes: self.nodes.map(|it| (addresses(it).client, it.site.clone())),
             limits: Limits::default(),
+            authority: None,
         }
     }
 
-    /// Writes each node's configuration and certificate.
-    pub fn furnish(&self, out: &Path) -> Result<Vec<Placed>, Problem> {
+    /// Writes each node's configuration and certificate, and notes their authority in the `record`.
+    pub fn furnish(&self, record: &mut Record, out: &Path) -> Result<Vec<Placed>, Problem> {
         let has_node = (0..3).any(|node| self.folder(out, node).exists());
         let is_kept = self.is_added_again && (has_node || Authority::is_saved(self.id, out));
         let authority = || if is_kept { Authority::load(self.id, out) } else { Authority::new(self.id) };
@@ -301,6 +330,9 @@ impl ListedCell<'_> {
             Ok(Placed { name, address, folder, is_new: true })
         };
         authority.iter().filter(|_| !is_kept).try_for_each(|authority| authority.save(out))?;
+        if let Some(store) = record.cell.get_mut(&self.id).filter(|_| authority.is_some()) {
+            store.authority = Authority::fingerprint(self.id, out);
+        }
         (0..3).map(furnish).collect()
     }
 

@@ -9,6 +9,7 @@ use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, 
 use wire::CellId;
 
 use crate::document::Document;
+use crate::publish::preamble;
 use crate::{Problem, secrets};
 
 /// A cell's certificate authority. Neither it nor what it issues expires, so a cell never stops for a missed renewal.
@@ -29,6 +30,12 @@ impl Authority {
     /// Whether `out` has the last file that [`Self::save`] writes.
     pub fn is_saved(cell: CellId, out: &Path) -> bool {
         out.join(format!("cell-{}-ca.pem", cell.0)).exists()
+    }
+
+    /// The fingerprint of the authority's certificate in `folder`, if there is one.
+    pub fn fingerprint(cell: CellId, folder: &Path) -> Option<String> {
+        let pem = Document::read(&folder.join(format!("cell-{}-ca.pem", cell.0))).ok()?.text;
+        Some(preamble::short_hash(pem.trim()))
     }
 
     /// The authority that was saved in `out`.

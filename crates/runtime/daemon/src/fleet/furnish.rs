@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use wire::{Directory, Identity, RelayId, Secret};
+use wire::{CellId, Directory, Identity, RelayId, Secret};
 
 use super::hosts::{Host, RELAY_PORT, local_ip};
 use super::record::{Defaults, Record};
@@ -21,7 +21,7 @@ const TURN_PORT: u16 = 3478;
 const SEEDS: usize = 4;
 
 /// Writes the keys and the configuration of the relay `id`, and its private `key` unless the host has made its own.
-pub(super) fn furnish(
+fn furnish(
     out: &Path,
     Listing { directory, admin }: &Listing,
     (id, key): (RelayId, Option<Secret>),
@@ -66,18 +66,20 @@ pub(super) fn furnish(
         secrets::write_durably(&folder.join("turn.secret"), secret.strip_suffix('\n').unwrap_or(&secret))?;
         config.turn = Some(TurnConfig::new((config.listen.ip(), TURN_PORT).into(), "turn.secret"));
     }
-    config.mailbox = mailboxes(out, directory, id, record, &state)?;
+    let mailboxes =
+        cells::served_by(id, directory).map(|cell| mailbox(out, directory, (id, cell), record, &state));
+    config.mailbox = mailboxes.collect::<Result<_, _>>()?;
     config.write(&folder.join("relay.toml"))
 }
 
-/// The same, but a folder that an earlier run wrote only gets the mailboxes that its relay needs now. Returns a note if that
-/// has changed it.
+/// The same, but a folder that is there keeps its settings, as far as the `record` allows: it may be older than that. Its
+/// cells' stores may have been others if its relay `was_never_published`. Returns a note if that has changed it.
 pub(super) fn furnish_or_refit(
     out: &Path,
     listing @ Listing { directory, .. }: &Listing,
     newcomer @ (id, _): (RelayId, Option<Secret>),
-    record: &Record,
-    options: &Defaults,
+    (record, options): (&Record, &Defaults),
+    was_never_published: bool,
 ) -> Result<Option<String>, Problem> {
     let folder = folder(out, directory, id);
     let path = folder.join("relay.toml");
@@ -85,34 +87,42 @@ pub(super) fn furnish_or_refit(
         return furnish(out, listing, newcomer, record, options).map(|()| None);
     }
     let config = Config::read(&path)?;
-    let mut mailbox =
-        mailboxes(out, directory, id, record, config.directory.parent().unwrap_or(Path::new("")))?;
-    for new in &mut mailbox {
-        // Limits that were set in the folder stay.
-        let is_same = |old: &&Proxy| (old.cell, &old.store.backend) == (new.cell, &new.store.backend);
-        *new = config.mailbox.iter().find(is_same).unwrap_or(new).clone();
-    }
+    let state = config.directory.parent().unwrap_or(Path::new(""));
+    let refit = |cell| {
+        let old = config.mailbox.iter().find(|it| it.cell == cell);
+        let is_sound = !was_never_published && !cells::has_another_authority(cell, record, &folder);
+        let mut new = match old.filter(|_| is_sound) {
+            Some(old) => old.clone(),
+            None => mailbox(out, directory, (id, cell), record, state)?,
+        };
+        if let Some(old) = old.filter(|it| it.store.backend == new.store.backend) {
+            new = old.clone();
+        }
+        cells::raise(&mut new.store.limits, record.cell.get(&cell).map(|it| it.limits).into_iter());
+        Ok(new)
+    };
+    let mailbox = cells::served_by(id, directory).map(refit).collect::<Result<Vec<_>, Problem>>()?;
     if mailbox == config.mailbox {
         return Ok(None);
     }
     Config { mailbox, ..config }.write(&path)?;
-    Ok(Some(format!("{} has CHANGED, since its relay has other cells: copy it again.", folder.display())))
+    Ok(Some(format!("{} has CHANGED, since its relay's cells have: copy it again.", folder.display())))
 }
 
-/// The settings of the relay `id` for each cell of which it is a proxy. Its certificates are written into its folder.
-fn mailboxes(
+/// The settings of the relay `id` for a `cell` of which it is a proxy. Its certificates are written into its folder.
+fn mailbox(
     out: &Path,
     directory: &Directory,
-    id: RelayId,
+    (id, cell): (RelayId, CellId),
     record: &Record,
     state: &Path,
-) -> Result<Vec<Proxy>, Problem> {
+) -> Result<Proxy, Problem> {
     let (name, folder) = (directory.relay_name(id), folder(out, directory, id));
-    let store = |cell| match cells::is_one_file(cell, directory, out) {
-        true => Ok(mailbox::Config::redb(state.join("mail.redb"))),
-        false => cells::admit(cell, record, (&name, directory.site_name(id.site)), &folder, out),
+    let store = match cells::is_one_file(cell, directory, out) {
+        true => mailbox::Config::redb(state.join("mail.redb")),
+        false => cells::admit(cell, record, (&name, directory.site_name(id.site)), &folder, out)?,
     };
-    cells::served_by(id, directory).map(|cell| store(cell).map(|store| Proxy { cell, store })).collect()
+    Ok(Proxy { cell, store })
 }
 
 /// The host's admin port. Relays that share a host each use the number of their UDP port, which is free for TCP.

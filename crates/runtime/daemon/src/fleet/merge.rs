@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use wire::{Directory, Identity, Member, Rate, RelayId, Secret, Site};
+use wire::{Directory, Identity, Member, Rate, RelayId, Secret, Site, SiteId};
 
 use super::applied::{Applied, Conflict, Line, Step, Word};
 use super::furnish::admin_url;
@@ -228,7 +228,7 @@ pub(super) fn add(
     let site =
         listing.directory.sites.entry(id.site).or_insert_with(|| Site::new(&host.site, BTreeMap::new()));
     // A site that has a place keeps it.
-    let is_new = site.relays.is_empty();
+    let is_new = site.relays.is_empty() && site.position == Default::default();
     let position = host.position.or(given.atlas.get(&host.site).copied().filter(|_| is_new));
     let position =
         position.filter(|_| is_new || site.position == Default::default()).unwrap_or(site.position);
@@ -290,27 +290,29 @@ fn restore(listing: &mut Listing, id: RelayId, old: &Listing) -> Option<()> {
     if is_taken || directory.site_named(&site.name) != (!is_site_gone).then_some(id.site) {
         return None;
     }
-    let site = directory.sites.entry(id.site).or_insert(Site { relays: BTreeMap::new(), ..site.clone() });
-    site.relays.insert(id.index, member.clone());
+    restore_site(directory, id.site, was);
+    directory.sites.get_mut(&id.site)?.relays.insert(id.index, member.clone());
     listing.admin.extend(old.admin.get(&id).map(|url| (id, url.clone())));
     for cell in cells::served_by(id, was) {
         let place = was.cells[&cell].proxies.iter().position(|&it| it == id)?;
         directory.cells.entry(cell).and_modify(|it| it.proxies.insert(place.min(it.proxies.len()), id));
     }
-    if is_site_gone {
-        let sites: BTreeSet<_> = directory.sites.keys().copied().collect();
-        let returns =
-            |&(a, b): &_| (a == id.site || b == id.site) && sites.contains(&a) && sites.contains(&b);
-        directory.links.extend(was.links.clone().into_iter().filter(|it| returns(&it.0)));
-        directory.prices.extend(was.prices.clone().into_iter().filter(|it| returns(&it.0)));
-        for (risk, link) in was.risks.iter().flat_map(|(risk, links)| links.iter().map(move |it| (risk, it)))
-        {
-            if returns(link) {
-                directory.risks.entry(risk.clone()).or_default().extend([*link]);
-            }
+    Some(())
+}
+
+/// Gives a `directory` that lacks the site `id` all that the `old` one says of it, but for its relays.
+pub(super) fn restore_site(directory: &mut Directory, id: SiteId, old: &Directory) {
+    let Some(site) = old.sites.get(&id).filter(|_| !directory.sites.contains_key(&id)) else { return };
+    directory.sites.insert(id, Site { relays: BTreeMap::new(), ..site.clone() });
+    let sites: BTreeSet<_> = directory.sites.keys().copied().collect();
+    let returns = |&(a, b): &_| (a == id || b == id) && sites.contains(&a) && sites.contains(&b);
+    directory.links.extend(old.links.clone().into_iter().filter(|it| returns(&it.0)));
+    directory.prices.extend(old.prices.clone().into_iter().filter(|it| returns(&it.0)));
+    for (risk, links) in &old.risks {
+        for &link in links.iter().filter(|it| returns(it)) {
+            directory.risks.entry(risk.clone()).or_default().extend([link]);
         }
     }
-    Some(())
 }
 
 /// Takes out a relay, and its site if that has no other. Two lines may have stood for it.

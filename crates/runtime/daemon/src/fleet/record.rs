@@ -50,6 +50,9 @@ pub(super) struct Store {
     pub nodes: [(SocketAddr, String); 3],
     #[serde(default)]
     pub limits: Limits,
+    /// The fingerprint of its authority's certificate, unless it has none or an earlier version founded it.
+    #[serde(default)]
+    pub authority: Option<String>,
 }
 
 impl Record {

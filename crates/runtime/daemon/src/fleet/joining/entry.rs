@@ -5,10 +5,10 @@ use std::path::Path;
 
 use wire::{CellId, Directory, RelayId, Secret};
 
-use crate::fleet::applied::{Line, Word};
+use crate::fleet::applied::{Applied, Line, Word};
 use crate::fleet::hosts::Host;
 use crate::fleet::record::{Defaults, MAKE_A_NEW_KEY, Record};
-use crate::fleet::{Options, at_address, cells, folder, merge, numbering, with_key};
+use crate::fleet::{Options, at_address, cells, merge, numbering, with_key};
 use crate::publish::Edition;
 use crate::{Listing, Problem};
 
@@ -25,6 +25,7 @@ pub(super) struct Entry<'a> {
     /// The host's folder for the files that its relay writes.
     pub state: Option<&'a Path>,
     pub given: &'a Options,
+    pub applied: &'a Applied,
     pub out: &'a Path,
     /// What came of the last amendment of the fleet's directory.
     pub outcome: RefCell<Option<Outcome>>,
@@ -45,6 +46,7 @@ impl Entry<'_> {
     /// Enters the host in `listing`, under the name that it has or gets in the `fleet`.
     pub fn amend(&self, fleet: &Edition, listing: &mut Listing) -> Result<(), Problem> {
         let ((record, defaults), old) = (self.settings(fleet)?, listing.clone());
+        self.applied.set_aside_overtaken_folders(&fleet.listing.directory, self.out)?;
         let id = self.id((&fleet.listing.directory, &record))?;
         let line = match old.directory.member(id) {
             Some(member) if member.address == self.host.address => {
@@ -59,6 +61,8 @@ impl Entry<'_> {
                 merge::update(&mut listing.directory, id, self.host, Some(line))?
             }
             None if fleet.listing.directory.member(id).is_none() => {
+                // The operator's file may have taken out the last relay of a site that the fleet still has.
+                merge::restore_site(&mut listing.directory, id.site, &fleet.listing.directory);
                 let line = merge::add(listing, id, self.host, &Secret([0; 32]), &defaults, self.given);
                 for cell in self.cells(id, fleet, &record, &defaults) {
                     listing.directory.cells.entry(cell).and_modify(|it| it.proxies.push(id));
@@ -77,9 +81,7 @@ impl Entry<'_> {
         // A later attempt may find the amendment of an earlier one.
         let mut outcome = self.outcome.borrow_mut();
         if old == fleet.listing {
-            if !folder(self.out, &listing.directory, id).join("relay.toml").exists() {
-                cells::check_access(id, &listing.directory, &record, self.out)?;
-            }
+            cells::check_access(id, &listing.directory, &record, self.out)?;
             let line = outcome.take().map(|it| it.line).filter(|it| it.relay == line.relay).unwrap_or(line);
             *outcome =
                 Some(Outcome { base: fleet.clone(), listing: listing.clone(), line, record, defaults });
