@@ -13,7 +13,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - With one file, a new tab was not told of a hang-up whose goodbye an earlier tab had (seen in 7 calls of 81).
 - Ended calls leave about 350 characters each in `localStorage`.
 - In Firefox, a second edge that was killed 0.5 s after the first gave a gap of 1.5 s (seen once).
-- `mint.py` has a timeout only for each read, so one relay that trickles blocks `refresh`. Neither example tightens the mode of a credential file that exists.
+- Neither example backend tightens the mode of a credential file that exists.
 
 **Stores**
 - `vouched` in a proxy's mark never falls, so one excursion far ahead dates every later loss there.
@@ -44,7 +44,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 
 **The operator's tools**
 - A site's capacity is that of its smallest relay, and can fall by 39% when a fifth joins. Adding relays could then pre-empt admitted calls.
-- `Proposal::send` offers a denial only to the relays of the operator's draft, and stops at the first that refuses.
+- `Proposal::send` offers a denial only to the relays of the operator's draft.
 - `predates_ballots` takes any 404 or 401, as from a proxy in front of a dead relay, for an old relay. `deny` then fails.
 - A relay whose stored directory is deleted while it runs goes on voting that it is on disk.
 - Adding a site makes relays that have just started unready for about 9 s (seen, and not traced).

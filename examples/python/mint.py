@@ -11,9 +11,11 @@ import hashlib
 import hmac
 import json
 import math
+import queue
 import secrets
 import struct
 import sys
+import threading
 import time
 import tomllib
 import urllib.request
@@ -112,19 +114,37 @@ class Directory:
     def __init__(self, urls, publisher):
         self.urls, self.publisher = urls, Ed25519PublicKey.from_public_bytes(publisher)
         self.version, self.tags, self.contents = (-1, b""), {}, None
+        self.asking, self.answers = {}, queue.SimpleQueue()
 
     def refresh(self):
+        # A relay may answer as slowly as it likes, so each has a thread, and only one.
         for url in self.urls:
+            if url not in self.asking or not self.asking[url].is_alive():
+                self.asking[url] = threading.Thread(target=self.fetch, args=[url], daemon=True)
+                self.asking[url].start()
+        deadline = time.monotonic() + 5
+        for thread in self.asking.values():
+            thread.join(max(0, deadline - time.monotonic()))
+        while not self.answers.empty():
+            url, file, tag = self.answers.get()
             try:
-                request = urllib.request.Request(f"{url}/v1/directory", headers={"If-None-Match": self.tags.get(url, "")})
-                with urllib.request.urlopen(request, timeout=5) as response:
-                    self.accept(response.read().decode())
-                    self.tags[url] = response.headers.get("ETag", "")
-            except (OSError, HTTPException, ValueError, InvalidSignature):
-                continue  # It has nothing new (304), or it is down, or it lies.
+                self.accept(file)
+                self.tags[url] = tag
+            except tomllib.TOMLDecodeError:
+                raise  # It is genuine, so the one that is held is out of date.
+            except (ValueError, InvalidSignature):
+                continue  # The relay lies.
         if not self.contents:
             raise RuntimeError("no relay gave a directory that the publisher had signed")
         return self.contents
+
+    def fetch(self, url):
+        request = urllib.request.Request(f"{url}/v1/directory", headers={"If-None-Match": self.tags.get(url, "")})
+        try:
+            with urllib.request.urlopen(request, timeout=5) as response:
+                self.answers.put((url, response.read().decode(), response.headers.get("ETag", "")))
+        except (OSError, HTTPException, ValueError):
+            pass  # It has nothing new (304), or it is down.
 
     def accept(self, file):
         """The first line is signed, and has the hash of the rest."""

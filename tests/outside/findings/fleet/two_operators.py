@@ -106,5 +106,24 @@ def thief_refuses(f):
     statuses = [f.run(*words, must=False).returncode for words in (["publish"], ["publish"], ["publish", "--serial", 100], ["deny", "--user", "mallory"])]
     return stolen in listed(f, "paris/0"), f"publish, again, with --serial, and deny exit {statuses}; the fleet has {sorted(listed(f, 'paris/0'))}"
 
+def record_undone(f):
+    """A busy cell had retention_s = 60. A colleague publishes the default again. I fetch, and run `fleet` and `publish` with no edit. Control: she sets 601."""
+    f.write(HOSTS + stores(0), *OPTIONS)
+    for it in f.office.glob("fleet/*/relay.toml"): it.write_text(it.read_text().replace("retention_s = 600", "retention_s = 60"))
+    f.up(); fleet(f); f.run("publish"); colleague = f.copy_office("colleague")
+    f.edit(lambda it: it.replace("retention_s = 60,", f"retention_s = {600 + CONTROL},"), at=colleague); f.run("publish", at=colleague)
+    fetch(f); fleet(f); f.run("publish")
+    now = int(re.search(r"retention_s = (\d+)", f.get("london/0", "/v1/directory"))[1])
+    return now < 600, f"the fleet's record has retention_s = {now}"
+
+def backup_before_publish(f):
+    """The folder is backed up between `fleet` and `publish`. The change is later set back. Control: it is backed up after `publish`."""
+    f.write(HOSTS, *OPTIONS); f.up(); rated = lambda n: HOSTS[:3] + [f"{HOSTS[3]} mbps={n}"]
+    fleet(f, rated(5000))
+    if CONTROL: f.run("publish")
+    backup = f.copy_office("restored"); f.run("publish"); fleet(f, rated(1000)); f.run("publish")
+    fetch(f, backup); fleet(f, at=backup); f.run("publish", at=backup)
+    return listed(f)["paris/0"]["mbps"] != 1000, f"paris/0 has mbps = {listed(f)['paris/0']['mbps']}"
+
 if __name__ == "__main__":
-    main(tar_then_join, old_list_then_join, list_from_the_future, only_host_replaced, name_clash, thief_refuses)
+    main(tar_then_join, old_list_then_join, list_from_the_future, only_host_replaced, name_clash, thief_refuses, record_undone, backup_before_publish)

@@ -446,3 +446,25 @@ fn keys_and_directories_are_synced_with_their_folders() {
     fleet.run("deny --user eve");
     were_synced(&["/fleet/directory.toml.new", "/fleet", "/london-0/directory.toml.new", "/london-0"]);
 }
+
+#[test]
+fn a_relay_that_refuses_a_directory_does_not_keep_it_from_the_others() {
+    let fleet = start(&["london", "paris", "rome"]);
+    let thief = tiny_http::Server::http("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", thief.server_addr());
+    std::thread::spawn(move || {
+        for request in thief.incoming_requests() {
+            request.respond(tiny_http::Response::from_string("no\nnever\n").with_status_code(422)).ok();
+        }
+    });
+    fleet.run(&format!("deny --user eve --to {url} --to {}", fleet.url("paris/0")));
+}
+
+#[test]
+fn a_file_that_overrules_the_fleet_keeps_its_denials() {
+    let fleet = start(&["london", "paris"]);
+    copy_the_folder(&fleet, "old");
+    fleet.run("deny --user eve");
+    fleet.run("publish --directory old/directory.toml --serial 9");
+    assert!(denies(in_force(&fleet, "london/0"), "eve"));
+}

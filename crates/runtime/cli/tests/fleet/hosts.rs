@@ -436,3 +436,36 @@ fn a_folder_is_set_aside_if_a_colleagues_host_has_got_its_name() {
     fleet.run("fleet hosts");
     assert!(!fleet.shared("paris-1").exists() && config(&fleet, "paris/2").tcp.is_some());
 }
+
+#[test]
+fn a_folder_that_has_not_changed_does_not_undo_a_colleagues_limits() {
+    let fleet = plan(&format!("{THREE}{STORES}"), "");
+    fleet.configure("london/0", |config| config.mailbox[0].store.limits.retention_s = 60);
+    fleet.run("fleet hosts");
+    edit(&fleet, "retention_s = 60 ", "retention_s = 600 ");
+    fleet.run("fleet hosts");
+    assert!(file(&fleet).contains("retention_s = 600 "));
+}
+
+#[test]
+fn a_backup_of_a_draft_does_not_make_its_change_again_once_that_has_been_set_back() {
+    let fleet = plan(THREE, "");
+    edit_hosts(&fleet, |hosts| hosts.replace("mbps=100", "mbps=900"));
+    fleet.run("fleet hosts");
+    let applied = fs::read(fleet.shared("hosts.applied")).unwrap();
+    edit_hosts(&fleet, |_| THREE.into());
+    fleet.run("fleet hosts");
+    let wanted = fleet.listing();
+    fs::write(fleet.shared("hosts.applied"), applied).unwrap();
+    edit_hosts(&fleet, |hosts| hosts.replace("mbps=100", "mbps=900"));
+    fleet.run("fleet hosts");
+    assert_eq!(fleet.listing(), wanted);
+}
+
+#[test]
+fn a_secret_that_a_killed_run_left_empty_is_made_again() {
+    let fleet = plan(THREE, "");
+    fs::write(fleet.shared("turn.secret"), "").unwrap();
+    fleet.run("fleet hosts --turn");
+    assert!(fs::read(fleet.shared("turn.secret")).unwrap().len() > 32);
+}

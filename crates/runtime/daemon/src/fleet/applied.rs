@@ -11,6 +11,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use directory::Version;
+use mailbox::Limits;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Directory, PublicKey, RelayId};
 
@@ -19,7 +20,7 @@ use super::record::{Defaults, Record};
 use super::{at_address, folder, with_key};
 use crate::config::DIRECTORY_FILE;
 use crate::document::{self, Document};
-use crate::publish::preamble;
+use crate::publish::{Edition, preamble};
 use crate::{Listing, Problem};
 
 pub(super) const FILE: &str = "hosts.applied";
@@ -49,6 +50,15 @@ pub(super) struct Applied {
     /// The directory before each run whose removals are yet to be published, so that a line can be put back.
     #[serde(default)]
     pub before_removals: Vec<String>,
+    /// The head that the file had then. Under any other, those removals may have been published.
+    #[serde(default)]
+    head: Option<String>,
+    /// The addresses of the stores' hosts, by their names.
+    #[serde(default)]
+    pub stores: BTreeMap<String, SocketAddr>,
+    /// The limits that each cell's proxies had in their folders.
+    #[serde(default)]
+    pub limits: BTreeMap<CellId, Limits>,
 }
 
 /// One relay's line.
@@ -239,7 +249,7 @@ impl Applied {
     /// The addresses that the hosts' names had. A name is looked up only once, so that DNS moves no relay.
     pub fn addresses(&self) -> BTreeMap<String, SocketAddr> {
         let lines = self.lines.iter().filter(|it| it.unpublished != Some(Step::Removal));
-        lines.map(|it| (it.host.clone(), it.address)).collect()
+        lines.map(|it| (it.host.clone(), it.address)).chain(self.stores.clone()).collect()
     }
 
     /// Names the changes that are yet to be published, if there are any, as made in a file whose head has this `version`.
@@ -248,16 +258,22 @@ impl Applied {
         let link = self.link.as_ref().filter(|it| it.was.is_some());
         let has_changes = !lines.is_empty() || link.is_some() || self.options != Defaults::default();
         let changes = serde_json::to_string(&(version.in_full(), lines, link, &self.options));
+        self.head = Some(version.in_full());
         self.draft = has_changes.then(|| preamble::short_hash(&changes.expect("it is plain data")));
     }
 
-    /// If the file with this `directory` and `record` was given the changes, forgets those that it no longer has. Otherwise
-    /// it has none of the removals, so there are none to put back.
-    pub fn forget_undone(&mut self, directory: &Directory, record: &Record) {
-        let Some(options) = record.options.as_ref().filter(|it| it.draft.is_some() && it.draft == self.draft)
-        else {
-            return self.before_removals.clear();
-        };
+    /// Forgets how to undo the removals, unless the operator's `file` with this `record` is still the draft that has them.
+    pub fn check_draft(&mut self, file: &Edition, record: &Record) {
+        let has_them = record.options.as_ref().is_some_and(|it| it.has_draft(&self.draft));
+        if !has_them || self.head != Some(file.version.in_full()) {
+            self.before_removals.clear();
+        }
+        self.forget_undone(&file.listing.directory, record);
+    }
+
+    /// If the file with this `directory` and `record` was given the changes, forgets those that it no longer has.
+    fn forget_undone(&mut self, directory: &Directory, record: &Record) {
+        let Some(options) = record.options.as_ref().filter(|it| it.has_draft(&self.draft)) else { return };
         self.options = self.options.without(&self.options.without(options));
         self.link.iter_mut().for_each(|it| it.forget_if_undone(&directory.link_rate.as_mbps().to_string()));
         self.lines.retain_mut(|line| {
@@ -302,9 +318,7 @@ pub fn note_published(path: &Path, file: &str) -> Result<(), Problem> {
     let out = document::folder_of(path);
     let Some(mut applied) = Applied::stored(out)? else { return Ok(()) };
     let (directory, record) = (Listing::parse(path, file.into())?.directory, Record::read(file)?);
-    if record.options.as_ref().is_some_and(|it| it.draft == applied.draft) {
-        applied.forget_undone(&directory, &record);
-    }
+    applied.forget_undone(&directory, &record);
     applied.settle(&directory, &record);
     applied.write(out)
 }

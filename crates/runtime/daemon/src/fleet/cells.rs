@@ -8,6 +8,7 @@ use mailbox::store::{self, Listen, Node};
 use mailbox::{Backend, Limits};
 use wire::{Cell, CellId, Directory, RelayId};
 
+use super::applied::Applied;
 use super::certificates::Authority;
 use super::hosts::{Host, RELAY_PORT, local_ip};
 use super::record::{Record, Store};
@@ -44,8 +45,15 @@ fn lines_by_cell(stores: &[Host]) -> BTreeMap<CellId, Vec<&Host>> {
 }
 
 /// Brings the `record` of the `directory`'s cells up to date: with the `stores` of any that an earlier version founded, and
-/// with limits that were set in a proxy's folder. Where those differ the greatest counts, so that no mail expires early.
-pub(super) fn learn(record: &mut Record, stores: &[Host], directory: &Directory, out: &Path) {
+/// with limits that have been set in a proxy's folder since they were `applied`. Where those differ the greatest counts, so
+/// that no mail expires early.
+pub(super) fn learn(
+    record: &mut Record,
+    stores: &[Host],
+    directory: &Directory,
+    applied: &Applied,
+    out: &Path,
+) {
     for (id, hosts) in lines_by_cell(stores) {
         let Ok(nodes) = hosts.try_into() else { continue };
         let cell = ListedCell { id, nodes, is_added_again: false };
@@ -57,16 +65,31 @@ pub(super) fn learn(record: &mut Record, stores: &[Host], directory: &Directory,
         }
     }
     for (&id, store) in &mut record.cell {
-        raise(&mut store.limits, proxies_settings(id, directory, out).map(|it| it.limits));
+        let limits = limits_in_folders(id, directory, out);
+        raise(&mut store.limits, Some(limits).filter(|it| applied.limits.get(&id) != Some(it)).into_iter());
     }
 }
 
-pub(super) fn raise(limits: &mut Limits, others: impl Iterator<Item = Limits>) {
-    let greater = |a: Limits, b: Limits| Limits {
+pub(super) fn limits_in_folders(id: CellId, directory: &Directory, out: &Path) -> Limits {
+    let mut limits = Limits::default();
+    raise(&mut limits, proxies_settings(id, directory, out).map(|it| it.limits));
+    limits
+}
+
+/// The limits for a proxy whose folder has its `own`. That may be older than what is `recorded`.
+pub(super) fn limits_beside(own: Limits, recorded: Limits) -> Limits {
+    if own == Limits::default() { recorded } else { greater(own, recorded) }
+}
+
+fn greater(a: Limits, b: Limits) -> Limits {
+    Limits {
         retention_s: a.retention_s.max(b.retention_s),
         memory_s: a.memory_s.max(b.memory_s),
         quota: a.quota.max(b.quota),
-    };
+    }
+}
+
+fn raise(limits: &mut Limits, others: impl Iterator<Item = Limits>) {
     *limits =
         others.chain([*limits]).filter(|it| *it != Limits::default()).reduce(greater).unwrap_or_default();
 }

@@ -98,7 +98,9 @@ pub(super) fn furnish_or_refit(
         if let Some(old) = old.filter(|it| it.store.backend == new.store.backend) {
             new = old.clone();
         }
-        cells::raise(&mut new.store.limits, record.cell.get(&cell).map(|it| it.limits).into_iter());
+        if let Some(recorded) = record.cell.get(&cell) {
+            new.store.limits = cells::limits_beside(new.store.limits, recorded.limits);
+        }
         Ok(new)
     };
     let mailbox = cells::served_by(id, directory).map(refit).collect::<Result<Vec<_>, Problem>>()?;

@@ -39,7 +39,7 @@ pub(super) struct Defaults {
     pub open_admin: bool,
     pub turn: bool,
     pub state: Option<PathBuf>,
-    /// Names the changes that `meshline fleet` last made in this file, or in one that it was made from.
+    /// Names the last few sets of changes that `meshline fleet` made in this file, or in those that it was made from.
     pub draft: Option<String>,
 }
 
@@ -145,6 +145,18 @@ impl Defaults {
         }
     }
 
+    /// Whether the file has been given the changes that have this `name`.
+    pub fn has_draft(&self, name: &Option<String>) -> bool {
+        self.draft.iter().flat_map(|it| it.split(' ')).any(|it| Some(it) == name.as_deref())
+    }
+
+    /// Notes that it has.
+    pub fn add_draft(&mut self, name: &str) {
+        const KEPT: usize = 16;
+        let earlier = self.draft.iter().flat_map(|it| it.split(' ')).filter(|&it| it != name);
+        self.draft = Some(Vec::from_iter([name].into_iter().chain(earlier).take(KEPT)).join(" "));
+    }
+
     /// Those of these options that the `other` does not have.
     pub fn without(&self, other: &Self) -> Self {
         Self {
@@ -168,8 +180,8 @@ impl Defaults {
     pub fn make_secrets(&self, before: &Self, out: &Path) -> Result<(), Problem> {
         let new = self.secrets().filter(|file| !before.secrets().any(|it| it == *file));
         new.map(|file| out.join(file))
-            .filter(|path| !path.exists())
-            .try_for_each(|it| secrets::create(&it).map(drop))
+            .filter(|path| !path.metadata().is_ok_and(|it| it.len() > 0))
+            .try_for_each(|it| secrets::read_or_create(&it).map(drop))
     }
 
     /// Checks that a new relay can be given its secrets.

@@ -3,6 +3,7 @@
 mod check;
 mod edit;
 mod format;
+mod portable;
 #[cfg(test)]
 mod tests;
 

@@ -29,12 +29,12 @@ impl Edition {
     }
 
     /// This, with the amendment that `change` makes in the `fleet`'s directory. Without one it gets the fleet's denials, which
-    /// only an amendment or an overruling takes away.
+    /// only an amendment takes away.
     pub(crate) fn amended(&self, change: &Change, fleet: &Self) -> Result<Self, Problem> {
         let mut listing = self.listing.clone();
         if let Some(amend) = change.amendment {
             amend(fleet, &mut listing)?;
-        } else if change.serial.is_none() {
+        } else {
             let (denied, kept) = (&mut listing.directory.denied, &fleet.listing.directory.denied);
             denied.calls.extend(&kept.calls);
             denied.users.extend(&kept.users);

@@ -12,10 +12,10 @@ use wire::{Directory, Identity, PublicKey, RelayId};
 
 use super::voting::{Urls, Votes};
 use super::{Change, Confirmed, Edition, PATIENCE, Unreached, preamble, unconfirmed};
-use crate::Problem;
 use crate::admin::{Client, in_parallel};
 use crate::document::{self, Document};
 use crate::spread::lease::LEASE;
+use crate::{Listing, Problem};
 
 /// How long a relay has to vote: a connection and a request to the far side of the world. Later attempts allow more.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,6 +34,9 @@ const STORING: Duration = Duration::from_secs(1);
 
 /// After this long, relays that the overlay has not brought the directory to are given it directly.
 const SPREADING: Duration = Duration::from_secs(3);
+
+/// How many relays must refuse a directory before no other is offered it. A stolen one may refuse its own removal.
+const REFUSALS: usize = 3;
 
 const POLL: Duration = Duration::from_millis(25);
 
@@ -72,6 +75,9 @@ impl<'a> Proposal<'a> {
         [confirmed, demoted]: [Option<Version>; 2],
     ) -> Result<Self, Problem> {
         let (draft, publisher) = (Edition::parse(path, Document::read(path)?.text)?, super::publisher(path)?);
+        if change.amendment.is_none() {
+            Listing::check_portable(&draft.file)?;
+        }
         let earlier = fs::read_to_string(path.with_file_name("publisher.pub")).ok();
         let earlier = earlier.and_then(|text| PublicKey::try_from(text.trim().to_owned()).ok());
         let keys = [publisher.signing_key()].into_iter().chain(earlier).collect();
@@ -118,7 +124,9 @@ impl<'a> Proposal<'a> {
         }
 
         let base = self.base(&newest, is_shown)?;
-        let fleet = if self.change.amendment.is_some() { base } else { &newest };
+        // Whoever stole a key that has been replaced may have denied anybody.
+        let is_foreign = overrules && Signed::open(&newest.file, &self.keys[..1]).is_err();
+        let fleet = if self.change.amendment.is_some() || is_foreign { base } else { &newest };
         let next = base.amended(self.change, fleet)?.succeeding(&newest);
         if !overrules {
             keeps_cells(&newest.listing.directory, &next.listing.directory)?;
@@ -413,7 +421,7 @@ impl<'a> Proposal<'a> {
 
     /// Gives `signed` to the first relay that takes it, and returns its URL.
     fn send(&self, signed: &Signed, votes: &Votes) -> Result<String, Problem> {
-        let (file, mut first_problem) = (signed.file(), None);
+        let (file, mut refusals, mut first_problem) = (signed.file(), Vec::new(), None);
         let mut listed: Vec<_> = self.urls.listed.iter().collect();
         listed.sort_by_key(|&(relay, _)| (!votes.cast.contains_key(relay), relay.index));
         let listed = listed.into_iter().map(|(_, url)| url).filter(|_| self.urls.named.is_empty());
@@ -421,11 +429,15 @@ impl<'a> Proposal<'a> {
             let client = Client::new(url, None).with_timeout(FILE_TIMEOUT);
             let overrules = self.change.serial.is_some();
             match if overrules { client.publish(&file) } else { client.publish_as_promised(&file) } {
-                Ok(verdict) => return verdict.map(|()| url.clone()),
+                Ok(Ok(())) => return Ok(url.clone()),
+                Ok(Err(refusal)) => refusals.push(refusal),
                 Err(problem) => first_problem = first_problem.or(Some(problem)),
             }
+            if refusals.len() == REFUSALS {
+                break;
+            }
         }
-        Err(first_problem.unwrap_or_else(no_urls))
+        Err(refusals.into_iter().next().or(first_problem).unwrap_or_else(no_urls))
     }
 
     /// Waits for more than half of each set of voters.

@@ -92,7 +92,7 @@ impl Entry<'_> {
     /// The `fleet`'s record, which may be newer than the operator's, and the options that the host gets.
     fn settings(&self, fleet: &Edition) -> Result<(Record, Defaults), Problem> {
         let mut record = Record::read(&fleet.file)?.completed_by(self.draft.1);
-        cells::learn(&mut record, &[], &fleet.listing.directory, self.out);
+        cells::learn(&mut record, &[], &fleet.listing.directory, self.applied, self.out);
         let before = record.defaults(&fleet.listing, self.out);
         let defaults = before.under(self.given);
         let defaults = Defaults { state: self.state.map(Into::into).or(defaults.state), ..defaults };
