@@ -442,9 +442,9 @@ fn a_folder_that_has_not_changed_does_not_undo_a_colleagues_limits() {
     let fleet = plan(&format!("{THREE}{STORES}"), "");
     fleet.configure("london/0", |config| config.mailbox[0].store.limits.retention_s = 60);
     fleet.run("fleet hosts");
-    edit(&fleet, "retention_s = 60 ", "retention_s = 600 ");
+    edit(&fleet, "retention_s = 60,", "retention_s = 600,");
     fleet.run("fleet hosts");
-    assert!(file(&fleet).contains("retention_s = 600 "));
+    assert!(file(&fleet).contains("retention_s = 600,"));
 }
 
 #[test]
