@@ -21,9 +21,9 @@ With the later fixes, 11 of the first 100 break this promise, and 16 break promi
 
 Four sweep worlds of 15,000 were over by less than a video stream before any fault: 73004967 of the second sweep, and 73000864, 73003270 and 73004727 with WebRTC.
 In 73003270 a caller was moved twice, as in `moved-twice`. In 73004727 a call had lost its route, and was given room that backups held, which [is allowed](bug-going-home-without-a-reservation.md). The other two were not traced.
-In seed 73000546 of the first sweep, video stays at the minimum for over 10 s after its lone relay has stopped losing packets. That loss was probably taken for a narrow last mile.
-It is `low-after-loss`, in the same folder, and now shows on about one of that world's seeds in thirty.
+In seed 73000546 of the first sweep, video stayed at the minimum for over 10 s after its lone relay has stopped losing packets. That loss was probably taken for a narrow last mile.
+It is `low-after-loss`, in the same folder, and showed on about one of that world's seeds in thirty. It now shows on none of 301, probably by [the fix for last miles](bug-video-stays-off-after-a-dip.md).
 [A lossy relay](bug-a-lossy-relay-admitted-calls.md), ledgers that stay over [after a fault](bug-guests-overbook-a-site.md), and [a site's last small relay](bug-the-last-small-relay.md), have their own entries.
 
 **Tests,** in the order above: `known_issue_a_failover_holds_up_the_video_…`, `known_issue_video_stutters_between_two_distant_…`,
-`known_issue_a_ledger_is_over_for_a_moment_…`, `known_issue_webrtc_calls_on_mobile_networks_…` and `known_issue_video_stays_low_after_…`.
+`known_issue_a_ledger_is_over_for_a_moment_…`, `known_issue_webrtc_calls_on_mobile_networks_…` and `video_recovers_after_a_lone_relay_…`.

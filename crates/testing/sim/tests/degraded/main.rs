@@ -114,7 +114,7 @@ fn known_issue_a_link_that_was_lossy_stays_overbooked() {
 #[test]
 #[should_panic(expected = "admission did not hold")]
 fn known_issue_video_has_a_gap_seconds_after_a_relay_has_stopped_losing_packets() {
-    holds("admission", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 30), 0);
+    holds("admission", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 100), 300);
 }
 
 /// One seed in a hundred shows it.
@@ -124,11 +124,10 @@ fn known_issue_media_stops_while_a_sites_only_relay_loses_a_third_of_its_packets
     holds("recovery", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 47), 0);
 }
 
-/// About one seed in thirty shows it.
+/// About one seed in thirty showed it, of which the first was 10.
 #[test]
-#[should_panic(expected = "admission did not hold")]
-fn known_issue_video_stays_low_after_a_lone_relay_was_lossy_and_a_link_narrowed() {
-    holds("admission", include_str!("low-after-loss.toml"), 300);
+fn video_recovers_after_a_lone_relay_was_lossy_and_a_link_narrowed() {
+    holds("admission", include_str!("low-after-loss.toml"), 30);
 }
 
 #[test]
