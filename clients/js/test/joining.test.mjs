@@ -281,6 +281,19 @@ test("a message whose listener throws waits for another, and has no receipt", as
   assert.deepEqual(receiver.bodies, ["not JSON"]);
 });
 
+test("a listener may answer the messages that came before a hang-up", async () => {
+  const [world, a, b] = empty();
+  const [sender, receiver] = [new Tab(a), new Tab(b)];
+  const numbers = [];
+  receiver.deafen();
+  receiver.call.on("message", () => numbers.push(receiver.call.send("answer")));
+  await world.run(1000);
+  [..."abc"].forEach((text) => sender.call.send(text));
+  sender.call.hangUp();
+  await world.runUntil(() => receiver.ended);
+  assert.deepEqual([numbers, receiver.ended.isSettled], [[1, 2, 3], true]);
+});
+
 test("a storage that is nearly full has space for the cursor of the message that is handed over", async () => {
   const [world, a, b] = empty({ cell: null });
   let quota = Infinity;

@@ -103,6 +103,10 @@ impl Args {
         let bridge = Bridge::bind([audio].into_iter().chain(video))?;
         // With a state file, SIGTERM ends the process and not the call, so that the call can be resumed.
         let signals = Signals::new([SIGINT].into_iter().chain(self.state.is_none().then_some(SIGTERM)))?;
+        if self.state.is_some() && std::process::id() == 1 {
+            // A container's first process is not given a signal's default action.
+            signal_hook::flag::register_conditional_shutdown(SIGTERM, 128 + SIGTERM, Arc::new(true.into()))?;
+        }
         let config = Config {
             state_file: self.state.clone(),
             linger: Duration::from_secs(self.linger),

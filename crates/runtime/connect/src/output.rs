@@ -1,10 +1,10 @@
 //! Standard output, and the test of whether the app has what was written to it.
 
 use std::fs::{File, Metadata};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::time::{Duration, Instant};
 
 use nix::fcntl::{FcntlArg, fcntl};
@@ -31,7 +31,7 @@ enum Kind {
     Device,
 }
 
-/// Where lines go. Only [`Output::new`] allocates, so a forked process may use the rest.
+/// Where lines go. Only [`Output::new`] and [`Output::take_back`] allocate, so a forked process may use the rest.
 pub struct Output {
     pub file: File,
     kind: Kind,
@@ -151,6 +151,15 @@ impl Output {
                 return Ok(());
             }
             std::thread::sleep((began.elapsed() / 8).clamp(LOOK_EVERY.0, LOOK_EVERY.1));
+        }
+    }
+
+    /// Empties a pipe that has no reader. A named one would keep the line for its next reader, who is also given it again.
+    pub fn take_back(&self) {
+        if self.kind == Kind::Pipe && self.shows(PollFlags::POLLERR) {
+            let pipe = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(self.link());
+            let left = self.queued(libc::FIONREAD) as u64;
+            pipe.and_then(|pipe| io::copy(&mut pipe.take(left), &mut io::sink())).ok();
         }
     }
 

@@ -236,7 +236,7 @@ impl Printer {
             return Ok(());
         }
         self.write_recorded(label, line)?;
-        self.progress.hand_over(&self.out, self.incarnation)
+        self.progress.hand_over(&self.out, self.incarnation).inspect_err(|_| self.out.take_back())
     }
 
     fn write_recorded(&mut self, label: Label, line: &[u8]) -> io::Result<()> {
@@ -432,5 +432,26 @@ mod tests {
         (0..2)
             .for_each(|_| incarnation(folder.path(), appended(folder.path()), None).print(b"[]\n").unwrap());
         assert_eq!(fs::read_to_string(folder.path().join("out")).unwrap(), text);
+    }
+
+    #[test]
+    fn a_line_that_its_reader_left_in_a_named_pipe_is_taken_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("pipe");
+        nix::unistd::mkfifo(&path, nix::sys::stat::Mode::S_IRWXU).unwrap();
+        let open = || File::options().read(true).custom_flags(libc::O_NONBLOCK).open(&path).unwrap();
+        let (reader, shell) = (open(), File::create(&path).unwrap());
+        let progress = map(&folder.path().join("printed")).unwrap();
+        let mut printer = Printer::after(Output::new(shell.as_fd()).unwrap(), progress, |_| None);
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                while !progress.is_written() {
+                    std::thread::yield_now();
+                }
+                drop(reader);
+            });
+            printer.deliver_once(Label { origin: 1, seq: 1 }, b"unread\n").unwrap_err();
+        });
+        assert!(io::Read::read(&mut open(), &mut [0]).is_err());
     }
 }

@@ -235,6 +235,9 @@ uint32_t meshline_message_stream(const struct MeshlineCall *call);
 // The call's figures so far.
 struct MeshlineSummary meshline_summary(const struct MeshlineCall *call);
 
+// Once the call has ended: how many of this party's messages were not acknowledged, and may never arrive.
+uint64_t meshline_unacknowledged(const struct MeshlineCall *call);
+
 // Stops sending. Keep taking events until `MESHLINE_EVENT_KIND_ENDED`, while messages are settled.
 void meshline_hang_up(const struct MeshlineCall *call);
 

@@ -209,6 +209,12 @@ pub extern "C" fn meshline_summary(call: Option<&Call>) -> Summary {
     call.map(|call| call.call.summary()).unwrap_or_default().into()
 }
 
+/// Once the call has ended: how many of this party's messages were not acknowledged, and may never arrive.
+#[unsafe(no_mangle)]
+pub extern "C" fn meshline_unacknowledged(call: Option<&Call>) -> u64 {
+    call.map_or(0, |call| call.call.summary().unacknowledged)
+}
+
 /// Stops sending. Keep taking events until `MESHLINE_EVENT_KIND_ENDED`, while messages are settled.
 #[unsafe(no_mangle)]
 pub extern "C" fn meshline_hang_up(call: Option<&Call>) {

@@ -42,6 +42,9 @@ pub struct Checkpoint {
     /// What edges have told it of the fleet.
     #[serde(default)]
     pub(crate) hearsay: Hearsay,
+    /// Its goodbye answered the other party's.
+    #[serde(default)]
+    pub(crate) is_answer: bool,
 }
 
 /// A checkpoint of another format does not decode.
@@ -92,6 +95,7 @@ impl Checkpoint {
             was_let_in: false,
             outsiders: Vec::new(),
             hearsay: Hearsay::default(),
+            is_answer: false,
         }
     }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use wire::access::Refusal;
 use wire::mail::{self, Assurance, Records, Rejection, Reply};
 use wire::{Instant, Span};
 
@@ -68,8 +69,8 @@ pub struct Findings {
     pub is_read: bool,
     /// The last try to write our record found no space.
     is_full: bool,
-    /// The other party's record has a goodbye.
-    pub is_theirs_closed: bool,
+    /// Present if the other party's record has a goodbye: the refusal that it gave, if any.
+    pub their_goodbye: Option<Option<Refusal>>,
     /// It has held nothing more for us, at some time since this incarnation began to wind down.
     pub is_dry: bool,
     /// After our goodbye was recorded, it held nothing more for us.
@@ -409,7 +410,8 @@ impl Control {
             // The checkpoint is from before their receipts. A receiver without state would take them again.
             self.restart_outgoing(now, |_| true, events);
         }
-        if let Some(Goodbye { refusal, .. }) = record.goodbye {
+        if let Some(Goodbye { refusal, is_answer, .. }) = record.goodbye {
+            self.is_answer = is_answer;
             self.goodbye.get_or_insert(refusal);
             self.is_late = true;
             if own.is_none() {
@@ -426,7 +428,7 @@ impl Control {
             self.incoming.recall(&theirs.passed);
             let is_late = theirs.goodbye.is_some_and(|it| it.is_late);
             self.handle_receipt(now, theirs.received.cursor, &theirs.received.earlier, is_late, events);
-            self.findings.is_theirs_closed |= theirs.goodbye.is_some();
+            self.findings.their_goodbye = theirs.goodbye.map(|it| it.refusal).or(self.findings.their_goodbye);
             if self.is_peer_unproven {
                 self.peer_origin.get_or_insert(*theirs.replaced.first().unwrap_or(&theirs.origin));
             }
@@ -628,7 +630,12 @@ impl Control {
 
     fn own_goodbye(&self, stream: Slot) -> Option<Goodbye> {
         let after = slot::at(stream, self.outgoing.written.number - u64::from(self.outgoing.written.closed));
-        self.goodbye.map(|refusal| Goodbye { after, refusal, is_late: self.is_late })
+        self.goodbye.map(|refusal| Goodbye {
+            after,
+            refusal,
+            is_late: self.is_late,
+            is_answer: self.is_answer,
+        })
     }
 
     /// Whether the record lacks something that another incarnation, of either party, could need.
@@ -646,7 +653,7 @@ impl Control {
             [self.incoming.saved.cursor.slot, record.received.cursor.slot],
         );
         // No echo may come once either party is leaving.
-        let is_ending = self.findings.is_theirs_closed || self.stage == Stage::WindingDown;
+        let is_ending = self.is_peer_closed() || self.stage == Stage::WindingDown;
         let took_stored = record.received.cursor.last != self.incoming.saved.cursor.last
             && (goodbye.is_some() || is_ending && self.was_held_up || record.received.cursor.slot < stored);
         record.goodbye != goodbye
@@ -757,14 +764,13 @@ impl Control {
 
     /// Whether the mailbox can do no more for this party's messages and its goodbye.
     pub(super) fn has_stored_all(&self) -> bool {
-        let Findings { is_ours_foreign, is_theirs_closed, .. } = self.findings;
         let withheld = if self.has_closed() { 0 } else { self.outgoing.withheld() };
         let last = self.outgoing.written.number - withheld;
         self.fence.passed.max(self.outgoing.acked.number) >= last
             && self.outgoing.unrestored() == 0
             && !self.findings.may_lack_ours
-            || is_ours_foreign
-            || is_theirs_closed
+            || self.findings.is_ours_foreign
+            || self.is_peer_closed()
             || self.is_denied()
     }
 

@@ -88,7 +88,7 @@ impl Control {
         let record = self.recorder.stored.as_ref();
         let has_joined = record.is_some() || self.was_let_in || self.succession.inherited > 0;
         let is_heir = record.is_none_or(|it| self.succession.lineage.contains(&it.mark));
-        let is_over = self.findings.is_theirs_closed
+        let is_over = self.is_peer_closed()
             || record.is_some_and(|it| it.goodbye.is_some())
             || is_heir && self.goodbye.is_some() && !outside.has_hung_up;
         let has_mail = self.incoming.has_unread() || self.collecting.is_behind(&self.incoming);
@@ -101,17 +101,17 @@ impl Control {
         (is_heir || outside.watched > LOST_AFTER + LONGEST_GAP).then_some(true)
     }
 
-    /// Takes part, without what was said from outside. Returns how many messages that was.
-    pub fn collect_only(&mut self, now: Instant, events: &mut Events) -> u64 {
-        let Some(outside) = self.outside.take() else { return 0 };
+    /// Takes part, without what was said from outside.
+    pub fn collect_only(&mut self, now: Instant, events: &mut Events) {
+        let Some(outside) = self.outside.take() else { return };
         if outside.has_hung_up {
-            self.goodbye = self.recorder.stored.as_ref().and_then(|it| it.goodbye).map(|it| it.refusal);
+            let recorded = self.recorder.stored.as_ref().and_then(|it| it.goodbye);
+            (self.goodbye, self.is_answer) =
+                (recorded.map(|it| it.refusal), recorded.is_some_and(|it| it.is_answer));
             self.stage = Stage::WindingDown;
         }
-        let before = self.unacknowledged();
         self.restart_outgoing(now, |writer| !outside.writers.contains(&writer), events);
         self.collecting.owe();
-        before - self.unacknowledged()
     }
 
     /// When the record must be written again, so that no such incarnation takes this one for gone.

@@ -79,8 +79,11 @@ pub struct Goodbye {
     pub after: Slot,
     pub refusal: Option<Refusal>,
     /// See [`super::fragment::Receipt::is_late`].
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub is_late: bool,
+    /// The other party had hung up first.
+    #[serde(default)]
+    pub is_answer: bool,
 }
 
 impl Record {

@@ -9,6 +9,7 @@ use wire::mail::{Rejection, Request};
 use wire::{Instant, Span};
 
 use super::Post;
+use super::fragment::Role;
 use super::outgoing::{Outgoing, Pending};
 use super::slot::{self, Slot};
 use crate::backoff::Backoff;
@@ -186,7 +187,13 @@ pub fn handle_stored(stream: &mut Outgoing, slot: u64, stamp: Option<u32>) {
 pub fn handle_rejection(now: Instant, stream: &mut Outgoing, slot: u64, why: Rejection, events: &mut Events) {
     let Some(pending) = stream.in_slot(slot) else { return };
     pending.put.at = now + AFTER_REJECTION;
-    let seq = pending.fragment.seq;
+    let (seq, waits) = (pending.fragment.seq, !pending.stored && pending.fragment.role != Role::Goodbye);
+    // Space may come only when the rest of its message has expired, so all of that is put again together.
+    for it in
+        stream.unsure_mut().filter(|it| waits && it.fragment.seq == seq && it.fragment.role != Role::Goodbye)
+    {
+        (it.stored, it.stamp, it.put.at) = (false, None, now + AFTER_REJECTION);
+    }
     report_rejection(stream, seq, why, events);
 }
 

@@ -58,6 +58,8 @@ pub struct Store {
     pub down: bool,
     pub assurance: Assurance,
     pub rejects: Option<Rejection>,
+    /// How many fragments that have not expired each party may have. With it, one that has expired can be put again.
+    pub quota: Option<usize>,
     /// The space that a full cell keeps for records is used up too.
     pub lacks_reserve: bool,
     pub requests: usize,
@@ -92,6 +94,13 @@ impl Store {
             return Ok(());
         } else if record.as_ref().is_some_and(|&(_, writer)| writer != claim.stream) {
             return Err(Rejection::Overtaken(claim));
+        }
+        if self.quota.is_some() && fragments.get(&fragment.number).is_some_and(Vec::is_empty) {
+            fragments.remove(&fragment.number);
+        }
+        let waiting = fragments.iter().filter(|(at, body)| **at != fragment.number && !body.is_empty());
+        if self.quota.is_some_and(|quota| waiting.count() >= quota) {
+            return Err(Rejection::MailboxFull);
         }
         let is_same = *fragments.entry(fragment.number).or_insert(fragment.body.clone()) == fragment.body;
         is_same.then_some(()).ok_or(Rejection::Conflict)

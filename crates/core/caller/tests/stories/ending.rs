@@ -222,3 +222,102 @@ fn a_party_learns_of_the_others_denial_though_its_last_messages_wait_their_turn(
     assert_eq!(world.apps[A].messages().len(), 5);
     assert_eq!(world.apps[A].ended().map(|it| (it.reason, it.settled)), Some((EndReason::PeerHungUp, true)));
 }
+
+/// Both parties keep their state, and have been talking.
+fn with_state() -> World {
+    let mut world = World::new(2, true, 1);
+    world.apps.iter_mut().for_each(|app| (app.durable, app.pace) = (true, Some(ms(1))));
+    world.joined()
+}
+
+#[test]
+fn messages_that_are_given_up_are_counted_as_unacknowledged() {
+    for has_hung_up in [false, true] {
+        let mut world = with_state();
+        world.apps[B].caller = None;
+        if has_hung_up {
+            world.hang_up(A);
+            world.run(ms(5_000));
+            world.apps[A].disk = None;
+        }
+        world.join(A);
+        (0..3).for_each(|number| world.send(A, &[number]));
+        world.hang_up(A);
+        world.run(ms(10_000));
+        assert_eq!((world.apps[A].acked(), world.apps[A].ended().map(|it| it.unacknowledged)), (0, Some(3)));
+    }
+}
+
+#[test]
+fn a_backlog_of_over_a_minute_ends_with_its_senders_hang_up() {
+    let mut world = with_state();
+    world.apps[B].caller = None;
+    (0..14).for_each(|number| world.send(A, &[number]));
+    world.hang_up(A);
+    world.run(ms(10_000));
+    world.apps[B].pace = Some(ms(7_000));
+    world.join(B);
+    world.run(ms(130_000));
+    assert_eq!(world.apps[B].messages().len(), 14);
+    assert_eq!(world.apps[B].ended().map(|it| (it.reason, it.settled)), Some((EndReason::PeerHungUp, true)));
+}
+
+#[test]
+fn a_denial_just_after_a_hang_up_ends_the_call_for_both() {
+    let mut world = World::talking(2);
+    (0..8).for_each(|_| world.send(A, &[7; 16_000]));
+    world.hang_up(A);
+    world.run(ms(200));
+    world.deny(A);
+    world.run(ms(20_000));
+    let ends = [A, B].map(|party| world.apps[party].ended().map(|it| (it.reason, it.settled)));
+    assert_eq!(ends, [Some((EndReason::Refused, true)), Some((EndReason::PeerHungUp, true))]);
+}
+
+#[test]
+fn a_party_that_is_run_again_says_who_hung_up() {
+    for has_state in [true, false] {
+        let mut world = with_state();
+        world.hang_up(A);
+        world.run(ms(5_000));
+        for (party, reason) in [(A, EndReason::HungUp), (B, EndReason::PeerHungUp)] {
+            world.apps[party].disk.take_if(|_| !has_state);
+            world.apps[party].events.clear();
+            world.join(party);
+            world.run(ms(10_000));
+            assert_eq!(world.apps[party].ended().map(|it| it.reason), Some(reason));
+        }
+    }
+}
+
+#[test]
+fn a_message_is_not_acknowledged_if_its_first_fragments_expired_while_the_rest_waited_for_space() {
+    let mut world = World::new(2, true, 1);
+    world.store.quota = Some(4);
+    world.join(A);
+    world.send(A, &[7; 6_000]);
+    world.run(ms(3_000));
+    world.store.fragments[A].values_mut().for_each(Vec::clear);
+    world.run(ms(20_000));
+    assert_eq!(world.apps[A].acked(), 0);
+    world.store.quota = Some(100);
+    world.run(ms(10_000));
+    world.apps[A].caller = None;
+    world.join(B);
+    world.run(ms(5_000));
+    assert_eq!((world.apps[A].acked(), world.apps[B].messages().len()), (1, 1));
+}
+
+#[test]
+fn a_party_that_rings_gives_up_after_a_minute_on_one_whose_last_messages_found_no_space() {
+    let mut world = World::new(2, true, 1);
+    (world.store.quota, world.options.linger) = (Some(4), ms(8_000));
+    world.join(A);
+    (0..6).for_each(|number| world.send(A, &[number]));
+    world.hang_up(A);
+    world.run(ms(20_000));
+    world.join(B);
+    world.run(ms(70_000));
+    assert_eq!(world.apps[B].messages().len(), 4);
+    assert_eq!(world.apps[B].ended().map(|it| (it.reason, it.settled)), Some((EndReason::PeerHungUp, true)));
+}
