@@ -2,14 +2,15 @@
 
 Status: mended
 
-**Found by** a tester, who read the code.
+**Found by** a tester.
 
-**How it showed.** In a test, the app's only listener threw. The message was acknowledged, and never came again.
+**How it showed.** A listener answered each message. The sender had hung up behind them, so `send` threw. All three were acknowledged, and never came again.
 
 **Cause.** `dispatchEvent` does not say whether a listener returned.
 
 **Fix.** `Call` calls the listeners itself. If none returns, the page has an `error`, and the message waits for another listener or a reload. No listener is given it twice.
+While a call ends for a reason that the app can't know yet, `send` drops its message and does not throw.
 
 **Cost.** Later messages wait too, so an app should catch its own errors.
 
-**Test.** "a message whose listener throws…" in `clients/js/test/joining.test.mjs`.
+**Tests.** "a message whose listener throws…" and "a listener may answer…" in `clients/js/test/joining.test.mjs`, and `pages/listeners.mjs throws` among [the findings' cases](../tests/outside/findings/README.md).

@@ -5,7 +5,6 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 
 **Messages**
 - `Joined` is never renewed, so a party that rings beyond `exp` should not outlive a change of the fleet secret.
-- A fragment's retention starts when it is put. If the rest of its message waits long for a full mailbox, the message could be acknowledged as its first fragments expire.
 - With a state file, `meshline_next_event(call, 0, …)` waits for a sync, so an app of one thread stalls its media.
 - Two messages were once missing between `connect` and a C program. That program's short `write` is the likely cause. It did not repeat in 300 calls.
 
