@@ -12,10 +12,12 @@ An answer that arrived twice still counted as two, and the message was lost as b
 A slow mailbox did the same with no repeat in the network, since the damaged copy was asked for again before its first answer came. A round trip of 600 ms was enough.
 At 3.2 s one copy was [taken for all three](bug-unreadable-former-mail-held-up-later-messages.md), and a later fragment was passed over too. So the 500 ms now grow by as long as that copy was being asked for, up to 5 s.
 
-**Cost.** Under a name that another call has used, the first message can wait for two more fetches, and up to 5 s longer if the mailbox was slow or away.
+It now takes three failures, so two damaged copies, or one late repeat, are not enough. With the first fragment damaged, the table's last two rows then fell to 0 and 2.
 
-**What is left.** An answer does not name its copy, so a repeat that is later still is counted, unless a sound copy has come first. Two damaged copies of the first fragment look the same. The mail is passed over, and the receiver ends unsettled.
-The table counts the stories of 100 that lost a message, before and after the last change. Each had one damaged copy, and 10% loss and this jitter for 5 s.
+**Cost.** Under a name that another call has used, the first message can wait for three more fetches, and up to 5 s longer if the mailbox was slow or away.
+
+**What is left.** An answer does not name its copy, so a repeat that is later still is counted, unless a sound copy has come first. The mail is passed over, and the receiver ends unsettled.
+The table counts the stories of 100 that lost a message, before and after the 500 ms began to grow. Each had one damaged copy, and 10% loss and this jitter for 5 s.
 
 | jitter each way | packets repeated | first fragment damaged | second damaged |
 |---|---|---|---|
@@ -23,7 +25,7 @@ The table counts the stories of 100 that lost a message, before and after the la
 | 1 s | none | 41, then 3 | 6, then 0 |
 | 2 s | half | 83, then 29 | 50, then 3 |
 
-A full fix needs answers that name their copy, which changes the protocol. That was not built.
+A full fix needs answers that name their copy, which changes the protocol. The copy that was asked for would not do, since each proxy counts from its own nearest, among the nodes that are up. That was not built.
 
-**Tests.** `one_damaged_copy_does_not_make_the_former_versions_mail_another_calls`, `one_damaged_copy_that_arrives_twice_is_not_taken_for_two`, `one_damaged_copy_in_a_slow_mailbox_is_not_taken_for_two` and `nor_for_all_three`, in `crates/core/caller/tests/stories/versions.rs`.
+**Tests.** `one_damaged_copy_does_not_make_the_former_versions_mail_another_calls`, `one_damaged_copy_that_arrives_twice_is_not_taken_for_two`, `one_damaged_copy_in_a_slow_mailbox_is_not_taken_for_two` `nor_for_all_three` and `two_damaged_copies_…`, in `crates/core/caller/tests/stories/versions.rs`.
 What is left is expected to fail there: `known_issue_one_damaged_copy_that_comes_again_much_later_is_taken_for_two`.

@@ -131,16 +131,15 @@ impl Collecting {
     }
 
     /// Handles a fragment with the number `at` that failed to decrypt. If it is wanted, the next fetch goes to another
-    /// copy.
-    pub fn handle_damage(&mut self, at: u64, incoming: &Incoming, events: &mut Events) {
+    /// copy. Returns the error, once all have been tried.
+    pub fn handle_damage(&mut self, at: u64, incoming: &Incoming) -> Option<Event> {
         if slot::stored(incoming.wanted()) != at {
-            return;
+            return None;
         }
         (self.copy, self.damaged) = (self.copy.wrapping_add(1), self.damaged.saturating_add(1));
         self.copy_since = None;
-        if self.damaged == DAMAGED_ANSWERS {
-            events.push_back(Event::ControlFailed(ControlError::Damaged { seq: incoming.next_seq() }));
-        }
+        let error = ControlError::Damaged { seq: incoming.next_seq() };
+        (self.damaged == DAMAGED_ANSWERS).then_some(Event::ControlFailed(error))
     }
 
     /// For how long the present copy has been asked for.

@@ -95,9 +95,9 @@ impl Findings {
         !self.has_one_copy && !self.may_have_lost
     }
 
-    /// Whether the mail in the range that is being read is taken for another call's. One copy of it could be damaged.
+    /// Whether the mail in the range that is being read is taken for another call's. Two copies of it could be damaged.
     fn has_only_strange(&self) -> bool {
-        self.strange > 1 && !self.has_former
+        self.strange > 2 && !self.has_former
     }
 
     /// Whether it is sure to hold nothing more that was, or ever will be, acknowledged.
@@ -251,7 +251,10 @@ impl Control {
         }
         let Some((at, fragment)) = envelopes.open(envelope.clone()) else {
             self.findings.has_unreadable |= envelopes.is_authentic(envelope);
-            return self.collecting.handle_damage(number, &self.incoming, events);
+            // Another call's mail is not damaged.
+            let is_ours = number >= mail::FIRST_NUMBER || self.findings.has_former;
+            events.extend(self.collecting.handle_damage(number, &self.incoming).filter(|_| is_ours));
+            return;
         };
         self.review.handle_fragment(at, &fragment, &self.incoming, events);
         let stream = slot::stream_of(at);

@@ -328,21 +328,36 @@ fn what_an_expired_token_says_is_not_sent_however_often_it_is_run() {
 
 #[test]
 fn a_run_with_an_expired_token_does_not_replace_a_party_whose_app_is_busy() {
+    run_beside_a_busy_party(false);
+}
+
+#[test]
+#[should_panic(expected = "an expired token replaces no party")]
+fn known_issue_after_a_hang_up_it_does() {
+    run_beside_a_busy_party(true);
+}
+
+fn run_beside_a_busy_party(has_hung_up: bool) {
     let mut world = World::new(2, true, 1);
     world.apps[B].durable = true;
     let mut world = world.joined();
     world.set_expired(B, true);
     world.apps[B].is_disk_full = true;
     world.send(A, b"one");
-    world.run(ms(4_000));
+    if has_hung_up {
+        world.hang_up(A);
+    }
+    world.run(ms(8_000));
     let admitted = world.apps[B].pause();
     world.replaced.push(admitted);
     world.apps[B].address.set_port(6_000);
     world.join(B);
-    world.run(ms(150_000));
+    world.run(ms(if has_hung_up { 20_000 } else { 150_000 }));
     world.replaced[0].is_disk_full = false;
     world.run(ms(2_000));
-    assert_eq!((world.replaced[0].ended(), world.replaced[0].messages().len()), (None, 1));
+    let end = world.replaced[0].ended().map(|it| it.reason);
+    assert_ne!(end, Some(EndReason::Superseded), "an expired token replaces no party");
+    assert_eq!((end, world.replaced[0].messages().len()), (has_hung_up.then_some(EndReason::PeerHungUp), 1));
     assert_eq!(world.apps[B].ended().map(|it| it.reason), Some(EndReason::Refused));
     assert!(world.apps[B].messages().is_empty());
 }

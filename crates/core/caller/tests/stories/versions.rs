@@ -703,7 +703,7 @@ fn nor_for_all_three() {
     is_read_from_a_slow_mailbox(2);
 }
 
-/// An answer does not name its copy, so two damaged copies look the same.
+/// An answer does not name its copy, so one that comes again and again, while the sound ones are lost or late, looks like all three.
 #[test]
 #[should_panic(expected = "an acknowledged message is delivered")]
 fn known_issue_one_damaged_copy_that_comes_again_much_later_is_taken_for_two() {
@@ -712,4 +712,11 @@ fn known_issue_one_damaged_copy_that_comes_again_much_later_is_taken_for_two() {
         let weather = Weather { jitter: ms(2_000), duplication: 0.5, ..world.weather };
         assert_eq!(collect_in(world, weather), [1, 2], "an acknowledged message is delivered: seed {seed}");
     }
+}
+
+#[test]
+fn two_damaged_copies_do_not_make_the_former_versions_mail_another_calls() {
+    let mut world = with_one_damaged_copy(1, 1);
+    world.store.damaged.push((1, 1));
+    assert_eq!(collect(&mut world).concat(), [1, 2]);
 }
