@@ -68,6 +68,23 @@ def fifo(folder, is_control):
     return sum(it["event"] == "control" for it in got) != 1, got
 
 
+def shared_errors(folder, is_control):
+    """`connect --state F 2>&1 | app` (control: without `2>&1`). The app writes a bad line while message 1 waits, reads that message, and dies."""
+    a, b = Fleet(folder, cell=True).call()
+    reader, writer = os.pipe()
+    os.set_blocking(reader, False)
+    b.process = spawn(b.command("--state", b.state), stdin=subprocess.PIPE, stdout=writer, stderr=subprocess.DEVNULL if is_control else writer)
+    a.start(), admit(a), a.write(send="pay 10")
+    limit = now() + 10
+    while now() < limit and b'"control"' not in (waiting := peek(reader)):
+        read_line(reader) if waiting else sleep(0.01)
+    b.write(nonsense=1), sleep(0.5)
+    bodies = [read_line(reader)["body"]]
+    sleep(0.5), os.close(reader), sleep(0.5), b.kill()
+    b.start("--state", b.state), sleep(4)
+    return len(bodies + b.bodies()) != 1, bodies + b.bodies()
+
+
 def peek(fd):
     """What waits in a pipe, by tee(2)."""
     r, w = os.pipe()
@@ -152,4 +169,4 @@ def who_hung_up_again(folder, is_control):
     return first != second, f"first {first}, then {second}"
 
 
-main({"dropped": dropped, "slow-reader": slow_reader, "fifo": fifo, "first-process": first_process, "after-goodbye": after_goodbye, "who-hung-up": who_hung_up, "who-hung-up-again": who_hung_up_again})
+main({"dropped": dropped, "shared-errors": shared_errors, "slow-reader": slow_reader, "fifo": fifo, "first-process": first_process, "after-goodbye": after_goodbye, "who-hung-up": who_hung_up, "who-hung-up-again": who_hung_up_again})

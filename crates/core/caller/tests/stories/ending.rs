@@ -321,3 +321,19 @@ fn a_party_that_rings_gives_up_after_a_minute_on_one_whose_last_messages_found_n
     assert_eq!(world.apps[B].messages().len(), 4);
     assert_eq!(world.apps[B].ended().map(|it| (it.reason, it.settled)), Some((EndReason::PeerHungUp, true)));
 }
+
+#[test]
+fn a_party_whose_app_is_busy_with_a_message_stays_for_those_behind_it() {
+    let mut world = with_state();
+    // This keeps the app from finishing with the first.
+    world.apps[B].is_disk_full = true;
+    (0..3).for_each(|number| world.send(A, &[number]));
+    world.hang_up(A);
+    world.run(ms(1_000));
+    world.caller(B).taken();
+    world.run(ms(200_000));
+    world.apps[B].is_disk_full = false;
+    world.run(ms(5_000));
+    assert_eq!(world.apps[B].messages(), [[0], [1], [2]]);
+    assert_eq!(world.apps[B].ended().map(|it| (it.reason, it.settled)), Some((EndReason::PeerHungUp, true)));
+}
