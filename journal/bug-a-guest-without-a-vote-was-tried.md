@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** Guests took turns, in case one's disk was unfit or its vote was not known.
 
-**Fix.** If the cell has two voters, and the other one shows its log, only that one is invited. If its disk is unfit, it stands down, and they take turns again.
+**Fix.** The host's log says at which addresses there is a voter. Only such a store is invited, whatever its disk is.
 
 **Test.** `a_node_without_a_vote_is_not_tried_in_place_of_the_other_voter` (`store/plan.rs`).

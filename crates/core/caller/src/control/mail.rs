@@ -9,6 +9,7 @@ use wire::access::Refusal;
 use wire::mail::{self, Assurance, Records, Rejection, Reply};
 use wire::{Instant, Span};
 
+use super::continuity::Versions;
 use super::former;
 use super::fragment::{Cursor, MessageId};
 use super::incoming::Progress;
@@ -343,6 +344,16 @@ impl Control {
         };
         findings.has_low_numbers |= version(&records.theirs, highest) >= mail::FIRST_NUMBER;
         let own_version = version(&records.own, own_highest);
+        // Another call's mail may expire at any time, and one file promises nothing.
+        let found = Versions {
+            own: ours.as_ref().map_or(0, |_| own_version),
+            theirs: theirs.as_ref().map_or(0, |_| version(&records.theirs, highest)),
+            highest: theirs.as_ref().map_or(0, |_| highest),
+        };
+        let is_ours = ours.as_ref().is_some_and(|it| it.mark == self.outgoing.mark);
+        if self.recorder.continuity.handle_read(found, is_ours) && !self.findings.has_one_copy {
+            self.handle_assurance(Assurance::Unknown, events);
+        }
         let is_behind = !is_ours_foreign && self.recorder.is_beyond(own_version);
         if !is_ours_foreign && self.recorder.handle_read(own_version, ours.as_ref()) {
             self.findings.may_lack_ours |= is_behind && self.findings.may_have_lost;
@@ -360,7 +371,7 @@ impl Control {
             next: records.next,
             expired,
             theirs,
-            is_ours: ours.as_ref().is_some_and(|it| it.mark == self.outgoing.mark),
+            is_ours,
             is_behind: is_behind && self.recorder.is_beyond(own_version),
             is_vacant,
             is_peer_vacant: records.theirs.is_none(),

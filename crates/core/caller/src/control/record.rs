@@ -10,6 +10,7 @@ use wire::access::{Reason, Refusal};
 use wire::mail::{Claim, Request};
 
 use super::Post;
+use super::continuity::Continuity;
 use super::fragment::{Cursor, MessageId};
 use super::incoming::{MARKS_KEPT, Progress};
 use super::slot::{self, Slot};
@@ -153,13 +154,21 @@ pub struct Recorder {
     retry: Backoff,
     /// The mailbox may hold another version, even an earlier one.
     is_in_doubt: bool,
+    pub continuity: Continuity,
 }
 
 impl Recorder {
     /// An incarnation that `may_be_first` tries to write without reading, which saves a round trip if it is.
     pub fn new(may_be_first: bool) -> Self {
         let version = may_be_first.then_some(0);
-        Self { version, stored: None, writing: None, retry: Backoff::default(), is_in_doubt: false }
+        Self {
+            version,
+            stored: None,
+            writing: None,
+            retry: Backoff::default(),
+            is_in_doubt: false,
+            continuity: Continuity::default(),
+        }
     }
 
     /// Whether [`Self::write`] may be called.
@@ -190,6 +199,7 @@ impl Recorder {
         if self.retry.is_due(now) {
             let sealed = post.envelopes.seal_record(version + 1, record);
             *stamp = Some(sealed.stamp());
+            self.continuity.handle_write(version + 1, sealed.stamp());
             let claim = Claim { stream: record.mark, after: version };
             let pauses = post.mail(now, Request::Put(sealed, Some(claim)), self.retry.was_tried());
             self.retry.tried(now, pauses);
@@ -203,6 +213,7 @@ impl Recorder {
             return false;
         };
         (self.version, self.stored) = (self.version.map(|version| version + 1), Some(record));
+        self.continuity.handle_stored(self.version.unwrap_or(0), stamp.unwrap_or(0));
         self.is_in_doubt = false;
         true
     }

@@ -81,6 +81,35 @@ fn known_issue_mail_that_was_only_on_lost_disks_is_not_delivered() {
     assert_eq!(lost_with_every_disk().apps[B].messages(), [b"ring"], "an acknowledged message is delivered");
 }
 
+/// The cell is restored, and does not know. B has heard nothing of A's last message.
+#[test]
+fn a_party_that_has_seen_its_cell_further_on_does_not_end_settled() {
+    for is_own_record_lost in [true, false] {
+        let mut world = World::new(2, true, 1);
+        world.join(if is_own_record_lost { A } else { B });
+        world.run(ms(2_000));
+        let backup = world.store.clone();
+        world.join(if is_own_record_lost { B } else { A });
+        world.run(ms(2_000));
+        world.apps[B].offline = true;
+        world.send(A, b"hello");
+        world.run(ms(5_000));
+        world.apps[B].offline = false;
+        world.run(ms(5_000));
+        world.apps[B].offline = true;
+        world.send(A, b"last");
+        world.run(ms(5_000));
+        assert_eq!(world.apps[A].acked(), 2);
+        (world.apps[A].caller, world.store, world.apps[B].offline) = (None, backup, false);
+        world.run(ms(3_000));
+        world.hang_up(B);
+        world.run(ms(90_000));
+        assert_eq!(world.apps[B].messages(), [b"hello"]);
+        assert!(world.apps[B].saw(&FORGOTTEN), "{is_own_record_lost}");
+        assert_eq!(world.apps[B].ended().map(|summary| summary.settled), Some(false), "{is_own_record_lost}");
+    }
+}
+
 fn delivered(world: &World, party: usize) -> Vec<u64> {
     world.apps[party].pick(|event| if let Event::Delivered { seq } = event { Some(*seq) } else { None })
 }

@@ -100,6 +100,26 @@ fn an_etcd_that_is_killed_again_and_again_keeps_its_disk() {
     assert_eq!(kept(&rig), [true; 3]);
 }
 
+/// The third store has no vote, so the cell needs this one, whose peer port is taken.
+#[test]
+fn an_etcd_that_can_not_start_for_a_while_sets_one_disk_aside_at_most() {
+    let mut rig = rig(600);
+    let fragments = leave_mail(&rig);
+    rig.crash(2, Disk::Kept);
+    File::create(order(&rig, 2, "killed")).unwrap();
+    rig.start(2);
+    wait_until("it to lose its vote", || log(&rig, 2).contains("etcd exited"));
+    cut_power(&mut rig, 0);
+    let taken = std::net::TcpListener::bind(rig.cell.config(0).listen.peer).unwrap();
+    fs::remove_file(order(&rig, 2, "killed")).unwrap();
+    start_all(&mut rig);
+    wait_until("five exits", || log(&rig, 0).matches("etcd exited").count() >= 5);
+    assert!(file(&rig, 0, "aside/1").exists() && !file(&rig, 0, "aside/2").exists());
+    drop(taken);
+    rig.settle();
+    assert_eq!(count_lost(&rig.proxy(0, 3), &fragments), 0);
+}
+
 /// The disk is from a later founding at the same addresses. Its mail is then got back as the manual says.
 #[test]
 fn a_younger_cells_disk_is_outvoted_and_kept_aside() {

@@ -38,7 +38,7 @@ impl Config {
         self.disks_aside().len() < MOST && !is_short
     }
 
-    /// A file that exists from when etcd is started on an empty disk until it serves.
+    /// A file that exists from when etcd is started on an empty disk, or a whole log is copied to one, until it serves.
     pub(super) fn blank_mark(&self) -> PathBuf {
         self.member_dir().join("blank")
     }

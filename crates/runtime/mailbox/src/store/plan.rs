@@ -83,7 +83,14 @@ pub fn must_hide(disks: [Disk<'_>; 3], place: usize) -> bool {
 
 /// The plan for these three disks, after `failures` failed attempts. The host depends on the disks alone, so all three
 /// gates agree on it. If there is no plan, the error tells the operator what to do.
-pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Result<Plan, &'static str> {
+///
+/// `votes` says at which addresses the host's log has a voter.
+pub fn plan(
+    logs: [Option<&Log>; 3],
+    rejoining: [bool; 3],
+    votes: [bool; 3],
+    failures: u32,
+) -> Result<Plan, &'static str> {
     if !logs.iter().flatten().any(|log| may_hold_fragments(log)) {
         let start = Start::Found(rand::random());
         return Ok(Plan { host: 0, host_start: start, guest: 1, guest_start: start, is_alone: false });
@@ -102,9 +109,9 @@ pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Res
         Reverse((is_among(place, voters), !rejoining[place], is_abreast(place), rank(logs, place)))
     });
     // Alternate after each failure: a disk can be unfit to start from, and a rejoin's marker can be lost with its disk.
-    // But of two voters, only the other can elect anyone.
-    let is_only_choice = voters.len() == 2 && is_among(guests[0], voters);
-    let guest = guests[if is_only_choice { 0 } else { failures as usize % 2 }];
+    // But one that is known to have no vote can elect nobody.
+    let in_turn = [failures, failures + 1].map(|turn| guests[turn as usize % 2]);
+    let guest = in_turn.into_iter().find(|&place| votes[place]).unwrap_or(in_turn[0]);
     let guest_start = if is_among(guest, voters) || is_among(guest, learners) {
         Start::Resume
     } else if voters.len() + learners.len() == 2 {
@@ -170,8 +177,13 @@ mod tests {
     }
 
     fn first_plan(logs: [Option<&Log>; 3]) -> (usize, usize, Start) {
-        let plan =
-            plan(logs, logs.map(|log| log.is_some_and(|log| log.learners.contains(&log.member))), 0).unwrap();
+        let plan = plan(
+            logs,
+            logs.map(|log| log.is_some_and(|log| log.learners.contains(&log.member))),
+            [false; 3],
+            0,
+        )
+        .unwrap();
         (plan.host, plan.guest, plan.guest_start)
     }
 
@@ -188,7 +200,7 @@ mod tests {
     fn a_learner_is_neither_host_nor_guest() {
         let (voter, learner) = (log(1, (2, 50), &[1, 2], &[4]), log(4, (2, 51), &[1, 2], &[4]));
         assert_eq!(first_plan([Some(&learner), Some(&voter), None]), (1, 2, Start::Blank { without: None }));
-        assert!(plan([Some(&learner), None, None], [true, false, false], 0).is_err());
+        assert!(plan([Some(&learner), None, None], [true, false, false], [false; 3], 0).is_err());
     }
 
     #[test]
@@ -200,7 +212,7 @@ mod tests {
 
         let its_copy = Log { member: NO_MEMBERSHIP, ..former.clone() };
         for third in [None, Some(&its_copy)] {
-            assert!(plan([Some(&former), Some(&a), third], [false; 3], 0).is_err());
+            assert!(plan([Some(&former), Some(&a), third], [false; 3], [false; 3], 0).is_err());
         }
     }
 
@@ -208,7 +220,7 @@ mod tests {
     fn a_lost_vote_is_offered_first_to_the_node_that_was_not_rejoining() {
         let (voter, removed) = (log(1, (2, 50), &[1, 2], &[]), log(3, (2, 20), &[1, 2, 3], &[]));
         let guests = [0, 1].map(|failures| {
-            plan([Some(&voter), None, Some(&removed)], [false, false, true], failures).unwrap()
+            plan([Some(&voter), None, Some(&removed)], [false, false, true], [false; 3], failures).unwrap()
         });
         let blank_without = |place| Start::Blank { without: Some(place) };
         assert_eq!(
@@ -219,8 +231,11 @@ mod tests {
 
     #[test]
     fn a_node_without_a_vote_is_not_tried_in_place_of_the_other_voter() {
-        let [one, other, learner] = [1, 2, 4].map(|id| log(id, (2, 50), &[1, 2], &[4]));
-        assert_eq!(plan([Some(&one), Some(&other), Some(&learner)], [false; 3], 1).unwrap().guest, 1);
+        let [host, other, learner] = [1, 2, 4].map(|id| log(id, (2, 50), &[1, 2], &[4]));
+        for (other, failures) in [(Some(&other), 1), (None, 0), (None, 1)] {
+            let plan = plan([Some(&host), other, Some(&learner)], [false; 3], [true, true, false], failures);
+            assert_eq!(plan.unwrap().guest, 1);
+        }
     }
 
     /// Which of these logs count, in such histories, if etcd can't start from the `unfit` ones.

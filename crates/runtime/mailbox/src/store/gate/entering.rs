@@ -110,14 +110,28 @@ impl StartupGate {
 
     /// Sets the disk aside, and copies a new log. Returns whether there is one now: if not, etcd must send a snapshot.
     async fn start_over(&self, lenders: &[usize]) -> io::Result<bool> {
-        if self.lacks_room() {
+        if self.is_mere_copy(lenders[0]).await {
+            self.config.delete(self.config.member_dir())?;
+        } else if self.lacks_room() {
             return Err(io::Error::other(NO_ROOM));
         }
         self.config.set_aside()?;
-        self.catch_up(lenders).await
+        let has_log = self.catch_up(lenders).await?;
+        if has_log {
+            fs::write(self.config.blank_mark(), "")?;
+        }
+        Ok(has_log)
     }
 
-    fn lacks_room(&self) -> bool {
+    /// Whether the disk has never served, and has nothing but entries that the `lender` has. An etcd that can't start for
+    /// another reason would else fill the room with those.
+    async fn is_mere_copy(&self, lender: usize) -> bool {
+        let (true, Ok(wal)) = (self.config.blank_mark().exists(), self.read_log()) else { return false };
+        let Ok((_, lender)) = self.call(lender).await else { return false };
+        copy::has(lender, wal.last_landmark()).await
+    }
+
+    pub(super) fn lacks_room(&self) -> bool {
         !self.config.has_room_aside() && self.config.may_hold_mail()
     }
 
