@@ -10,4 +10,6 @@ Status: mended
 
 **Fix.** A write whose condition fails puts a key too, so revisions stay level. Other conditions can part them as well, so a store whose revisions are out of step with both others now counts as differing.
 
+Until it is replaced it confirms no write, so nothing is acknowledged while a second store is paused. That is two faults, and costs only time.
+
 **Tests.** `a_database_with_a_damaged_stamp_is_replaced` and `a_database_whose_revisions_are_out_of_step_is_replaced` (store), and the case `restores/damaged_stamp.py`.

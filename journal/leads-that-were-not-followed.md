@@ -15,11 +15,9 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - Neither example backend tightens the mode of a credential file that exists.
 
 **Stores**
-- `vouched` in a proxy's mark never falls, so one excursion far ahead dates every later loss there.
+- `vouched` in a proxy's mark never falls, so one excursion far ahead, of a proxy and the backend together, dates every later loss there. That call's token stays good until then, so no earlier date is safe.
 - A proxy of `857a11e` takes a date that was brought back for a restore, and would raise it again.
 - After a short outage, a cell that had been beyond its quota answered `DiskFull` for over 10 s once its mail had expired. `stores/after_a_loss.py full --control` shows that now and then.
-- With a damaged stamp on one store and a sound one paused, one run got no acknowledgement (seen, and not examined).
-- A file that has filled its own disk can stay full after all its mail has expired (seen in 3 fleets of 13).
 
 **Relays**
 - An increase is refused whenever its leg has no reservation for a moment (`can_carry`). Seen about 30 times in an empty fleet, as a lone relay failed or a caller went home.

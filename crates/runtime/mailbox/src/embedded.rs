@@ -34,6 +34,11 @@ const MADE: TableDefinition<(), u64> = TableDefinition::new("made");
 const BATCH: usize = 1_024;
 /// Most entries expired in one commit. A put adds two at most, so expiry keeps up with any load.
 const SWEEP: usize = 4 * BATCH;
+/// Space that puts leave on the disk, and what each is taken to need. On a disk that is quite full redb can't delete either.
+const LEAST_FREE: u64 = 256 << 10;
+const SPACE_FOR_A_PUT: u64 = 16 << 10;
+/// A compaction is followed by a rest this many times as long, and of a tick at least.
+const REST_PER_COMPACTION: u32 = 10;
 /// How often an idle file expires its entries and saves its clock.
 const TICK: Duration = Duration::from_secs(1);
 /// Added to every entry's lifetime, because its commit comes between reading the clock and acknowledging.
@@ -50,6 +55,9 @@ pub struct Embedded {
     made: u64,
     disputed: Disputed,
     last_commit: Instant,
+    /// Most entries that the next commit expires. A deletion takes space at first, so a full disk starts with one.
+    sweep: usize,
+    next_compaction: Instant,
     /// The latest failure, which is logged only once.
     failure: String,
 }
@@ -67,6 +75,8 @@ impl Embedded {
             made: 0,
             disputed: Disputed::default(),
             last_commit: now,
+            sweep: SWEEP,
+            next_compaction: now,
             failure,
         };
         _ = this.attempt(|_, _| Ok(()));
@@ -141,30 +151,52 @@ impl Embedded {
         let now = crate::unix_time();
         let made =
             self.disputed.vindicated(self.made, now).or((self.made > date_of_loss(now)).then_some(now));
-        let verdicts = match self.attempt(|database, now| commit(database, &puts, now, made)) {
+        let (fitting, sweep) = (&puts[..self.room_for(puts.len())], self.sweep);
+        let mut verdicts = match self.attempt(|database, now| commit(database, fitting, now, made, sweep)) {
             Ok(verdicts) => {
-                self.made = made.unwrap_or(self.made);
+                (self.made, self.sweep) = (made.unwrap_or(self.made), SWEEP.min(2 * sweep));
                 verdicts
             }
-            // Even for a repeat, since its retention could not be renewed.
-            Err(redb::Error::Io(_)) => vec![Err(Rejection::DiskFull); puts.len()],
+            Err(redb::Error::Io(_)) => {
+                self.sweep = 1;
+                Vec::new()
+            }
             Err(_) => return,
         };
+        // Even for a repeat, since its retention could not be renewed.
+        verdicts.resize(puts.len(), Err(Rejection::DiskFull));
         let receipts: Vec<_> =
             puts.iter().zip(verdicts).map(|((put, _), verdict)| receipt(put.1, verdict)).collect();
         let asked = jobs.iter_mut().filter(|job| job.put().is_some());
         asked.zip(receipts).for_each(|(job, receipt)| self.finish(job, receipt));
     }
 
+    /// How many of so many `puts` the disk has room for. If that is none, the file first gives back what it does not use.
+    fn room_for(&mut self, puts: usize) -> usize {
+        let room = |path: &Path| match nix::sys::statvfs::statvfs(path) {
+            // Some file systems do not say how large they are.
+            Ok(disk) if disk.blocks() > 0 => {
+                (disk.blocks_available() * disk.fragment_size()).saturating_sub(LEAST_FREE) / SPACE_FOR_A_PUT
+            }
+            _ => u64::MAX,
+        };
+        let began = Instant::now();
+        if puts > 0 && room(&self.path) == 0 && began >= self.next_compaction {
+            _ = self.attempt(|database, _| Ok(database.compact(redb::CompactionMode::Balanced)?));
+            self.next_compaction = Instant::now() + TICK.max(began.elapsed() * REST_PER_COMPACTION);
+        }
+        room(&self.path).min(puts as u64) as usize
+    }
+
     /// Runs `work` with the file's clock, and closes the file if it fails. Opening it again rolls back to the last commit.
     fn attempt<T>(
         &mut self,
-        work: impl FnOnce(&Database, u64) -> Result<T, redb::Error>,
+        work: impl FnOnce(&mut Database, u64) -> Result<T, redb::Error>,
     ) -> Result<T, redb::Error> {
         let was_open = self.database.is_some();
         let run = || {
-            let database = self.database.take().map_or_else(|| self.open_file(), Ok)?;
-            let output = work(&database, self.clock())?;
+            let mut database = self.database.take().map_or_else(|| self.open_file(), Ok)?;
+            let output = work(&mut database, self.clock())?;
             self.database = Some(database);
             Ok(output)
         };
@@ -186,6 +218,7 @@ fn commit(
     puts: &[(Posting, Limits)],
     now: u64,
     made: Option<u64>,
+    sweep: usize,
 ) -> Result<Vec<Result<(), Rejection>>, redb::Error> {
     let mut transaction = database.begin_write()?;
     // Otherwise opening the file after a crash or a full disk would have to read all of it.
@@ -195,7 +228,7 @@ fn commit(
         transaction.open_table(MADE)?.insert((), made)?;
     }
     let mut open_tables = OpenTables::open(&transaction)?;
-    open_tables.expire(now)?;
+    open_tables.expire(now, sweep)?;
     let verdicts = puts.iter().map(|&(put, limits)| open_tables.put(put, limits, now));
     let verdicts = verdicts.collect::<Result<_, _>>()?;
     drop(open_tables);
@@ -260,10 +293,61 @@ impl<'t> OpenTables<'t> {
         Ok(())
     }
 
-    fn expire(&mut self, now: u64) -> Result<(), redb::Error> {
-        for expired in self.due.extract_if(..(now, &[][..]), |_, ()| true)?.take(SWEEP) {
+    fn expire(&mut self, now: u64, most: usize) -> Result<(), redb::Error> {
+        for expired in self.due.extract_if(..(now, &[][..]), |_, ()| true)?.take(most) {
             self.entries.remove(expired?.0.value().1)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::process::{Command, Stdio};
+
+    use wire::{CallId, Party};
+
+    use super::*;
+
+    /// Puts one fragment for each of these `calls`, and returns whether they were taken.
+    fn takes(file: &mut Embedded, calls: std::ops::Range<u64>) -> bool {
+        let tally = std::sync::Arc::<crate::job::Tally>::default();
+        let job = |call| Job {
+            asker: Leg { call: CallId(wire::mix(call, 1)), party: Party::A },
+            request: Request::put(MessageFragment { number: 1, body: vec![7; 1_100] }),
+            validity: None,
+            due: tokio::time::Instant::now(),
+            doubts: 0,
+            tally: tally.clone(),
+            then: Some(Box::new(drop)),
+        };
+        file.store(&mut calls.map(job).collect::<Vec<_>>());
+        tally.stored.load(std::sync::atomic::Ordering::Relaxed) > 0
+    }
+
+    #[test]
+    fn a_file_that_has_filled_its_disk_takes_mail_again_once_that_has_expired() {
+        for (kib, batch) in [(900, 1), (1_000, 4), (1_200, 16), (1_400, 2), (2_000, 8), (3_000, 1)] {
+            let dir = tempfile::tempdir().unwrap();
+            let mut disk = Command::new("unshare");
+            let script = format!("mount -t tmpfs -o size={kib}k small $0 && echo && read end");
+            disk.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(dir.path());
+            let mut disk = disk.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+            disk.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+            let path = format!("/proc/{}/root{}/mail.redb", disk.id(), dir.path().display());
+            let mut file = Embedded::open(path.as_ref(), Limits::default());
+            let refused = (0..).filter(|wave| !takes(&mut file, wave * batch..(wave + 1) * batch));
+            assert!(refused.take(20).last() > Some(20));
+
+            file.origin.0 += 2 * 86_400_000;
+            let tries_again = |_| {
+                file.next_compaction = Instant::now();
+                takes(&mut file, 9_000..9_001)
+            };
+            assert!((0..100).any(tries_again), "{kib} KiB stay full");
+            drop(disk.stdin.take());
+            disk.wait().unwrap();
+        }
     }
 }
