@@ -10,4 +10,4 @@ Status: mended
 
 **Fix.** `Elsewhere` is no refusal. The caller goes on to the other sites, and gives up as `unreachable` when none has let it in for 5 s. Meanwhile it asks again, since relays that were paused together soon have their leases back. The same holds for a party that joins again without state.
 
-**Tests.** `a_new_caller_goes_to_another_site_when_its_own_has_no_lease` and `a_call_that_every_site_sends_away_is_refused_as_unreachable` (caller). Among [the findings' cases](../tests/outside/findings/README.md): `relays/cut_off_site.py 1` and `relays/cut_off_site.py 2`.
+**Tests.** `a_new_caller_goes_to_another_site_when_its_own_has_no_lease` and `a_call_that_every_site_sends_away_is_refused_as_unreachable` (caller). Among [the findings' cases](../tests/outside/findings/README.md): `relays/cut_off_site.py`, `goodbyes/rejoin_without_lease.py` and `goodbyes/ringing_is_refused.py`.

@@ -335,3 +335,31 @@ fn either_party_leaves_an_edge_that_the_other_relays_do_not_hear() {
         assert_heard(&mut world, &calls, secs(1));
     }
 }
+
+#[test]
+fn a_relay_that_is_heard_but_hears_no_sibling_does_not_take_the_lead() {
+    for size in [2, 3, 8] {
+        let mut world = World::new(directory(&[size, 2], 100.0));
+        let london = ranked(&world, 0);
+        let (first, last) = (london[0], london[london.len() - 1]);
+        world.broken_paths = london.iter().map(|&from| [address(from), address(last)]).collect();
+        for _ in 0..120 {
+            world.run(ms(50));
+            assert!(world.status(first).leader, "with {size} relays");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the call is heard again")]
+fn known_issue_stock_webrtc_parties_stay_when_the_link_of_two_sites_is_cut() {
+    let mut fleet = directory(&[2, 2], 100.0);
+    fleet.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(1)];
+    let mut world = World::new(fleet);
+    let parties = world.mint_ice(AUDIO, [0, 1]).map(|it| world.browse(&it));
+    world.run(secs(6));
+    let (london, paris) = (at(&world, 0), at(&world, 1));
+    cut(&mut world, &london, &paris, true);
+    world.run(secs(10));
+    assert!(crate::webrtc::lost(&mut world, parties)[0] <= 200, "the call is heard again");
+}
