@@ -351,8 +351,7 @@ fn a_relay_that_is_heard_but_hears_no_sibling_does_not_take_the_lead() {
 }
 
 #[test]
-#[should_panic(expected = "the call is heard again")]
-fn known_issue_stock_webrtc_parties_stay_when_the_link_of_two_sites_is_cut() {
+fn stock_webrtc_parties_are_heard_again_when_the_link_of_two_sites_is_cut() {
     let mut fleet = directory(&[2, 2], 100.0);
     fleet.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(1)];
     let mut world = World::new(fleet);
