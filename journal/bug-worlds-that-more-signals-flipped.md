@@ -17,10 +17,12 @@ and [former edges have no priority](bug-former-edges-carried-unreserved-media.md
 
 `away-from-a-full-home` broke later, with the changes to the choice of paths: 17 of one call's 878 packets take over 300 ms. Of 60 other seeds, 3 failed before and 2 after. It is on the same list.
 
+With the changes to video rates, `room-on-a-lossy-path` holds again, and `late-in-the-receivers-stall` has a gap of 1.06 s again. Of about 118 other seeds of that, 1 failed before and 2 after.
+
 **Cause.** Not traced, except for the last, whose path is [only just in time](bug-silent-on-a-path-just-in-time.md).
 
 **Tried.** Nothing. The changes are kept: without them any user could degrade admitted calls at will, and these worlds fail about as often either way.
 
-**Tests.** The first two are in [`known-issues.txt`](../crates/testing/sim/tests/promises/known-issues.txt). The third has held again since the choice of backups changed.
+**Tests.** The second is in [`known-issues.txt`](../crates/testing/sim/tests/promises/known-issues.txt). The third has held again since the choice of backups changed.
 The fourth is `known_issue_nor_does_it_delay_audio_on_the_first_seed`, and its own test now runs on the second.
 The last is `known_issue_media_flows_on_a_path_that_is_only_just_in_time`. Both seeds are still checked for late packets, and the first for its audio.
