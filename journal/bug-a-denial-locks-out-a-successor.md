@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** `ice/src/lib.rs` moves all of `Shown` into `Barred`, which bars every credential that the leg has seen, even one that names another user.
 
-**Fix** (`ice/src/denials.rs`). A denial bars the credentials of that leg which name the user, name nobody, or were shown from the same address as hers. If the party now uses another, its call goes on, and only the barred addresses are forgotten.
+**Fix** (`ice/src/denials.rs`). A denial bars the credentials of that leg which name the user, name nobody, or were shown from the same address as hers. If another is still in use, the call goes on with it, and only the barred addresses are forgotten.
 
 **Cost.** A user who holds another user's credential, and shows it from an address of its own, is taken for that user. [She always could be](bug-a-denied-party-returned-on-another-credential.md), by not showing her own.
 
-**Tests.** `a_users_denial_does_not_touch_her_successor` (relay stories). Among [the findings' cases](../tests/outside/findings/README.md): `stock/second_credentials.py successor`.
+**Tests.** `a_users_denial_does_not_touch_her_successor` and `a_denial_gives_a_leg_to_the_other_user_who_is_checking_for_it` (relay stories). Among [the findings' cases](../tests/outside/findings/README.md): `stock/second_credentials.py successor`.

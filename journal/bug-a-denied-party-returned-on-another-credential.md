@@ -12,7 +12,7 @@ Status: partly mended. A relay can't deny a party by a credential that it has no
 No user is forgotten: a session refuses credentials for more than 1,024.
 
 **What is left.** The party holds a credential that is not denied. That works at a relay which had no session with both when the denial came, or has restarted since.
-There it looks just like the credential's rightful holder. Denying the call stops it.
+There it looks just like the credential's rightful holder. A longer or a shared memory would not close that way in, since the party need never show the credential that names its user. Denying the call stops it.
 
 **Tests** (relay stories). `a_denied_webrtc_user_does_not_return_with_another_credential_that_she_has_shown`.
 `known_issue_a_denied_webrtc_user_returns_with_another_credential_to_relays_that_have_forgotten_her` is expected to fail.

@@ -1,6 +1,6 @@
 # A party whose address is in doubt can wait for its next check
 
-Status: open
+Status: partly mended
 
 **How it showed.** In stories that tried to break [the rule that only known streams are taken from such an address](bug-any-stream-proves-a-party.md). Each was run at eight places between two of the party's checks.
 The figures are the longest time from the end of the fault until both parties heard each other.
@@ -18,7 +18,9 @@ By reading, the wait lasts until the party next checks that relay, which with ma
 **Cause.** A standby can come to doubt an address by itself, from challenges that go unanswered or from another call's check. The edge names the streams only when it has a doubt of its own, or the party moves.
 So the standby drops the party's media as a stranger's. In the last case nobody has seen the stream.
 
-**No fix was tried,** for want of time. Naming the streams in every lead should mend the first three. Only a check can tell a new stream from a newcomer's.
+**Fix.** Every lead names the streams, which mends the first three. A candidate gets one at least every 8 s.
+
+**What is left.** For so long after a stream begins, a standby may not know it. And only a check can tell a new stream from a newcomer's.
 The rule stays, since without it packets cross between calls for as long as the newcomer sends.
 
-**Tests.** The four `known_issue_…_waits_for_a_check` stories in `crates/core/relay/tests/stories/webrtc.rs` are expected to fail.
+**Tests.** The three `…_waits_for_no_check` stories in `crates/core/relay/tests/stories/webrtc.rs`. `known_issue_a_party_that_comes_back_with_only_a_new_stream_waits_for_a_check` is expected to fail.

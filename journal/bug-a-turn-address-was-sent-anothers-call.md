@@ -13,8 +13,8 @@ since two agents of a browser can share a socket. A request without a credential
 
 **Cost.** A client that only listens, and allocates again from the same socket, hears nothing until its next request.
 
-**A client of ICE** that has answered a challenge is challenged again when it is sent data and has been silent for 200 ms (`turn/src/presence.rs`). After eight more and a round trip it is sent only challenges, until it is heard.
-So a muted client answers up to five a second, and one whose uplink is dead for 0.7 s hears nothing either. One that comes back twice and sends no echo has shut its agent down, and is no longer asked.
+**A client of ICE** that has answered a challenge is challenged again when it is sent data and has been silent for 200 ms (`turn/src/presence.rs`). After 0.4 s more and a round trip, and at least three packets, it is sent only challenges, until it is heard.
+So a muted client answers up to five a second, and one whose uplink is dead for 0.7 s hears nothing either. One that comes back twice and sends no echo has shut its agent down, and is no longer asked. Until then it looks just like one that has left.
 
 **What is left.** For the first 0.7 s [no fix is possible](bug-reused-address.md). If the client does no ICE, a newcomer is sent the call until it shows a credential to that server, or the permission ends. So is one that goes on sending on a channel of the same number, as after a NAT has moved it.
 TURN lets a client be silent for five minutes and has no challenge, so the server can't tell either from the owner. SRTP rejects the packets.

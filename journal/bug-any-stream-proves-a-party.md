@@ -11,12 +11,14 @@ Then the edge died. In 2 s the standby passed 99 of those packets to the first c
 A standby has heard none of its party's streams, so the edge names them in the two messages that put an address in doubt there, `Absent` and `Moved`. Neither is sent while a party stays where it is.
 
 **Cost.** Each of those messages has one more field. A successor that doubts an address, and has not been told the streams, serves the party only from its next check there.
-That is so if the edge dies while the party is silent too, for about half a second or more, or if the edge is of an earlier version. A party that has sent no RTP needs a check as well.
-It is also so if the standby alone has come to doubt the address, or the party comes back with only a new stream. Those waits [break the promise of one second](bug-a-doubted-party-waits-for-its-check.md).
+Leads name them too, so that is so only in a call's first seconds, or if the edge is of an earlier version. A party that has sent no RTP needs a check as well.
+So does one that comes back with only a new stream. Those waits [break the promise of one second](bug-a-doubted-party-waits-for-its-check.md).
 
-**What is left.** A relay still learns any stream from an address that it does not doubt. So a newcomer passes for the party if it sends within about 0.7 s of the party's leaving.
-By reading, it also does at a candidate that neither got `Absent` nor has challenged the address in vain, and its later checks don't end that, since its own media keeps the address proved.
-No fix was tried for these. Every lead could name the streams, but a party may begin a new one at any time, and only a check could tell that from a newcomer's.
+**Before any doubt** (`ice/src/newcomer.rs`). A newcomer that sends no check first is in a running call, and sends its media only to its own edge. That relay knows where its audio had got to.
+So audio that goes on from there, at another session's address, is dropped with that party's other streams, and puts the address in doubt. Two apps that use the same SSRC and nearly the same numbers lose a packet.
 
-**Tests** (`crates/core/relay/tests/stories/webrtc.rs`). `a_standby_takes_only_the_partys_own_stream_for_proof_of_it`, which also shows that the party itself is served.
+**What is left.** The newcomer's video passes until its next packet of audio comes. One that has sent no audio to that relay still passes for the party, if it sends within about 0.7 s of the party's leaving, and its own media then keeps the address proved.
+The party itself may begin a new stream at any time, and only a check could tell the two apart. To wait for one would silence a muted party for seconds whenever it turns on its camera.
+
+**Tests** (`crates/core/relay/tests/stories/webrtc.rs`). `a_standby_takes_only_the_partys_own_stream_for_proof_of_it`, which also shows that the party itself is served, and `a_running_call_that_is_given_a_partys_port_does_not_pass_for_it`.
 `known_issue_a_stream_that_comes_just_after_a_party_has_left_passes_for_its_own` is expected to fail.

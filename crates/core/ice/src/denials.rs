@@ -5,10 +5,45 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Denied, IceClaims, Leg, UserId};
+use wire::{Denied, IceClaims, Instant, Leg, UserId};
+
+use crate::{Action, Agent};
 
 /// The most users for one session. A credential of one more is refused, since to forget one would hide its denial.
 const MOST_USERS: usize = 1_024;
+
+impl Agent {
+    /// Ends the session in `slot` if it has shown a user who is `denied`, or else leaves it to that user's successor.
+    pub(crate) fn deny(&mut self, now: Instant, slot: usize, denied: &Denied) {
+        let Some(session) = self.sessions.get_mut(slot) else { return };
+        let own = session.claims.user.filter(|it| denied.users.contains(it));
+        let Some(user) = session.shown.denied_user(denied).or(own) else { return };
+        let aliases = session.paths.aliases(|user| denied.users.contains(user));
+        let (leg, barred) = (session.leg(), session.shown.take_barred(denied, &aliases));
+        let is_barred =
+            |user: Option<UserId>| barred.has(user) || user.is_some_and(|it| denied.users.contains(&it));
+        // Both may be checking, and then either may have been the last.
+        let is_heir = |user| !is_barred(user) && session.paths.has_user(now, user);
+        if let Some(heir) =
+            session.previous.take_if(|it| is_barred(session.claims.user) && is_heir(it.0.user))
+        {
+            (session.claims, session.key, session.signer) = *heir;
+            self.shared.actions.push_back(Action::Renewed(session.claims));
+        }
+        if !is_barred(session.claims.user) {
+            session.previous.take_if(|it| is_barred(it.0.user));
+            let gone = session.paths.keep_to(|user| !is_barred(Some(user)));
+            gone.into_iter().for_each(|address| self.sessions.unbind(slot, address));
+        } else if session.is_announced {
+            session.is_denied = true;
+            self.shared.actions.push_back(Action::Denied(leg, user));
+        } else {
+            // The relay can't end a session that it has not been told of, and an echo could still announce it.
+            self.sessions.remove(slot);
+        }
+        self.barred.insert(leg, barred);
+    }
+}
 
 /// The users of a party's credentials, each with its latest expiry. It is empty until a second credential comes.
 #[derive(Default)]
@@ -28,12 +63,12 @@ impl Shown {
     }
 
     /// Takes out the credentials that name nobody, a user who is `denied`, or one of her `aliases`.
-    pub fn take_barred(&mut self, denied: &Denied, aliases: &[UserId]) -> Self {
+    fn take_barred(&mut self, denied: &Denied, aliases: &[UserId]) -> Self {
         let is_barred = |user: UserId| denied.users.contains(&user) || aliases.contains(&user);
         Self(self.0.extract_if(.., |user, _| user.is_none_or(is_barred)).collect())
     }
 
-    pub fn has(&self, user: Option<UserId>) -> bool {
+    fn has(&self, user: Option<UserId>) -> bool {
         self.0.contains_key(&user)
     }
 

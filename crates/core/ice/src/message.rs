@@ -111,6 +111,9 @@ pub struct Sighting {
     /// Its ports.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ports: Vec<u16>,
+    /// The SSRCs of its streams, which prove it at an address that is in doubt.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub streams: Vec<u32>,
 }
 
 /// An edge's announcement that it carries a party, with all that a successor needs.

@@ -42,6 +42,10 @@ impl Table {
         self.by_ssrc.extend(new.map(|new| (new, slot)));
     }
 
+    pub fn get(&self, slot: usize) -> Option<&Session> {
+        self.slots.get(slot)?.as_deref()
+    }
+
     pub fn get_mut(&mut self, slot: usize) -> Option<&mut Session> {
         self.slots.get_mut(slot)?.as_deref_mut()
     }

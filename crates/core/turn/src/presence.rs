@@ -7,8 +7,9 @@ use wire::{Instant, Span};
 /// A client that is sent data is challenged once it has been silent for this long, and then at this interval.
 const QUIET: (Span, Span) = (Span::from_millis(200), Span::from_millis(50));
 
-/// It may have left once so many of those have gone unanswered, beyond one RTT.
-const MOST_UNANSWERED: u64 = 8;
+/// It may have left once at least so many of those have gone unanswered, for so long beyond one RTT. Each goes with a
+/// packet, so there are few if those come seldom.
+const UNANSWERED: (u64, Span) = (3, Span::from_millis(400));
 
 /// A client that has come back from so many such silences, and has sent no echo, has shut its ICE agent down.
 const DEAF: u8 = 2;
@@ -16,8 +17,8 @@ const DEAF: u8 = 2;
 #[derive(Default)]
 pub struct Presence {
     heard: Instant,
-    /// The challenges of the present silence: how many, and when the last was sent.
-    unanswered: (u64, Instant),
+    /// The challenges of the present silence: how many, and when the first and the last were sent.
+    unanswered: (u64, Instant, Instant),
     is_absent: bool,
     /// How many absences have ended since its last echo.
     returns: u8,
@@ -36,13 +37,13 @@ impl Presence {
 
     /// Notes a packet for the client, and says whether to challenge it.
     pub fn is_challenge_due(&mut self, now: Instant, round_trip: Span) -> bool {
-        let (count, last) = self.unanswered;
+        let (count, first, last) = self.unanswered;
         let interval = if self.is_absent { QUIET.0 } else { QUIET.1 };
         if self.returns >= DEAF || now < self.heard + QUIET.0 || now < last + interval {
             return false;
         }
-        self.unanswered = (count + 1, now);
-        self.is_absent |= count >= MOST_UNANSWERED + round_trip.0 / QUIET.1.0;
+        self.unanswered = (count + 1, if count == 0 { now } else { first }, now);
+        self.is_absent |= count >= UNANSWERED.0 && now >= first + UNANSWERED.1 + round_trip;
         true
     }
 

@@ -66,7 +66,8 @@ impl Session {
             let mut ports: Vec<_> = self.paths.own_paths(now).map(|it| it.address.port()).collect();
             ports.sort_unstable();
             ports.dedup();
-            whereabouts.vouched = Sighting { addresses, generation: origin.generation, ports };
+            whereabouts.vouched =
+                Sighting { addresses, generation: origin.generation, ports, streams: Vec::new() };
         }
     }
 
@@ -109,7 +110,8 @@ impl Session {
     /// What its leads say of that.
     pub(super) fn claim(&self) -> Option<Sighting> {
         let Whereabouts { vouched, is_present, .. } = &self.election.whereabouts;
-        (self.election.is_edge && *is_present).then(|| vouched.clone())
+        (self.election.is_edge && *is_present)
+            .then(|| Sighting { streams: self.classifier.streams(), ..vouched.clone() })
     }
 
     /// Whether an `offer` may be for an observer, while another that `could_stand_in` is for the party.
@@ -144,6 +146,7 @@ impl Session {
         let Some(party) = party else {
             return whereabouts.absent_until = whereabouts.absent_until.max(now + believed);
         };
+        self.classifier.learn(&party.streams);
         (whereabouts.vouched, whereabouts.absent_until) = (party, now);
         self.review_doubt(now);
         let heard_at = self.heard_at(now);

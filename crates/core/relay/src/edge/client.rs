@@ -107,11 +107,9 @@ impl ClientSession {
         Self::new(id, Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray })
     }
 
-    /// Takes the claims of a WebRTC party's new credential, unless the party has been denied.
-    pub fn renew(&mut self, cx: &Context, IceClaims { video_limit, expires, user, .. }: IceClaims) {
-        if !self.is_void(cx) {
-            self.pass = Pass { video_limit: video_limit.min(VideoRate::MOST), expires, user, ..self.pass };
-        }
+    /// Takes the claims of a WebRTC party's new credential.
+    pub fn renew(&mut self, IceClaims { video_limit, expires, user, .. }: IceClaims) {
+        self.pass = Pass { video_limit: video_limit.min(VideoRate::MOST), expires, user, ..self.pass };
     }
 
     pub fn set_user(&mut self, user: wire::UserId) {

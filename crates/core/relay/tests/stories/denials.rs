@@ -202,6 +202,26 @@ fn a_users_denial_does_not_touch_her_successor() {
     assert!(world.browser(ada).heard[0] - before > 90);
 }
 
+/// Eve has not left, so each relay has last had a check from either of the two.
+#[test]
+fn a_denial_gives_a_leg_to_the_other_user_who_is_checking_for_it() {
+    for wait_ms in [3_000, 3_700, 4_400, 5_100] {
+        let mut world = three_sites(100.0);
+        let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+        let of = |user: &str| attack::with_ice(amended(&credential, |it| it.sub = Some(user.into())));
+        let (eve, bob) = (world.browse(&of("eve")), world.browse(&attack::with_ice(for_bob)));
+        world.run(Span::from_secs(3));
+        let ada = world.browse(&of("ada"));
+        world.run(ms(wait_ms));
+        deny(&mut world, Denied { users: [UserId::named("eve")].into(), ..Denied::default() });
+        let heard = |world: &mut World| [eve, bob, ada].map(|it| world.browser(it).heard[0]);
+        let before = heard(&mut world);
+        world.run(Span::from_secs(3));
+        let after = heard(&mut world);
+        assert!(after[0] == before[0] && after[2] > before[2] + 90, "{wait_ms}: {before:?}, {after:?}");
+    }
+}
+
 #[test]
 fn a_waiting_webrtc_party_is_judged_by_the_credential_that_it_now_uses() {
     let mut world = three_sites(100.0);

@@ -924,7 +924,38 @@ fn a_standby_takes_only_the_partys_own_stream_for_proof_of_it() {
     assert!(passed.iter().all(|&it| it > 70), "the party itself is served: {passed:?}");
 }
 
-/// The port changes hands before any relay doubts it.
+/// The port changes hands before any relay doubts it, and goes to a party whose edge is the first party's edge or standby.
+#[test]
+fn a_running_call_that_is_given_a_partys_port_does_not_pass_for_it() {
+    let mut roles = std::collections::BTreeSet::new();
+    for others in 1..=4 {
+        let mut world = three_sites(100.0);
+        let (_, [party, other]) = call(&mut world, VideoRate::NONE);
+        let newcomer =
+            (0..others).map(|_| call(&mut world, VideoRate::NONE).1[0]).collect::<Vec<_>>()[others - 1];
+        let (edge, mut packet) = (edge_of(&mut world, newcomer), next_audio(&mut world, newcomer));
+        roles.insert(edge == edge_of(&mut world, party));
+        world.browser(other).is_judged = false;
+        [party, newcomer].into_iter().for_each(|it| world.kill(it));
+        let first = u16::from_be_bytes([packet[2] ^ 0x40, packet[3]]);
+        for tick in 5..150_u16 {
+            world.tap = Some(Vec::new());
+            packet[2..4].copy_from_slice(&first.wrapping_add(tick).to_be_bytes());
+            world.inject(party, address(edge), &packet);
+            world.run(ms(20));
+            for (from, to, datagram) in world.tap.take().unwrap() {
+                assert!(to != other || datagram != packet, "the newcomer is heard in another call");
+                assert!(to != party || datagram[0] >> 6 != 2 || tick < 45, "it is sent another call");
+                if to == party && datagram[..2] == [0, 1] && from == address(edge) {
+                    world.inject(party, from, &[&[1, 0x11, 0, 0], &datagram[4..20]].concat());
+                }
+            }
+        }
+    }
+    assert_eq!(roles.len(), 2);
+}
+
+/// The same, but this relay has had no audio from the newcomer before.
 #[test]
 #[should_panic(expected = "packets crossed between calls")]
 fn known_issue_a_stream_that_comes_just_after_a_party_has_left_passes_for_its_own() {
@@ -955,10 +986,9 @@ fn cut_off(world: &mut World, party: Handle, is_cut_off: bool) {
     world.directory.clone().relays().for_each(|relay| world.sever(party, address(relay), is_cut_off));
 }
 
-/// The party never stops sending to its edge, which so never names its streams.
+/// The party never stops sending to its edge, which so never warns of its absence.
 #[test]
-#[should_panic(expected = "media stopped for a second")]
-fn known_issue_a_standby_that_has_lately_lost_its_party_waits_for_a_check() {
+fn a_standby_that_has_lately_lost_its_party_waits_for_no_check() {
     resumes_after(|world, [party, edge, standby]| {
         for (is_severed, span) in [(true, 1_000), (false, 700)] {
             [party, edge].into_iter().for_each(|it| world.sever(standby, it, is_severed));
@@ -969,8 +999,7 @@ fn known_issue_a_standby_that_has_lately_lost_its_party_waits_for_a_check() {
 }
 
 #[test]
-#[should_panic(expected = "media stopped for a second")]
-fn known_issue_a_standby_that_got_another_calls_check_from_its_partys_address_waits_for_a_check() {
+fn a_standby_that_got_another_calls_check_from_its_partys_address_waits_for_no_check() {
     resumes_after(|world, [party, edge, standby]| {
         let [forger, _] = world.mint_ice(VideoRate::NONE, [1, 0]);
         world.inject(party, standby, &Signer::new(&ice(&forger), 1).check(1, false));
@@ -980,8 +1009,7 @@ fn known_issue_a_standby_that_got_another_calls_check_from_its_partys_address_wa
 }
 
 #[test]
-#[should_panic(expected = "media stopped for a second")]
-fn known_issue_a_party_whose_edge_died_while_it_was_cut_off_waits_for_a_check() {
+fn a_party_whose_edge_died_while_it_was_cut_off_waits_for_no_check() {
     resumes_after(|world, [party, edge, _]| {
         cut_off(world, party, true);
         world.run(ms(500));
