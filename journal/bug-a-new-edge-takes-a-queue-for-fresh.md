@@ -13,6 +13,6 @@ An echo no longer forgives the wait of a stream that has been elsewhere since. R
 
 **What went wrong before.** An attempt that began from the queue which the challenges had shown failed at 2 s: a relay keeps only 16 open, and may have sent none.
 
-**Cost.** A stream that begins long after the last echo loses one round trip of its last mile. So an edge challenges every 40 ms between a handshake and the first stream, for a second at most. A party that does not follow media, such as Firefox, can still lose the start of a stream that begins later while it sends no audio.
+**Cost.** A stream that begins long after the last echo loses one round trip of its last mile. So an edge challenges every 40 ms between a handshake and the first stream, for a second at most. A party that does not follow media, such as Firefox, can still lose the start of a stream that begins later while it sends no other.
 
 **Tests.** `nothing_is_late_from_an_uplink_that_…` (three relay stories), and `an_echo_does_not_hide_the_queue_of_a_stream_that_was_elsewhere_meanwhile` (`wire`). Among [the findings' cases](../tests/outside/findings/README.md): `stock/uplink_late.py`.

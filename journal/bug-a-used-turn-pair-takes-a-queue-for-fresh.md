@@ -10,6 +10,6 @@ Status: mended
 
 **Fix** (`turn/src/overlay/last_mile.rs`). As [at a WebRTC edge](bug-a-new-edge-takes-a-queue-for-fresh.md), a stream that is new to a pair begins as old as the last challenge that was answered there.
 
-**Cost.** Such a stream can lose one round trip of the last mile, unless audio is flowing beside it. If the client's ICE agent has just stopped for good, it loses 10 s.
+**Cost.** Such a stream can lose one round trip of the last mile, unless another is flowing beside it. If the client's ICE agent has just stopped for good, it loses 10 s.
 
 **Tests.** `it_also_does_if_that_pair_has_carried_other_data` (TURN stories). Among [the findings' cases](../tests/outside/findings/README.md): `stock/second_credentials.py touched`.

@@ -137,7 +137,10 @@ impl Uplink {
         }
         self.streams.sort_by_key(|it| std::cmp::Reverse(it.arrived));
         self.streams.truncate(MOST_STREAMS - 1);
-        let wait = longest.unwrap_or_default();
+        // Nor was it sent before the packet of another stream that has just come.
+        let timed = self.streams.iter().filter(|it| it.rate().is_some() && arrived < it.arrived + PAUSE);
+        let wait =
+            timed.map(|it| it.wait + (arrived - it.arrived)).fold(longest.unwrap_or_default(), Span::min);
         let (waits, assumed) = ([wait; RATES_KHZ.len()], wait);
         self.streams.push(Stream {
             ssrc,
@@ -303,6 +306,19 @@ mod tests {
             wait = wait_ms(&mut uplink, u64::from(frame) * 20, sequence, frame * 160_u32, false);
         }
         assert_eq!(wait, 0);
+    }
+
+    #[test]
+    fn a_new_stream_is_no_older_than_one_that_is_flowing() {
+        let mut uplink = Uplink::default();
+        (0..3).for_each(|n| _ = wait_ms(&mut uplink, u64::from(n) * 30, n, u32::from(n) * 2_700, true));
+        let wait = uplink.wait(
+            Instant(70_000),
+            &[[0x80, 97, 0, 0], [0; 4], [9; 4]].concat(),
+            true,
+            Some(Span::from_secs(2)),
+        );
+        assert_eq!(wait, Span::from_millis(10));
     }
 
     /// It begins behind a queue, and its next packets say nothing of its rate.
