@@ -111,6 +111,9 @@ export class Negotiation {
   /** @param {string} sdp The other party's description. @param {string[]} candidates */
   async #restartAsAnswerer(sdp, candidates) {
     this.#generation++;
+    // Given the choice, Firefox would now answer as the DTLS client, though it may be the server.
+    const isServer = /^a=setup:passive/m.test(this.#peer.currentLocalDescription?.sdp ?? "");
+    if (isServer) sdp = sdp.replaceAll("a=setup:actpass", "a=setup:active");
     // Until it has answered, libwebrtc would check them from its old sockets, and in its old role.
     await this.#setRemote("offer", sdp, IS_FIREFOX ? candidates : []);
     await this.#peer.setLocalDescription();

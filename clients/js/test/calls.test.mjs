@@ -212,6 +212,19 @@ test("pages", { concurrency: 2 }, async (suite) => {
     assert.deepEqual([...(await a.events("error")), ...(await b.events("error"))], []);
   });
 
+  it("Firefox keeps its DTLS role when it restarts ICE after it has answered an offer", async (t) => {
+    const lab = await Lab.start(t);
+    const [a, b] = await firefox.connect(await lab.call("london", "new-york", "--video"), await Browser.start(t));
+    await b.page.evaluate(() => addVideo());
+    await a.hears("video");
+    const local = () => a.page.evaluate(() => peer.currentLocalDescription.sdp.match(/^a=(setup|ice-ufrag):\S+/gm).sort());
+    const before = await local();
+    await a.page.evaluate(() => dispatchEvent(new Event("online")));
+    await until("a restart", async () => (await local())[0] !== before[0]);
+    assert.deepEqual([before.at(-1), (await local()).at(-1)], ["a=setup:passive", "a=setup:passive"]);
+    await Promise.all([a.hears(), b.hears()]);
+  });
+
   it("Firefox finds its edge again if it moves just as the other page comes back from a reload", async (t) => {
     const chromium = await Browser.start(t);
     const lab = await Lab.start(t);

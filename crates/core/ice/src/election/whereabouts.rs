@@ -79,7 +79,8 @@ impl Session {
             return;
         };
         let (leg, Whereabouts { source, announced, .. }) = (self.leg(), &mut self.election.whereabouts);
-        let (known, left) = source.get_or_insert((address, 0));
+        // It may have moved before it sent anything.
+        let (known, left) = source.get_or_insert_with(|| (self.paths.first_address(now, address), 0));
         if std::mem::replace(known, address) != address {
             *left = ANNOUNCEMENTS;
         }
