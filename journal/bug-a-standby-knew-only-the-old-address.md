@@ -8,7 +8,7 @@ Status: partly mended
 
 **Fix.** The edge announces the new address to its first successors, three times (`Moved`), and they challenge it. That is hearsay, so the address gets no media until the party has sent or checked from it there.
 A successor takes the news only from the party's edge, and not for an address at which it knows another party.
-So it does if the party had moved before its first media.
+So it does if the party had moved before its first media, or just before this edge took it over.
 That fix had [two faults](bug-news-of-a-move-crossed-two-calls.md), which are mended.
 
 **Cost.** A new message, which older relays drop and count as malformed. A party that keeps moving can draw one a second to each of two relays.

@@ -92,6 +92,16 @@ impl Session {
         }
     }
 
+    /// As it takes over: if the former edge knew the party only elsewhere, so may the successors that it leaves.
+    pub(super) fn inherit_whereabouts(&mut self, now: Instant) {
+        let Whereabouts { vouched, source, .. } = &mut self.election.whereabouts;
+        let is_new =
+            |path: &&mut Path| !vouched.addresses.is_empty() && !vouched.addresses.contains(&path.ip());
+        if let Some(path) = self.paths.best(now).filter(is_new) {
+            *source = Some((path.address, ANNOUNCEMENTS));
+        }
+    }
+
     /// Challenges the party's new `address`, so as to bid there. Gives the address that this has pushed out, if any.
     pub fn on_moved(
         &mut self,
