@@ -92,11 +92,10 @@ impl Session {
         }
     }
 
-    /// As it takes over: if the former edge knew the party only elsewhere, so may the successors that it leaves.
+    /// As it takes over: if the former edge has not vouched for the address, its successors may not know that either.
     pub(super) fn inherit_whereabouts(&mut self, now: Instant) {
         let Whereabouts { vouched, source, .. } = &mut self.election.whereabouts;
-        let is_new =
-            |path: &&mut Path| !vouched.addresses.is_empty() && !vouched.addresses.contains(&path.ip());
+        let is_new = |path: &&mut Path| !vouched.addresses.contains(&path.ip());
         if let Some(path) = self.paths.best(now).filter(is_new) {
             *source = Some((path.address, ANNOUNCEMENTS));
         }
