@@ -27,5 +27,5 @@ and `a_browser_goes_home_at_once_from_a_site_where_its_call_is_late`, in `crates
 `a_former_edge_carries_a_party_that_goes_on_sending_there` and `a_former_edge_carries_a_party_that_pauses_before_it_can_follow`, in `crates/core/relay/tests/stories/abuse.rs`.
 `one_late_packet_does_not_send_a_party_to_a_home_that_is_full`, in `webrtc.rs` beside it.
 
-**Worlds that flipped.** Seed 16 of [`webrtc-fills-a-small-relay`](bug-webrtc-fills-a-small-relay.md) now degrades a call, as `known_issue_video_stutters_among_small_relays_on_another_seed` shows. Of its first 40 seeds, 3 did before these fixes and 4 do after.
+**Worlds that flipped.** Seed 16 of [`webrtc-fills-a-small-relay`](bug-webrtc-fills-a-small-relay.md) then degraded a call, until a later change of timing. Of its first 40 seeds, 3 did before these fixes and 4 do after.
 `away-from-a-full-home` now keeps promise 4, and `late-in-the-receivers-stall` promise 1, probably by timing.

@@ -108,7 +108,7 @@ fn new_calls_move_to_the_sibling_that_has_capacity_for_them() {
 }
 
 /// The seeds, about one in twelve, on which a call is degraded all the same.
-const STILL_OVERFILLED: [usize; 2] = [3, 16];
+const STILL_OVERFILLED: [usize; 1] = [3];
 
 fn fits_small_relays(seed: usize) {
     let text = include_str!("webrtc-fills-a-small-relay.toml");
@@ -121,12 +121,6 @@ fn fits_small_relays(seed: usize) {
 #[should_panic(expected = "an admitted call was degraded")]
 fn known_issue_video_stutters_among_small_relays_on_some_seeds() {
     fits_small_relays(STILL_OVERFILLED[0]);
-}
-
-#[test]
-#[should_panic(expected = "an admitted call was degraded")]
-fn known_issue_video_stutters_among_small_relays_on_another_seed() {
-    fits_small_relays(STILL_OVERFILLED[1]);
 }
 
 #[test]
