@@ -113,14 +113,14 @@ fn a_long_link_whose_mtu_falls_is_not_taken_for_a_narrow_one() {
     always_recovers(include_str!("webrtc-mtu-falls.toml").rsplit_once("[[fault]]").unwrap().0);
     // Half of these broke when it was. The next test has the seed between them.
     let worlds = |seeds| reseeded(include_str!("webrtc-mtu-falls-2.toml"), seeds);
-    worlds(1..=3).chain(worlds(5..=12)).for_each(|text| recovers(&text));
+    worlds(1..=9).chain(worlds(11..=12)).for_each(|text| recovers(&text));
 }
 
 /// About one seed in twelve shows it.
 #[test]
 #[should_panic(expected = "media stopped for a second")]
 fn known_issue_a_browsers_video_stops_when_a_long_links_mtu_falls() {
-    reseeded(include_str!("webrtc-mtu-falls-2.toml"), 4..=4).for_each(|text| recovers(&text));
+    reseeded(include_str!("webrtc-mtu-falls-2.toml"), 10..=10).for_each(|text| recovers(&text));
 }
 
 /// That is this world's second fault.
