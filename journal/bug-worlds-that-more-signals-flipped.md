@@ -23,6 +23,6 @@ With the changes to video rates, `room-on-a-lossy-path` holds again, and `late-i
 
 **Tried.** Nothing. The changes are kept: without them any user could degrade admitted calls at will, and these worlds fail about as often either way.
 
-**Tests.** The second is in [`known-issues.txt`](../crates/testing/sim/tests/promises/known-issues.txt). The third has held again since the choice of backups changed.
+**Tests.** Since leads name a party's streams, `away-from-a-full-home` holds again, and `late-in-the-receivers-stall` has no gap. That is only a change of timing. The third has held again since the choice of backups changed.
 The fourth is `known_issue_nor_does_it_delay_audio_on_the_first_seed`, and its own test now runs on the second.
 The last is `known_issue_media_flows_on_a_path_that_is_only_just_in_time`. Both seeds are still checked for late packets, and the first for its audio.
