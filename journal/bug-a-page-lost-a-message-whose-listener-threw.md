@@ -9,7 +9,7 @@ Status: mended
 **Cause.** `dispatchEvent` does not say whether a listener returned.
 
 **Fix.** `Call` calls the listeners itself. If none returns, the page has an `error`, and the message waits for another listener or a reload. No listener is given it twice.
-While a call ends for a reason that the app can't know yet, `send` drops its message and does not throw.
+Until `ended`, `send` drops its message and does not throw. Without that, a tester's page that answered each message never got past the first.
 
 **Cost.** Later messages wait too, so an app should catch its own errors.
 

@@ -67,13 +67,21 @@ export class State {
   /** The load under whose key this one writes: itself, unless there was no space for a second copy. */
   #owner;
 
-  /** @param {import("./credential.js").Credential} credential @param {StateStorage} storage */
-  constructor({ call, party }, storage) {
+  /** It leaves the storage alone, since a tab that came in time may be using that. */
+  #isHeld;
+
+  /**
+   * @param {import("./credential.js").Credential} credential
+   * @param {StateStorage} storage
+   * @param {boolean} [isLate] This load will most likely be refused.
+   */
+  constructor({ call, party }, storage, isLate = false) {
     this.#storage = storage;
     this.#key = `meshline/2/${call}/${party}`;
     // Earlier versions kept the state itself under that key.
     const { owner, ...head } = this.#read(this.#key);
     this.saved = { ...fresh(), ...inherit(this.#read(`meshline/${call}/${party}`)), ...head, ...(owner && this.#read(this.#keyOf(owner))) };
+    this.#isHeld = isLate && !this.saved.wasAdmitted;
     const times = [this.saved, head].map(({ latest = "" }) => (parseInt(latest.slice(0, 9), 36) || 0) + 1);
     const time = Math.max(Date.now(), ...times);
     const random = crypto.getRandomValues(new Uint32Array(1))[0];
@@ -96,6 +104,7 @@ export class State {
   save(changes) {
     const [next, { owner, latest }] = [{ ...this.saved, ...changes }, this.#read(this.#key)];
     if (latest > this.id) throw new Error("the call has ended, since this party has joined from another tab");
+    if (this.#isHeld) return void ([this.saved, this.#isWritten] = [next, true]);
     if (latest !== this.id) this.#takeOver(owner ?? "", latest !== undefined);
     this.#storage.setItem(this.#keyOf(this.#owner), JSON.stringify(next));
     [this.saved, this.#isWritten] = [next, true];
@@ -108,6 +117,12 @@ export class State {
   update(changes) {
     [this.saved, this.#isWritten] = [{ ...this.saved, ...changes }, false];
     this.flush();
+  }
+
+  /** Takes the storage over, if it has not. @param {Partial<Saved>} changes */
+  enter(changes) {
+    this.#isHeld = false;
+    this.update(changes);
   }
 
   /**

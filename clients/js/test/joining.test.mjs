@@ -281,6 +281,35 @@ test("a message whose listener throws waits for another, and has no receipt", as
   assert.deepEqual(receiver.bodies, ["not JSON"]);
 });
 
+test("a page that comes back too late learns who hung up, and finishes what it said in time", async () => {
+  const [world, a, b] = empty();
+  const [first, other] = [new Tab(a), new Tab(b)];
+  await world.run(1000);
+  a.isAway = b.isAway = true;
+  first.page = { send() {} };
+  first.call.send("in time");
+  const late = new Tab(a, EXPIRED, first.storage);
+  await world.runUntil(() => late.ended);
+  assert.equal(late.call.counts.acked, 1);
+  [a.isAway, b.isAway] = [true, false];
+  other.call.hangUp();
+  await world.runUntil(() => other.ended);
+  for (const [page, { storage }, reason] of [[a, first, "peer-hung-up"], [b, other, "hung-up"]]) {
+    const tab = new Tab(page, EXPIRED, storage);
+    await world.runUntil(() => tab.ended);
+    assert.equal(tab.ended.reason, reason);
+  }
+});
+
+test("a load with an expired token leaves a shared storage to the page that rings", async () => {
+  const [world, a] = empty();
+  const ringing = new Tab(a);
+  await world.run(1000);
+  const late = new Tab(Object.assign(world.copy({ ...a, storage: new Map() }), { claims: { exp: 0 } }), EXPIRED, ringing.storage);
+  await world.runUntil(() => late.ended);
+  assert.deepEqual([late.refusal, ringing.ended], ["expired", undefined]);
+});
+
 test("a listener may answer the messages that came before a hang-up", async () => {
   const [world, a, b] = empty();
   const [sender, receiver] = [new Tab(a), new Tab(b)];

@@ -34,7 +34,7 @@ export class Outside {
     if (log.highest === 0 && !saved.wasLetIn && !saved.writer) return false;
     const isHeir = log.highest === 0 || (saved.writer !== "" && saved.writer === this.writer);
     const hasHungUp = log.wasFoundClosed || (isHeir && (saved.inTime ?? saved).hasHungUp);
-    if (hasHungUp || log.hasPeerClosed) return true;
+    if (hasHungUp || log.hasPeerClosed || (isHeir && saved.pending.length > 0)) return true;
     if (!log.hasMail) return false;
     return isHeir || this.watchedMs > LEASE_MS || undefined;
   }

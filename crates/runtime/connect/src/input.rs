@@ -24,6 +24,8 @@ impl Read for Input {
             }
             match nix::unistd::read(io::stdin(), buffer).map_err(io::Error::from) {
                 Err(error) if is_transient(&error) => {}
+                // `nohup` gives an input that can't be read.
+                Err(error) if error.raw_os_error() == Some(libc::EBADF) => return Ok(0),
                 read => return read,
             }
         }

@@ -22,8 +22,8 @@ enum Kind {
     Pipe,
     /// A socket. A reader that leaves bytes unread resets it, which shows as one of these flags.
     Socket(PollFlags),
-    /// A TCP socket, with its own address and that of a reader on this host.
-    Tcp(SocketAddr, SocketAddr),
+    /// A TCP socket, with its own address and that of a reader on this host, and that reader's device.
+    Tcp(SocketAddr, SocketAddr, u32),
     /// A socket that does not show what becomes of a line: TCP to elsewhere, or one for datagrams.
     Blind,
     File,
@@ -47,11 +47,7 @@ impl Output {
         } else if let (Ok(ours), Ok(theirs)) = (socket.local_addr(), socket.peer_addr()) {
             // Or a line would wait for the delayed acknowledgement of the last.
             socket.set_nodelay(true).ok();
-            if matches!(tcp::unread(ours, theirs), Ok(Some(_))) {
-                Kind::Tcp(ours, theirs)
-            } else {
-                Kind::Blind
-            }
+            tcp::device_of(ours, theirs).map_or(Kind::Blind, |device| Kind::Tcp(ours, theirs, device))
         } else if metadata.file_type().is_socket() {
             // Reading a socket clears its error, so if it is also some process's input, any close may have been a reset.
             // Our own `Input` leaves the error of a stream.
@@ -136,9 +132,9 @@ impl Output {
                 }
                 Kind::Socket(reset) => (self.queued(libc::TIOCOUTQ) == 0, self.shows(reset)),
                 Kind::Blind => (self.queued(libc::TIOCOUTQ) == 0, self.shows(broken)),
-                Kind::Tcp(ours, theirs) => {
-                    let has_left = self.queued(libc::TIOCOUTQ) == 0 || tcp::has_arrived(ours, theirs);
-                    let unread = tcp::unread(ours, theirs);
+                Kind::Tcp(ours, theirs, device) => {
+                    let has_left = self.queued(libc::TIOCOUTQ) == 0 || tcp::has_arrived(ours, theirs, device);
+                    let unread = tcp::unread(ours, theirs, device);
                     (
                         has_left && matches!(unread, Ok(Some(0))),
                         matches!(unread, Ok(None)) || self.shows(broken),

@@ -31,9 +31,9 @@ impl Answer {
 }
 
 /// Whether the socket at `reader` is known to have had all that `writer` has written. Its acknowledgement may take 40 ms more.
-pub fn has_arrived(writer: SocketAddr, reader: SocketAddr) -> bool {
+pub fn has_arrived(writer: SocketAddr, reader: SocketAddr, device: u32) -> bool {
     let counts = || {
-        let (ours, theirs) = (ask(reader, writer).ok()??, ask(writer, reader).ok()??);
+        let (ours, theirs) = (ask(reader, writer, device).ok()??, ask(writer, reader, device).ok()??);
         // `tcpi_notsent_bytes` and `tcpi_bytes_retrans`, then `tcpi_bytes_sent` and `tcpi_bytes_received`.
         let is_plain = ours.info(144)? == [0; 4] && ours.info(208)? == [0; 8];
         Some(is_plain && ours.info::<8>(200)? == theirs.info(128)?)
@@ -43,12 +43,21 @@ pub fn has_arrived(writer: SocketAddr, reader: SocketAddr) -> bool {
 
 /// How many bytes the socket at `reader` has had from `writer`, and not read. TCP acknowledges them all the same.
 /// It is absent if there is no such socket here. Nothing is allocated.
-pub fn unread(writer: SocketAddr, reader: SocketAddr) -> io::Result<Option<u32>> {
-    Ok(ask(writer, reader)?.map(|Answer(it)| u32::from_ne_bytes([it[72], it[73], it[74], it[75]])))
+pub fn unread(writer: SocketAddr, reader: SocketAddr, device: u32) -> io::Result<Option<u32>> {
+    Ok(ask(writer, reader, device)?.map(|Answer(it)| u32::from_ne_bytes([it[72], it[73], it[74], it[75]])))
+}
+
+/// The network device under which the socket at `reader` is found, if it is on this host. That is 0 unless it is bound to one.
+pub fn device_of(writer: SocketAddr, reader: SocketAddr) -> Option<u32> {
+    let table = std::fs::read_to_string("/proc/net/dev").unwrap_or_default();
+    let names = table.lines().filter_map(|row| std::ffi::CString::new(row.split_once(':')?.0.trim()).ok());
+    // SAFETY: the name ends with a zero.
+    let devices = names.map(|name| unsafe { libc::if_nametoindex(name.as_ptr()) });
+    [0].into_iter().chain(devices).find(|&device| matches!(ask(writer, reader, device), Ok(Some(_))))
 }
 
 /// Asks about the socket at `reader`.
-fn ask(writer: SocketAddr, reader: SocketAddr) -> io::Result<Option<Answer>> {
+fn ask(writer: SocketAddr, reader: SocketAddr, device: u32) -> io::Result<Option<Answer>> {
     // A `nlmsghdr`, and an `inet_diag_req_v2` for any state and any cookie.
     let mut request = [0; 72];
     let mut put = |at: usize, bytes: &[u8]| request[at..at + bytes.len()].copy_from_slice(bytes);
@@ -66,9 +75,7 @@ fn ask(writer: SocketAddr, reader: SocketAddr) -> io::Result<Option<Answer>> {
             IpAddr::V6(ip) => put(address, &ip.octets()),
         }
     }
-    if let SocketAddr::V6(reader) = reader {
-        put(60, &reader.scope_id().to_ne_bytes());
-    }
+    put(60, &device.to_ne_bytes());
     let kernel = socket(
         AddressFamily::Netlink,
         SockType::Datagram,
@@ -103,10 +110,10 @@ mod tests {
             (TcpStream::connect(there).unwrap(), listener.accept().unwrap());
         writer.write_all(b"four").unwrap();
         reader.read_exact(&mut [0]).unwrap();
-        assert_eq!((unread(here, there).unwrap(), has_arrived(here, there)), (Some(3), true));
-        assert_eq!(unread(([192, 0, 2, 1], here.port()).into(), there).unwrap(), None);
+        assert_eq!((unread(here, there, 0).unwrap(), has_arrived(here, there, 0)), (Some(3), true));
+        assert_eq!(unread(([192, 0, 2, 1], here.port()).into(), there, 0).unwrap(), None);
         writer.set_nonblocking(true).unwrap();
         while writer.write(&[0; 65_536]).is_ok() {}
-        assert!(!has_arrived(here, there));
+        assert!(!has_arrived(here, there, 0));
     }
 }

@@ -45,6 +45,9 @@ pub struct Checkpoint {
     /// Its goodbye answered the other party's.
     #[serde(default)]
     pub(crate) is_answer: bool,
+    /// None of the lineage has ended settled, or has found the goodbye of another that may have.
+    #[serde(default)]
+    pub(crate) is_unsettled: bool,
 }
 
 /// A checkpoint of another format does not decode.
@@ -96,6 +99,7 @@ impl Checkpoint {
             outsiders: Vec::new(),
             hearsay: Hearsay::default(),
             is_answer: false,
+            is_unsettled: true,
         }
     }
 

@@ -424,10 +424,10 @@ impl Control {
             // The checkpoint is from before their receipts. A receiver without state would take them again.
             self.restart_outgoing(now, |_| true, events);
         }
-        if let Some(Goodbye { refusal, is_answer, .. }) = record.goodbye {
+        if let Some(Goodbye { refusal, is_answer, is_late, .. }) = record.goodbye {
             self.is_answer = is_answer;
             self.goodbye.get_or_insert(refusal);
-            self.is_late = true;
+            self.is_late |= is_late || !self.succession.lineage.contains(&record.mark);
             if own.is_none() {
                 // No message may follow a goodbye. Those that were carried over came before it.
                 self.restart_outgoing(now, |writer| writer != mark, events);

@@ -22,6 +22,8 @@ const RENEW_AFTER: Span = Span::from_secs(20);
 pub struct Outside {
     /// Its own mark, and [`Checkpoint::outsiders`].
     writers: Vec<MessageStreamId>,
+    /// Its state has a goodbye, which was said in time.
+    was_closed: bool,
     /// The party's goodbye is this incarnation's.
     pub has_hung_up: bool,
     /// The record's version, and when it was last read.
@@ -31,9 +33,9 @@ pub struct Outside {
 }
 
 impl Outside {
-    pub fn new(mut writers: Vec<MessageStreamId>, mark: MessageStreamId) -> Self {
+    pub fn new(mut writers: Vec<MessageStreamId>, mark: MessageStreamId, was_closed: bool) -> Self {
         writers.push(mark);
-        Self { writers, has_hung_up: false, last: None, watched: Span::ZERO }
+        Self { writers, was_closed, has_hung_up: false, last: None, watched: Span::ZERO }
     }
 
     /// Keeps a later run from taking what was said from outside for said in time.
@@ -57,6 +59,11 @@ impl Outside {
 impl Control {
     pub fn is_outside(&self) -> bool {
         self.outside.is_some()
+    }
+
+    /// Whether it only finishes a goodbye that was said in time.
+    pub fn was_closed_in_time(&self) -> bool {
+        self.outside.as_ref().is_some_and(|it| it.was_closed)
     }
 
     /// Begins to take part, since an edge has accepted the token.
@@ -90,7 +97,7 @@ impl Control {
         let is_heir = record.is_none_or(|it| self.succession.lineage.contains(&it.mark));
         let is_over = self.is_peer_closed()
             || record.is_some_and(|it| it.goodbye.is_some())
-            || is_heir && self.goodbye.is_some() && !outside.has_hung_up;
+            || is_heir && outside.was_closed;
         let has_mail = self.incoming.has_unread() || self.collecting.is_behind(&self.incoming);
         if !has_joined || is_over {
             return Some(has_joined);

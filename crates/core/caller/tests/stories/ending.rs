@@ -337,3 +337,29 @@ fn a_party_whose_app_is_busy_with_a_message_stays_for_those_behind_it() {
     assert_eq!(world.apps[B].messages(), [[0], [1], [2]]);
     assert_eq!(world.apps[B].ended().map(|it| (it.reason, it.settled)), Some((EndReason::PeerHungUp, true)));
 }
+
+#[test]
+fn last_words_are_acknowledged_though_their_receiver_resumes_among_them() {
+    let mut world = with_state();
+    world.apps[B].pace = Some(ms(250));
+    (0..40).for_each(|number| world.send(A, &[number]));
+    world.hang_up(A);
+    world.run(ms(4_000));
+    world.join(B);
+    world.run(ms(30_000));
+    assert_eq!((world.apps[A].acked(), world.apps[B].messages().len()), (40, 40));
+}
+
+#[test]
+fn a_party_that_hung_up_in_time_is_not_refused_when_it_is_run_again_too_late() {
+    let mut world = World::new(2, true, 1);
+    world.apps[A].durable = true;
+    world.join(A);
+    world.hang_up(A);
+    world.run(ms(5_000));
+    world.set_expired(A, true);
+    world.apps[A].events.clear();
+    world.join(A);
+    world.run(ms(10_000));
+    assert_eq!(world.apps[A].ended().map(|it| (it.reason, it.settled)), Some((EndReason::HungUp, true)));
+}
