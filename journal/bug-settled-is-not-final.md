@@ -1,6 +1,6 @@
 # A message can be acknowledged after its receiver has ended settled
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 
@@ -11,8 +11,8 @@ Status: mended
 **Fix.** Notes and records say that their incarnation has inherited its goodbye, and its receipts then acknowledge nothing new. It may still be handed such a message, since it can't tell which were acknowledged.
 To record the settling itself would cost each call a third write.
 
-**What the first fix broke.** A tester's receiver resumed among a sender's last words, which then stayed unacknowledged. A state now says whether its party has ended settled, and one that has not acknowledges as ever. An old copy from between the goodbye and the end can't tell, and does too.
+**What the first fix broke.** A tester's receiver resumed among a sender's last words, which then stayed unacknowledged. A state now says whether its party has ended settled, and one that has not acknowledges as ever. An old copy from between the goodbye and the end can't tell, and does too. Only a third write to the record would show it.
 
 **Cost.** One more sync at a settled end. If a party joins again without its state between its goodbye and its end, the other's last words may be delivered and stay unacknowledged. Both parties need this version.
 
-**Tests.** `a_party_that_joins_again_after_a_settled_end_…` and `last_words_are_acknowledged_…` (the caller's stories), and `recovery/ending.py after-settled` among [the findings' cases](../tests/outside/findings/README.md).
+**Tests.** `a_party_that_joins_again_after_a_settled_end_…` and `last_words_are_acknowledged_…`, the expected failure `known_issue_a_copy_of_the_state_from_before_…` (the caller's stories), and `recovery/ending.py after-settled` among [the findings' cases](../tests/outside/findings/README.md).

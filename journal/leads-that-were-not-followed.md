@@ -4,11 +4,14 @@ Testers noted these and had no time to show them. Each comes from reading the co
 One that is shown on real processes gets [a case](../tests/outside/findings/README.md) and an entry of its own.
 
 **Messages**
+- An expired run without state may wait without end, while a live one renews its record for mail that it can't take.
+- A packet that is already too old for `meshline_send_media_aged` gets `OK`, and no summary counts it (seen).
 - `Joined` is never renewed, so a party that rings beyond `exp` should not outlive a change of the fleet secret.
 - With a state file, `meshline_next_event(call, 0, …)` waits for a sync, so an app of one thread stalls its media.
 - Two messages were once missing between `connect` and a C program. That program's short `write` is the likely cause. It did not repeat in 300 calls.
 
 **Pages and backends**
+- A listener whose `send` throws once, for `isFull` or a full storage, holds up later messages until another listens, though the cause has passed.
 - With one file, a new tab was not told of a hang-up whose goodbye an earlier tab had (seen in 7 calls of 81).
 - Ended calls leave about 350 characters each in `localStorage`.
 - In Firefox, a second edge that was killed 0.5 s after the first gave a gap of 1.5 s (seen once).

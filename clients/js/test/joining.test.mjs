@@ -371,6 +371,13 @@ test("a page collects the mail of the package of 84367a9 once, from where that h
   }
 });
 
+test("a page that is upgraded after its call has ended does not ring", async () => {
+  const [world, , b] = empty({ pages: undefined });
+  const tab = new Tab(b, undefined, new Map([["meshline/test/b", JSON.stringify({ peerId: 7, ending: "peer-hung-up" })]]));
+  await world.runUntil(() => tab.ended);
+  assert.equal(tab.ended.reason, "peer-hung-up");
+});
+
 test("upgraded pages talk on, after that mail or after an error about what is missing of it", async () => {
   for (const isWhole of [true, false]) {
     const [world, a, b] = empty();

@@ -119,7 +119,7 @@ export class Former {
 
 /**
  * What a page that had the former package has kept, as far as it is of use.
- * @param {{peerId?: number, cursor?: number, received?: number, wasAdmitted?: boolean}} saved
+ * @param {{peerId?: number, cursor?: number, received?: number, wasAdmitted?: boolean, ending?: import("../call.js").Ending | null}} saved
  */
-export const inherit = ({ peerId, cursor = 0, received = 0, wasAdmitted = false }) =>
-  peerId === undefined ? {} : { former: peerId * NUMBERS + cursor, received, wasAdmitted, wasLetIn: true };
+export const inherit = ({ peerId, cursor = 0, received = 0, wasAdmitted = false, ending = null }) =>
+  peerId === undefined ? {} : { former: peerId * NUMBERS + cursor, received, wasAdmitted, ending, wasLetIn: true };

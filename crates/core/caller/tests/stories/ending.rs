@@ -363,3 +363,21 @@ fn a_party_that_hung_up_in_time_is_not_refused_when_it_is_run_again_too_late() {
     world.run(ms(10_000));
     assert_eq!(world.apps[A].ended().map(|it| (it.reason, it.settled)), Some((EndReason::HungUp, true)));
 }
+
+#[test]
+#[should_panic(expected = "nothing is acknowledged after its receiver has ended settled")]
+fn known_issue_a_copy_of_the_state_from_before_a_settled_end_acknowledges_more() {
+    let mut world = with_state();
+    world.apps[A].offline = true;
+    world.send(A, b"late");
+    world.hang_up(B);
+    world.run(ms(500));
+    let copy = world.apps[B].disk.clone();
+    world.run(ms(5_000));
+    assert!(world.apps[B].ended().is_some_and(|it| it.settled));
+    world.apps[B].disk = copy;
+    world.join(B);
+    world.apps[A].offline = false;
+    world.run(ms(10_000));
+    assert_eq!(world.apps[A].acked(), 0, "nothing is acknowledged after its receiver has ended settled");
+}
