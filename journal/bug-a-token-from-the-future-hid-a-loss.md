@@ -22,13 +22,15 @@ So such a founding now counts as a loss, which the disks remember until it is re
 
 **Three stores behind.** To date every history by the first proxy's arrival would tell calls of a loss that came before them. So the stores count the history's age on their monotonic clocks, in the key `a`.
 The first proxy takes that from its own clock. If the result is over 5 s later than the stores' date, it replaces that. With clocks that agree, nothing changes.
+At first any store went on with the count, so an outage or a rollback left it too low, and a proxy that was upgraded later invented a loss. Now only the two gates that began the history write it, and a proxy believes it only if it sees it written again.
 
-**Cost.** A write a second until a proxy of this version has seen a new history. If that proxy is ahead, it dates the history too late, as it does a loss that it notices itself. The cell then answers `Unknown` [until a right clock corrects that](bug-a-loss-was-dated-in-the-future.md).
+**Cost.** Four writes a second until a proxy of this version has seen a new history, for an hour at most. If that proxy is ahead, it dates the history too late, as it does a loss that it notices itself. The cell then answers `Unknown` [until a right clock corrects that](bug-a-loss-was-dated-in-the-future.md).
 
-**What is left.** If no proxy that saw the cell before notices, a loss is dated too early when the first proxy and two stores are all behind by more than the outage lasted. With three stores and that proxy, no clock is left that could tell. Nor is an error of under 8 s in all three stores' clocks corrected.
+**What is left.** If no proxy that saw the cell before notices, a loss is dated too early when the first proxy and two stores are all behind by more than the outage lasted. With three stores and that proxy, no clock is left that could tell. Nor is the date corrected if those two gates have stopped before a proxy comes, or that takes an hour. Nor is an error of under 8 s in all three stores' clocks corrected.
 
 **Tests.** `a_backend_whose_clock_is_ahead_hides_no_loss`, `two_stores_whose_clocks_are_behind_…` and `one_store_whose_clock_is_ahead_…` (store).
 `three_stores_whose_clocks_are_behind_hide_no_loss` too. No test shows what is left.
+`an_age_that_no_gate_keeps_up_moves_no_date` (`etcd/`), and the cases `restores/two_versions.py age-outage` and `age-rollback`.
 
 **Pages.** A page read its own record back, and took that for the store's word. Now only `stored` acknowledges, and a message whose answer was lost is put again.
 Test: "a record that the store only carries…" in `clients/js/test/control.test.mjs`.

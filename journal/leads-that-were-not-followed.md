@@ -19,6 +19,9 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 
 **Stores**
 - `vouched` in a proxy's mark never falls, so one excursion far ahead, of a proxy and the backend together, dates every later loss there. That call's token stays good until then, so no earlier date is safe.
+- `embedded.rs` moves a file's `made` back for good, on one clock that is behind. A file acknowledges nothing.
+- A host that is reused in another fleet keeps `cell-N.mark`, and should then record a false loss in a sound cell.
+- A backup of `member` alone, restored into an empty `data_dir`, has no `history`. Two of those should be outranked by one older disk, and be set aside. The loss would be told.
 - A proxy of `857a11e` takes a date that was brought back for a restore, and would raise it again.
 - After a short outage, a cell that had been beyond its quota answered `DiskFull` for over 10 s once its mail had expired. `stores/after_a_loss.py full --control` shows that now and then.
 

@@ -14,7 +14,7 @@ use tracing::warn;
 use wire::Leg;
 use wire::mail::{Assurance, FETCH_LIMIT, MessageFragment, Rejection, Reply, Request};
 
-use crate::etcd::history::{Disputed, date_of_loss};
+use crate::etcd::history::date_of_loss;
 use crate::job::{Job, Posting};
 use crate::rules::{Account, Ledger, receipt};
 use crate::{Limits, keys};
@@ -53,7 +53,6 @@ pub struct Embedded {
     origin: (u64, Instant),
     /// See [`MADE`].
     made: u64,
-    disputed: Disputed,
     last_commit: Instant,
     /// Most entries that the next commit expires. A deletion takes space at first, so a full disk starts with one.
     sweep: usize,
@@ -73,7 +72,6 @@ impl Embedded {
             database: None,
             origin: (0, now),
             made: 0,
-            disputed: Disputed::default(),
             last_commit: now,
             sweep: SWEEP,
             next_compaction: now,
@@ -148,9 +146,7 @@ impl Embedded {
         }
         self.last_commit = Instant::now();
         // The file was made in the past, whatever a wrong clock said then.
-        let now = crate::unix_time();
-        let made =
-            self.disputed.vindicated(self.made, now).or((self.made > date_of_loss(now)).then_some(now));
+        let made = Some(crate::unix_time()).filter(|&now| self.made > date_of_loss(now));
         let (fitting, sweep) = (&puts[..self.room_for(puts.len())], self.sweep);
         let mut verdicts = match self.attempt(|database, now| commit(database, fitting, now, made, sweep)) {
             Ok(verdicts) => {

@@ -11,6 +11,7 @@
 //! a                           in etcd, the age of that time, until a proxy has compared it with its clock
 //! d                           in etcd, a copy of that, which shows if it is damaged
 //! c <store or call>           in etcd, a time before which that is not to be brought back
+//! e <store>                   in etcd, a time that it is to return to, if two stores say so
 //! w                           in etcd, the name of the proxy that wrote last
 //! w <name>                    in etcd, empty: written with each of that proxy's batches
 //! q                           empty; in etcd, written where nodes might else disagree on whether anything was
@@ -64,7 +65,7 @@ pub fn kind(key: &[u8]) -> Kind<'_> {
         ([b'g', ..], Some((group, []))) => Kind::Countdown { group },
         (HISTORY | HISTORY_COPY, _) => Kind::History,
         ([b'w', ..], _) => Kind::Stamp,
-        (HISTORY_AGE | QUOTA_CHECK | FULL_QUOTA | FULL_FILE_SYSTEMS | [b'c', _, ..], _) => Kind::Other,
+        (HISTORY_AGE | QUOTA_CHECK | FULL_QUOTA | FULL_FILE_SYSTEMS | [b'c' | b'e', _, ..], _) => Kind::Other,
         _ => Kind::Unknown,
     }
 }
@@ -76,6 +77,11 @@ pub fn stamp(writer: u64) -> Vec<u8> {
 /// Where the store at `place` disputes the history's date.
 pub fn clock(place: usize) -> Vec<u8> {
     vec![b'c', place as u8]
+}
+
+/// Where it votes for a date that was brought back to be restored.
+pub fn former_date(place: usize) -> Vec<u8> {
+    vec![b'e', place as u8]
 }
 
 /// Says that a call which claims to have begun at `since` may have lost mail.

@@ -37,6 +37,25 @@ def last_write():
         got = collect(fleet, ["first", "last"], b)
         return got[0] != 2, f"2 were acknowledged; messages, errors, settled: {got}; aside: {[it.parts[-4] for it in fleet.out.glob('*/data/aside/*')]}"
 
+def silent_loss():
+    """One store is down. The site's power fails just after a message is acknowledged. A second store returns with an empty disk: the only bad one.
+    For ten seconds the etcd of the third can't start. Control: it can. With --proxies-live the relays keep their power."""
+    with Fleet() as fleet:
+        holder, empty, behind = fleet.stores
+        fleet.start_all()
+        fleet.kill(behind); time.sleep(4)
+        a, b = fleet.mint(); sender = fleet.join(a); sender.send(["first"])
+        need(until(lambda: sender.told() == 1, 20), "not acknowledged"); time.sleep(5); sender.send(["last"])
+        need(until(lambda: sender.told() == 2, 20, 0.001), "not acknowledged")
+        down = fleet.stores if "--proxies-live" in sys.argv else list(fleet.address)
+        fleet.kill(*down); sender.kill(); shutil.rmtree(fleet.data(empty))
+        with contextlib.nullcontext() if CONTROL else port_taken(fleet, holder):
+            fleet.start(*down); time.sleep(10)
+        need(fleet.serving(None, 90), "the cell did not return"); time.sleep(5)
+        got = collect(fleet, ["first", "last"], b, 10)
+        for name in fleet.stores: say(name, *[it[11:170] for it in fleet.log(name).splitlines() if re.match(r"\d{4}-.*(WARN|INFO)", it)][4:30], sep="\n    ")
+        return got[0] != 2, f"2 were acknowledged; messages, errors, settled: {got}; disks aside: {len(list(fleet.out.glob('*/data/aside/*')))}"
+
 def one_backup():
     """The only backup, of one store, is restored at all three. Control: at its own store alone."""
     with Fleet(store_keys={"election_ms": 300}) as fleet:
@@ -74,4 +93,4 @@ def no_room():
         up = fleet.serving(None, 90); show(fleet)
         return not up, f"the cell {'serves' if up else 'is still down 90 s after the cause has gone'}; aside: {[len(list(fleet.data(it).glob('aside/*'))) for it in fleet.stores]}"
 
-main({"no-room": no_room, "false-loss": false_loss, "last-write": last_write, "one-backup": one_backup, "reused-machine": reused_machine})
+main({"silent-loss": silent_loss, "no-room": no_room, "false-loss": false_loss, "last-write": last_write, "one-backup": one_backup, "reused-machine": reused_machine})

@@ -398,6 +398,27 @@ fn a_loss_that_wrong_clocks_dated_in_the_future_spares_new_calls_once_they_are_r
     assert_eq!(collect(&proxy, 3, kept), (true, Assurance::Replicated), "the wrong date does not return");
 }
 
+#[test]
+fn a_date_that_was_brought_back_returns_when_two_stores_clocks_are_put_forward_and_not_for_one() {
+    let mut rig = skewed();
+    start_with_clocks(&mut rig, [1; 3]);
+    let set = |place: usize, hours: i64| {
+        let file = std::fs::File::options()
+            .write(true)
+            .open(rig.cell.config(place).data_dir.with_extension("clock"));
+        file.unwrap().write_all_at(&(hours * 3_600).to_ne_bytes(), 0).unwrap();
+    };
+    (0..3).for_each(|place| set(place, 0));
+    let proxy = rig.proxy(0, 3);
+    wait_until("new calls to be known", || collect(&proxy, 2, token()).1 == Assurance::Replicated);
+    let kept = ring(&proxy, 1);
+    set(0, 1);
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(collect(&proxy, 1, kept), (true, Assurance::Replicated));
+    set(1, 1);
+    wait_until("the date to return", || collect(&proxy, 1, kept).1 == Assurance::Unknown);
+}
+
 /// What an edge tells the store of a token with these times.
 fn validity(times: serde_json::Value, request: &Request) -> Validity {
     let mut claims =

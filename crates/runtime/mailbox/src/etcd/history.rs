@@ -7,7 +7,7 @@
 //!
 //! A wrong clock can date a loss in the future, and so spoil every call until then. The loss itself is in the past, so
 //! the date is brought back to the present once all three stores and a proxy find it ahead of their clocks.
-//! It never goes back before a call that a proxy knows to have been struck, and it returns if those clocks are put forward.
+//! It never goes back before a call that a proxy knows to have been struck, and it returns if two of those clocks are put forward.
 //!
 //! Clocks that are behind date a loss too early. So the stores also count a new history's age, on their monotonic clocks,
 //! and the first proxy to see it works out the date by its own.
@@ -30,6 +30,8 @@ const LOOK: Duration = Duration::from_millis(500);
 
 /// How many seconds of difference show that a clock is wrong, and not only that a reading is old.
 const WRONG_S: u64 = 5;
+/// How long a history's age is kept up, if no proxy comes that checks it.
+const LONGEST_AGE: Duration = Duration::from_secs(3_600);
 
 /// The date of a loss that is found at `now`: later than any call from before can claim to have begun.
 pub fn date_of_loss(now: u64) -> u64 {
@@ -79,14 +81,17 @@ pub async fn note_lost_call(client: &Client, call: u64) -> Result<(), Status> {
     Ok(())
 }
 
-/// Gives a cell its first history, which was `dated` then. It leaves any other as it is, since that may have been brought back.
-pub async fn found(client: &Client, since: u64, dated: Instant) -> Result<(), Status> {
+/// Gives a cell its first history, which was `dated` then, and returns whether it had none. It leaves any other as it
+/// is, since that may have been brought back. It then writes nothing, since the cell may be full.
+pub async fn found(client: &Client, since: u64, dated: Instant) -> Result<bool, Status> {
     // A node that has the copy, and no history, is damaged.
-    if client.range(Range::of(keys::HISTORY_COPY)).await?.count > 0 {
-        return Ok(());
+    for key in [keys::HISTORY, keys::HISTORY_COPY] {
+        if client.range(Range::of(key)).await?.count > 0 {
+            return Ok(false);
+        }
     }
     change_if(client, Compare::unchanged(keys::HISTORY.into(), 0), put_age(dated.elapsed())).await?;
-    amend(client, |_, high| (high == 0).then_some((since, since))).await
+    amend(client, |_, high| (high == 0).then_some((since, since))).await.map(|()| true)
 }
 
 /// Records a loss that the gates `dated` then, to `since` or as late as `latest`.
@@ -99,50 +104,56 @@ fn put_age(age: Duration) -> Operation {
     put_time(keys::HISTORY_AGE.into(), age.as_secs())
 }
 
+/// Writes the age of a history that this gate `dated`, until a proxy has checked it. No other gate could go on with that.
+pub async fn keep_age(own: Client, dated: Instant) {
+    while dated.elapsed() < LONGEST_AGE {
+        sleep(LOOK).await;
+        let is_there = Compare::written_since(keys::HISTORY_AGE.into(), 1);
+        if let Ok(Ok(false)) =
+            timeout(REQUEST_TIMEOUT, change_if(&own, is_there, put_age(dated.elapsed()))).await
+        {
+            return;
+        }
+    }
+}
+
 /// Dates a new history by this proxy's clock, if the stores' were behind that. Returns whether it still begins at `since`.
+///
+/// An age counts only if it is seen to be written again. The gates that kept it may have stopped long ago.
 pub async fn check_age(client: &Client, since: u64) -> Result<bool, Status> {
-    let ranges = [keys::HISTORY, keys::HISTORY_AGE].map(|key| Operation::Range(Range::of(key)));
-    let read = client.transact(Txn::new(None, ranges)).await?;
-    let mut times = read.outcomes.iter().map(|it| parse(it.range.as_ref()?));
-    let is_same = times.next().flatten() == Some(since);
-    let Some(age) = times.next().flatten().filter(|_| is_same) else { return Ok(is_same) };
-    let dated = unix_time().saturating_sub(age);
-    let is_early = dated > since + WRONG_S;
-    if is_early {
+    let (mut first_written, began) = (None, Instant::now());
+    let corrected = loop {
+        let ranges = [keys::HISTORY, keys::HISTORY_AGE].map(|key| Operation::Range(Range::of(key)));
+        let read = client.transact(Txn::new(None, ranges)).await?;
+        let mut entries = read.outcomes.iter().map(|it| it.range.as_ref()?.found.first());
+        let is_same = entries.next().flatten().and_then(time_in) == Some(since);
+        let Some(age) = entries.next().flatten().filter(|_| is_same) else { return Ok(is_same) };
+        let dated = time_in(age).map_or(0, |age| unix_time().saturating_sub(age));
+        if dated <= since + WRONG_S {
+            break None;
+        } else if *first_written.get_or_insert(age.mod_revision) != age.mod_revision {
+            break Some(dated);
+        } else if began.elapsed() > LOOK * 3 {
+            break None;
+        }
+        sleep(LOOK / 5).await;
+    };
+    if let Some(dated) = corrected {
         warn!("the stores' clocks are behind this one, so the cell's history is dated by this one");
         begin(client, dated).await?;
     }
     client.transact(Txn::new(None, [Operation::Delete(Delete { key: keys::HISTORY_AGE.into() })])).await?;
-    Ok(!is_early)
-}
-
-/// Counts up the history's age, until a proxy has checked it. `seen` is the last age that this store saw, and when.
-async fn count_age(own: &Client, seen: &mut Option<(u64, Instant)>) -> Result<(), Status> {
-    let entry = own.range(Range { serializable: true, ..Range::of(keys::HISTORY_AGE) }).await?.found.pop();
-    let Some((age, entry)) = entry.and_then(|entry| Some((time_in(&entry)?, entry))) else {
-        *seen = None;
-        return Ok(());
-    };
-    let counted = |(first, at): (u64, Instant)| first + at.elapsed().as_secs();
-    // It is another's count if it is ahead of this one, and another history's if it has gone back.
-    let start = seen.filter(|&seen| (seen.0..=counted(seen)).contains(&age)).unwrap_or((age, Instant::now()));
-    let whole = Duration::from_secs(age - start.0);
-    *seen = Some((age, start.1 + whole));
-    if counted(start) > age {
-        let put = put_age(Duration::from_secs(counted(start)));
-        change_if(own, Compare::unchanged(entry.key, entry.mod_revision), put).await?;
-    }
-    Ok(())
+    Ok(corrected.is_none())
 }
 
 /// A date that this host's clock has found ahead, and when it is going to come by that clock.
 #[derive(Default)]
-pub struct Disputed(Option<(u64, Instant)>);
+struct Disputed(Option<(u64, Instant)>);
 
 impl Disputed {
     /// Notes the present `date`. Returns one that was disputed, if the clock has since been put forward to it: so it was
     /// the clock that was wrong.
-    pub fn vindicated(&mut self, date: u64, now: u64) -> Option<u64> {
+    fn vindicated(&mut self, date: u64, now: u64) -> Option<u64> {
         self.0.take_if(|(_, due)| due.saturating_duration_since(Instant::now()).as_secs() <= WRONG_S);
         if date > date_of_loss(now) && self.0.is_none_or(|(earlier, _)| earlier < date) {
             self.0 = Instant::now().checked_add(Duration::from_secs(date - now)).map(|due| (date, due));
@@ -164,12 +175,11 @@ pub async fn decide(client: &Client) -> Result<(), Status> {
 }
 
 /// For ever, has the store at `place` write its clock into the cell when it finds the date ahead of that clock.
-/// It does so again when it no longer does, which withdraws the dispute. It also keeps the history's copy and age up to date.
+/// It does so again when it no longer does, which withdraws the dispute. It also keeps the history's copy up to date.
 pub async fn tend(own: Client, place: usize) {
-    let (mut disputed, mut age) = (Disputed::default(), None);
+    let mut disputed = Disputed::default();
     loop {
         sleep(LOOK).await;
-        _ = timeout(REQUEST_TIMEOUT, count_age(&own, &mut age)).await;
         _ = timeout(REQUEST_TIMEOUT, dispute(&own, place, &mut disputed)).await;
     }
 }
@@ -185,10 +195,7 @@ async fn dispute(own: &Client, place: usize, disputed: &mut Disputed) -> Result<
     let said =
         read(keys::clock(place)).await?.found.pop().filter(|it| it.mod_revision > history.mod_revision);
     let (now, date) = (unix_time(), time_in(&history));
-    if let Some(former) = date.and_then(|date| disputed.vindicated(date, now)) {
-        warn!("this clock was behind when the cell's last loss was dated anew, so that is undone");
-        return begin(own, former).await;
-    }
+    second_former_date(own, place, date.and_then(|date| disputed.vindicated(date, now))).await?;
     let disputes = |clock| date > Some(date_of_loss(clock));
     if disputes(now) != said.as_ref().and_then(time_in).is_some_and(disputes) {
         if disputes(now) {
@@ -196,6 +203,22 @@ async fn dispute(own: &Client, place: usize, disputed: &mut Disputed) -> Result<
         }
         let unchanged = Compare::unchanged(history.key, history.mod_revision);
         change_if(own, unchanged, put_time(keys::clock(place), now)).await?;
+    }
+    Ok(())
+}
+
+/// Votes for the `former` date, or withdraws that vote. It takes two stores to restore it, since one clock may just be ahead.
+async fn second_former_date(own: &Client, place: usize, former: Option<u64>) -> Result<(), Status> {
+    let all = Range { end: keys::former_date(3), serializable: true, ..Range::of(keys::former_date(0)) };
+    let (key, votes) = (keys::former_date(place), own.range(all).await?.found);
+    if votes.iter().find(|vote| vote.key == key).and_then(time_in) != former {
+        let vote = former.map_or(Operation::Delete(Delete { key: key.clone() }), |date| put_time(key, date));
+        own.transact(Txn::new(None, [vote])).await?;
+    } else if let Some(date) = former
+        && votes.iter().filter(|vote| time_in(vote) == former).count() > 1
+    {
+        warn!("the stores' clocks were behind when the cell's last loss was dated anew, so that is undone");
+        begin(own, date).await?;
     }
     Ok(())
 }

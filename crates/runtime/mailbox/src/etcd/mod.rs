@@ -773,6 +773,24 @@ mod tests {
         ));
     }
 
+    #[tokio::test]
+    async fn an_age_that_no_gate_keeps_up_moves_no_date() {
+        let dir = tempfile::tempdir().unwrap();
+        let (_stores, client, proxy) = cell(&dir);
+        let leg = Leg { call: CallId(1), party: Party::A };
+        insist(async || proxy.answer(leg, Request::fetch(1)).await.pop()).await;
+        drop(proxy);
+        // The founders find by then that it has been checked.
+        sleep(REQUEST_TIMEOUT).await;
+        let date = insist(async || time_at(&client, keys::HISTORY).await).await - 3_600;
+        let put =
+            |key: &[u8], time: u64| Operation::Put(Put { key: key.into(), value: time.to_string().into() });
+        let puts = [put(keys::HISTORY, date), put(keys::HISTORY_AGE, 1)];
+        insist(async || client.transact(Txn::new(None, puts.clone())).await.ok()).await;
+        assert!(!insist(async || history::found(&client, date, Instant::now()).await.ok()).await);
+        assert!(insist(async || history::check_age(&client, date).await.ok()).await);
+    }
+
     /// The request that never succeeds is a fetch of a ledger that no node can read.
     #[tokio::test]
     async fn a_request_that_fails_again_and_again_holds_up_no_other() {

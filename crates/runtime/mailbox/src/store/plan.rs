@@ -38,8 +38,8 @@ pub struct Disk<'a> {
     pub history: u64,
     /// Whether etcd can't start from it.
     pub is_unfit: bool,
-    /// Whether it may be a backup.
-    pub is_stale: bool,
+    /// Whether its gate would lend all of its log then, and would copy all of another's. An earlier one does neither.
+    pub can_salvage: bool,
 }
 
 /// The logs that a start may rest on. Any other counts as an empty disk, though it is kept if the host's continues it.
@@ -61,10 +61,12 @@ pub fn candidates(mut disks: [Disk<'_>; 3]) -> [Option<&Log>; 3] {
     if let [place] = unfit[..]
         && let Some(log) = logs[place]
     {
-        // What was acknowledged is on a second disk, even if this one did not yet know. With three voters that may be one that is lost or old.
-        let is_there = |other: usize| logs[other].is_some() && !disks[other].is_stale;
-        let are_all_there = log.voters.len() < 3 || others(place).into_iter().all(is_there);
-        let needed = if are_all_there { log.committed } else { log.end() };
+        // Its last entry may have been acknowledged, and another log may only seem to be the second disk that has it.
+        // But the three must agree on the host, and earlier gates take that risk if all have logs.
+        let are_all_there =
+            log.voters.len() < 3 || others(place).iter().all(|&other| disks[other].log.is_some());
+        let is_mixed = !disks.iter().all(|disk| disk.can_salvage);
+        let needed = if is_mixed && are_all_there { log.committed } else { log.end() };
         let can_stand_in = |other: &Log| {
             other.voters.contains(&other.member) && other.term >= needed.0 && other.index >= needed.1
         };
@@ -244,7 +246,7 @@ mod tests {
             log: logs[place],
             history: histories[place],
             is_unfit: unfit.contains(&place),
-            is_stale: false,
+            can_salvage: false,
         };
         candidates([0, 1, 2].map(disk)).map(|log| log.is_some())
     }
@@ -271,14 +273,20 @@ mod tests {
     }
 
     #[test]
-    fn an_unfit_disk_with_a_last_entry_of_its_own_does_not_stand_down_beside_a_backup() {
-        let [unfit, level, old] = [(1, 50), (2, 49), (3, 20)]
-            .map(|(id, index)| Log { committed: (2, index - 1), ..log(id, (2, index), &[1, 2, 3], &[]) });
-        let disk = |log, is_unfit, is_stale| Disk { log: Some(log), history: 1, is_unfit, is_stale };
-        assert!(
-            candidates([disk(&unfit, true, false), disk(&level, false, false), disk(&old, false, true)])[0]
+    fn an_unfit_disk_stands_down_only_once_its_last_entry_is_copied_unless_a_gate_is_earlier() {
+        let counts = |index, can_salvage| {
+            let [unfit, other] = [(1, 50), (2, index)]
+                .map(|(id, index)| Log { committed: (2, 49), ..log(id, (2, index), &[1, 2, 3], &[]) });
+            let disk =
+                |log, is_unfit, can_salvage| Disk { log: Some(log), history: 1, is_unfit, can_salvage };
+            candidates([
+                disk(&unfit, true, can_salvage),
+                disk(&other, false, true),
+                disk(&other, false, true),
+            ])[0]
                 .is_some()
-        );
+        };
+        assert_eq!([counts(49, true), counts(50, true), counts(49, false)], [true, false, false]);
     }
 
     #[test]
@@ -286,7 +294,7 @@ mod tests {
         let own = Log { cluster: 7, committed: (2, 49), ..log(1, (2, 50), &[1, 2, 3], &[]) };
         let hides = |is_unfit, cluster, index| {
             let other = Log { cluster, ..log(2, (2, index), &[1, 2, 3], &[]) };
-            let disk = |log, is_unfit| Disk { log: Some(log), history: 1, is_unfit, is_stale: false };
+            let disk = |log, is_unfit| Disk { log: Some(log), history: 1, is_unfit, can_salvage: false };
             must_hide([disk(&own, is_unfit), disk(&other, false), disk(&other, false)], 0)
         };
         assert!(hides(true, 0, 49));

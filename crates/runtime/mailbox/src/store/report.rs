@@ -20,6 +20,9 @@ pub struct Report {
     /// Whether etcd has exited by itself again and again, so that its database is taken to be damaged.
     #[serde(default)]
     pub is_unfit: bool,
+    /// Whether its version lends the whole log of such a disk, and copies it from another.
+    #[serde(default)]
+    pub can_salvage: bool,
     /// Whether it has left the gate, and is fetching what it needs before it can take part in an election.
     #[serde(default)]
     pub copying: bool,

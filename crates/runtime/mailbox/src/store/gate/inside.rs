@@ -95,13 +95,16 @@ impl StartupGate {
     }
 
     /// Has the cell record its loss, or else its founding, if it has yet to.
-    async fn record_history(&self) -> Result<(), Status> {
+    async fn record_history(&mut self) -> Result<(), Status> {
         let (own, is_loss) = (&self.clients[self.place], self.report.borrow().is_loss_untold);
-        if !is_loss {
-            return history::found(own, self.next_history, self.invited).await;
+        if is_loss {
+            janitor::disarm(own).await?;
+            history::record_loss(own, self.next_history, self.latest_start, self.invited).await?;
+        } else if !history::found(own, self.next_history, self.invited).await? {
+            return Ok(());
         }
-        janitor::disarm(own).await?;
-        history::record_loss(own, self.next_history, self.latest_start, self.invited).await
+        self.ageing = JoinSet::from_iter([history::keep_age(own.clone(), self.invited)]);
+        Ok(())
     }
 
     /// Starts etcd again without the limit that kept proxies out, now that the cell has recorded its loss.

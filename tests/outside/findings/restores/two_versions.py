@@ -1,0 +1,139 @@
+"""The stores beside an earlier version, with a clock that jumps, and with a copy of a log that is cut off."""
+from rig import *
+OLD = os.environ.get("BEFORE")
+
+def cp(a, b): shutil.rmtree(b, ignore_errors=True); subprocess.run(["cp", "-a", "--sparse=always", a, b], check=True)
+def show(f, n=8):
+    for name in f.stores: say(name, *[it[11:170] for it in f.log(name).splitlines() if re.match(r"\d{4}-.*(WARN|INFO)", it)][-n:], sep="\n    ")
+def port_taken(f, name): return socket.create_server((f.address[name], 2380))
+def roll(f, names, program=None):
+    for name in names:
+        f.signal(name, signal.SIGTERM); f.running[name].wait(90); f.kill(name); f.start(name, program=program)
+        need(f.serving(), f"{name} did not return"); time.sleep(1.5)
+def dates(f): return {key: f.keys(f.stores[0], key.encode()).get(key.encode()) for key in "ha"}
+
+def age_rollback():
+    """New stores found a cell behind old proxies, and are rolled back one by one. Later a proxy is upgraded. No fault. Control: the stores were old all along."""
+    with Fleet() as f:
+        f.start(*f.stores, program=OLD if CONTROL else None); f.start(*f.relays, program=OLD); need(f.serving(), "no start"); time.sleep(3)
+        roll(f, f.stores, OLD); time.sleep(10)
+        mail = leave_mail(f); time.sleep(25); say(dates(f))
+        roll(f, f.relays); say(dates(f))
+        got = collect(f, *mail)
+        return got != (3, [], True), f"messages, errors, settled: {got}"
+
+def age_outage():
+    """New stores, old proxies. The stores lose power for 30 s, and keep their disks. Then the proxies are upgraded. Control: old stores."""
+    with Fleet() as f:
+        stores = OLD if CONTROL else None
+        f.start(*f.stores, program=stores); f.start(*f.relays, program=OLD); need(f.serving(), "no start"); time.sleep(3)
+        mail = leave_mail(f); f.kill(*f.stores); time.sleep(30); f.start(*f.stores, program=stores); need(f.serving(), "no return"); say(dates(f))
+        roll(f, f.relays); say(dates(f))
+        got = collect(f, *mail)
+        return got != (3, [], True), f"messages, errors, settled: {got}"
+
+def mixed_deadlock():
+    """Mid-upgrade: the leader is old, the others new. The followers lose power a moment before the leader, which logs one unacknowledged write.
+    One follower's disk is stale (moved with cp -a; with --long-outage all are, by their age). For ten seconds the leader's etcd can't start. Control: all are old."""
+    is_long = "--long-outage" in sys.argv
+    with Fleet(store_keys={"longest_outage_s": 5} if is_long else {}) as f:
+        f.start(*f.address, program=OLD); need(f.serving(), "no start"); time.sleep(2.1)
+        mail = leave_mail(f); a, _ = f.mint(); sender = f.join(a); sender.send(["first"]); need(until(sender.told, 20), "no ack"); time.sleep(4)
+        leader = f.leader(); others = [it for it in f.stores if it != leader]
+        [f.signal(it, signal.SIGKILL) for it in others]; f.kill(*others)
+        with contextlib.suppress(OSError): urllib.request.urlopen(f"http://{f.address[leader]}:2379/v3/kv/put", b'{"key":"cQ=="}', timeout=0.3)
+        f.kill(leader); sender.kill()
+        if is_long: time.sleep(6)
+        else: cp(f.data(others[0]), f.folder / "copy"); cp(f.folder / "copy", f.data(others[0]))
+        with port_taken(f, leader):
+            f.start(leader, program=None if {"--all-new", "--reverse"} & {*sys.argv} else OLD); f.start(*others, program=OLD if CONTROL or "--reverse" in sys.argv else None); time.sleep(10)
+        up = f.serving(None, 60); show(f)
+        return not up, f"the cell {'serves: ' + str(collect(f, *mail)) if up else 'is still down 60 s after the cause has gone'}"
+
+def full_upgrade():
+    """An old cell is beyond etcd's own quota (`quota_mib` was lowered), and hands out its mail. Its stores are restarted with the new program. Control: with the old."""
+    expires = "--expires" in sys.argv
+    with Fleet(limits={"retention_s": 70} if expires else {}) as f:
+        f.start(*f.address, program=OLD); need(f.serving(), "no start"); time.sleep(2.1); mail = leave_mail(f)
+        used = lambda: f.report(f.leader())["store_status"]["used_bytes"]
+        senders, deadline = [f.join(f.mint(*["--valid-s", "40"] * expires)[0]) for _ in range(30)], time.time() + 90
+        sent = [0] * len(senders)
+        while used() < 20 << 20:
+            need(time.time() < deadline, "the cell did not fill")
+            for n, sender in enumerate(senders):
+                if sent[n] - sender.told() < 4: sender.send(["x" * 16_000] * 2); sent[n] += 2
+            time.sleep(0.2)
+        for sender in senders: sender.kill()
+        for name in f.stores: f.configure(name, quota_mib=1)
+        f.kill(*f.stores); f.start(*f.stores, program=OLD); need(f.serving(), "the old cell does not serve when full"); time.sleep(3)
+        program = OLD if CONTROL else None
+        if "--rolling" in sys.argv:
+            for name in f.stores[:2]:
+                f.kill(name); f.start(name, program=program); say(name, "serves:", f.serving([name], 30))
+        else: f.kill(*f.stores); f.start(*f.stores, program=program)
+        up = f.serving(f.stores, 200 if expires else 45); show(f); serving = sum(map(f.serves, f.stores))
+        got = collect(f, *mail)
+        return not up, f"{serving} stores serve; messages, errors, settled: {got}"
+
+def clocks(f):
+    import struct
+    library = f.folder / "clock.so"
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", Path(__file__).with_name("clock.c"), "-o", library, "-ldl"], check=True)
+    file = lambda name: f.folder / f"{name}.clock"
+    def clock(name, offset_s):
+        with open(file(name), "r+b" if file(name).exists() else "wb") as it: it.write(struct.pack("qq", offset_s * 10**9, 0))
+    for name in f.address: clock(name, 0)
+    return clock, lambda name: ["env", f"LD_PRELOAD={library}", f"CLOCK_OFFSETS={file(name)}"]
+
+def one_clock():
+    """The first proxy's clock is an hour ahead at the founding, and is set right. All is well again. Later one store's clock is an hour ahead for 3 s. No disk is touched. Control: no second step."""
+    with Fleet() as f:
+        clock, wrapper = clocks(f); clock("london-0", 3600)
+        for name in [*f.stores, "london-0"]: f.start(name, wrapper=wrapper(name))
+        need(f.serving(f.stores), "no start"); time.sleep(3); say(dates(f), time.time())
+        f.kill("london-0"); f.start(*f.relays); need(f.serving(), "no start"); time.sleep(10)
+        mail, other = leave_mail(f), leave_mail(f); need(collect(f, *other) == (3, [], True), "not well"); say(dates(f))
+        if not CONTROL: clock(f.stores[2], 3600); time.sleep(3); say(dates(f)); clock(f.stores[2], 0)
+        time.sleep(8); say(dates(f)); got = collect(f, *mail)
+        return got != (3, [], True), f"messages, errors, settled: {got}"
+
+class Forward:
+    """In front of a gate port. While `cuts` is set, a connection is reset when a borrower asks for entries. Reports pass."""
+    def __init__(self, address, port, to):
+        self.cuts, self.count, self.server = False, 0, socket.create_server((address, port))
+        threading.Thread(target=self.run, args=((address, to),), daemon=True).start()
+    def run(self, to):
+        while True:
+            near = self.server.accept()[0]
+            try: far = socket.create_connection(to)
+            except OSError: near.close(); continue
+            threading.Thread(target=self.pipe, args=(near, far), daemon=True).start()
+    def pipe(self, near, far):
+        import select, struct
+        with near, far, contextlib.suppress(OSError):
+            while True:
+                for it in select.select([near, far], [], [])[0]:
+                    if not (data := it.recv(65536)): return
+                    if it is near and self.cuts and self.cuts():
+                        self.count += 1; return near.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                    (far if it is near else near).sendall(data)
+
+def salvage_fails():
+    """t-ops' silent-loss, and each of the other two stores has one connection to the unfit one reset, as it asks for the rest of the log. Control: no reset."""
+    with Fleet() as f:
+        holder, empty, behind = f.stores; text = f.file(holder).read_text(); at = f.address[holder]
+        head, _, rest = text.partition("[listen]"); need(rest, text)
+        f.file(holder).write_text(head + "[listen]" + rest.replace(":2381", ":2391", 1)); forward = Forward(at, 2381, 2391)
+        f.start_all(); f.kill(behind); time.sleep(4)
+        a, b = f.mint(); sender = f.join(a); sender.send(["first"])
+        need(until(lambda: sender.told() == 1, 20), "not acknowledged"); time.sleep(5); sender.send(["last"])
+        need(until(lambda: sender.told() == 2, 20, 0.001), "not acknowledged")
+        f.kill(*f.address); sender.kill(); shutil.rmtree(f.data(empty))
+        if not CONTROL: forward.cuts = lambda: forward.count < 2 and "etcd can't start from this disk" in f.log(holder)
+        with port_taken(f, holder): f.start(*f.address); time.sleep(12)
+        need(f.serving(None, 90), "the cell did not return"); time.sleep(5); show(f, 14)
+        got = collect(f, ["first", "last"], b, 10)
+        return got[0] != 2, f"2 were acknowledged; messages, errors, settled: {got}; resets: {forward.count}; disks aside: {len(list(f.out.glob('*/data/aside/*')))}"
+
+if __name__ == "__main__":
+    main({name.replace("_", "-"): it for name, it in list(globals().items()) if callable(it) and getattr(it, "__module__", "") == "__main__" and it.__doc__})
