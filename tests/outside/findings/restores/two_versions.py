@@ -1,4 +1,4 @@
-"""The stores beside an earlier version, with a clock that jumps, and with a copy of a log that is cut off."""
+"""The stores beside an earlier version, with a clock that jumps, with a snapshot of damage, and with a copy of a log that is cut off."""
 from rig import *
 OLD = os.environ.get("BEFORE")
 
@@ -134,6 +134,28 @@ def salvage_fails():
         need(f.serving(None, 90), "the cell did not return"); time.sleep(5); show(f, 14)
         got = collect(f, ["first", "last"], b, 10)
         return got[0] != 2, f"2 were acknowledged; messages, errors, settled: {got}; resets: {forward.count}; disks aside: {len(list(f.out.glob('*/data/aside/*')))}"
+
+def snapshot_of(kind):
+    with Fleet(store_keys={"election_ms": 500}) as f:
+        f.start_all(); mail = leave_mail(f); time.sleep(3); bad = f.leader(); away, sound = [it for it in f.stores if it != bad]
+        date, stamp = f.keys(bad, b"h")[b"h"], b"w" + f.keys(bad, b"w")[b"w"][:8]
+        f.kill(bad); db = f.data(bad) / "member/snap/db"; data = bytearray(db.read_bytes())
+        pattern, offset = (rb"\n\x01h\x10.{5,9}" + date, -8) if kind == "date" else (re.escape(b"\n\x09" + stamp + b"\x10"), -4)
+        for it in [] if CONTROL else need(list(re.finditer(pattern, bytes(data), re.S)), "not in the file"): data[it.end() + offset] ^= 1
+        with open(db, "r+b") as it: it.write(data)
+        f.start(bad); need(f.serving(), "no cell")
+        if (leader := f.leader()) != bad: f.etcd(leader, "maintenance/transfer-leadership", targetID=f.etcd(bad, "maintenance/status")["header"]["member_id"])
+        f.signal(away, signal.SIGSTOP); fill(f, bad, 11000); time.sleep(2); need(f.leader() == bad, "another leader"); f.signal(away, signal.SIGCONT)
+        time.sleep(25); got = collect(f, *mail)
+        for role, name in [("damaged", bad), ("copy", away), ("sound", sound), *zip(f.relays, f.relays)]:
+            say(role, *[it[11:150] for it in f.log(name).splitlines() if " WARN " in it and "stall" not in it][:5], sep="\n    ")
+        return bool(got[1]), f"messages, errors, settled: {got}; the sound store was replaced: {'so it is replaced' in f.log(sound)}"
+def flipped_date():
+    """One bit of the value of `h` flips at the leader, and a paused follower gets its snapshot. Control: no flip."""
+    return snapshot_of("date")
+def flipped_stamp():
+    """The same with the key of the last writer's stamp."""
+    return snapshot_of("stamp")
 
 if __name__ == "__main__":
     main({name.replace("_", "-"): it for name, it in list(globals().items()) if callable(it) and getattr(it, "__module__", "") == "__main__" and it.__doc__})

@@ -201,20 +201,23 @@ fn a_store_that_was_off_for_long_does_not_copy_the_leaders_damage() {
     assert_eq!(count_lost(&rig.proxy(away, 1), &[(1, 1)].into()), 0);
 }
 
+fn pause_for_long(rig: &mut Rig, away: usize) {
+    rig.cell.pause(away);
+    // More than its socket buffers hold.
+    store(&rig.proxy((away + 1) % 3, 2), &(2..8_000).map(|call| (call, 1)).collect());
+}
+
 /// etcd sends the snapshot by itself, so the gate can only notice it afterwards. The third store has other damage, so
 /// neither is the better.
 #[test]
 fn a_snapshot_and_its_sender_do_not_outvote_the_sound_copy() {
     let mut rig = rig(600);
-    let [damaged, away, sound] = damage_the_leader(&mut rig, |rig, away| {
-        rig.cell.pause(away);
-        // More than its socket buffers hold.
-        store(&rig.proxy((away + 1) % 3, 2), &(2..8_000).map(|call| (call, 1)).collect());
-    });
+    let [damaged, away, sound] = damage_the_leader(&mut rig, pause_for_long);
     flip(&rig, sound, 2);
     rig.cell.resume(away);
     wait_until("the copy to stand back", || log(&rig, away).contains("so this one copies neither"));
     assert_eq!(count_lost(&rig.proxy(sound, 1), &[(1, 1)].into()), 0);
+    assert_eq!(count_lost(&rig.proxy(damaged, 1), &[(2, 1)].into()), 0);
 
     rig.crash(damaged, Disk::Empty);
     rig.start(damaged);
@@ -254,18 +257,15 @@ fn a_sound_copy_does_not_give_way_to_a_damaged_ledger() {
 
 #[test]
 fn a_copy_of_a_damaged_leader_is_replaced_by_one_of_the_sound_store() {
-    let (rig, fragments) = (rig(600), [(ROTTEN, 1)].into());
-    store(&rig.proxy(0, 3), &fragments);
-    let away = leave_behind(&rig, 1);
-    let leads = |&place: &usize| place != away && rig.cell.store_status(place).leader;
-    wait_until("a leader", || (0..3).any(|place| leads(&place)));
-    let damaged = (0..3).find(leads).unwrap();
-    flip_its_key_in(&committed_database(&rig, damaged));
+    let mut rig = rig(600);
+    let [_, away, sound] = damage_the_leader(&mut rig, pause_for_long);
     rig.cell.resume(away);
-    // An election on a busy machine may have the sound store send the snapshot.
-    wait_until("a verdict", || log(&rig, away).contains("another store's database is damaged"));
-    assert_eq!(count_lost(&rig.proxy(0, 3), &fragments), 0);
-    assert!(!log(&rig, 3 - away - damaged).contains("so it is replaced"));
+    // An election on a busy machine may have the sound store send the first snapshot.
+    wait_until("a sound copy", || log(&rig, away).contains("so this copy stays"));
+    for place in [away, sound] {
+        assert_eq!(count_lost(&rig.proxy(place, 1), &[(1, 1)].into()), 0);
+    }
+    assert!(!log(&rig, sound).contains("so it is replaced"));
 }
 
 /// etcd 3.7 refuses writes after a snapshot, until it has applied another entry.

@@ -119,14 +119,23 @@ pub async fn keep_age(own: Client, dated: Instant) {
 
 /// Dates a new history by this proxy's clock, if the stores' were behind that. Returns whether it still begins at `since`.
 ///
+/// A date that differs from its copy is an error, though two nodes have it: one may be a snapshot of the other.
 /// An age counts only if it is seen to be written again. The gates that kept it may have stopped long ago.
 pub async fn check_age(client: &Client, since: u64) -> Result<bool, Status> {
     let (mut first_written, began) = (None, Instant::now());
     let corrected = loop {
-        let ranges = [keys::HISTORY, keys::HISTORY_AGE].map(|key| Operation::Range(Range::of(key)));
+        let ranges = [keys::HISTORY, keys::HISTORY_COPY, keys::HISTORY_AGE]
+            .map(|key| Operation::Range(Range::of(key)));
         let read = client.transact(Txn::new(None, ranges)).await?;
         let mut entries = read.outcomes.iter().map(|it| it.range.as_ref()?.found.first());
-        let is_same = entries.next().flatten().and_then(time_in) == Some(since);
+        let (history, copy) = (entries.next().flatten(), entries.next().flatten());
+        if history
+            .zip(copy)
+            .is_some_and(|(it, copy)| copy.mod_revision > it.mod_revision && copy.value != it.value)
+        {
+            return Err(Status::data_loss("the history is damaged on this node"));
+        }
+        let is_same = history.and_then(time_in) == Some(since);
         let Some(age) = entries.next().flatten().filter(|_| is_same) else { return Ok(is_same) };
         let dated = time_in(age).map_or(0, |age| unix_time().saturating_sub(age));
         if dated <= since + WRONG_S {

@@ -221,6 +221,15 @@ impl Proxy {
             return Ok(None);
         }
         if let Some(since) = first.since {
+            // One of the two may be a snapshot of the other's damage. All three have the same log, so a loss is on each.
+            if before.is_missed_by([first, second]) {
+                let mut others = Opinions::<1>::ask(&nodes.others, Vec::new(), before.stamp);
+                while let Some(third) = others.next().await {
+                    if third.position.since.is_some() && !before.is_missed_by([third.position]) {
+                        return Err(Status::data_loss("two nodes lack a write that the third has"));
+                    }
+                }
+            }
             self.watermark.check(&nodes.chosen, before, since, [first, second]).await?;
         }
         Ok(Some(first.since))
@@ -777,18 +786,35 @@ mod tests {
     async fn an_age_that_no_gate_keeps_up_moves_no_date() {
         let dir = tempfile::tempdir().unwrap();
         let (_stores, client, proxy) = cell(&dir);
-        let leg = Leg { call: CallId(1), party: Party::A };
-        insist(async || proxy.answer(leg, Request::fetch(1)).await.pop()).await;
         drop(proxy);
-        // The founders find by then that it has been checked.
-        sleep(REQUEST_TIMEOUT).await;
         let date = insist(async || time_at(&client, keys::HISTORY).await).await - 3_600;
-        let put =
-            |key: &[u8], time: u64| Operation::Put(Put { key: key.into(), value: time.to_string().into() });
-        let puts = [put(keys::HISTORY, date), put(keys::HISTORY_AGE, 1)];
-        insist(async || client.transact(Txn::new(None, puts.clone())).await.ok()).await;
-        assert!(!insist(async || history::found(&client, date, Instant::now()).await.ok()).await);
-        assert!(insist(async || history::check_age(&client, date).await.ok()).await);
+        let puts = [put_time(keys::HISTORY, date), put_time(keys::HISTORY_AGE, 1)];
+        // The founders keep it up until they find that it has been checked.
+        insist(async || {
+            client.transact(Txn::new(None, puts.clone())).await.ok()?;
+            let stands = history::check_age(&client, date).await.ok()?;
+            if !stands {
+                sleep(REQUEST_TIMEOUT / 3).await;
+            }
+            stands.then_some(())
+        })
+        .await;
+    }
+
+    fn put_time(key: &[u8], time: u64) -> Operation {
+        Operation::Put(Put { key: key.into(), value: time.to_string().into() })
+    }
+
+    #[tokio::test]
+    async fn a_date_that_differs_from_its_copy_is_not_believed() {
+        let dir = tempfile::tempdir().unwrap();
+        let (_stores, client, _proxy) = cell(&dir);
+        let date = insist(async || time_at(&client, keys::HISTORY_COPY).await).await;
+        insist(async || {
+            client.transact(Txn::new(None, [put_time(keys::HISTORY_COPY, date ^ 1)])).await.ok()?;
+            history::check_age(&client, date).await.err().filter(|status| status.code() == Code::DataLoss)
+        })
+        .await;
     }
 
     /// The request that never succeeds is a fetch of a ledger that no node can read.

@@ -104,8 +104,8 @@ pub struct Progress {
     vouched: u64,
     /// Whether the cell has passed a comparison, since the proxy started or last had a reason to doubt it.
     is_compared: bool,
-    /// The revision of the last date whose age it has checked.
-    checked_date: u64,
+    /// The last date that it has checked, and its revision.
+    checked_date: (u64, u64),
     /// How often this process has found the cell to have gone back. Answers from before then count for nothing.
     losses: u32,
 }
@@ -126,6 +126,11 @@ impl Progress {
         // A history may be dated earlier, but only by a later write.
         let has_history = now.since >= Some(self.since) || now.dated_at > self.revision;
         is_same_cell && has_history && now.revision >= self.revision && now.has(self.stamp)
+    }
+
+    /// Whether each of these `answers` lacks something that this proxy has seen in the cell.
+    pub fn is_missed_by<const N: usize>(&self, answers: [Position; N]) -> bool {
+        self.revision != 0 && !answers.iter().any(|answer| self.leads_to(answer))
     }
 
     /// No call that the cell was seen to serve claims to have begun after this.
@@ -179,14 +184,14 @@ impl Watermark {
         since: u64,
         answers: [Position; 2],
     ) -> Result<(), Status> {
-        if self.get().checked_date != answers[0].dated_at {
+        if self.get().checked_date != (since, answers[0].dated_at) {
             if !history::check_age(client, since).await? {
                 return Err(Status::aborted("the cell's history has been dated anew"));
             }
-            self.lock().checked_date = answers[0].dated_at;
+            self.lock().checked_date = (since, answers[0].dated_at);
         }
         // This comes first, since the mark forgets a loss that the cell has already recorded.
-        if before.revision != 0 && !answers.iter().any(|answer| before.leads_to(answer)) {
+        if before.is_missed_by(answers) {
             history::note_lost_call(client, self.get().vouched).await?;
         }
         if self.compare(before, since, answers, unix_time()) {
