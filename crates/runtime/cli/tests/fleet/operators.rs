@@ -219,10 +219,7 @@ impl World {
             }
             4 => _ = listing.directory.prices.insert((sites[0], sites[1]), 2.0 + (number % 5) as f64),
             5 => member(listing, id).web = Some(format!("wss://relay-{number}.example")),
-            _ => {
-                member(listing, id).ipv6 =
-                    Some(format!("2001:db8::{}:{}", id.site.0, id.index + 1).parse().unwrap())
-            }
+            _ => member(listing, id).packets = Some(500_000 + number as u32),
         };
         assert!(self.publish(|this| {
             let mut listing = Listing::read(&this.path("directory.toml")).unwrap();
