@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** `publication::serve` (`daemon/src/admin/publication.rs`) does not look at `spread.is_serving()`.
 
-**Fix.** `GET /v1/directory` answers 503 until the relay serves. Relays, which compare directories themselves, ask for `/v1/directory?any`, and so can an operator.
+**Fix.** `GET /v1/directory` answers 503 until the relay serves. A client that names a directory in `If-None-Match` is answered, since it keeps the newer. An operator can ask for `/v1/directory?any`.
 
-**Cost.** A relay of an earlier version that has lost its directory gets none from a seed that has yet to catch up.
+At first only that query was answered. A tester showed that relays of earlier versions then got no directory, so that a fleet in mid-upgrade could stay down.
 
 **Tests.** `a_relay_gives_backends_no_directory_until_it_has_caught_up` (fleet). Among [the findings' cases](../tests/outside/findings/README.md): `stock/backend.py stale`.

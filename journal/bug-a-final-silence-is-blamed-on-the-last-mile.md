@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** Only the library notes a silence at the end (`Caller::close`). The edges' meters don't (`close_history`, `relay/src/edge/history.rs`), so `blame` sees all the harm arise after the last edge.
 
-**Fix.** The party says how long its final silence was, since a meter can't tell that from a mute. Its edge notes as much of it as had begun there. The edge of a sender that vanished notes how long that had been silent. A final silence that is blamed on the overlay makes the call `is_hit`.
+**Fix.** The party says how long its final silence was, since a meter can't tell that from a mute. Its edge notes as much of it as had begun there. The sender's edge notes how long that had been silent. The overlay is blamed only if the sender was still sending, and the sender only if it vanished: a tester saw a first fix blame the overlay for a sender that was muted, or had hung up. A final silence that is blamed on the overlay makes the call `is_hit`.
 
 **Formats.** The list of numbers in which a party reports its meter has an eleventh, which earlier relays ignore.
 

@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** An overruling took nothing from the fleet's directory.
 
-**Fix.** It keeps the denials, unless another publisher's key signed them.
+**Fix.** It keeps the denials, unless another publisher's key signed them, or the operator's file is the newer. Without that last condition, a tester saw it undo a `deny --undo`.
 
 **Tests.** `a_file_that_overrules_the_fleet_keeps_its_denials` (fleet).

@@ -31,6 +31,13 @@ impl LegReport {
     pub fn call(&self) -> CallId {
         self.leg.call
     }
+
+    /// The longest for which its party may have sent nothing, at that second since 1970.
+    fn idle_at(&self, time: u64) -> Span {
+        let idle = u64::from(self.history.from_party.0.final_silence_ms);
+        let ms = |seconds: u64| seconds.min(u32::MAX.into()) * 1_000;
+        Span::from_millis((idle + ms(time) + 1_000).saturating_sub(ms(self.ended)))
+    }
 }
 
 /// The reports that a keeper has of one call.
@@ -84,8 +91,7 @@ impl Reports {
         // A party that joins again without its state is admitted anew.
         let began = reports().map(|it| it.history.began).min().unwrap_or_default();
         let was_silenced = |(report, party): (&LegReport, &PartyRecord)| {
-            let History { has_lost_edge, for_party, .. } = report.history;
-            (has_lost_edge || for_party.0.final_silence() >= STALL) && party.blame == Some(Blame::Overlay)
+            report.history.for_party.0.final_silence() >= STALL && party.blame == Some(Blame::Overlay)
         };
         CallRecord {
             call: call.to_string(),
@@ -145,34 +151,33 @@ impl PartyRecord {
             edge: directory.relay_name(it.edge),
             path: it.path.sites().iter().map(|&site| directory.site_name(site).to_owned()).collect(),
         });
-        let at_far_edge = other.map(|other| {
-            // A sender that vanished may have been silent already when this party gave up.
-            let (mut sent, later) = (other.history.from_party.0, other.ended.saturating_sub(own.ended));
-            let silence = Span::from_millis(
-                u64::from(sent.final_silence_ms).saturating_sub(later.saturating_mul(1_000)),
-            );
-            sent.note_silence(silence.min(history.for_party.0.final_silence()));
-            sent
-        });
+        let (mut at_far_edge, mut at_edge) = (other.map(|it| it.history.from_party.0), history.for_party.0);
+        // What the party missed at the end is no gap at its edge if the sender had paused, or had left.
+        let silence = at_edge.final_silence();
+        if silence > other.map_or(Span::ZERO, |other| other.idle_at(own.ended)) {
+            at_edge.audio.note_gap(silence);
+        } else if other.is_some_and(|it| it.ending == Ending::Vanished) {
+            at_far_edge.iter_mut().chain([&mut at_edge]).for_each(|it| it.audio.note_gap(silence));
+        }
         Self {
             party: own.leg.party,
             ending: own.ending,
             placements: placements.collect(),
             moves: history.move_count,
             at_far_edge,
-            at_edge: history.for_party.0,
+            at_edge,
             at_party: own.at_party,
-            blame: blame(own, at_far_edge.unwrap_or_default()),
+            blame: blame(own, at_far_edge.unwrap_or_default(), at_edge),
         }
     }
 }
 
 /// The stretch of the way that added the most harm, if what the `receiver` got was unusable.
-fn blame(receiver: &LegReport, at_far_edge: Reception) -> Option<Blame> {
+fn blame(receiver: &LegReport, at_far_edge: Reception, at_edge: Reception) -> Option<Blame> {
     let (party, history) = (receiver.leg.party, &receiver.history);
     let in_all = receiver.at_party.unwrap_or(history.for_party.0).harm();
     // No edge sees the silence between a failed edge and its successor, so the last mile is not blamed for that.
-    let at_edge = if history.has_lost_edge { in_all } else { history.for_party.0.harm().min(in_all) };
+    let at_edge = if history.has_lost_edge { in_all } else { at_edge.harm().min(in_all) };
     let at_far_edge = at_far_edge.harm().min(at_edge);
     let added = [
         (at_far_edge, Blame::LastMile(party.other())),

@@ -68,7 +68,7 @@ pub struct Reception {
     pub audio: Tally,
     /// Its video.
     pub video: Tally,
-    /// For how long nothing had come when the call ended, if that was no pause of the sender's. Only [`Packed`] carries it.
+    /// For how long nothing had come when the call ended. Only [`Packed`] carries it.
     #[serde(skip)]
     pub final_silence_ms: u32,
 }

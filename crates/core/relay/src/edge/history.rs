@@ -126,8 +126,7 @@ impl CallLeg {
             true => cx.neighbours.has_failed(before),
             false => before.site == self.pass.homes[0],
         };
-        // A relay that has restarted does not know whether its siblings did so too.
-        history.has_lost_edge |= has_failed || is_new_here;
+        history.has_lost_edge |= has_failed;
         let trunk = cx.neighbours.quality(before).filter(|_| has_failed && before.site == here);
         if let Some(trunk) = trunk.filter(|_| cx.webrtc.legs.contains_key(&self.id)) {
             history.for_party.0.audio.note_gap(cx.now - trunk.heard + Span::from_millis(PACKET_MS.into()));
@@ -198,13 +197,10 @@ impl CallLeg {
         // A meter can't tell a final silence from a pause of the sender's. Only the party that listened can.
         let missed = self.recorder.at_party.unwrap_or_default().final_silence();
         let port = cx.ports.get(&self.pass.leg).and_then(|port| port.meter.as_ref());
-        history
-            .for_party
-            .0
-            .note_silence(port.and_then(|it| it.meter.idle(cx.now)).unwrap_or(missed).min(missed));
-        if let Some(idle) = self.recorder.from_party.idle(cx.now).filter(|_| ending == Ending::Vanished) {
-            history.from_party.0.final_silence_ms = idle.as_millis_f64() as u32;
-        }
+        let as_ms = |span: Span| span.as_millis_f64() as u32;
+        history.for_party.0.final_silence_ms =
+            as_ms(port.and_then(|it| it.meter.idle(cx.now)).unwrap_or(missed).min(missed));
+        history.from_party.0.final_silence_ms = self.recorder.from_party.idle(cx.now).map_or(u32::MAX, as_ms);
         cx.ports.get_mut(&self.pass.leg).into_iter().for_each(|port| port.meter = None);
         if ending == Ending::Moved {
             return;

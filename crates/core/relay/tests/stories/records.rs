@@ -71,3 +71,15 @@ fn a_party_that_joins_again_does_not_shorten_its_call() {
     hang_up(&mut world, a);
     assert!((19..=21).contains(&record(world).seconds));
 }
+
+#[test]
+fn a_dead_downlink_is_not_blamed_on_the_overlay_because_the_sender_gave_up_first() {
+    let (mut world, _, [a, b]) = call(&[2, 2], [0, 1]);
+    world.deafen(b);
+    world.run(Span::from_secs(1));
+    hang_up(&mut world, a);
+    world.run(Span::from_secs(5));
+    hang_up(&mut world, b);
+    let record = record(world);
+    assert_ne!(record.blame, Some(Blame::Overlay));
+}

@@ -113,6 +113,7 @@ fn a_relay_gives_backends_no_directory_until_it_has_caught_up() {
     let url = format!("{}/v1/directory", fleet.url("london/0"));
     assert!(matches!(agent.get(&url).call(), Err(ureq::Error::StatusCode(503))));
     assert!(agent.get(format!("{url}?any")).call().is_ok());
+    assert!(agent.get(&url).header("if-none-match", "\"0-0\"").call().is_ok(), "a relay is refused");
     fleet.start();
     assert!(agent.get(&url).call().is_ok());
 }

@@ -327,8 +327,7 @@ fn a_denial_fails_while_a_relay_that_can_not_vote_shows_an_older_directory() {
     let served = shown.clone();
     std::thread::spawn(move || {
         for request in server.incoming_requests() {
-            let path = request.url().split('?').next();
-            let is_known = (request.method(), path) == (&tiny_http::Method::Get, Some("/v1/directory"));
+            let is_known = (request.method(), request.url()) == (&tiny_http::Method::Get, "/v1/directory");
             let response = tiny_http::Response::from_string(&*served.lock().unwrap());
             request.respond(response.with_status_code(if is_known { 200 } else { 404 })).ok();
         }

@@ -219,7 +219,7 @@ impl World {
             }
             4 => _ = listing.directory.prices.insert((sites[0], sites[1]), 2.0 + (number % 5) as f64),
             5 => member(listing, id).web = Some(format!("wss://relay-{number}.example")),
-            _ => member(listing, id).packets = Some(500_000 + number as u32),
+            _ => member(listing, id).packets = Some(500_000 + number as u64),
         };
         assert!(self.publish(|this| {
             let mut listing = Listing::read(&this.path("directory.toml")).unwrap();

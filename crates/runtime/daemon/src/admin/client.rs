@@ -96,8 +96,7 @@ impl Client {
 
     /// The file of the relay's directory, unless that is the `known` one. It may be old, and its signature is yet to be checked.
     pub fn directory(&self, known: Version) -> Result<Option<String>, Problem> {
-        let request = self.get(&format!("/v1/directory?{}", publication::ANY));
-        match request.header("if-none-match", publication::tag(known)).call() {
+        match self.get("/v1/directory").header("if-none-match", publication::tag(known)).call() {
             Ok(response) if response.status() == StatusCode::NOT_MODIFIED => Ok(None),
             outcome => {
                 let body = self.accepted(outcome)?.into_with_config().limit(publication::MOST_BYTES as u64);

@@ -124,8 +124,9 @@ impl<'a> Proposal<'a> {
         }
 
         let base = self.base(&newest, is_shown)?;
-        // Whoever stole a key that has been replaced may have denied anybody.
-        let is_foreign = overrules && Signed::open(&newest.file, &self.keys[..1]).is_err();
+        // Whoever stole a key that has been replaced may have denied anybody. And an older directory may have denials that were undone.
+        let is_foreign = overrules
+            && (newest.version < self.draft.version || Signed::open(&newest.file, &self.keys[..1]).is_err());
         let fleet = if self.change.amendment.is_some() || is_foreign { base } else { &newest };
         let next = base.amended(self.change, fleet)?.succeeding(&newest);
         if !overrules {
