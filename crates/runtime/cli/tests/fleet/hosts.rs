@@ -469,3 +469,19 @@ fn a_secret_that_a_killed_run_left_empty_is_made_again() {
     fleet.run("fleet hosts --turn");
     assert!(fs::read(fleet.shared("turn.secret")).unwrap().len() > 32);
 }
+
+#[test]
+fn limits_that_were_never_published_are_recorded_again_and_the_default_can_be_put_back() {
+    let fleet = plan(&format!("{THREE}{STORES}"), "");
+    let theirs = file(&fleet);
+    let set =
+        |seconds| fleet.configure("london/0", |config| config.mailbox[0].store.limits.retention_s = seconds);
+    set(60);
+    fleet.run("fleet hosts");
+    fs::write(fleet.shared("directory.toml"), theirs).unwrap();
+    fleet.run("fleet hosts");
+    assert!(file(&fleet).contains("retention_s = 60,"));
+    set(600);
+    fleet.run("fleet hosts");
+    assert!(file(&fleet).contains("retention_s = 600,"));
+}

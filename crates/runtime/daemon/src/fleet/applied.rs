@@ -56,9 +56,14 @@ pub(super) struct Applied {
     /// The addresses of the stores' hosts, by their names.
     #[serde(default)]
     pub stores: BTreeMap<String, SocketAddr>,
-    /// The limits that each cell's proxies had in their folders.
+    /// The limits that each cell's proxies had in their folders, and any later ones that are yet to be published.
     #[serde(default)]
     pub limits: BTreeMap<CellId, Limits>,
+    #[serde(default)]
+    pub new_limits: BTreeMap<CellId, Limits>,
+    /// The removals that published directories have recorded. A command of an earlier version drops those.
+    #[serde(default)]
+    removed: BTreeMap<String, String>,
 }
 
 /// One relay's line.
@@ -237,6 +242,11 @@ impl Applied {
         Ok(())
     }
 
+    pub fn remember_removals(&mut self, published: &str) {
+        self.removed
+            .extend(preamble::record(published).into_iter().filter(|(key, _)| key.starts_with("removed.")));
+    }
+
     /// This, with the new cells of a `later` one.
     pub fn with_new_cells(self, later: &Self) -> Self {
         Self { new_cells: later.new_cells.clone(), ..self }
@@ -256,8 +266,12 @@ impl Applied {
     pub fn name_draft(&mut self, version: Version) {
         let lines: Vec<_> = self.lines.iter().filter(|it| !it.is_settled()).collect();
         let link = self.link.as_ref().filter(|it| it.was.is_some());
-        let has_changes = !lines.is_empty() || link.is_some() || self.options != Defaults::default();
-        let changes = serde_json::to_string(&(version.in_full(), lines, link, &self.options));
+        let has_changes = !lines.is_empty()
+            || link.is_some()
+            || self.options != Defaults::default()
+            || !self.new_limits.is_empty();
+        let changes =
+            serde_json::to_string(&(version.in_full(), lines, link, &self.options, &self.new_limits));
         self.head = Some(version.in_full());
         self.draft = has_changes.then(|| preamble::short_hash(&changes.expect("it is plain data")));
     }
@@ -275,6 +289,7 @@ impl Applied {
     fn forget_undone(&mut self, directory: &Directory, record: &Record) {
         let Some(options) = record.options.as_ref().filter(|it| it.has_draft(&self.draft)) else { return };
         self.options = self.options.without(&self.options.without(options));
+        self.limits.extend(self.new_limits.extract_if(.., |id, limits| !has_limits(record, *id, *limits)));
         self.link.iter_mut().for_each(|it| it.forget_if_undone(&directory.link_rate.as_mbps().to_string()));
         self.lines.retain_mut(|line| {
             if line.is_settled() {
@@ -294,6 +309,7 @@ impl Applied {
     /// Takes those changes for made that a published `directory` and its `record` have.
     pub fn settle(&mut self, directory: &Directory, record: &Record) {
         self.options = self.options.without(&record.options.clone().unwrap_or_default());
+        self.limits.extend(self.new_limits.extract_if(.., |id, limits| has_limits(record, *id, *limits)));
         self.link.iter_mut().for_each(|it| it.settle(&directory.link_rate.as_mbps().to_string()));
         self.new_cells.retain(|id| !directory.cells.contains_key(id));
         self.lines.retain_mut(|line| {
@@ -318,9 +334,19 @@ pub fn note_published(path: &Path, file: &str) -> Result<(), Problem> {
     let out = document::folder_of(path);
     let Some(mut applied) = Applied::stored(out)? else { return Ok(()) };
     let (directory, record) = (Listing::parse(path, file.into())?.directory, Record::read(file)?);
+    applied.remember_removals(file);
     applied.forget_undone(&directory, &record);
     applied.settle(&directory, &record);
     applied.write(out)
+}
+
+/// The record's entries for the removals that the folder `out` has seen published.
+pub(super) fn remembered_removals(out: &Path) -> Result<BTreeMap<String, String>, Problem> {
+    Ok(Applied::stored(out)?.map(|it| it.removed).unwrap_or_default())
+}
+
+fn has_limits(record: &Record, id: CellId, limits: Limits) -> bool {
+    record.cell.get(&id).is_some_and(|it| super::cells::with_limits(it.limits, limits) == it.limits)
 }
 
 fn modified(path: &Path) -> Option<SystemTime> {

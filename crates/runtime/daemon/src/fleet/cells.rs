@@ -65,23 +65,28 @@ pub(super) fn learn(
         }
     }
     for (&id, store) in &mut record.cell {
-        let limits = limits_in_folders(id, directory, out);
-        raise(&mut store.limits, Some(limits).filter(|it| applied.limits.get(&id) != Some(it)).into_iter());
+        if let Some(limits) =
+            limits_in_folders(id, directory, out).filter(|it| applied.limits.get(&id) != Some(it))
+        {
+            store.limits = with_limits(store.limits, limits);
+        }
     }
 }
 
-pub(super) fn limits_in_folders(id: CellId, directory: &Directory, out: &Path) -> Limits {
-    let mut limits = Limits::default();
-    raise(&mut limits, proxies_settings(id, directory, out).map(|it| it.limits));
-    limits
+/// The greatest that are not the default, unless no proxy has a folder.
+pub(super) fn limits_in_folders(id: CellId, directory: &Directory, out: &Path) -> Option<Limits> {
+    let (mut limits, mut all) = (Limits::default(), proxies_settings(id, directory, out).peekable());
+    all.peek()?;
+    raise(&mut limits, all.map(|it| it.limits));
+    Some(limits)
 }
 
-/// The limits for a proxy whose folder has its `own`. That may be older than what is `recorded`.
-pub(super) fn limits_beside(own: Limits, recorded: Limits) -> Limits {
-    if own == Limits::default() { recorded } else { greater(own, recorded) }
+/// What limits become if others are `set`. They are lowered only from the default.
+pub(super) fn with_limits(limits: Limits, set: Limits) -> Limits {
+    if limits == Limits::default() { set } else { greater(limits, set) }
 }
 
-fn greater(a: Limits, b: Limits) -> Limits {
+pub(super) fn greater(a: Limits, b: Limits) -> Limits {
     Limits {
         retention_s: a.retention_s.max(b.retention_s),
         memory_s: a.memory_s.max(b.memory_s),

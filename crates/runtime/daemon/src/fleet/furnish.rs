@@ -99,7 +99,8 @@ pub(super) fn furnish_or_refit(
             new = old.clone();
         }
         if let Some(recorded) = record.cell.get(&cell) {
-            new.store.limits = cells::limits_beside(new.store.limits, recorded.limits);
+            let merge = if was_never_published { cells::with_limits } else { cells::greater };
+            new.store.limits = merge(new.store.limits, recorded.limits);
         }
         Ok(new)
     };

@@ -98,7 +98,8 @@ impl Merge<'_> {
             return Ok(());
         }
         let what = "this key is not listed, and may have been removed";
-        Err(self.list.problem_at(host.line.clone(), what, "take out this line, and let the host join"))
+        let remedy = "if the host has joined at a colleague's, fetch a relay's /v1/directory; otherwise take out this line";
+        Err(self.list.problem_at(host.line.clone(), what, remedy))
     }
 
     /// Refuses a line whose past is not known, since its relay may have been removed. An upgraded fleet has no such past
