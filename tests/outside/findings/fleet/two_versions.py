@@ -1,5 +1,6 @@
 """Each function that takes `f` is a case. The older program is $BEFORE."""
 from rig import *
+OLD = BEFORE = os.environ.get("BEFORE")
 HOSTS = ["127.0.1.1 london", "127.0.1.2 london", "127.0.1.3 new-york", "127.0.1.4 paris"]
 THREE = ["127.0.1.1 london", "127.0.1.2 paris", "127.0.1.3 rome"]
 def lines(f, at=None): return ((at or f.office) / "hosts").read_text().splitlines()
@@ -80,7 +81,7 @@ def stolen_key(f, how):
     fleet(f, THREE); f.run("publish", "--wait"); f.stop(name)
     f.run("deny", "--user", "eve", program=BEFORE); fetch(f); print("record:", "fleet.removed" in f.get("london/0", "/v1/directory"))
     if how == "bare" and not CONTROL: (home := f.root / "again").mkdir(); shutil.copy2(f.homes[name] / "relay.key", home)
-    back = join(f, "127.0.1.5 paris", must=False, home=home, program=LAST if how == "old" and not CONTROL else None)
+    back = join(f, "127.0.1.5 paris", must=False, home=home, program=OLD if how == "old" and not CONTROL else None)
     return back and listed(f)[back] == key | {"number": listed(f)[back]["number"]}, f"the removed key of {name} is listed as {back}"
 def stolen_key_old_join(f): return stolen_key(f, "old")
 def stolen_key_bare(f): return stolen_key(f, "bare")

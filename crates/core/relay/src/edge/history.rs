@@ -46,6 +46,10 @@ pub(crate) struct Move {
     pub path: Path,
 }
 
+fn as_ms(span: Span) -> u32 {
+    span.as_millis_f64() as u32
+}
+
 /// What a caller says of itself in an `Attach`.
 pub(super) struct Account {
     pub reception: Option<Packed>,
@@ -197,7 +201,6 @@ impl CallLeg {
         // A meter can't tell a final silence from a pause of the sender's. Only the party that listened can.
         let missed = self.recorder.at_party.unwrap_or_default().final_silence();
         let port = cx.ports.get(&self.pass.leg).and_then(|port| port.meter.as_ref());
-        let as_ms = |span: Span| span.as_millis_f64() as u32;
         history.for_party.0.final_silence_ms =
             as_ms(port.and_then(|it| it.meter.idle(cx.now)).unwrap_or(missed).min(missed));
         history.from_party.0.final_silence_ms = self.recorder.from_party.idle(cx.now).map_or(u32::MAX, as_ms);
