@@ -129,6 +129,8 @@ pub(crate) enum Audit {
     Forgotten { leg: Leg, video: VideoRate, written: u64 },
     /// Edge to siblings: "this is the time by the clock that dates my tickets."
     Clock(u64),
+    /// Another answer to `Resumed`: "I have restarted since I wrote that ticket."
+    Restarted(Leg),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -190,7 +192,7 @@ impl Envelope {
             | Signal::Ice(ice::Message::Absent { leg, .. } | ice::Message::Floor { leg, .. })
             | Signal::Ice(ice::Message::Moved { leg, .. })
             | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
-            | Signal::Audit(Audit::Resumed { leg, .. } | Audit::Released(leg, _))
+            | Signal::Audit(Audit::Resumed { leg, .. } | Audit::Released(leg, _) | Audit::Restarted(leg))
             | Signal::Audit(Audit::Lowered { leg, .. } | Audit::Forgotten { leg, .. })
             | Signal::Ice(ice::Message::Offer { leg, .. } | ice::Message::Lead { leg, .. }) => {
                 only(leg.call.lane_key())
@@ -254,7 +256,9 @@ impl Signal {
             | Self::Audit(
                 Audit::Missing(_) | Audit::Found(_) | Audit::Resumed { .. } | Audit::Released(..),
             )
-            | Self::Audit(Audit::Lowered { .. } | Audit::Forgotten { .. } | Audit::Clock(_))
+            | Self::Audit(
+                Audit::Lowered { .. } | Audit::Forgotten { .. } | Audit::Clock(_) | Audit::Restarted(_),
+            )
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {

@@ -205,11 +205,6 @@ impl AdmissionState {
         self.retry.at
     }
 
-    /// Whether an edge has carried the call, and the present one has yet to answer.
-    pub fn is_between_edges(&self) -> bool {
-        self.placement.is_some() && self.answer.is_none()
-    }
-
     /// Whether a refusal can still end the call.
     fn is_open(&self) -> bool {
         self.ticket.is_none() && !self.hung_up

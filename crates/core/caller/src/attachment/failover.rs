@@ -277,8 +277,6 @@ impl Attachment {
             || self.is_reported_failing(now);
         self.admission.is_failover =
             has_failed && old.is_some_and(|old| !self.candidates[old].has_rejected());
-        // An edge that has restarted is fit again, but has yet to take the call back.
-        self.admission.is_failover |= old.is_some() && self.admission.is_between_edges();
         (self.recommended, self.reported, self.overtaken) = (None, Instant::default(), None);
         if let Some(old) = old.filter(|_| self.admission.is_late) {
             self.candidates[old].left_late_at = Some(now);

@@ -72,12 +72,19 @@ impl Recorder {
     pub fn note_account(&mut self, Account { reception, is_failover }: Account) {
         self.at_party = reception.map(|Packed(reception)| reception).or(self.at_party);
         // A caller may notice its edge's failure before the standby does.
+        if is_failover {
+            self.note_failover();
+        }
+    }
+
+    /// Notes that the last change of edge was for a failure.
+    pub fn note_failover(&mut self) {
         let arrival = self
             .history
             .moves
             .iter_mut()
             .rfind(|it| matches!(it.cause, Cause::EdgeChanged | Cause::EdgeFailed));
-        if let Some(arrival) = arrival.filter(|_| is_failover) {
+        if let Some(arrival) = arrival {
             (arrival.cause, self.history.is_hit, self.history.has_lost_edge) =
                 (Cause::EdgeFailed, true, true);
         }

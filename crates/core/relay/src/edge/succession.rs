@@ -92,6 +92,17 @@ impl Edge {
         if is_of_this_run(&cx, written) && kept < Some(video) {
             cx.out.tell(edge, Signal::Audit(Audit::Released(leg, kept)));
         }
+        // A ticket that has lapsed may have been dated early on purpose.
+        let age = cx.unix_time().saturating_sub(written);
+        if age <= RESERVED_FOR_S && Span::from_secs(age) > now - cx.neighbours.started {
+            cx.out.tell(edge, Signal::Audit(Audit::Restarted(leg)));
+        }
+    }
+
+    /// The last edge of `leg` has failed, which a relay that restarted with it has not seen.
+    pub fn on_restarted(&mut self, now: Instant, parts: &mut Parts, leg: Leg) {
+        let Some(&Port { id, .. }) = parts.ports.get(&leg) else { return };
+        self.with_call_leg(now, parts, id, |call_leg, _| call_leg.recorder.note_failover());
     }
 
     /// The last edge of `leg` has `kept` only so much for it. If that news is old, the leg may have a grant of its own.

@@ -65,8 +65,8 @@ pub(super) fn learn(
         }
     }
     for (&id, store) in &mut record.cell {
-        if let Some(limits) =
-            limits_in_folders(id, directory, out).filter(|it| applied.limits.get(&id) != Some(it))
+        if let Some(limits) = limits_in_folders(id, directory, out)
+            .filter(|it| applied.limits.get(&id) != Some(it) || applied.new_limits.contains_key(&id))
         {
             store.limits = with_limits(store.limits, limits);
         }
