@@ -46,6 +46,11 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - The watchdog does not watch the threads `turn-streams`, `tunnel` and `web`, or the acceptors.
 
 **The operator's tools**
+- `meshline fleet` of `072be367` drops `authority` from a cell's record, and no later run learns it again (seen).
+- A store's address is noted before its cell is published, so a DNS entry that is then corrected is ignored.
+- Taking `mbps=` or `lanes=` off a line changes nothing, and says nothing (seen). A site that is put back can lose former neighbours (seen).
+- `publish` goes on past a relay that is too old to read a directory, so an upgraded one spreads it.
+- An empty CA file, or one endpoint that is listed three times, passes both `--check` and a start (seen).
 - A site's capacity is that of its smallest relay, and can fall by 39% when a fifth joins. Adding relays could then pre-empt admitted calls.
 - `Proposal::send` offers a denial only to the relays of the operator's draft.
 - `predates_ballots` takes any 404 or 401, as from a proxy in front of a dead relay, for an old relay. `deny` then fails.

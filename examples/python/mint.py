@@ -114,7 +114,7 @@ class Directory:
     def __init__(self, urls, publisher):
         self.urls, self.publisher = urls, Ed25519PublicKey.from_public_bytes(publisher)
         self.version, self.tags, self.contents = (-1, b""), {}, None
-        self.asking, self.answers = {}, queue.SimpleQueue()
+        self.asking, self.answers, self.text = {}, queue.SimpleQueue(), None
 
     def refresh(self):
         # A relay may answer as slowly as it likes, so each has a thread, and only one.
@@ -130,10 +130,11 @@ class Directory:
             try:
                 self.accept(file)
                 self.tags[url] = tag
-            except tomllib.TOMLDecodeError:
-                raise  # It is genuine, so the one that is held is out of date.
             except (ValueError, InvalidSignature):
                 continue  # The relay lies.
+        if self.text is not None:
+            # If this fails, the one that is held is out of date, so the error is not caught.
+            self.contents, self.text = tomllib.loads(self.text), None
         if not self.contents:
             raise RuntimeError("no relay gave a directory that the publisher had signed")
         return self.contents
@@ -156,7 +157,7 @@ class Directory:
         if version[1] != decode(fields["sha256"]):
             raise ValueError("the text is not the one that was signed")
         if version > self.version:
-            self.version, self.contents = version, tomllib.loads(text)
+            self.version, self.text = version, text
 
 
 def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600, users=(None, None), pages=False):

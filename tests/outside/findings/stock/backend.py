@@ -23,7 +23,8 @@ def stale():
         urls = ",".join(f"http://{fleet.hosts[it]}:9400" for it in ("london/0", "paris/0", "paris/1"))
         done = subprocess.run(["node", os.path.abspath("examples/javascript/mint.mjs"), urls, "fleet/issuer.key", "london", "paris", "a.json", "b.json"], cwd=fleet.folder, stderr=subprocess.DEVNULL)
         edges = [] if done.returncode else [it["name"] for it in json.load(open(f"{fleet.folder}/a.json"))["edges"]]
-        return "london/1" in edges, f"paris/1 is {'ready' if ready else 'not ready'}; mint.mjs exited with {done.returncode} and named {edges}"
+        is_refused = not fleet.admin("paris/1", "/v1/directory") and fleet.admin("paris/1", "/v1/directory?any")
+        return "london/1" in edges or not (edges or is_refused), f"paris/1 is {'ready' if ready else 'not ready'}; mint.mjs exited with {done.returncode} and named {edges}"
 
 
 main({"stale": stale})

@@ -313,3 +313,15 @@ fn a_site_keeps_its_settings_if_a_host_joins_it_while_its_last_is_being_removed(
     assert_eq!(directory.sites[&directory.site_named("basement").unwrap()].position, (48.9, 2.3));
     assert_eq!(directory.links, listing(&fleet).directory.links);
 }
+
+#[test]
+fn a_line_that_is_put_back_after_a_denial_keeps_its_relay() {
+    let fleet = start(&["london", "paris", "rome"]);
+    let (names, hosts) = (fleet.names(), fs::read_to_string(fleet.folder.path().join("hosts")).unwrap());
+    edit_hosts(&fleet, |hosts| hosts.split_inclusive('\n').filter(|it| !it.contains("rome")).collect());
+    fleet.run("fleet hosts");
+    fleet.run("deny --user eve");
+    edit_hosts(&fleet, |_| hosts);
+    fleet.run("fleet hosts");
+    assert_eq!(fleet.names(), names);
+}

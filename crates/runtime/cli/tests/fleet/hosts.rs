@@ -485,3 +485,20 @@ fn limits_that_were_never_published_are_recorded_again_and_the_default_can_be_pu
     fleet.run("fleet hosts");
     assert!(file(&fleet).contains("retention_s = 600,"));
 }
+
+#[test]
+fn two_sites_that_are_put_back_keep_the_link_between_them() {
+    let hosts = format!("{THREE}192.0.2.4 rome\n");
+    let fleet = plan(&hosts, "");
+    fs::write(
+        fleet.shared("directory.toml"),
+        file(&fleet) + "\n[[link]]\nbetween = [\"paris\", \"rome\"]\nmbps = 7.0\n",
+    )
+    .unwrap();
+    let links = fleet.listing().directory.links;
+    for list in [hosts.replace("192.0.2.3 paris", ""), THREE.replace("192.0.2.3 paris", ""), hosts] {
+        edit_hosts(&fleet, |_| list.clone());
+        fleet.run("fleet hosts");
+    }
+    assert_eq!(fleet.listing().directory.links, links);
+}

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::SystemTime;
 
-use directory::Version;
+use directory::{Head, Version};
 use mailbox::Limits;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Directory, PublicKey, RelayId};
@@ -334,6 +334,11 @@ pub fn note_published(path: &Path, file: &str) -> Result<(), Problem> {
     let out = document::folder_of(path);
     let Some(mut applied) = Applied::stored(out)? else { return Ok(()) };
     let (directory, record) = (Listing::parse(path, file.into())?.directory, Record::read(file)?);
+    // A denial gives the draft a new head, and publishes none of its removals.
+    let mut removals = applied.lines.iter().filter(|it| it.unpublished == Some(Step::Removal));
+    if removals.all(|it| it.find(&directory).is_some()) {
+        applied.head = Head::split(file).0.map(|it| it.version.in_full());
+    }
     applied.remember_removals(file);
     applied.forget_undone(&directory, &record);
     applied.settle(&directory, &record);

@@ -50,6 +50,7 @@ impl Merge<'_> {
             }
             applied.lines.push(self.apply(host, id, line)?);
         }
+        self.put_back_links(&before, &applied.before_removals);
         for line in earlier.into_values() {
             let id = line.find(&before);
             if id.is_none_or(|id| !lined.contains(&id)) {
@@ -79,6 +80,19 @@ impl Merge<'_> {
         // Its addition may not have been published either.
         line.unpublished = Some(Step::Addition);
         Some(id)
+    }
+
+    /// A link between two sites that have come back since `before` is only in the `earlier` directory that lost the first.
+    fn put_back_links(&mut self, before: &Directory, earlier: &[String]) {
+        let directory = &mut self.listing.directory;
+        let returned =
+            Vec::from_iter(directory.sites.keys().copied().filter(|it| !before.sites.contains_key(it)));
+        let earlier = earlier.iter().filter_map(|it| Listing::parse("directory", it.clone()).ok());
+        let earlier: Vec<_> = earlier.map(|it| it.directory).collect();
+        for id in returned {
+            let last = earlier.iter().rfind(|it| it.site_named(directory.site_name(id)) == Some(id));
+            last.into_iter().for_each(|old| restore_links(directory, id, old));
+        }
     }
 
     /// Only a join brings a host's own key into a fleet. One that the `directory` does not list, and that none of the `known`
@@ -305,13 +319,21 @@ fn restore(listing: &mut Listing, id: RelayId, old: &Listing) -> Option<()> {
 pub(super) fn restore_site(directory: &mut Directory, id: SiteId, old: &Directory) {
     let Some(site) = old.sites.get(&id).filter(|_| !directory.sites.contains_key(&id)) else { return };
     directory.sites.insert(id, Site { relays: BTreeMap::new(), ..site.clone() });
+    restore_links(directory, id, old);
+}
+
+/// Gives it what the `old` one says of the links between that site and those that it has.
+fn restore_links(directory: &mut Directory, id: SiteId, old: &Directory) {
     let sites: BTreeSet<_> = directory.sites.keys().copied().collect();
     let returns = |&(a, b): &_| (a == id || b == id) && sites.contains(&a) && sites.contains(&b);
     directory.links.extend(old.links.clone().into_iter().filter(|it| returns(&it.0)));
     directory.prices.extend(old.prices.clone().into_iter().filter(|it| returns(&it.0)));
     for (risk, links) in &old.risks {
         for &link in links.iter().filter(|it| returns(it)) {
-            directory.risks.entry(risk.clone()).or_default().extend([link]);
+            let links = directory.risks.entry(risk.clone()).or_default();
+            if !links.contains(&link) {
+                links.extend([link]);
+            }
         }
     }
 }

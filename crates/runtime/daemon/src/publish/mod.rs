@@ -141,6 +141,7 @@ pub fn sign(path: &Path, serial: Option<u64>) -> Result<Signed, Problem> {
 /// it is copied to.
 pub fn sign_to_overrule(path: &Path, serial: u64) -> Result<Version, Problem> {
     let (draft, publisher) = (Edition::parse(path, Document::read(path)?.text)?, publisher(path)?);
+    Listing::check_portable(&draft.file)?;
     let (voters, issuers) =
         (Voters { former: Default::default(), ..draft.voters() }, preamble::former_issuers(&draft.file));
     let signed = Signed::new(
