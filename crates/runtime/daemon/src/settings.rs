@@ -247,10 +247,16 @@ impl Settings {
     }
 }
 
+/// A node that is listed alone, or twice, would confirm its own answers.
+fn lets_one_node_decide(endpoints: &[String]) -> bool {
+    endpoints.len() == 1 || BTreeSet::from_iter(endpoints).len() < endpoints.len()
+}
+
 fn check_mailboxes(document: &Document, config: &Config) -> Result<(), Problem> {
     for (place, Proxy { cell, store }) in config.mailbox.iter().enumerate() {
         let key = format!("mailbox.{place}.cell");
-        if matches!(&store.backend, mailbox::Backend::Etcd { endpoints, .. } if endpoints.len() == 1) {
+        if matches!(&store.backend, mailbox::Backend::Etcd { endpoints, .. } if lets_one_node_decide(endpoints))
+        {
             let what = format!("the mailbox of cell {} would take one node's word", cell.0);
             return Err(document.problem(&key, what, "list all three of its nodes under `endpoints`"));
         }
@@ -274,6 +280,13 @@ mod tests {
 
     use super::*;
     use crate::fleet;
+
+    #[test]
+    fn no_node_of_a_cell_may_be_listed_alone_or_twice() {
+        let lists = [&["a"][..], &["a", "b", "a"], &["a", "b", "c"]];
+        let lists = lists.map(|list| list.iter().map(|it| it.to_string()).collect::<Vec<_>>());
+        assert_eq!(lists.map(|list| lets_one_node_decide(&list)), [true, true, false]);
+    }
 
     #[test]
     fn each_mistake_is_named_with_its_line() {
