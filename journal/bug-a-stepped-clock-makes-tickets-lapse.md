@@ -1,6 +1,6 @@
 # After a step of a clock, a failover on a full link cuts admitted video
 
-Status: mended
+Status: mended within a site; open between sites
 
 **Found by** a tester.
 
@@ -12,4 +12,4 @@ Status: mended
 
 **What is left.** A ticket from another site is judged by the reader's clock. One that was written before its writer's step is judged by the new time, so a party that was offline just then can still be cut for a few seconds.
 
-**Tests.** `a_ticket_is_dated_by_the_clock_of_its_writer` (relay), and `time/clock_and_failover.py`.
+**Tests.** `a_ticket_is_dated_by_the_clock_of_its_writer` (relay), and `time/clock_and_failover.py`. No test shows what is left: it is known from the code.

@@ -1,6 +1,6 @@
 # Replacing hosts, or changing their addresses, ends the calls that are under way
 
-Status: mended
+Status: mended for the library; open for web pages and stock clients
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A party that joins again and its earlier process fight over the call
 
-Status: mended
+Status: mended; open while the cell is down
 
 **Found by** a tester.
 

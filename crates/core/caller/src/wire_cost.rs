@@ -22,15 +22,38 @@ const FOLLOWING: std::ops::Range<f64> = 0.8..1.1;
 /// The rate is raised again only by this ratio or more.
 const STEP_UP: f64 = 1.05;
 
-/// How far media may run ahead of the reservation: a little less than edges allow.
-const BURST: Span = Span::from_millis(500);
+/// What edges carry beyond a reservation, as best effort.
+const EXCESS: Rate = Rate::from_kbps(384);
+
+/// How far video may run ahead of each of those rates: a little less than edges allow. Audio may run further.
+const BURST: Span = Span::from_millis(590);
+const AUDIO_BURST: Span = Span::from_millis(700);
+
+/// A copy of the edge's policer.
+#[derive(Clone, Copy, Default)]
+struct Allowance {
+    reserved: Bucket,
+    excess: Bucket,
+}
+
+impl Allowance {
+    /// Takes each piece of a packet of so many `bytes`. Returns whether all of them fit.
+    fn take(&mut self, now: Instant, bytes: usize, reserved: VideoRate, burst: Span) -> bool {
+        let pieces = delivery::piece_count(bytes);
+        let each = cost(bytes) / pieces;
+        (0..pieces).all(|_| {
+            self.reserved.take(now, each, reserved.wire_rate(), burst)
+                || self.excess.take(now, each, EXCESS, burst)
+        })
+    }
+}
 
 #[derive(Default)]
 pub struct WireCost {
     reserved: VideoRate,
     /// The video that fits in that, if it is less.
     fitting: Option<VideoRate>,
-    bucket: Bucket,
+    allowance: Allowance,
     /// When the interval began. The bytes that the app has offered since: of video, and its cost, and the cost of audio.
     since: Instant,
     video: usize,
@@ -55,8 +78,10 @@ impl WireCost {
     }
 
     /// Whether the edge would drop some of the pieces of a packet of so many `bytes`, and so waste the others.
+    /// One that is longer than any burst is left to the edge, since the last mile may spread it out.
     pub fn would_be_torn(&self, now: Instant, bytes: usize) -> bool {
-        delivery::piece_count(bytes) > 1 && self.bucket.debt(now) >= BURST
+        let fits = |mut trial: Allowance| trial.take(now, bytes, self.reserved, BURST);
+        delivery::piece_count(bytes) > 1 && !fits(self.allowance) && fits(Allowance::default())
     }
 
     /// Notes a packet that the app has offered, and whether it `is_sent`.
@@ -71,7 +96,7 @@ impl WireCost {
             self.audio_cost += cost(bytes);
         }
         if is_sent {
-            self.bucket.charge(now, cost(bytes), self.reserved.wire_rate().scaled(TOLERANCE), BURST * 2);
+            self.allowance.take(now, bytes, self.reserved, if is_video { BURST } else { AUDIO_BURST });
         }
     }
 

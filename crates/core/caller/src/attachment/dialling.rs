@@ -171,9 +171,11 @@ impl Attachment {
         };
         let Some(edge) = free.min_by_key(promise) else { return };
         let key = edge.prepare_dial(self.need == Need::Anything);
-        // A relay of an earlier version can't read a greeting that has a voucher, so some go without.
-        let vouched =
-            self.voucher.filter(|_| !edge.dials.is_multiple_of(3)).map(|it| it.before(&self.greeting));
+        // A relay of an earlier version can't read a greeting that has a voucher, and while an edge has the call it vouches.
+        // So the voucher is a last resort, and some go without even then.
+        let is_last_resort = self.need == Need::Anything && now >= self.stranded + RINGING;
+        let voucher = self.voucher.filter(|_| is_last_resort && !edge.dials.is_multiple_of(3));
+        let vouched = voucher.map(|it| it.before(&self.greeting));
         let id = self.trunks.dial(now, edge.hint.address, key, vouched.as_ref().unwrap_or(&self.greeting));
         edge.session = Some(Session::new(now, id, key));
     }

@@ -127,7 +127,7 @@ impl Attachment {
             video_dropped: 0,
             need: Need::Anything,
             rounds: Backoff::default(),
-            stranded: Instant::default(),
+            stranded: now,
             probed: now,
             loss_move_backoff: Backoff::default(),
             review_at: now,

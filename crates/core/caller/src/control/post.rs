@@ -86,8 +86,8 @@ pub struct Post<'a> {
 
 impl Post<'_> {
     /// Opens the window as far as the edge has acknowledged.
-    pub fn review(&mut self, now: Instant) {
-        self.attachment.edge_quality().inspect(|trunk| self.pace.window.review(now, trunk));
+    pub fn review(&mut self, now: Instant, has_hung_up: bool) {
+        self.attachment.edge_quality().inspect(|trunk| self.pace.window.review(now, trunk, has_hung_up));
     }
 
     /// When the next note without fragments may leave. Fetches are few, and never wait.

@@ -14,8 +14,11 @@ const LEAST_BYTES: usize = 1_000;
 const STEADY: Span = Span::from_millis(2);
 const STEADY_BYTES: usize = 20_000;
 
-/// The queueing delay above which it is halved.
+/// The queueing delay above which it is halved, beyond the path's jitter.
 const TARGET: Span = Span::from_millis(40);
+
+/// A party that has hung up has no audio to protect, and little time.
+const TARGET_WITHOUT_MEDIA: Span = Span::from_millis(500);
 
 /// What has had no acknowledgement for this long is taken to be lost. A window that was unused for as long begins afresh.
 const TIMEOUT: Span = Span::from_secs(1);
@@ -27,6 +30,8 @@ pub struct Window {
     /// When it last had a burst in flight.
     last_used: Instant,
     has_queued: bool,
+    /// How much the RTT varied while it was last unused. No smaller window would lessen that.
+    jitter: Span,
 }
 
 impl Default for Window {
@@ -36,6 +41,7 @@ impl Default for Window {
             in_flight: VecDeque::new(),
             last_used: Instant::default(),
             has_queued: false,
+            jitter: Span::ZERO,
         }
     }
 }
@@ -54,9 +60,10 @@ impl Window {
     }
 
     /// Takes what the `trunk` to the edge has had acknowledged. Only a window that was full grows.
-    pub fn review(&mut self, now: Instant, trunk: &trunk::Quality) {
+    pub fn review(&mut self, now: Instant, trunk: &trunk::Quality, has_hung_up: bool) {
         self.has_queued |= trunk.scatter >= STEADY;
-        let (before, mut is_queued) = (self.bytes_in_flight(), trunk.last_rtt > trunk.rtt + TARGET);
+        let target = if has_hung_up { TARGET_WITHOUT_MEDIA } else { TARGET + self.jitter };
+        let (before, mut is_queued) = (self.bytes_in_flight(), trunk.last_rtt > trunk.rtt + target);
         let has_landed = |sent| sent <= trunk.confirmed && sent < trunk.awaited;
         let is_over = |&mut (sent, _): &mut (Instant, usize)| has_landed(sent) || now >= sent + TIMEOUT;
         while let Some((sent, _)) = self.in_flight.pop_front_if(is_over) {
@@ -71,6 +78,7 @@ impl Window {
                 self.bytes += landed;
             }
         } else if now >= self.last_used + TIMEOUT {
+            self.jitter = trunk.scatter;
             self.bytes = if self.has_queued { LEAST_BYTES } else { STEADY_BYTES };
         }
     }

@@ -149,7 +149,7 @@ fn video_that_expires_in_an_outage_is_not_over_the_rate() {
 fn large_packets_beyond_the_rate_are_dropped_whole_and_each_is_counted() {
     let mut world = muted();
     let heard = world.apps[B].media.len();
-    let sent = send_video(&mut world, 20_000, Some(2_400), 6);
+    let sent = send_video(&mut world, 20_000, Some(3_000), 6);
     world.run(ms(2_500));
     let heard = (world.apps[B].media.len() - heard) as u64;
     assert!((sent * 6 / 10..sent * 8 / 10).contains(&heard), "{heard} of {sent}");
@@ -205,4 +205,62 @@ fn the_circuit_breaker_lets_go_although_the_sender_has_muted() {
     (world.weather.loss, world.apps[A].talks) = (0.0, false);
     send_video(&mut world, 1_200, Some(50), 10);
     assert_eq!(world.receivable(B), None);
+}
+
+/// Its edge carries 600 ms of its reservation, and of 384 kbit/s more.
+#[test]
+fn a_key_frame_of_large_packets_is_sent_if_its_edge_would_carry_it() {
+    let mut world = muted();
+    let (now, heard) = (world.now, world.apps[B].media.len());
+    for _ in 0..90 {
+        world.caller(A).send_media(now, Stream::Video, &[0; 1_400]).unwrap();
+    }
+    world.run(ms(2_500));
+    assert_eq!((world.apps[B].media.len() - heard, over_rate(&world)), (90, 0));
+}
+
+#[test]
+fn jitter_is_not_taken_for_a_queue_of_messages() {
+    for (jitter, hangs_up) in [(120, false), (200, true)] {
+        let mut world = World::with_video();
+        world.uplink_jitter = ms(jitter);
+        world.run(ms(if hangs_up { 0 } else { 4_000 }));
+        (0..4).for_each(|_| world.send(A, &[7; 16_384]));
+        if hangs_up {
+            world.hang_up(A);
+        }
+        world.run(ms(3_500));
+        assert_eq!(world.apps[B].messages().len(), 4, "{jitter} ms");
+    }
+}
+
+#[test]
+fn a_second_long_message_on_a_thin_uplink_leaves_room_for_audio() {
+    for pause in [3_000, 3_500, 4_000, 5_000, 6_000] {
+        let mut world = World::with_video();
+        world.uplink = Some((wire::Rate::from_kbps(128), ms(1_000)));
+        for wait in [2_000, pause] {
+            world.run(ms(wait));
+            world.send(A, &[7; 16_384]);
+        }
+        world.run(ms(8_000));
+        let b = &world.apps[B];
+        assert_eq!(b.messages().len(), 2);
+        assert!(
+            b.longest_gap() < ms(700) && b.missed() < 60,
+            "{pause}: {:?}, {}",
+            b.longest_gap(),
+            b.missed()
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "all have come")]
+fn known_issue_a_burst_that_begins_with_the_jitter_is_slow() {
+    let mut world = World::with_video();
+    world.uplink_jitter = ms(200);
+    (0..4).for_each(|_| world.send(A, &[7; 16_384]));
+    world.run(ms(3_500));
+    assert_eq!(world.apps[B].messages().len(), 4, "all have come");
 }

@@ -53,6 +53,9 @@ pub struct World {
     /// The rate of that uplink, if it is thin, and the time that its queue holds.
     pub uplink: Option<(Rate, Span)>,
     uplink_backlog: wire::Bucket,
+    /// Up to so much more is added at random, in order. And when the last such datagram leaves.
+    pub uplink_jitter: Span,
+    uplink_clear: Instant,
     /// A stolen relay keeps every third packet of audio for this long, and then says that it is new.
     pub theft: Option<Span>,
     pub store: Store,
@@ -123,6 +126,8 @@ impl World {
             uplink_queue: Span::ZERO,
             uplink: None,
             uplink_backlog: Default::default(),
+            uplink_jitter: Span::ZERO,
+            uplink_clear: Instant::default(),
             theft: None,
             store: Store::default(),
             store_queue: Span::ZERO,
@@ -347,6 +352,11 @@ impl World {
                         continue;
                     }
                     queue += self.uplink_backlog.debt(self.now);
+                }
+                if from == self.apps[A].address && self.uplink_jitter > Span::ZERO {
+                    let leaves = self.now + queue + self.uplink_jitter.scaled(self.random.random());
+                    self.uplink_clear = self.uplink_clear.max(leaves);
+                    queue = self.uplink_clear - self.now;
                 }
                 let delay = ms(if site(from) == site(to) { 10 } else { 25 }) + queue;
                 self.launch(delay, InFlight::Datagram { from, to, bytes: bytes.to_vec() });

@@ -37,8 +37,8 @@ pub(super) struct ClientSession {
     pub told_edges: Instant,
     /// A digest of the relays that its token names, if it names any.
     pub named: Option<u32>,
-    /// How many removals of issuers this relay had seen when a listed one verified its token.
-    pub verified: Option<u32>,
+    /// The issuer that signed its token, if that was listed when it came.
+    pub issuer: Option<wire::PublicKey>,
     /// Its token is void, and its session is about to be closed.
     is_evicted: bool,
     pub pass: Pass,
@@ -67,8 +67,9 @@ impl ClientSession {
         greeting: &[u8],
     ) -> Option<Self> {
         let Greeting { token, home: measured, voucher } = Greeting::parse(greeting);
-        let claims = parts.view.directory.verify(token).ok();
-        let verified = claims.is_some().then_some(edge_state.changes.issuers_removed);
+        let wire::Directory { issuers, audience, .. } = &*parts.view.directory;
+        let signed_by = |&key| Some((key, Claims::verify(token, &[key], audience.as_deref()).ok()?));
+        let (issuer, claims) = issuers.iter().find_map(signed_by).unzip();
         let claims = claims.or_else(|| {
             let (token_digest, unix_time) = (TokenDigest::of(token), edge_state.wall_clock.unix_time(now));
             if voucher.is_some_and(|it| edge_state.seal.honours(it, token_digest, unix_time)) {
@@ -94,7 +95,7 @@ impl ClientSession {
         let video_limit = video_kbps.min(VideoRate::MOST);
         let pass = Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray };
         let named = (!claims.edges.is_empty()).then(|| super::rekeying::digest(claims.edges.iter().copied()));
-        Some(Self { token: Some(TokenDigest::of(token)), named, verified, ..Self::new(id, pass) })
+        Some(Self { token: Some(TokenDigest::of(token)), named, issuer, ..Self::new(id, pass) })
     }
 
     pub fn of_webrtc(parts: &Parts, id: AccessId, claims: IceClaims) -> Self {
@@ -127,7 +128,7 @@ impl ClientSession {
             told_changes: Instant(0),
             told_edges: Instant(0),
             named: None,
-            verified: None,
+            issuer: None,
             is_evicted: false,
             pass,
             token: None,

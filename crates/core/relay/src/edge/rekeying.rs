@@ -27,8 +27,6 @@ pub(super) struct FleetChanges {
     former_members: Vec<(RelayId, Option<Member>, Instant)>,
     /// When a relay was last added, moved or removed, or an issuer removed.
     pub latest: Instant,
-    /// How often an issuer was removed.
-    pub issuers_removed: u32,
 }
 
 impl FleetChanges {
@@ -60,7 +58,7 @@ impl Edge {
             }
         }
         if old.issuers.iter().any(|issuer| !present.issuers.contains(issuer)) {
-            (changes.issuers_removed, changes.latest) = (changes.issuers_removed + 1, now);
+            changes.latest = now;
         }
         let former = &mut changes.former_keys;
         for relay in old.relays().filter(|&it| key_of(old, it) != key_of(present, it)) {

@@ -95,9 +95,9 @@ impl Vouched {
 }
 
 impl ClientSession {
-    /// Gives the caller a voucher, if its call is admitted and its token's issuer may have been removed.
+    /// Gives the caller a voucher, if its call is admitted and its token's issuer has been removed.
     pub(super) fn tell_voucher(&self, cx: &mut Context) {
-        let needs_one = self.verified != Some(cx.edge_state.changes.issuers_removed);
+        let needs_one = self.issuer.is_none_or(|it| !cx.view.directory.issuers.contains(&it));
         if let Some(token) = self.token.filter(|&token| needs_one && self.vouches_for(token)) {
             cx.out.tell_caller(self.id, Down::Vouched(cx.edge_state.seal.vouch(token, cx.unix_time())));
         }

@@ -301,3 +301,28 @@ fn a_ticket_is_dated_by_the_clock_of_its_writer() {
         assert_eq!(world.phone(call[0]).allowed, VideoRate::USUAL);
     }
 }
+
+/// A relay of an earlier version can't read a greeting that has one.
+#[test]
+fn the_removal_of_another_issuer_draws_no_voucher() {
+    let mut world = three_sites(100.0);
+    let plot = crate::Plot::hatch(&mut world, VideoRate::NONE, [1, 0]);
+    let own = world.directory.issuers.clone();
+    for issuers in [[&own[..], &[Issuer::new(&NEXT_KEY).public_key()]].concat(), own] {
+        world.reload(Directory { issuers, ..Directory::clone(&world.directory) });
+        world.run(Span::from_secs(2));
+    }
+    assert!(!world.rogue(plot.parties[0]).messages().any(|it| matches!(it, wire::access::Down::Vouched(_))));
+}
+
+#[test]
+#[should_panic(expected = "the call goes on")]
+fn known_issue_a_party_that_was_away_at_its_issuers_removal_needs_its_edge() {
+    let mut world = three_sites(100.0);
+    let call = world.call(VideoRate::NONE, [1, 0]);
+    world.pause(call[0]);
+    remove_issuer(&mut world);
+    relays(&world).into_iter().for_each(|relay| world.start(relay));
+    world.wake(call[0]);
+    assert!(is_heard(&mut world, call), "the call goes on");
+}
