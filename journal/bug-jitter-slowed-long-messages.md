@@ -12,4 +12,4 @@ Status: mended once the jitter is known, and after a hang-up; open otherwise
 
 **What is left.** A burst that begins with the call, or with the jitter, is still slow. Why the receiver left early was not proven: it probably had no note for 2.5 s.
 
-**Tests.** `jitter_is_not_taken_for_a_queue_of_messages` and `a_second_long_message_on_a_thin_uplink_leaves_room_for_audio` (caller). Expected to fail: `known_issue_a_burst_that_begins_with_the_jitter_is_slow`.
+**Tests.** `jitter_is_not_taken_for_a_queue_of_messages` and `a_second_long_message_on_a_thin_uplink_leaves_room_for_audio` (caller), and `media/hang_up_behind_jitter.py`. Expected to fail: `known_issue_a_burst_that_begins_with_the_jitter_is_slow`.
