@@ -1,6 +1,6 @@
 # One relay in a crash loop stops new calls, even between other sites
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 
@@ -9,5 +9,7 @@ Status: mended
 **Cause.** `Neighbours::holder` (`relay/src/neighbours.rs`) gives the lead back as soon as that relay answers. Each `Term` answers nothing for `RESYNC`, and only a leader that has finished that hands over its list. [Nobody routes round it](bug-a-silent-leader-is-not-routed-round.md).
 
 **Fix.** A leader that stands in for a failed relay tells its site that it stays (`Incumbent`), until that relay has been back for `PROBATION`. One relay decides, so all agree. A relay that led only itself, because it had just started or was cut off, says no such thing.
+
+**What is left.** A relay that is down for under about 0.7 s each time still takes the lead back: a successor says that it stays only once it has published, after `LEADER_DEAD_AFTER` and `HESITATION` (`known_issue_a_leader_in_a_quick_crash_loop_stops_new_calls`). No fix has been tried. The fix also does nothing while the site has [a relay of an earlier version](bug-a-rollback-overbooked-a-link.md).
 
 **Tests.** `a_leader_that_fails_again_and_again_stops_no_new_calls` and `a_relay_that_fails_again_and_again_does_not_take_the_lead`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/no_answer.py crash` and `relays/no_answer.py pause`.

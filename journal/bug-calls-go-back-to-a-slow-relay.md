@@ -1,6 +1,6 @@
 # One relay that grows slow silences calls for good
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 
@@ -9,5 +9,7 @@ Status: mended
 **Cause.** A trunk takes the longer round trip for its path after 250 ms, and is `Good` again. `Neighbours::tier` ranks by health and age alone, and the survey's median hides it from link state. `should_revert` (`caller/src/attachment/failover.rs`) compares only loss, and `should_move` leaves a late edge only for a nearer site.
 
 **Fix.** Round trips are compared. A neighbour that is 100 ms slower than its peers has the tier `Slow`, so it is no gateway and does not count in link state. A relay that finds itself slow tells its callers to prefer a sibling. A caller avoids a relay that is 150 ms slower than a peer, as it does a lossy one. A standby takes a slow sibling for failed, so stock WebRTC parties move too, unless it is slow towards them alone. A slow leader keeps the lead.
+
+**What is left.** A site's only relay has no sibling to compare itself with, so if it is slow to the other relays its calls stay silent (`known_issue_callers_stay_at_a_lone_relay_that_is_slow_to_the_others`). A relay that is slow only towards stock WebRTC parties does not move them. No test shows that apart from [the late packets](bug-held-up-after-the-last-edge.md) that no relay can prevent. No fix has been tried for either.
 
 **Tests.** `callers_leave_an_edge_that_has_grown_slow_and_stay_away` and `a_gateway_that_has_grown_slow_gets_no_calls_back`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/slow_relay.py`, `relays/slow_relay.py callers`, `relays/slow_relay.py relays` and `relays/slow_gateway.py`.

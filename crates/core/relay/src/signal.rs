@@ -161,6 +161,8 @@ pub(crate) enum Local {
     Incumbent,
     /// To all: "I have lost gateways that still work, so another relay should lead."
     Unfit,
+    /// The answer to either of those: "I know that signal." Earlier versions don't, and follow the first in rank.
+    Heeded,
 }
 
 /// The start of an encoded [`Envelope`].

@@ -32,6 +32,8 @@ pub(super) struct ClientSession {
     pub owes_report: bool,
     /// It has yet to be told how far this relay is cut off from the others.
     pub owes_isolation: bool,
+    /// It has not been told all, while the other party has a head start.
+    pub is_held_back: bool,
     /// When it was last told what has changed in the fleet, and last sent a list of edges.
     pub told_changes: Instant,
     pub told_edges: Instant,
@@ -125,6 +127,7 @@ impl ClientSession {
             watches: None,
             owes_report: false,
             owes_isolation: false,
+            is_held_back: false,
             told_changes: Instant(0),
             told_edges: Instant(0),
             named: None,

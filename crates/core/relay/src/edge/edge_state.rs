@@ -54,6 +54,8 @@ pub(super) struct EdgeState {
     random: u64,
     pub is_draining: bool,
     pub isolation: Isolation,
+    /// When it last came to have no way to other sites.
+    pub isolated_since: Instant,
     /// From when the relay had caught up with its last stall, until its next tick would be so late as to show another.
     pub on_time: Range<Instant>,
     pub window: RequestWindow,
@@ -84,6 +86,7 @@ impl EdgeState {
             random,
             is_draining: false,
             isolation: Isolation::None,
+            isolated_since: now,
             on_time: now..now,
             window: RequestWindow::default(),
             next_startup_copies: now,

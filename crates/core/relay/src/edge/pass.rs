@@ -37,7 +37,7 @@ impl Pass {
         }
     }
 
-    /// Whether the party should leave this site, which has lost its links, when the other party is at the `far` site.
+    /// Whether the party should be the first to leave this site, which has lost its links, when the other is at `far`.
     ///
     /// A site with one link can't tell whether it or its neighbour is cut off, and two parties that both moved would only
     /// change places. So over such a link the party at that site moves, and party B if it is the only link of both.
@@ -50,7 +50,8 @@ impl Pass {
             // It has come from the other end, and goes back by itself if that works.
             (true, _) if self.is_away(cx) => false,
             (true, true) => self.leg.party == Party::B && self.homes[1] != here,
-            (_, is_far_stub) => !is_far_stub,
+            // A site that has lost several links knows that it is the one.
+            _ => true,
         }
     }
 

@@ -18,6 +18,9 @@ const PATIENCE: Span = Span::from_millis(50);
 /// How often a report is repeated while the failure lasts.
 const REPEAT: Span = Span(FAILING_FOR.0 / 2);
 
+/// How long the party that is to move first has to arrive. It may be unable to, so the other is then sent away too.
+const HEAD_START: Span = Span::from_millis(600);
+
 impl Edge {
     /// The trunk to `sibling` has become silent or lossy.
     pub fn on_sibling_failure(&mut self, now: Instant, parts: &Parts, sibling: RelayId) {
@@ -53,7 +56,9 @@ impl Edge {
 
     /// Tells every caller, standbys' too, how far this relay is cut off from the others.
     pub fn on_isolation(&mut self, now: Instant, isolation: Isolation) {
-        self.edge_state.isolation = isolation;
+        if std::mem::replace(&mut self.edge_state.isolation, isolation) < Isolation::Relay {
+            self.edge_state.isolated_since = now;
+        }
         for client in self.clients.iter_mut().flatten() {
             (client.alarm, client.owes_isolation) = (now, true);
             self.alarms.push(Reverse((now, client.id)));
@@ -84,30 +89,32 @@ impl ClientSession {
         if std::mem::take(&mut self.owes_report) {
             cx.out.tell_caller(self.id, Down::Failing(cx.view.me));
         }
-        if std::mem::take(&mut self.owes_isolation) {
+        let its_turn = cx.edge_state.isolated_since + HEAD_START;
+        if std::mem::take(&mut self.owes_isolation) || self.is_held_back && cx.now >= its_turn {
             let (isolation, (site, edge)) = (cx.edge_state.isolation, self.other_party());
-            let is_lone = |site| cx.view.directory.relays_at(site).count() == 1;
             let isolation = match isolation {
                 _ if self.call_leg.is_some() && edge == Some(cx.view.me) => Isolation::None,
                 // A call inside the site needs no link.
                 Isolation::Site if site == cx.view.me.site => Isolation::None,
-                Isolation::Site if !self.pass.is_the_one_to_move(cx, site) => Isolation::None,
                 Isolation::Relay if site == cx.view.me.site => Isolation::Siblings,
-                // Two sites of one relay each find themselves cut off at the same moment.
-                Isolation::Relay
-                    if is_lone(cx.view.me.site)
-                        && is_lone(site)
-                        && !self.pass.is_the_one_to_move(cx, site) =>
-                {
-                    Isolation::None
-                }
                 _ => isolation,
             };
-            cx.out.tell_caller(self.id, Down::Isolated(isolation));
+            // Two sites of one relay each find themselves cut off at the same moment.
+            let is_lone = |site| cx.view.directory.relays_at(site).count() == 1;
+            let may_be_mutual = isolation == Isolation::Site
+                || isolation == Isolation::Relay && is_lone(cx.view.me.site) && is_lone(site);
+            self.is_held_back = may_be_mutual && cx.now < its_turn && !self.pass.is_the_one_to_move(cx, site);
+            cx.out.tell_caller(
+                self.id,
+                Down::Isolated(if self.is_held_back { Isolation::None } else { isolation }),
+            );
         }
         if let Some(edge) = self.watched().filter(|&edge| cx.neighbours.has_failed(edge)) {
             cx.out.tell_caller(self.id, Down::Failing(edge));
             self.alarm = cx.now + REPEAT;
+        }
+        if self.is_held_back && (self.alarm <= cx.now || its_turn < self.alarm) {
+            self.alarm = its_turn;
         }
     }
 }

@@ -362,3 +362,105 @@ fn stock_webrtc_parties_are_heard_again_when_the_link_of_two_sites_is_cut() {
     world.run(secs(10));
     assert!(crate::webrtc::lost(&mut world, parties)[0] <= 200, "the call is heard again");
 }
+
+#[test]
+fn a_call_goes_on_when_the_only_neighbour_of_a_site_is_cut_off() {
+    for size in [2, 1] {
+        for fallbacks in [[2, 0], [1, 0], [1, 2], [2, 2]] {
+            let mut fleet = directory(&[size; 4], 100.0);
+            fleet.links.extend([2, 3].map(|far| ((SiteId(0), SiteId(far)), Rate::ZERO)));
+            for (site, first) in [0, 1].into_iter().zip(fallbacks) {
+                let rest = (0..4).filter(|&it| it != site && it != first);
+                fleet.sites.get_mut(&SiteId(site)).unwrap().neighbours =
+                    [first].into_iter().chain(rest).map(SiteId).collect();
+            }
+            let mut world = World::new(fleet);
+            let calls = [[0, 1], [1, 0]].repeat(3).into_iter().map(|homes| world.call(AUDIO, homes));
+            let calls: Vec<_> = calls.collect();
+            world.run(secs(5));
+            let (paris, rest): (Vec<_>, Vec<_>) =
+                world.directory.relays().partition(|it| it.site == SiteId(1));
+            cut(&mut world, &paris, &rest, true);
+            world.run(secs(15));
+            assert_heard(&mut world, &calls, secs(1));
+        }
+    }
+}
+
+#[test]
+fn either_party_moves_if_the_other_can_not_when_the_link_of_two_sites_is_cut() {
+    for (size, homes) in [(1, [0, 1]), (1, [1, 0]), (2, [0, 1]), (2, [1, 0])] {
+        let mut fleet = directory(&[size; 2], 100.0);
+        fleet.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(1)];
+        let mut world = World::new(fleet);
+        let call = world.call(AUDIO, homes);
+        world.run(secs(5));
+        let (london, paris) = (at(&world, 0), at(&world, 1));
+        cut(&mut world, &london, &paris, true);
+        london.iter().for_each(|&it| world.sever(address(it), call[usize::from(homes[1])], true));
+        world.run(secs(15));
+        assert_heard(&mut world, &[call], secs(2));
+    }
+}
+
+/// Replaces a relay with one that answers on its trunks and heeds no signal.
+fn roll_back(world: &mut World, id: RelayId) {
+    world.pose(id, &attack::identity(id));
+}
+
+#[test]
+fn a_leader_does_not_stay_beside_a_relay_of_an_earlier_version() {
+    for earlier in [0, 2] {
+        let mut world = World::new(directory(&[3, 2], 100.0));
+        let london = ranked(&world, 0);
+        world.kill(address(london[0]));
+        world.run(secs(3));
+        assert!(world.status(london[1]).leader);
+        world.start(london[0]);
+        roll_back(&mut world, london[earlier]);
+        world.run(secs(1));
+        assert!(!world.status(london[1]).leader);
+    }
+}
+
+#[test]
+fn a_leader_does_not_stand_aside_for_a_relay_of_an_earlier_version() {
+    let mut world = World::new(directory(&[8, 3], 100.0));
+    let (london, gateways) = (ranked(&world, 0), Gateways::of(&world.directory, SiteId(0), SiteId(1)).ranked);
+    roll_back(&mut world, *london[1..].iter().find(|it| !gateways.contains(it)).unwrap());
+    world.run(secs(1));
+    cut(&mut world, &london[..1], &gateways, true);
+    world.run(secs(10));
+    assert!(world.status(london[0]).leader);
+}
+
+#[test]
+#[should_panic(expected = "media stopped")]
+fn known_issue_callers_stay_at_a_lone_relay_that_is_slow_to_the_others() {
+    let mut world = World::new(directory(&[1, 2, 2], 100.0));
+    let call = world.call(AUDIO, [0, 1]);
+    world.run(secs(6));
+    world.slow_paths =
+        world.directory.relays().map(|to| ([address(relay(0, 0)), address(to)], ms(450))).collect();
+    world.run(secs(15));
+    world.slow_paths.clear();
+    world.run(secs(5));
+    assert_heard(&mut world, &[call], secs(1));
+}
+
+#[test]
+#[should_panic(expected = "a call was not admitted")]
+fn known_issue_a_leader_in_a_quick_crash_loop_stops_new_calls() {
+    let mut world = World::new(directory(&[2, 3], 100.0));
+    let (first, mut calls) = (ranked(&world, 1)[0], Vec::new());
+    for round in 0..12 {
+        world.kill(address(first));
+        world.run(ms(200));
+        world.start(first);
+        if round == 4 {
+            calls.push(start_call(&mut world, [0, 1]));
+        }
+        world.run(secs(1));
+    }
+    assert_heard(&mut world, &calls, secs(1));
+}
