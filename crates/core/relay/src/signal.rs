@@ -161,7 +161,7 @@ pub(crate) enum Local {
     Incumbent,
     /// To all: "I have lost gateways that still work, so another relay should lead."
     Unfit,
-    /// The answer to either of those: "I know that signal." Earlier versions don't, and follow the first in rank.
+    /// The answer to either of those: "I go along with that." Earlier versions don't, and follow the first in rank.
     Heeded,
 }
 

@@ -464,3 +464,25 @@ fn known_issue_a_leader_in_a_quick_crash_loop_stops_new_calls() {
     }
     assert_heard(&mut world, &calls, secs(1));
 }
+
+#[test]
+fn a_slow_leader_does_not_stay_beside_one_that_has_returned() {
+    for is_crash in [true, false] {
+        let mut world = World::new(directory(&[3, 2], 100.0));
+        let london = ranked(&world, 0);
+        let others = world.directory.relays().map(address);
+        world.slow_paths = others.map(|to| ([address(london[1]), to], ms(450))).collect();
+        world.run(secs(6));
+        world.pause(address(london[0]));
+        world.run(secs(3));
+        world.wake(address(london[0]));
+        if is_crash {
+            world.start(london[0]);
+        }
+        world.run(ms(1_200));
+        for _ in 0..60 {
+            assert_eq!(london.iter().filter(|&&it| world.status(it).leader).count(), 1);
+            world.run(ms(100));
+        }
+    }
+}
