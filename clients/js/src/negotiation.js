@@ -113,7 +113,7 @@ export class Negotiation {
     this.#generation++;
     // Given the choice, Firefox would now answer as the DTLS client, though it may be the server.
     const isServer = /^a=setup:passive/m.test(this.#peer.currentLocalDescription?.sdp ?? "");
-    if (isServer) sdp = sdp.replaceAll("a=setup:actpass", "a=setup:active");
+    if (IS_FIREFOX && isServer) sdp = sdp.replaceAll("a=setup:actpass", "a=setup:active");
     // Until it has answered, libwebrtc would check them from its old sockets, and in its old role.
     await this.#setRemote("offer", sdp, IS_FIREFOX ? candidates : []);
     await this.#peer.setLocalDescription();

@@ -134,6 +134,24 @@ test("pages", { concurrency: 2 }, async (suite) => {
     }
   });
 
+  it("Chromium can still negotiate after the other page has stopped its first transceiver", async (t) => {
+    const lab = await Lab.start(t);
+    const credentials = await lab.call("london", "new-york", "--video");
+    const [a, b] = [await chromium.party(credentials[0]), await chromium.party(credentials[1])];
+    const withVideo = () => {
+      const get = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+      navigator.mediaDevices.getUserMedia = (wanted) => get({ ...wanted, video: { width: 160, height: 120 } });
+    };
+    await Promise.all([a, b].map((it) => it.page.evaluate(withVideo).then(() => it.join())));
+    await Promise.all([a.hears("video"), b.hears("video")]);
+    await b.page.evaluate(() => peer.getTransceivers()[0].stop());
+    await until("the stop", () => a.page.evaluate(() => /^m=audio 0 /m.test(peer.currentRemoteDescription.sdp)));
+    await Promise.all([a.hears("video"), b.hears("video")]);
+    await b.reload();
+    await a.hears();
+    assert.deepEqual([...(await a.events("error")), ...(await b.events("error"))], []);
+  });
+
   it("a DTLS handshake that fails is made again, at either end or at both", async (t) => {
     const lab = await Lab.start(t);
     const [a, b] = await chromium.connect(await lab.call());

@@ -33,6 +33,10 @@ impl Agent {
         if !is_barred(session.claims.user) {
             session.previous.take_if(|it| is_barred(it.0.user));
             let gone = session.paths.keep_to(|user| !is_barred(Some(user)));
+            // She must not come back as the successor at a new address, by her audio or by another relay's word.
+            let audio = session.audio.take();
+            session.has_expelled = true;
+            self.sessions.change_ssrc(slot, audio.map(|(ssrc, _)| ssrc), None);
             gone.into_iter().for_each(|address| self.sessions.unbind(slot, address));
         } else if session.is_announced {
             session.is_denied = true;

@@ -8,9 +8,9 @@ use crate::Agent;
 use crate::media::rtp_position;
 use crate::session::REBINDING;
 
-/// The session whose audio has gone on at this one's address, and its SSRC and last sequence number at its own.
+/// The session whose audio has gone on at this one's address, its SSRC and last sequence number at its own, and that address.
 #[derive(Clone, Copy)]
-pub struct Newcomer(usize, (u32, u16));
+pub struct Newcomer(usize, (u32, u16), SocketAddr);
 
 impl Agent {
     /// Whether a `packet` from an address of the session in `slot` is another session's. The address is then in doubt.
@@ -21,7 +21,9 @@ impl Agent {
             // Two apps may use the same numbers. Then the other's audio goes on at its own address too.
             Some(known) => Some(known)
                 .filter(|it| self.sessions.get(it.0).is_some_and(|other| other.audio == Some(it.1))),
-            None => position.filter(|_| !owner.classifier.knows(packet)).and_then(|it| self.continued_by(it)),
+            None => position
+                .filter(|_| !owner.classifier.knows(packet))
+                .and_then(|it| self.continued_by(it, from)),
         };
         let is_newcomers = newcomer.is_some_and(|it| self.sessions[it.0].classifier.knows(packet));
         self.sessions[slot].newcomer = newcomer;
@@ -31,9 +33,16 @@ impl Agent {
         is_newcomers
     }
 
-    fn continued_by(&self, (ssrc, sequence): (u32, u16)) -> Option<Newcomer> {
+    /// Takes a check of the session in `slot`. If the party is still where a newcomer seemed to be, those streams are its own.
+    pub(crate) fn review_newcomer(&mut self, slot: usize, from: SocketAddr) {
+        let newcomer = self.sessions[slot].newcomer.take().filter(|it| it.2 == from);
+        let streams = newcomer.and_then(|it| self.sessions.get(it.0)).map(|other| other.classifier.streams());
+        self.sessions[slot].classifier.learn(&streams.unwrap_or_default());
+    }
+
+    fn continued_by(&self, (ssrc, sequence): (u32, u16), from: SocketAddr) -> Option<Newcomer> {
         let other = self.sessions.sending(ssrc)?;
         let audio = self.sessions[other].audio?;
-        (1..=REBINDING.1).contains(&sequence.wrapping_sub(audio.1)).then_some(Newcomer(other, audio))
+        (1..=REBINDING.1).contains(&sequence.wrapping_sub(audio.1)).then_some(Newcomer(other, audio, from))
     }
 }

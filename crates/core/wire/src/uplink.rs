@@ -38,6 +38,9 @@ const MOST_OVERTAKING: i16 = 4_096;
 /// No sender resends a packet after this long, so one that is older has been overtaken, even if the numbers have wrapped.
 const OLDEST_RESENT: Span = Span::from_secs(10);
 
+/// But a stream has begun again if such a packet's number is ahead by at most this, too soon for them to have wrapped.
+const JUST_AHEAD: i16 = 100;
+
 /// A stream that has had only such packets for this long has begun again.
 const RESTART: Span = Span::from_secs(1);
 
@@ -57,8 +60,9 @@ struct Stream {
     sequence: u16,
     timestamp: u32,
     arrived: Instant,
-    /// How far its timestamps have gone since its first packet.
+    /// How far its timestamps, and its numbers, have gone since its first packet.
     ticks: u64,
+    numbers: u64,
     /// Its rate, if that needs no measuring; and else so many ticks in so long.
     khz: Option<u64>,
     measured: (u64, Span),
@@ -90,10 +94,12 @@ impl Uplink {
             return Span::ZERO;
         };
         let lag = arrived - stream.arrived + Span(ticks * 1_000 / khz);
-        if arrived > *stream.behind_since.get_or_insert(arrived) + RESTART {
+        let may_have_wrapped = ticks.saturating_mul(stream.numbers) >> 15 >= stream.ticks;
+        let goes_on = (-JUST_AHEAD..0).contains(&behind) && !may_have_wrapped;
+        if goes_on || arrived > *stream.behind_since.get_or_insert(arrived) + RESTART {
             self.streams.retain(|it| it.ssrc != ssrc);
         }
-        lag
+        if goes_on { Span::ZERO } else { lag }
     }
 
     /// How long a `packet` that `arrived` then has waited. It has been in the same queue as the audio before it.
@@ -184,6 +190,7 @@ impl Stream {
         let (interval, sending) = (arrived - self.arrived, |khz| Span(ticks * 1_000 / khz));
         (self.sequence, self.timestamp, self.arrived) = (sequence, timestamp, arrived);
         self.ticks += ticks;
+        self.numbers += u64::from(step.unsigned_abs());
         if interval < PAUSE && sending(VIDEO_KHZ) < PAUSE {
             self.measured = (self.measured.0 + ticks, self.measured.1 + interval);
         }
@@ -289,10 +296,31 @@ mod tests {
     }
 
     #[test]
+    fn a_stream_whose_timestamps_step_far_back_goes_on() {
+        step_back(550);
+    }
+
+    #[test]
+    #[should_panic(expected = "assertion")]
+    fn known_issue_a_step_back_of_a_whole_wrap_costs_a_second() {
+        step_back(40_000);
+    }
+
+    fn step_back(packets: u16) {
+        let mut uplink = Uplink::default();
+        for n in 0..packets + 300 {
+            let timestamp = (u32::from(if n < packets + 50 { n } else { n - packets }) * 960).to_be_bytes();
+            let packet = [&[0x80, 96][..], &n.to_be_bytes(), &timestamp, &[0; 4]].concat();
+            let arrived = Instant(u64::from(n) * 20_000);
+            assert_eq!(uplink.lag(arrived, &packet) + uplink.wait(arrived, &packet, false, None), Span::ZERO);
+        }
+    }
+
+    #[test]
     fn a_packet_is_dated_however_many_have_overtaken_it() {
         let packet =
             |n: u32| [&[0x80, 96][..], &n.to_be_bytes()[2..], &(n * 960).to_be_bytes(), &[0; 4]].concat();
-        for count in [5_000, 40_000, 70_000] {
+        for count in [5_000, 40_000, 65_540, 70_000] {
             let (mut uplink, at) = (Uplink::default(), |n: u32| Instant(u64::from(n) * 20_000));
             (0..=count).for_each(|n| _ = uplink.wait(at(n), &packet(n), false, None));
             assert_eq!(uplink.lag(at(count), &packet(5)), at(count) - at(5));

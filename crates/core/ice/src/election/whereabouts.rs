@@ -112,6 +112,9 @@ impl Session {
     ) -> Option<SocketAddr> {
         self.election.lead.as_ref().filter(|lead| lead.edge == from && !self.election.is_edge)?;
         self.classifier.learn(streams);
+        if self.has_expelled {
+            return None;
+        }
         let (path, evicted) = self.paths.note_hearsay(now, address)?;
         shared.challenge(now, self.slot, path);
         evicted

@@ -1,9 +1,12 @@
 //! Good tokens that are not honoured: those that are denied, far too old, or for another fleet.
 
-use attack::{APP_KEY, Handle, UNIX_START, World, directory, relay};
+use std::net::SocketAddr;
+
+use attack::{APP_KEY, Handle, UNIX_START, World, address, directory, relay};
 use wire::access::{LONGEST_CALL_S, Reason, Refusal, State};
 use wire::{CallId, Claims, Credential, Denied, Directory, Issuer, Kind, Span, UserId, VideoRate};
 
+use crate::webrtc::{answers, edge_of, next_audio};
 use crate::{Plot, attach, ms, streams_held, three_sites};
 
 fn deny(world: &mut World, denied: Denied) {
@@ -219,6 +222,68 @@ fn a_denial_gives_a_leg_to_the_other_user_who_is_checking_for_it() {
         world.run(Span::from_secs(3));
         let after = heard(&mut world);
         assert!(after[0] == before[0] && after[2] > before[2] + 90, "{wait_ms}: {before:?}, {after:?}");
+    }
+}
+
+/// Ada's edge announces her address before her first check has reached the standbys, which knew only Eve's.
+#[test]
+fn a_successor_is_not_taken_for_the_denied_user_where_she_was_first_only_heard_of() {
+    let mut world = three_sites(100.0);
+    let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+    let of = |user: &str| attack::with_ice(amended(&credential, |it| it.sub = Some(user.into())));
+    let (eve, _) = (world.browse(&of("eve")), world.browse(&attack::with_ice(for_bob)));
+    world.run(Span::from_secs(3));
+    let edge = edge_of(&mut world, eve);
+    let others: Vec<_> = world.directory.relays().filter(|&it| it != edge).collect();
+    world.kill(eve);
+    let ada = world.browse(&of("ada"));
+    for (is_severed, seconds) in [(true, 1), (false, 8)] {
+        others.iter().for_each(|&it| world.sever(ada, address(it), is_severed));
+        world.run(Span::from_secs(seconds));
+    }
+    deny(&mut world, Denied { users: [UserId::named("eve")].into(), ..Denied::default() });
+    for relay in others {
+        assert!(answers(&mut world, relay, &of("ada").ice.unwrap()) > 0, "{relay:?} bars her");
+    }
+}
+
+/// Ada has only listened, and has just left. Eve sends no more checks, but goes on with her audio and answers challenges.
+#[test]
+fn a_denied_users_audio_does_not_pass_for_her_successors_at_a_new_address() {
+    for moves_at in [None, Some(0), Some(100)] {
+        let mut world = three_sites(100.0);
+        let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+        let of = |user: &str| attack::with_ice(amended(&credential, |it| it.sub = Some(user.into())));
+        let (eve, bob) = (world.browse(&of("eve")), world.browse(&attack::with_ice(for_bob)));
+        world.browser(bob).is_judged = false;
+        world.run(Span::from_secs(3));
+        let (edge, mut packet) = (address(edge_of(&mut world, eve)), next_audio(&mut world, eve));
+        world.kill(eve);
+        let ada = world.browse(&of("ada"));
+        world.browser(ada).is_muted = true;
+        world.run(Span::from_secs(3));
+        world.kill(ada);
+        let (first, mut at) = (u16::from_be_bytes([packet[2] ^ 0x40, packet[3]]), eve);
+        for tick in 0..200_u16 {
+            if moves_at == Some(tick) {
+                at = SocketAddr::new(eve.ip(), eve.port() + 1);
+            }
+            if tick == 25 {
+                let denied = Denied { users: [UserId::named("eve")].into(), ..Denied::default() };
+                world.reload(Directory { denied, ..(*world.directory).clone() });
+            }
+            world.tap = Some(Vec::new());
+            packet[2..4].copy_from_slice(&first.wrapping_add(tick + 1).to_be_bytes());
+            world.inject(at, edge, &packet);
+            world.run(ms(20));
+            for (from, to, datagram) in world.tap.take().unwrap() {
+                let is_media = datagram[0] >> 6 == 2 && [at, bob].contains(&to);
+                assert!(!is_media || tick < 75, "{moves_at:?}: she is still in the call");
+                if to == at && datagram[..2] == [0, 1] {
+                    world.inject(at, from, &[&[1, 0x11, 0, 0], &datagram[4..20]].concat());
+                }
+            }
+        }
     }
 }
 

@@ -37,7 +37,7 @@ fn sent_to(world: &mut World, to: SocketAddr, act: impl FnOnce(&mut World)) -> V
     tap.into_iter().filter(|(_, addressee, _)| *addressee == to).map(|(.., datagram)| datagram).collect()
 }
 
-fn answers(world: &mut World, edge: RelayId, ice: &IceCredential) -> usize {
+pub fn answers(world: &mut World, edge: RelayId, ice: &IceCredential) -> usize {
     let check = Signer::new(ice, 1).check(1, false);
     sent_to(world, STRANGER, |world| world.inject(STRANGER, address(edge), &check)).len()
 }
@@ -263,7 +263,7 @@ fn a_party_moves_although_the_other_is_silent() {
 }
 
 /// A packet of audio as the party at `from` would send it next, after it has fallen silent.
-fn next_audio(world: &mut World, from: Handle) -> Vec<u8> {
+pub fn next_audio(world: &mut World, from: Handle) -> Vec<u8> {
     world.tap = Some(Vec::new());
     world.run(ms(20));
     world.browser(from).is_muted = true;
@@ -955,7 +955,27 @@ fn a_running_call_that_is_given_a_partys_port_does_not_pass_for_it() {
     assert_eq!(roles.len(), 2);
 }
 
-/// The same, but this relay has had no audio from the newcomer before.
+/// A gateway goes on with one call's stream in another at the same relay.
+#[test]
+fn a_stream_that_goes_on_in_another_call_passes_once_its_sender_has_checked() {
+    let mut world = World::new(directory(&[1, 1], 100.0));
+    let ((_, [old, _]), (_, [new, other])) =
+        (call(&mut world, VideoRate::NONE), call(&mut world, VideoRate::NONE));
+    let (edge, mut packet) = (address(edge_of(&mut world, old)), next_audio(&mut world, old));
+    world.kill(old);
+    (world.browser(new).is_muted, world.browser(other).is_judged) = (true, false);
+    world.run(ms(100));
+    packet[2] ^= 0x40;
+    let first = u16::from_be_bytes([packet[2], packet[3]]);
+    // Slowly, so that its numbers stay near the old call's.
+    let mut passes = (1..=50).map(|tick| {
+        packet[2..4].copy_from_slice(&first.wrapping_add(tick).to_be_bytes());
+        sent_to(&mut world, other, |world| world.inject(new, edge, &packet)).contains(&packet)
+    });
+    assert!(passes.by_ref().take(16).any(|it| it) && passes.all(|it| it));
+}
+
+/// A newcomer comes to a party's port, from which this relay has had no audio before.
 #[test]
 #[should_panic(expected = "packets crossed between calls")]
 fn known_issue_a_stream_that_comes_just_after_a_party_has_left_passes_for_its_own() {
