@@ -14,6 +14,7 @@ On an uplink that has never shown a queue of 2 ms, it begins with room for the l
 **Cost.** A message of 16 KiB takes three or four more round trips to the edge.
 
 **What is left.** At 128 kbit/s audio still stops once, for about 0.6 s, as the trunk sends the first fragment again before it has learnt how long that takes.
+After a hang-up [there is no window](bug-jitter-slowed-long-messages.md), so long messages that are still to be sent can fill such an uplink, and stay unacknowledged.
 The edge's side of a thin downlink has no such window. That has not been tried.
 
 **Tests.** `a_long_message_on_a_thin_uplink_leaves_room_for_audio` (caller), and `control/thin_link.py uplink`.

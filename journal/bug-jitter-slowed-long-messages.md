@@ -8,7 +8,7 @@ Status: mended once the jitter is known, and after a hang-up; open otherwise
 
 **Cause.** [The window for messages](bug-a-long-message-stops-audio.md) was halved by any round trip of 40 ms over the least, so it stayed at one fragment.
 
-**Fix.** It allows for the jitter that the trunk had while the window was unused. After a hang-up there is no audio to protect, so it allows a queue of 500 ms.
+**Fix.** It allows for the jitter that the trunk had while the window was unused. After a hang-up there is no audio to protect, so there is no window. With one that allowed a queue of 500 ms, 2 receivers of 560 still left early.
 
 **What is left.** A burst that begins with the call, or with the jitter, is still slow. Why the receiver left early was not proven: it probably had no note for 2.5 s.
 
