@@ -502,3 +502,17 @@ fn two_sites_that_are_put_back_keep_the_link_between_them() {
     }
     assert_eq!(fleet.listing().directory.links, links);
 }
+
+#[test]
+fn a_run_that_can_not_note_a_change_does_not_make_it() {
+    let fleet = plan(THREE, "");
+    let theirs = file(&fleet);
+    edit_hosts(&fleet, |hosts| hosts.replace("paris", "paris mbps=70"));
+    fs::create_dir(fleet.shared("hosts.applied.new")).unwrap();
+    assert!(!run(&fleet, "").0);
+    fs::remove_dir(fleet.shared("hosts.applied.new")).unwrap();
+    fleet.run("fleet hosts");
+    fs::write(fleet.shared("directory.toml"), theirs).unwrap();
+    fleet.run("fleet hosts");
+    assert!(file(&fleet).contains("mbps = 70.0"));
+}
