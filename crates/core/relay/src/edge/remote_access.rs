@@ -138,8 +138,8 @@ impl CallLeg {
             self.reserve_remote_access(cx, Tenure::Denied);
         } else if remote_access.tenure != Tenure::Granted && cx.now >= remote_access.next_request {
             remote_access.next_request = cx.now + REQUEST_AGAIN;
-            let request = remote_access.request_for(remote_access.request.video());
-            cx.out.tell_leader(cx.view.me.site, Signal::ReservationRequest(request));
+            // It offers nothing in exchange: the leader never granted what it holds, and may not have counted that yet.
+            cx.out.tell_leader(cx.view.me.site, Signal::ReservationRequest(remote_access.request));
         } else if let Some((request, _)) =
             remote_access.growth.filter(|_| cx.now >= remote_access.next_request)
         {
