@@ -2,7 +2,7 @@
 
 Status: mended
 
-**Found by** the random test of two operators, on seed 106.
+**Found by** the random test of two operators, on seed 106, and probably on 103.
 
 **How it showed.** `mbps=` was added to a line, and the run was killed and repeated. After a fetch, the next run left the setting out.
 
