@@ -427,11 +427,13 @@ fn a_leader_does_not_stay_beside_a_relay_of_an_earlier_version() {
 fn a_leader_does_not_stand_aside_for_a_relay_of_an_earlier_version() {
     let mut world = World::new(directory(&[8, 3], 100.0));
     let (london, gateways) = (ranked(&world, 0), Gateways::of(&world.directory, SiteId(0), SiteId(1)).ranked);
-    roll_back(&mut world, *london[1..].iter().find(|it| !gateways.contains(it)).unwrap());
+    roll_back(&mut world, *london[1..].iter().rfind(|it| !gateways.contains(it)).unwrap());
     world.run(secs(1));
     cut(&mut world, &london[..1], &gateways, true);
-    world.run(secs(10));
-    assert!(world.status(london[0]).leader);
+    for _ in 0..100 {
+        world.run(ms(100));
+        assert!(world.status(london[0]).leader);
+    }
 }
 
 #[test]
