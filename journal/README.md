@@ -155,8 +155,11 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
+- [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
+- [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
+- [A voucher lets a call that has hung up be admitted again](bug-a-voucher-outlives-a-hang-up.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)
@@ -174,12 +177,16 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A browser stayed away from home although its video had stopped](bug-a-browser-stayed-away-without-video.md)
 - [A call that had to give way after a failure lost its audio too](bug-a-call-that-gave-way-was-silent.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
+- [One relay in a crash loop stops new calls, even between other sites](bug-a-crash-loop-stops-new-calls.md)
+- [A store whose etcd could not start took the last write with it](bug-a-damaged-stores-last-write-was-dropped.md)
 - [A denied WebRTC party returned on another credential of its leg](bug-a-denied-party-returned-on-another-credential.md)
 - [A party whose address is in doubt can wait for its next check](bug-a-doubted-party-waits-for-its-check.md)
 - [A fall in a link's MTU was taken for congestion](bug-a-fall-in-mtu-was-taken-for-congestion.md)
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
 - [A full mailbox hides a hang-up](bug-a-full-mailbox-hides-a-hang-up.md)
+- [A live backup makes sound stores report a loss](bug-a-live-backup-passes-for-a-restore.md)
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
+- [One long message on a thin uplink stops audio, and may never arrive](bug-a-long-message-stops-audio.md)
 - [After a link grew longer, its gateways held up media that would have been in time](bug-a-longer-link-held-up-fresh-media.md)
 - [A relay that was losing packets admitted calls](bug-a-lossy-relay-admitted-calls.md)
 - [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
@@ -187,21 +194,26 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
 - [With one file, the other page was not told of a denial](bug-a-page-was-not-told-of-a-denial.md)
 - [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
+- [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
 - [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
 - [After any second offer, Chromium has no standby](bug-a-second-offer-costs-chromium-its-standby.md)
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
 - [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
+- [A stream whose timestamps stepped far back was silent for a second](bug-a-step-back-silenced-a-stream.md)
 - [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
 - [Calls that a stolen relay began outlived its removal](bug-a-thiefs-calls-outlive-its-removal.md)
 - [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
+- [A stream that goes on in another call is taken for a newcomer's](bug-a-transferred-stream-is-taken-for-a-newcomers.md)
 - [A TURN client's address was sent its call after another client had it](bug-a-turn-address-was-sent-anothers-call.md)
 - [A run with an expired token replaces an admitted party whose reader is busy](bug-an-expired-run-replaces-a-busy-reader.md)
 - [One word of an expired token ended a call for both pages](bug-an-expired-token-ended-a-pages-call.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
+- [A WebRTC party is sent packets twice as its edge changes](bug-an-uplinks-copies-pass-a-change-of-edge.md)
 - [A standby took any stream for proof of its party](bug-any-stream-proves-a-party.md)
 - [Acknowledged messages came again when both parties lost their state](bug-both-parties-lose-their-receipts.md)
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
+- [One relay that grows slow silences calls for good](bug-calls-go-back-to-a-slow-relay.md)
 - [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
 - [Behind a deep queue, audio stopped for as long as the link was narrow](bug-deep-queue.md)
 - [One gateway's loss collapsed the estimate of a whole link](bug-estimate-collapses.md)
@@ -275,8 +287,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A confirmed denial was lost, or undone by another operator](bug-a-confirmed-denial-was-lost.md)
 - [A copy of a damaged store stays, and the sound store freezes](bug-a-copy-of-a-damaged-store-stays.md)
 - [A relay in a crash loop let its minority keep their lease](bug-a-crash-loop-kept-a-minoritys-lease.md)
-- [One relay in a crash loop stops new calls, even between other sites](bug-a-crash-loop-stops-new-calls.md)
 - [An edge that was cut off holds the bandwidth of calls that have moved or ended](bug-a-cut-off-edge-keeps-its-reservations.md)
+- [A site that is cut off keeps a party whose other party is at a site with one link](bug-a-cut-off-hub-kept-its-party.md)
 - [`route` and the dashboard show a dead link as up, if the relay that they ask is cut off](bug-a-cut-off-relay-shows-dead-links-as-up.md)
 - [New calls at a site that has lost the other relays are refused for `capacity`](bug-a-cut-off-site-refuses-for-capacity.md)
 - [A damaged mailbox file crashed its relay at every start](bug-a-damaged-file-crashed-its-relay.md)
@@ -284,12 +296,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A damaged lease on the leader expired mail on all three nodes](bug-a-damaged-lease.md)
 - [A damaged ledger is not replaced if its store sent a snapshot](bug-a-damaged-ledgers-store-sends-a-snapshot.md)
 - [One flipped bit in a stamp's key freezes a store, unseen](bug-a-damaged-stamp-freezes-a-store.md)
-- [A store whose etcd could not start took the last write with it](bug-a-damaged-stores-last-write-was-dropped.md)
 - [A denial just after a hang-up was told to neither party](bug-a-denial-after-a-hang-up-was-not-told.md)
 - [Denying a user who has left locks her successor out of the call](bug-a-denial-locks-out-a-successor.md)
 - [`deny` published edits that were not ready](bug-a-denial-published-edits.md)
 - [A message was acknowledged for a denied page that had left](bug-a-denied-page-whose-last-record-was-missed.md)
 - [A denied party attached again and again](bug-a-denied-party-attached-for-ever.md)
+- [A denied user stayed in her call as her successor](bug-a-denied-user-passed-for-her-successor.md)
 - [A disk of another store kept a cell down, and nothing said why](bug-a-disk-of-another-store-kept-a-cell-down.md)
 - [A disk of unknown age passed for a fresh one](bug-a-disk-of-unknown-age-passed-for-fresh.md)
 - [A diverged file passed once it had lost its `# replaces` line](bug-a-diverged-file-passed-without-its-line.md)
@@ -342,9 +354,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A relay that was cut off just after its start had a lease without end](bug-a-lease-without-end.md)
 - [A promise that was left over stopped every denial in a slow fleet](bug-a-leftover-promise-stopped-every-denial.md)
 - [A line that was put back was told to delete its key](bug-a-line-that-was-put-back-was-told-to-delete-its-key.md)
-- [A live backup makes sound stores report a loss](bug-a-live-backup-passes-for-a-restore.md)
 - [A short stall of a site's only relay cost a call its video](bug-a-lone-relays-stall-cost-video.md)
-- [One long message on a thin uplink stops audio, and may never arrive](bug-a-long-message-stops-audio.md)
 - [Two who recorded a loss at once could leave the earlier time](bug-a-loss-could-be-backdated.md)
 - [A loss that was dated in the future spoiled every call until then](bug-a-loss-was-dated-in-the-future.md)
 - [A device that was left behind hung up the call](bug-a-lost-device-hung-up-the-call.md)
@@ -392,7 +402,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A receiver without its latest state stuck, or started again](bug-a-receiver-without-state-stuck-or-started-again.md)
 - [A record that named the middle of a stream kept its reader fetching](bug-a-record-named-the-middle-of-a-stream.md)
 - [A recorded join could be replayed without the token](bug-a-recorded-join-is-replayed.md)
-- [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
 - [A loss that was recorded was declared again](bug-a-recorded-loss-was-declared-again.md)
 - [A denied TURN user kept its allocation by refreshing it often](bug-a-refresh-revived-a-denied-allocation.md)
 - [A rejoin that etcd refused, and one lost disk, kept a cell down](bug-a-refused-learner-kept-a-cell-down.md)
@@ -411,6 +420,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A sender that had resumed waited without end for a note that was lost](bug-a-resumed-sender-waited-for-a-lost-note.md)
 - [An edge that returned made sound calls give way](bug-a-returning-edge-revoked-sound-calls.md)
 - [A relay that returned with an old directory served denied users](bug-a-returning-relay-served-denied-users.md)
+- [A rollback, or a crash during an upgrade, overbooks a full link](bug-a-rollback-overbooked-a-link.md)
 - [A WebRTC party could not be denied by the user of its second credential](bug-a-second-credential-could-not-be-denied.md)
 - [A second directory cut a removed relay's grace short](bug-a-second-directory-cut-a-removals-grace-short.md)
 - [More than one message came again when the sender was replaced too](bug-a-second-repeat-when-both-restart.md)
@@ -423,6 +433,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Running relays that are paused or cut off miss denials](bug-a-site-that-is-cut-off-misses-denials.md)
 - [The id of a removed site was used again at once](bug-a-sites-id-was-used-again.md)
 - [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
+- [A slow stand-in and the returned leader both lead, and overbook a link](bug-a-slow-stand-in-overbooked-a-link.md)
 - [A snapshot of a damaged date or stamp passed for a loss](bug-a-snapshot-of-a-damaged-date-passed-for-a-loss.md)
 - [A snapshot copied a flipped bit, and the two copies outvoted the sound one](bug-a-snapshot-spread-damage.md)
 - [A sound store steps out for a damaged one](bug-a-sound-copy-gives-way-to-damage.md)
@@ -441,6 +452,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A stolen relay froze a site's link state, beyond its own removal](bug-a-stolen-relay-freezes-link-state.md)
 - [A stolen relay refused its own removal, and every denial](bug-a-stolen-relay-refused-its-own-removal.md)
 - [What a stolen relay told its siblings outlived its removal](bug-a-stolen-relays-lies-outlive-it.md)
+- [After one page had stopped its first transceiver, the other could not negotiate](bug-a-stopped-transceiver-ended-negotiation.md)
 - [A store that got a snapshot refuses all writes, and its proxies stay with it](bug-a-store-refuses-writes-after-a-snapshot.md)
 - [A store that had lost mail said that there was none](bug-a-store-that-lost-mail-said-nothing.md)
 - [A stranger made a TURN server refuse all allocations](bug-a-stranger-cost-a-turn-server-its-lease.md)
@@ -456,6 +468,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A TURN client stays silent after its downlink's queue has drained](bug-a-turn-client-stays-silent-after-a-queue.md)
 - [A TURN secret of any text stopped every join](bug-a-turn-secret-of-any-text-stopped-joins.md)
 - [Packets are late on a TURN client's second pair, if that has carried any data](bug-a-used-turn-pair-takes-a-queue-for-fresh.md)
+- [After an issuer's removal, callers were slow to reach a relay of an earlier version](bug-a-voucher-shuts-out-an-earlier-relay.md)
 - [A WebRTC credential whose home site was removed starts no call](bug-a-webrtc-credential-of-a-removed-site.md)
 - [A WebRTC party with a good credential is refused for its first one's expiry](bug-a-webrtc-party-keeps-its-first-expiry.md)
 - [A WebRTC party swung between two sites after the directory had changed](bug-a-webrtc-party-swings-after-a-removal.md)
@@ -491,15 +504,14 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [An incarnation that missed the answer to its first write took the call back](bug-an-unheard-first-write-took-the-call-back.md)
 - [An old state that nobody had heard of was not found old](bug-an-unheard-state-is-not-found-old.md)
 - [An unpublished `--relay-mbps` was dropped after a fetch](bug-an-unpublished-option-was-dropped.md)
+- [In an upgrade, a leader that stands aside leaves its site with none](bug-an-upgrade-left-a-site-without-a-leader.md)
 - [After an upgrade, new calls still waited for the one-file mailbox](bug-an-upgraded-file-was-waited-for.md)
-- [A WebRTC party is sent packets twice as its edge changes](bug-an-uplinks-copies-pass-a-change-of-edge.md)
 - [Another call's mail kept acknowledged messages from being delivered](bug-another-calls-mail-held-up-messages.md)
 - [One caller turned its attaches into top-priority traffic on a link](bug-attaches-draw-a-flood-of-signals.md)
 - [Audio that was once taken for Opus fell silent](bug-audio-taken-for-opus-fell-silent.md)
 - [The bandwidth of a backup in use was lent again](bug-backups-lent-twice.md)
 - [A ledger stayed overbooked with backups that nobody revoked](bug-backups-that-nobody-revoked.md)
 - [A C app that restarted was never told of an acknowledgement](bug-c-was-not-told-of-an-acknowledgement.md)
-- [One relay that grows slow silences calls for good](bug-calls-go-back-to-a-slow-relay.md)
 - [With one file, messages that a sender had carried over came again](bug-carried-messages-came-again-with-one-file.md)
 - [Changing the keys of a fleet of two stopped new calls](bug-changing-relay-keys-left-no-voter.md)
 - [Adding or removing a site, a cell or a proxy stranded mail](bug-changing-the-fleet-stranded-mail.md)
@@ -535,9 +547,11 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Calls were granted a link that was known to be too narrow](bug-granted-a-link-known-to-be-narrow.md)
 - [The random histories seldom lost a call](bug-histories-seldom-lost-a-call.md)
 - [Hosts that waited to join were cut off](bug-hosts-that-waited-to-join-were-cut-off.md)
+- [Jitter on a last mile made long messages slow](bug-jitter-slowed-long-messages.md)
 - [A long link with jitter counted twice, and its packets were dropped as late](bug-jittery-link-counted-twice.md)
 - [The simulator's judge excuses more than the promises allow](bug-judge-excuses-too-much.md)
 - [The judge blamed relays for a last mile's loss, and for a long first path](bug-judge-false-verdicts.md)
+- [The library dropped large packets that its edge would have carried](bug-key-frames-of-large-packets-were-dropped.md)
 - [The runbook could not change lanes in a fleet of two](bug-lanes-could-not-change-in-a-fleet-of-two.md)
 - [Packets were late after a right clock was stepped, or with a wrong position](bug-late-after-a-clock-was-stepped.md)
 - [A paused or starved relay sent stock clients late packets](bug-late-after-a-relays-pause.md)
@@ -617,6 +631,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The default mailbox acknowledged from one disk](bug-the-one-file-mailbox-acknowledged.md)
 - [The other party could fill a page's storage, and crash its tab](bug-the-other-party-filled-a-pages-storage.md)
 - [The check from outside said "all held" while all four promises broke](bug-the-outside-check-excused-too-much.md)
+- [A call of two sites stays silent if the party that is to move can not](bug-the-party-that-was-to-move-could-not.md)
 - [The Python backend kept an old directory](bug-the-python-backend-kept-an-old-directory.md)
 - [The simulator's short tokens hid worlds that degrade an admitted call](bug-the-simulators-tokens-are-short.md)
 - [The spare connection went on sending a microphone that was muted](bug-the-spare-sent-a-muted-microphone.md)

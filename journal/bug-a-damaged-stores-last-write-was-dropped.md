@@ -1,6 +1,6 @@
 # A store whose etcd could not start took the last write with it
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A live backup makes sound stores report a loss
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 

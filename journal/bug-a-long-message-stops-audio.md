@@ -1,6 +1,6 @@
 # One long message on a thin uplink stops audio, and may never arrive
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A recorded loss is forgotten after clocks were wrong
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 

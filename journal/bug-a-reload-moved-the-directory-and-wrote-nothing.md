@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** A relay remembered which version it had stored, and not where.
 
-**Fix.** When the path changes, it counts nothing as stored, and writes the directory and its promise there. It also copies its proxies' marks, which are then as old as that copy until it restarts.
+**Fix.** When the path changes, it counts nothing as stored, and writes the directory and its promise there. Its proxies' marks [follow too](bug-a-mark-froze-when-its-directory-moved.md).
 
 **Tests.** `a_relay_whose_directory_is_moved_by_a_reload_keeps_its_denials` (fleet).
