@@ -218,6 +218,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Behind a deep queue, audio stopped for as long as the link was narrow](bug-deep-queue.md)
 - [One gateway's loss collapsed the estimate of a whole link](bug-estimate-collapses.md)
 - [Callers from another site kept a ledger overbooked after the fault](bug-guests-overbook-a-site.md)
+- [The library dropped large packets that its edge would have carried](bug-key-frames-of-large-packets-were-dropped.md)
 - [Packets were late after a wrong step that followed many right ones](bug-late-after-many-right-steps.md)
 - [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
 - [Late hosts still kept each other late](bug-late-hosts-kept-each-other-late.md)
@@ -239,6 +240,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A link that is slow and lossy is taken for a narrow one](bug-slow-and-lossy-taken-for-narrow.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
 - [A site's last small relay degraded its own calls](bug-the-last-small-relay.md)
+- [A call of two sites stays silent if the party that is to move can not](bug-the-party-that-was-to-move-could-not.md)
 - [The tickets of a call that had hung up took its bandwidth back](bug-tickets-outlive-a-hang-up.md)
 - [Video whose timestamps lagged was dropped for good](bug-video-that-lagged-fell-silent.md)
 - [A WebRTC party whose only relay failed went slowly to a distant site, or to the wrong one](bug-webrtc-distant-fallback-site.md)
@@ -551,7 +553,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A long link with jitter counted twice, and its packets were dropped as late](bug-jittery-link-counted-twice.md)
 - [The simulator's judge excuses more than the promises allow](bug-judge-excuses-too-much.md)
 - [The judge blamed relays for a last mile's loss, and for a long first path](bug-judge-false-verdicts.md)
-- [The library dropped large packets that its edge would have carried](bug-key-frames-of-large-packets-were-dropped.md)
 - [The runbook could not change lanes in a fleet of two](bug-lanes-could-not-change-in-a-fleet-of-two.md)
 - [Packets were late after a right clock was stepped, or with a wrong position](bug-late-after-a-clock-was-stepped.md)
 - [A paused or starved relay sent stock clients late packets](bug-late-after-a-relays-pause.md)
@@ -631,7 +632,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The default mailbox acknowledged from one disk](bug-the-one-file-mailbox-acknowledged.md)
 - [The other party could fill a page's storage, and crash its tab](bug-the-other-party-filled-a-pages-storage.md)
 - [The check from outside said "all held" while all four promises broke](bug-the-outside-check-excused-too-much.md)
-- [A call of two sites stays silent if the party that is to move can not](bug-the-party-that-was-to-move-could-not.md)
 - [The Python backend kept an old directory](bug-the-python-backend-kept-an-old-directory.md)
 - [The simulator's short tokens hid worlds that degrade an admitted call](bug-the-simulators-tokens-are-short.md)
 - [The spare connection went on sending a microphone that was muted](bug-the-spare-sent-a-muted-microphone.md)

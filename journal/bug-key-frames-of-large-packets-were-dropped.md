@@ -1,6 +1,6 @@
 # The library dropped large packets that its edge would have carried
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 

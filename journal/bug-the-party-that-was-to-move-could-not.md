@@ -1,6 +1,6 @@
 # A call of two sites stays silent if the party that is to move can not
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 

@@ -28,6 +28,9 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - After a short outage, a cell that had been beyond its quota answered `DiskFull` for over 10 s once its mail had expired. `stores/after_a_loss.py full --control` shows that now and then.
 
 **Relays**
+- `has_hung_up_elsewhere` ignores dates, and `Neighbours::is_slow` can compare against a stale trunk. A split site of eight leaves some new calls unanswered (seen).
+- Relays of `072be367` count the signals of later ones as malformed (seen). Vouchers and tickets are judged by different clocks.
+- With longer faults than it has, the test of healing missed some audio on one seed of 90 (seen).
 - An increase is refused whenever its leg has no reservation for a moment (`can_carry`). Seen about 30 times in an empty fleet, as a lone relay failed or a caller went home.
 - A party that joins again without state takes the route on which the call began, with no grant (seen). It was once refused for `capacity` while its only edge had no lease.
 - A relay whose output is policed to 120 kbit/s for each peer stays in use (seen once). That is probably [the slow relay](bug-calls-go-back-to-a-slow-relay.md).
@@ -42,6 +45,8 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - Above 25 Mbit/s a replayed packet can be over 1,024 numbers behind while it is in time. Above 5 Mbit/s, `MAX_INCOMPLETE` may lose what a replay brings.
 
 **WebRTC and TURN**
+- A standby that never saw a denied user's check, but had been told her address, might take her for a silent successor.
+- A party that was given a port which had just been freed lost its call for 13 s or more (seen).
 - A WebRTC call that has outlasted its credential probably dies in a restart of the whole fleet.
 - `ask_for_password` and `Vouched::claims` ask nobody if the party's home is no longer listed. One try held, for a reason that is not known.
 - ICE's unused pairs each hold a TURN audio reservation for 60 s. That may be why one call on a link of 3 Mbit/s had little video.
