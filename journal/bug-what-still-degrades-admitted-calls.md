@@ -27,3 +27,4 @@ It is `low-after-loss`, in the same folder, and showed on about one of that worl
 
 **Tests,** in the order above: `known_issue_a_failover_holds_up_the_video_…`, `known_issue_video_stutters_between_two_distant_…`,
 `known_issue_a_ledger_is_over_for_a_moment_…`, `known_issue_webrtc_calls_on_mobile_networks_…` and `video_recovers_after_a_lone_relay_…`.
+That last one was an expected failure that searched 300 seeds. It held on all of them once, and now runs 30, for time.

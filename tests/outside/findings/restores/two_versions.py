@@ -119,7 +119,7 @@ class Forward:
                     (far if it is near else near).sendall(data)
 
 def salvage_fails():
-    """t-ops' silent-loss, and each of the other two stores has one connection to the unfit one reset, as it asks for the rest of the log. Control: no reset."""
+    """As `gate.py silent-loss`, and each of the other two stores has one connection to the unfit one reset, as it asks for the rest of the log. Control: no reset."""
     with Fleet() as f:
         holder, empty, behind = f.stores; text = f.file(holder).read_text(); at = f.address[holder]
         head, _, rest = text.partition("[listen]"); need(rest, text)
