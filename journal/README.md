@@ -189,6 +189,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [One long message on a thin uplink stops audio, and may never arrive](bug-a-long-message-stops-audio.md)
 - [After a link grew longer, its gateways held up media that would have been in time](bug-a-longer-link-held-up-fresh-media.md)
 - [A relay that was losing packets admitted calls](bug-a-lossy-relay-admitted-calls.md)
+- [With `failOverTurn`, a short mute costs a call its video on a busy link](bug-a-mute-costs-a-turn-call-its-video.md)
 - [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
 - [A page with old storage sent its messages again to a new tab](bug-a-page-resent-to-a-new-tab.md)
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
@@ -363,7 +364,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page that had been offline hung up a call that went on elsewhere](bug-a-lost-page-hung-up-a-live-call.md)
 - [A proxy's mark froze when a reload moved `directory`](bug-a-mark-froze-when-its-directory-moved.md)
 - [A message inside a torn record could pass for the state](bug-a-message-passed-for-a-record.md)
-- [With `failOverTurn`, a short mute costs a call its video on a busy link](bug-a-mute-costs-a-turn-call-its-video.md)
 - [Video stays at the minimum for as long as its sender is muted](bug-a-mute-holds-the-circuit-breaker.md)
 - [A named pipe repeated a message after its reader's death](bug-a-named-pipe-repeated-a-message.md)
 - [A cell that was never published was taken for retired](bug-a-new-cell-was-taken-for-retired.md)

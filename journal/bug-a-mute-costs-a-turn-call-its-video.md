@@ -1,6 +1,6 @@
 # With `failOverTurn`, a short mute costs a call its video on a busy link
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 
@@ -12,4 +12,6 @@ Status: mended
 
 **Cost.** A move from a dead server begins 80 ms later. The spare is used as soon as before.
 
-**Tests.** `a server that still passes RTCP is not taken for dead when the other party mutes` (`clients/js/test/spare.test.mjs`). Among [the findings' cases](../tests/outside/findings/README.md): `pages/turn-pages.mjs mute-costs-video`.
+**What is left.** The case held once after that fix. On later code it showed in two runs of two, with no video for 15 to 17 s. That was not traced.
+
+**Tests.** `a server that still passes RTCP is not taken for dead when the other party mutes` (`clients/js/test/spare.test.mjs`). Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `pages/turn-pages.mjs mute-costs-video`.
