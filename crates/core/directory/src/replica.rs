@@ -306,8 +306,7 @@ impl Replica {
     /// Takes a directory that came by other means, unless it is older than the one held.
     pub fn hold(&mut self, signed: Arc<Signed>) {
         if signed.version() > self.held.version() {
-            let new = signed.pieces.iter().filter(|(name, _)| !self.held.pieces.contains_key(*name));
-            (self.change, self.fetch) = (new.map(|(_, piece)| piece.len()).sum(), None);
+            (self.change, self.fetch) = (signed.pieces_beyond(&self.held).map(<[u8]>::len).sum(), None);
             self.peers.values_mut().for_each(|peer| peer.strikes = 0);
             self.missing = Missing::default();
         }

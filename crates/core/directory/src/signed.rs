@@ -60,6 +60,11 @@ impl Signed {
         format!("{}\n{}", self.head, String::from_utf8_lossy(&text))
     }
 
+    /// Its pieces that `other` lacks, which is all that a holder of `other` has to fetch.
+    pub fn pieces_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a [u8]> {
+        self.pieces.iter().filter(|(name, _)| !other.pieces.contains_key(*name)).map(|(_, piece)| &**piece)
+    }
+
     fn unsigned(text: &str, serial: u64) -> Self {
         let mut pieces = Pieces::new();
         let mut add_level = |bytes: &[u8]| {
@@ -86,4 +91,25 @@ impl fmt::Debug for Signed {
 /// The level of a tree that `names` lists.
 pub(crate) fn join(names: &[Hash], pieces: &Pieces) -> Vec<u8> {
     names.iter().map(|name| &*pieces[name]).collect::<Vec<_>>().concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After an edit the cuts fall into step again by chance, so no number of pieces is the most for every text.
+    #[test]
+    fn a_small_edit_of_the_largest_directory_is_a_few_pieces() {
+        let edit = |seed| {
+            let line = |at| format!("# {:016x}{:016x}{at:011}\n", wire::mix(seed, at), wire::mix(at, seed));
+            let mut text: String = (0..41_000).map(line).collect();
+            let before = Signed::unsigned(&text, 1);
+            let at = (wire::mix(seed, seed) % 100_000) as usize;
+            text.replace_range(at..at + 6, "999");
+            Signed::unsigned(&text, 2).pieces_beyond(&before).count()
+        };
+        let counts: Vec<_> = (0..100).map(edit).collect();
+        assert!(counts.iter().filter(|&&count| count > 10).count() <= 2, "{counts:?}");
+        assert!(counts.iter().sum::<usize>() <= 5 * counts.len(), "{counts:?}");
+    }
 }

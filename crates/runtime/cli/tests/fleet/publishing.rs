@@ -107,12 +107,13 @@ fn a_large_change_reaches_every_relay_though_some_are_killed_paused_and_restarte
     fleet.start();
     all_come_to(&fleet, &fleet.names(), &next);
 
-    // A small change to it is a few pieces.
+    // Of a small change, just the pieces that differ are fetched. How many do depends on the text, which is random.
     let before = fetched(&fleet, "paris/0");
     fs::write(fleet.shared("directory.toml"), next.file().replacen("mbps = 1000.0", "mbps = 999", 1))
         .unwrap();
     fleet.run("publish --wait");
-    assert!(fetched(&fleet, "paris/0") - before <= 10);
+    let differ = signed(&fleet, "", 3).pieces_beyond(&next).count();
+    assert_eq!(fetched(&fleet, "paris/0") - before, differ as u64);
     assert_eq!(call.finish().lost, 0);
 }
 
