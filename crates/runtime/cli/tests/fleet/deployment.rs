@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicU32, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -29,10 +29,15 @@ pub struct Deployment {
     preload: Option<PathBuf>,
 }
 
-/// An address that no other test has: loopback has 16 million.
+/// An address that no other test has. They are counted out, since among so many two that were drawn could be the same.
 pub fn ipv4() -> SocketAddr {
-    let [a, b, c, ..] = secrets::random().0;
-    (Ipv4Addr::new(127, a | 128, b, c.clamp(1, 254)), 7400).into()
+    static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| {
+        let [a, b, c, ..] = secrets::random().0;
+        AtomicU32::new(u32::from_be_bytes([0, a, b, c]))
+    });
+    let number = NEXT.fetch_add(1, Ordering::Relaxed);
+    let [.., a, b] = (number / 254).to_be_bytes();
+    (Ipv4Addr::new(127, 128 + a % 127, b, 1 + (number % 254) as u8), 7400).into()
 }
 
 /// IPv6 has one loopback address, so these differ by port, below those that the kernel hands out.
