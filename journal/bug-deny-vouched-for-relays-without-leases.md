@@ -10,6 +10,9 @@ Status: mended for relays that the command reaches
 
 **Fix.** A relay that gives no vote is asked for its directory, and the command fails while that is behind. Nothing tells the version of a relay that does not answer at all, so the command's word about those holds only once none of `84367a9` is left.
 
+**What is left.** No fix can stop a relay that is out of reach and has no lease. Nor can the command know of one, since any relay may have been rolled back since it last voted.
+Taking the vote from each relay that is silent at a fleet's first ballot would cover an upgrade. It was not built: a newer relay that lost its vote so would keep a lease under its old directory, and miss denials that now stop it.
+
 **Cost.** A command waits a second longer for relays that do not answer.
 
-**Tests.** `a_denial_fails_while_a_relay_that_can_not_vote_shows_an_older_directory` (fleet).
+**Tests.** `a_denial_fails_while_a_relay_that_can_not_vote_shows_an_older_directory` (fleet). Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `upkeep/denial_beside_a_cut_off_old_relay.py`.

@@ -57,7 +57,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 **The operator's tools**
 - `meshline fleet` of `072be367` drops `authority` from a cell's record, and no later run learns it again (seen).
 - A store's address is noted before its cell is published, so a DNS entry that is then corrected is ignored.
-- Taking `mbps=` or `lanes=` off a line changes nothing, and says nothing (seen). A site that is put back can lose former neighbours (seen).
+- A site that is put back can lose former neighbours (seen).
 - `publish` goes on past a relay that is too old to read a directory, so an upgraded one spreads it.
 - An empty CA file, or one endpoint that is listed three times, passes both `--check` and a start (seen).
 - A site's capacity is that of its smallest relay, and can fall by 39% when a fifth joins. Adding relays could then pre-empt admitted calls.
