@@ -8,8 +8,8 @@ Status: mended once the jitter is known, and after a hang-up; open otherwise
 
 **Cause.** [The window for messages](bug-a-long-message-stops-audio.md) was halved by any round trip of 40 ms over the least, so it stayed at one fragment.
 
-**Fix.** It allows for the jitter that the trunk had while the window was unused. After a hang-up there is no audio to protect, so there is no window. With one that allowed a queue of 500 ms, 2 receivers of 560 still left early.
+**Fix.** It allows for the jitter that the trunk had while the window was unused. After a hang-up there is no audio to protect, so it allows a queue of 120 ms, and [the receiver waits](bug-last-words-were-given-up.md).
 
-**What is left.** A burst that begins with the call, or with the jitter, is still slow. Why the receiver left early was not proven: it probably had no note for 2.5 s.
+**What is left.** A burst that begins with the call, or with the jitter, is still slow.
 
 **Tests.** `jitter_is_not_taken_for_a_queue_of_messages` and `a_second_long_message_on_a_thin_uplink_leaves_room_for_audio` (caller), and `media/hang_up_behind_jitter.py`. Expected to fail: `known_issue_a_burst_that_begins_with_the_jitter_is_slow`.

@@ -4,8 +4,7 @@ Testers noted these and had no time to show them. Each comes from reading the co
 One that is shown on real processes gets [a case](../tests/outside/findings/README.md) and an entry of its own.
 
 **Messages**
-- On a machine with over ten times the work that it had cores for, a page that hung up gave up two unacknowledged last messages, and both pages ended settled (`pages/last-words.mjs cell`, seen once).
-  There too, `media/hang_up_behind_jitter.py` had two calls of 16 in which not all came, and a record blamed a last mile for a gap of 0.24 s at a paused edge (`upkeep/each_fault.py pause`). All three held with cores to spare.
+- On a machine with over ten times the work that it had cores for, a record blamed a last mile for a gap of 0.24 s at a paused edge (`upkeep/each_fault.py pause`). That held with cores to spare.
 - An expired run without state may wait without end, while a live one renews its record for mail that it can't take.
 - A packet that is already too old for `meshline_send_media_aged` gets `OK`, and no summary counts it (seen).
 - `Joined` is never renewed, so a party that rings beyond `exp` should not outlive a change of the fleet secret.

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Kind } from "../src/control/format.js";
 import { State } from "../src/state.js";
-import { World, calm, hangUp, say } from "./world.mjs";
+import { STEP_MS, World, calm, hangUp, say, seedNoise } from "./world.mjs";
 
 const MAILBOXES = { "a cell": {}, "one file": { one_file: true }, "no mailbox": { cell: null } };
 
@@ -16,15 +16,19 @@ async function calmWith(claims, seed = 1) {
 }
 
 /** Each page answers a hang-up with its own, and goes as soon as it is settled, as a call does. */
+function actAsCalls({ pages }) {
+  for (const page of pages.filter(({ isAway, unread }) => !isAway && !unread)) {
+    if (page.hasPeerHungUp) hangUp(page);
+    if (page.control.isSettled) page.control.stop(), (page.isAway = true);
+  }
+}
+
+async function runCalls(world, ms) {
+  for (; ms > 0; ms -= STEP_MS) actAsCalls(world), await world.step();
+}
+
 function runToTheEnd(world, meanwhile = () => {}) {
-  return world.runUntil(() => {
-    meanwhile();
-    for (const page of world.pages.filter(({ isAway }) => !isAway)) {
-      if (page.hasPeerHungUp) hangUp(page);
-      if (page.control.isSettled) page.control.stop(), (page.isAway = true);
-    }
-    return world.pages.every(({ isAway }) => isAway);
-  });
+  return world.runUntil(() => (meanwhile(), actAsCalls(world), world.pages.every(({ isAway }) => isAway)));
 }
 
 const WORDS = Array.from({ length: 12 }, (_, place) => `${place}`.padEnd(400, "."));
@@ -36,6 +40,29 @@ for (const [mailbox, claims] of Object.entries(MAILBOXES)) {
     hangUp(a);
     await runToTheEnd(world);
     assert.deepEqual([b.delivered, a.acked], [WORDS, WORDS.length]);
+  });
+
+  test(`they are if either page stands still for some seconds meanwhile, with ${mailbox}`, async () => {
+    const short = [];
+    for (let seed = 0; seed < Number(process.env.SEEDS ?? 24); seed++) {
+      seedNoise(seed);
+      const [world, a, b] = await calmWith(claims, Math.imul(seed, 0x9e3779b1));
+      const standStill = async (page, ms) => (page.pause(), await world.run(ms), page.wake());
+      // A page that has just stood still says that it is leaving before it may send.
+      if (seed % 2) await standStill(a, 2500);
+      world.isStoreDown = seed % 4 === 1;
+      say(a, ...WORDS);
+      hangUp(a);
+      await runCalls(world, 1000 * world.random());
+      world.isStoreDown = false;
+      const page = world.random() < 0.5 ? a : b;
+      page.pause();
+      await runCalls(world, 2000 + 13_000 * world.random());
+      page.wake();
+      await runToTheEnd(world);
+      if (b.delivered.length < WORDS.length) short.push(`seed ${seed}: ${b.delivered.length} came, ${a.acked} acknowledged`);
+    }
+    assert.deepEqual(short, []);
   });
 
   for (const isShared of [true, false]) {

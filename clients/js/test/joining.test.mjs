@@ -367,8 +367,24 @@ test("a page collects the mail of the package of 84367a9 once, from where that h
     const tab = new Tab(b, undefined, storage);
     await world.runUntil(() => tab.ended);
     assert.deepEqual([tab.bodies, tab.call.counts.received], [bodies, 4]);
-    assert.deepEqual(tab.ended, { name: "ended", reason: "peer-hung-up", isSettled: false });
+    assert.deepEqual(tab.ended, { name: "ended", reason: "peer-hung-up", isSettled: false, unacknowledged: 0 });
   }
+});
+
+test("a page that ends is told how many of its messages may not have arrived", async () => {
+  const [world, a, b] = empty();
+  const [sender, receiver] = [new Tab(a), new Tab(b)];
+  sender.call.send("heard");
+  await world.runUntil(() => sender.call.counts.acked === 1);
+  a.isAway = true;
+  receiver.call.hangUp();
+  await world.runUntil(() => receiver.ended);
+  sender.call.send("unheard");
+  sender.call.hangUp();
+  assert.equal(sender.call.send("too late"), 3);
+  a.isAway = false;
+  await world.runUntil(() => sender.ended);
+  assert.deepEqual([receiver.bodies, sender.ended.unacknowledged, receiver.ended.unacknowledged], [["heard"], 2, 0]);
 });
 
 test("a page that is upgraded after its call has ended does not ring", async () => {

@@ -565,7 +565,7 @@ impl Control {
     }
 
     /// Whether no more messages can come from the mailbox, because the next is gone. With one file, a later stream's can.
-    fn has_given_up(&self) -> bool {
+    pub(super) fn has_given_up(&self) -> bool {
         let goes_on = self.findings.has_one_copy && self.incoming.stream() < self.incoming.latest;
         self.collecting.has_given_up(&self.incoming) && !goes_on
     }

@@ -17,6 +17,9 @@ const STEADY_BYTES: usize = 20_000;
 /// The queueing delay above which it is halved, beyond the path's jitter.
 const TARGET: Span = Span::from_millis(40);
 
+/// A party that has hung up has no audio to protect. Much more than this would overflow a thin uplink's queue.
+const TARGET_WITHOUT_MEDIA: Span = Span::from_millis(120);
+
 /// What has had no acknowledgement for this long is taken to be lost. A window that was unused for as long begins afresh.
 const TIMEOUT: Span = Span::from_secs(1);
 
@@ -27,8 +30,6 @@ pub struct Window {
     /// When it last had a burst in flight.
     last_used: Instant,
     has_queued: bool,
-    /// The party has no audio left to protect, and the other will not wait long for its messages.
-    has_hung_up: bool,
     /// How much the RTT varied while it was last unused. No smaller window would lessen that.
     jitter: Span,
 }
@@ -40,7 +41,6 @@ impl Default for Window {
             in_flight: VecDeque::new(),
             last_used: Instant::default(),
             has_queued: false,
-            has_hung_up: false,
             jitter: Span::ZERO,
         }
     }
@@ -48,7 +48,7 @@ impl Default for Window {
 
 impl Window {
     pub fn is_open(&self) -> bool {
-        self.has_hung_up || self.bytes_in_flight() < self.bytes
+        self.bytes_in_flight() < self.bytes
     }
 
     fn bytes_in_flight(&self) -> usize {
@@ -62,8 +62,7 @@ impl Window {
     /// Takes what the `trunk` to the edge has had acknowledged. Only a window that was full grows.
     pub fn review(&mut self, now: Instant, trunk: &trunk::Quality, has_hung_up: bool) {
         self.has_queued |= trunk.scatter >= STEADY;
-        self.has_hung_up = has_hung_up;
-        let target = TARGET + self.jitter;
+        let target = self.jitter + if has_hung_up { TARGET_WITHOUT_MEDIA } else { TARGET };
         let (before, mut is_queued) = (self.bytes_in_flight(), trunk.last_rtt > trunk.rtt + target);
         let has_landed = |sent| sent <= trunk.confirmed && sent < trunk.awaited;
         let is_over = |&mut (sent, _): &mut (Instant, usize)| has_landed(sent) || now >= sent + TIMEOUT;
