@@ -1,6 +1,6 @@
 # A message can be acknowledged after its receiver has ended settled
 
-Status: partly mended
+Status: mended, but for a party that has neither its state nor a cell
 
 **Found by** a tester.
 
@@ -11,8 +11,14 @@ Status: partly mended
 **Fix.** Notes and records say that their incarnation has inherited its goodbye, and its receipts then acknowledge nothing new. It may still be handed such a message, since it can't tell which were acknowledged.
 To record the settling itself would cost each call a third write.
 
-**What the first fix broke.** A tester's receiver resumed among a sender's last words, which then stayed unacknowledged. A state now says whether its party has ended settled, and one that has not acknowledges as ever. An old copy from between the goodbye and the end can't tell, and does too. Only a third write to the record would show it.
+**What the first fix broke.** A tester's receiver resumed among a sender's last words, which then stayed unacknowledged. The second fix had the state say whether its party had ended settled, which an old copy gets wrong.
 
-**Cost.** One more sync at a settled end. If a party joins again without its state between its goodbye and its end, the other's last words may be delivered and stay unacknowledged. Both parties need this version.
+**The third** takes that from the record. It says when its writer [still holds a message](bug-an-expired-run-replaces-a-busy-reader.md), and no party ends settled until it has written one that does not.
+So after such a record, or one without a goodbye, a party acknowledges as ever, with or without its state. And one that is hung up on [has no goodbye](bug-last-words-were-given-up.md) until it has the last words.
 
-**Tests.** `a_party_that_joins_again_after_a_settled_end_…` and `last_words_are_acknowledged_…`, the expected failure `known_issue_a_copy_of_the_state_from_before_…` (the caller's stories), and `recovery/ending.py after-settled` among [the findings' cases](../tests/outside/findings/README.md).
+**Cost.** Without a cell, a party that has hung up itself and joins again leaves the other's last words unacknowledged, though they are delivered. Both parties need this version.
+
+**What is left.** Without a cell, nothing shows a party that has lost its state, or has a copy from before its goodbye, that it has ever hung up. No fix is possible.
+
+**Tests.** `a_party_that_joins_again_after_a_settled_end_…`, `a_copy_of_the_state_from_before_…`, `last_words_are_acknowledged_…` and `and_though_it_has_hung_up_too_…` (the caller's stories), and `recovery/ending.py after-settled` among [the findings' cases](../tests/outside/findings/README.md).
+The random histories no longer excuse such an acknowledgement where there is a sound cell. Expected to fail: `known_issue_without_a_cell_or_its_state_it_acknowledges_more`.

@@ -4,6 +4,7 @@
 mod fleet;
 
 use std::net::UdpSocket;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use fleet::Fleet;
@@ -36,16 +37,29 @@ fn a_bridge_carries_media_for_an_app_that_takes_no_events() {
     assert_eq!(heard.unwrap().payload, b"hello");
 }
 
-/// The receiver is killed each time between printing a message and telling its state file.
 #[test]
 fn the_first_message_of_each_incarnation_of_its_sender_is_printed_once() {
+    let output = tempfile::NamedTempFile::new().unwrap();
+    print_for_two_senders(output.as_file());
+    assert_eq!(std::fs::read_to_string(&output).unwrap(), "ring\nring\n");
+}
+
+#[test]
+fn so_it_is_on_a_pipe() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    let read = std::thread::spawn(|| std::io::read_to_string(reader).unwrap());
+    print_for_two_senders(writer);
+    assert_eq!(read.join().unwrap(), "ring\nring\n");
+}
+
+/// The receiver is killed each time between printing a message and telling its state file.
+fn print_for_two_senders(output: impl AsFd) {
     let (fleet, folder) = (Fleet::start(), tempfile::tempdir().unwrap());
     let ([for_a, for_b], state) = (fleet.call("call"), folder.path().join("b"));
-    let output = tempfile::NamedTempFile::new().unwrap();
     let receiver = || {
         let call =
             Call::join(&for_b, Config { state_file: Some(state.clone()), ..Config::default() }).unwrap();
-        (Printer::open(Some(&state), &call, output.as_file()).unwrap(), call)
+        (Printer::open(Some(&state), &call, &output).unwrap(), call)
     };
     let (mut printer, mut b) = receiver();
     for _ in 0..2 {
@@ -60,5 +74,4 @@ fn the_first_message_of_each_incarnation_of_its_sender_is_printed_once() {
         printer.deliver(&b, seq, &body).unwrap();
         b.next_event(Some(Duration::ZERO));
     }
-    assert_eq!(std::fs::read_to_string(&output).unwrap(), "ring\nring\n");
 }

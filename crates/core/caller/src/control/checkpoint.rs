@@ -45,9 +45,6 @@ pub struct Checkpoint {
     /// Its goodbye answered the other party's.
     #[serde(default)]
     pub(crate) is_answer: bool,
-    /// None of the lineage has ended settled, or has found the goodbye of another that may have.
-    #[serde(default)]
-    pub(crate) is_unsettled: bool,
 }
 
 /// A checkpoint of another format does not decode.
@@ -99,13 +96,17 @@ impl Checkpoint {
             outsiders: Vec::new(),
             hearsay: Hearsay::default(),
             is_answer: false,
-            is_unsettled: true,
         }
     }
 
     /// Whether it was made by the party that `credential` is for. No other can resume from it.
     pub fn belongs_to(&self, credential: &Credential) -> bool {
         self.leg == crate::leg_of(credential)
+    }
+
+    /// Whether the incarnation with this `mark` wrote it, or handed it down.
+    pub fn is_from(&self, mark: MessageStreamId) -> bool {
+        self.lineage.contains(&mark)
     }
 
     /// How many messages the party had sent. The app sends later ones again. If this is an old copy, and they

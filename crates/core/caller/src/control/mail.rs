@@ -217,7 +217,7 @@ impl Control {
     }
 
     /// Asks for a later stream, since another incarnation's has the same numbers in the mailbox as ours.
-    fn leave_stream(&mut self) {
+    pub(super) fn leave_stream(&mut self) {
         self.succession.meet(self.outgoing.stream.unwrap_or(0), None, false);
     }
 
@@ -322,7 +322,10 @@ impl Control {
             events.push_back(Event::ControlFailed(ControlError::NameInUse));
         }
         findings.is_read = true;
-        self.outside.iter_mut().for_each(|it| it.handle_read(now, records.own.as_ref().map(|it| it.version)));
+        if let Some(outside) = &mut self.outside {
+            let is_reading = ours.as_ref().is_some_and(|it| it.is_reading);
+            outside.handle_read(now, records.own.as_ref().map(|it| it.version), is_reading);
+        }
         // This version writes its record before any fragment.
         findings.has_unreadable |= records.theirs.is_none() && highest > 0;
         let is_another_state = ours
@@ -380,10 +383,18 @@ impl Control {
         }
     }
 
+    fn has_written_record(&self) -> bool {
+        self.recorder.stored.as_ref().is_some_and(|it| it.mark == self.outgoing.mark)
+    }
+
     /// Acts on a new version of this party's record.
     fn heed_own_record(&mut self, now: Instant, events: &mut Events) {
-        let Some(record) = self.recorder.stored.clone() else { return };
         let own = self.outgoing.stream;
+        if own.is_none() && self.findings.vouches() && !self.has_written_record() {
+            // Only the record shows whether an earlier incarnation may have ended settled. A state may be an old copy.
+            self.is_late = false;
+        }
+        let Some(record) = self.recorder.stored.clone() else { return };
         if record.mark == self.outgoing.mark {
             (self.succession.is_recorded, self.findings.recorded_at) = (true, now);
             self.store_again();
@@ -427,7 +438,7 @@ impl Control {
         if let Some(Goodbye { refusal, is_answer, is_late, .. }) = record.goodbye {
             self.is_answer = is_answer;
             self.goodbye.get_or_insert(refusal);
-            self.is_late |= is_late || !self.succession.lineage.contains(&record.mark);
+            self.is_late |= is_late || !record.is_reading || !self.findings.vouches();
             if own.is_none() {
                 // No message may follow a goodbye. Those that were carried over came before it.
                 self.restart_outgoing(now, |writer| writer != mark, events);
@@ -652,6 +663,12 @@ impl Control {
         })
     }
 
+    /// See [`Record::is_reading`].
+    fn is_reading(&self) -> bool {
+        let is_ending = self.goodbye.is_some() || self.is_peer_closed() || self.peer_has_hung_up();
+        is_ending && self.needs_checks() && self.incoming.is_reading()
+    }
+
     /// Whether the record lacks something that another incarnation, of either party, could need.
     fn is_record_behind(&self) -> bool {
         let Some(record) = self.own_record() else { return true };
@@ -671,6 +688,7 @@ impl Control {
         let took_stored = record.received.cursor.last != self.incoming.saved.cursor.last
             && (goodbye.is_some() || is_ending && self.was_held_up || record.received.cursor.slot < stored);
         record.goodbye != goodbye
+            || record.is_reading != self.is_reading()
             || passes_stored
             || passes_end
             || took_stored
@@ -703,6 +721,7 @@ impl Control {
                 origin,
                 replaced: self.recorder.stored.as_ref().map_or(Vec::new(), |it| it.replaced_by(origin)),
                 is_stale: self.outgoing.stale,
+                is_reading: self.is_reading(),
                 goodbye: self.own_goodbye(stream),
                 delivered: self.outgoing.receipt,
                 passed: self
@@ -790,7 +809,8 @@ impl Control {
 
     /// Whether there is no more to wait for from the mailbox, and the record says all that it should.
     pub(super) fn has_collected_all(&self) -> bool {
-        let is_recorded = self.findings.is_ours_foreign || !self.is_record_behind();
+        let is_recorded =
+            self.findings.is_ours_foreign || !self.is_record_behind() && !self.recorder.may_say_reading();
         let has_no_need = self.findings.has_one_copy && self.incoming.is_closed();
         let is_empty = if self.has_closed() { self.findings.is_drained } else { self.findings.is_dry };
         has_no_need || is_recorded && (is_empty || self.has_given_up())

@@ -30,12 +30,21 @@ pub struct Outside {
     last: Option<(Option<u64>, Instant)>,
     /// For how long it has been seen not to change.
     pub watched: Span,
+    /// It has said that its writer is reading the last messages.
+    has_seen_reader: bool,
 }
 
 impl Outside {
     pub fn new(mut writers: Vec<MessageStreamId>, mark: MessageStreamId, was_closed: bool) -> Self {
         writers.push(mark);
-        Self { writers, was_closed, has_hung_up: false, last: None, watched: Span::ZERO }
+        Self {
+            writers,
+            was_closed,
+            has_hung_up: false,
+            last: None,
+            watched: Span::ZERO,
+            has_seen_reader: false,
+        }
     }
 
     /// Keeps a later run from taking what was said from outside for said in time.
@@ -48,7 +57,8 @@ impl Outside {
         }
     }
 
-    pub fn handle_read(&mut self, now: Instant, version: Option<u64>) {
+    pub fn handle_read(&mut self, now: Instant, version: Option<u64>, is_reading: bool) {
+        self.has_seen_reader |= is_reading;
         if let Some((before, then)) = self.last.replace((version, now)) {
             let gap = (now - then).min(LONGEST_GAP);
             self.watched = if version == before { self.watched + gap } else { Span::ZERO };
@@ -98,8 +108,10 @@ impl Control {
         let is_over = self.is_peer_closed()
             || record.is_some_and(|it| it.goodbye.is_some())
             || is_heir && outside.was_closed;
-        let has_mail = self.incoming.has_unread() || self.collecting.is_behind(&self.incoming);
-        if !has_joined || is_over {
+        let has_mail = self.incoming.has_unread()
+            || self.collecting.is_behind(&self.incoming)
+            || record.is_some_and(|it| it.is_reading);
+        if !has_joined || is_over && (is_heir || !outside.has_seen_reader) {
             return Some(has_joined);
         } else if !has_mail {
             return Some(false);
@@ -124,7 +136,8 @@ impl Control {
     /// When the record must be written again, so that no such incarnation takes this one for gone.
     pub(super) fn renewal(&self) -> Instant {
         let recorded = self.recorder.stored.as_ref().map_or(0, |it| it.received.cursor.slot);
-        let has_mail = slot::stored(recorded) < self.collecting.highest.max(self.peer_stored);
+        let has_mail = slot::stored(recorded) < self.collecting.highest.max(self.peer_stored)
+            || self.recorder.may_say_reading();
         if has_mail { self.findings.recorded_at + RENEW_AFTER } else { Instant::NEVER }
     }
 }

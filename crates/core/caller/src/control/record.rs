@@ -44,6 +44,9 @@ pub struct Record {
     /// The last message of each other writer that `delivered` has named, the latest last. A later stream may hold them again.
     #[serde(default)]
     pub passed: Vec<MessageId>,
+    /// The call is ending, and its writer holds a message that the app has yet to deal with. So it has not ended settled.
+    #[serde(skip)]
+    pub is_reading: bool,
 }
 
 #[derive(Serialize)]
@@ -53,7 +56,8 @@ struct Written(#[serde(with = "slot")] Slot);
 /// Fields are known by their place, so an empty list is left out only if nothing follows it.
 impl Serialize for Record {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { stream, mark, goodbye, delivered, received, origin, is_stale, replaced, passed } = self;
+        let Self { stream, mark, goodbye, delivered, received, origin, is_stale, replaced, passed, .. } =
+            self;
         let lists = if passed.is_empty() { usize::from(!replaced.is_empty()) } else { 2 };
         let mut fields = serializer.serialize_struct("Record", 7 + lists)?;
         fields.serialize_field("stream", &Written(*stream))?;
@@ -102,19 +106,20 @@ impl Record {
         all[all.len().saturating_sub(PASSED_KEPT)..].into()
     }
 
-    /// The rests of its slots follow it, so that an earlier version can read it, and with it the mail.
+    /// The rests of its slots and `is_reading` follow it, so that an earlier version can read it, and with it the mail.
     pub fn encode(&self) -> Vec<u8> {
         let (mut record, mut rests) = (self.clone(), [0_u16; 4]);
         for (at, rest) in record.slots().zip(&mut rests) {
             (*at, *rest) = (slot::with_rest(slot::stored(*at), 0), slot::rest(*at));
         }
-        wire::encode(&(record, rests))
+        if self.is_reading { wire::encode(&(record, rests, true)) } else { wire::encode(&(record, rests)) }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let Ok((mut record, rests)) = wire::decode::<(Self, [u16; 4])>(bytes) else {
             return wire::decode(bytes).ok().filter(Self::is_sane);
         };
+        record.is_reading = wire::decode::<(Self, [u16; 4], bool)>(bytes).is_ok_and(|it| it.2);
         let is_sane = record.is_sane() && record.slots().all(|at| *at < slot::LAST);
         is_sane.then(|| {
             record.slots().zip(rests).for_each(|(at, rest)| *at = slot::with_rest(slot::stored(*at), rest));
@@ -174,6 +179,11 @@ impl Recorder {
     /// Whether [`Self::write`] may be called.
     pub fn is_idle(&self) -> bool {
         self.version.is_some() && self.writing.is_none()
+    }
+
+    /// Whether the mailbox holds, or may come to hold, a version that [`Record::is_reading`].
+    pub fn may_say_reading(&self) -> bool {
+        self.stored.iter().chain(self.writing.iter().map(|it| &it.0)).any(|it| it.is_reading)
     }
 
     /// Whether an earlier incarnation is known to have left anything in the mailbox.

@@ -323,6 +323,31 @@ fn a_party_that_rings_gives_up_after_a_minute_on_one_whose_last_messages_found_n
 }
 
 #[test]
+fn it_hears_of_the_hang_up_at_once_if_those_messages_can_never_come() {
+    hang_up_behind_refused_messages(false);
+}
+
+#[test]
+#[should_panic(expected = "the hang-up is heard")]
+fn known_issue_it_does_not_if_their_sender_could_resume() {
+    hang_up_behind_refused_messages(true);
+}
+
+fn hang_up_behind_refused_messages(is_durable: bool) {
+    let mut world = World::new(2, true, 1);
+    (world.store.quota, world.options.linger, world.apps[A].durable) = (Some(4), ms(8_000), is_durable);
+    world.join(A);
+    (0..6).for_each(|number| world.send(A, &[number]));
+    world.hang_up(A);
+    world.run(ms(20_000));
+    assert_eq!(world.apps[A].ended().map(|it| (it.unacknowledged, it.settled)), Some((2, true)));
+    world.join(B);
+    world.run(ms(3_000));
+    assert_eq!(world.apps[B].messages().len(), 4);
+    assert!(world.apps[B].saw(&Event::PeerHungUp), "the hang-up is heard");
+}
+
+#[test]
 fn a_party_whose_app_is_busy_with_a_message_stays_for_those_behind_it() {
     let mut world = with_state();
     // This keeps the app from finishing with the first.
@@ -350,6 +375,22 @@ fn last_words_are_acknowledged_though_their_receiver_resumes_among_them() {
     assert_eq!((world.apps[A].acked(), world.apps[B].messages().len()), (40, 40));
 }
 
+/// Its record shows that it had not ended settled.
+#[test]
+fn and_though_it_has_hung_up_too_and_lost_its_state() {
+    let mut world = with_state();
+    world.apps[B].pace = Some(ms(250));
+    (0..40).for_each(|number| world.send(A, &[number]));
+    world.hang_up(A);
+    world.run(ms(1_000));
+    world.hang_up(B);
+    world.run(ms(3_000));
+    world.apps[B].disk = None;
+    world.join(B);
+    world.run(ms(30_000));
+    assert_eq!((world.apps[A].acked(), world.apps[B].messages().pop()), (40, Some(vec![39])));
+}
+
 #[test]
 fn a_party_that_hung_up_in_time_is_not_refused_when_it_is_run_again_too_late() {
     let mut world = World::new(2, true, 1);
@@ -365,9 +406,21 @@ fn a_party_that_hung_up_in_time_is_not_refused_when_it_is_run_again_too_late() {
 }
 
 #[test]
+fn a_copy_of_the_state_from_before_a_settled_end_acknowledges_nothing() {
+    join_again_after_a_settled_end(true, true);
+    join_again_after_a_settled_end(false, true);
+}
+
+#[test]
 #[should_panic(expected = "nothing is acknowledged after its receiver has ended settled")]
-fn known_issue_a_copy_of_the_state_from_before_a_settled_end_acknowledges_more() {
-    let mut world = with_state();
+fn known_issue_without_a_cell_or_its_state_it_acknowledges_more() {
+    join_again_after_a_settled_end(false, false);
+}
+
+fn join_again_after_a_settled_end(has_mailbox: bool, has_copy: bool) {
+    let mut world = World::new(2, has_mailbox, 1);
+    world.apps.iter_mut().for_each(|app| (app.durable, app.pace) = (true, Some(ms(1))));
+    let mut world = world.joined();
     world.apps[A].offline = true;
     world.send(A, b"late");
     world.hang_up(B);
@@ -375,7 +428,7 @@ fn known_issue_a_copy_of_the_state_from_before_a_settled_end_acknowledges_more()
     let copy = world.apps[B].disk.clone();
     world.run(ms(5_000));
     assert!(world.apps[B].ended().is_some_and(|it| it.settled));
-    world.apps[B].disk = copy;
+    world.apps[B].disk = copy.filter(|_| has_copy);
     world.join(B);
     world.apps[A].offline = false;
     world.run(ms(10_000));

@@ -289,9 +289,15 @@ impl History {
             let others = self.lives.iter().filter(|it| it.party != party);
             let acked: Vec<_> = others.flat_map(Life::acked).collect();
             let state = if self.random.random_bool(0.5) { State::Kept } else { State::Missing };
+            let writer = self.world.store.records[party].as_ref().map(|it| it.1);
+            let is_heir = state == State::Kept
+                && writer.is_some_and(|mark| {
+                    self.world.apps[party].disk.as_ref().is_some_and(|it| it.is_from(mark))
+                });
             self.start(party, state);
-            // It may have to wait until any other incarnation has lost the call.
-            self.run(70_000 + 500 * self.sent.len() as u64);
+            // Only a run that is refused as expired, and whose state did not write the record, waits for the lease.
+            let lease = if self.world.is_expired(party) && !is_heir { 65_000 } else { 0 };
+            self.run(lease + 5_000 + 500 * self.sent.len() as u64);
             let got: Vec<_> = self.lives.iter().flat_map(Life::got).map(|it| it.1).collect();
             for (at, id) in acked {
                 assert!(got.contains(&id) || self.may_have_lost(id, at), "message {id} can't be collected");
@@ -418,6 +424,7 @@ impl History {
             self.check_that_messages_flow();
         }
         let first = self.random.random_range(A..=B);
+        let first = if self.world.is_expired(first) { 1 - first } else { first };
         if self.random.random_bool(0.5) {
             self.world.apps[1 - first].caller = None;
         }
@@ -538,7 +545,8 @@ impl History {
         for settled in of(party).filter_map(Life::settled_at) {
             let lacking: Vec<_> = acked
                 .keys()
-                .filter(|id| !has_by(id, settled) && !self.is_by_receipt(id, &acked, &got))
+                .filter(|id| !has_by(id, settled))
+                .filter(|id| self.has_sound_cell() || !self.is_by_receipt(id, &acked, &got))
                 .collect();
             assert!(lacking.is_empty(), "party {party} ended settled without the acknowledged {lacking:?}");
         }
@@ -617,7 +625,7 @@ impl History {
         }
     }
 
-    /// A party that has left can be started again, and give a receipt for a message that nothing had acknowledged.
+    /// Without a cell, a party that has left can be started again without its state, and give a receipt for a message that nothing had acknowledged.
     fn is_by_receipt(
         &self,
         id: &Id,
@@ -729,7 +737,7 @@ fn nor_is_it_if_a_copy_is_left_in_a_cell_that_is_in_doubt() {
     });
 }
 
-/// A party has to collect its mail as it is. Only then is its token minted again.
+/// A party has to collect its mail as it is. Only then may a token be minted again.
 #[test]
 fn nor_is_it_if_tokens_expire_and_parties_are_denied_at_any_moment() {
     play_each("0..1000", 3, |seed, is_loud| {
@@ -744,8 +752,13 @@ fn nor_is_it_if_tokens_expire_and_parties_are_denied_at_any_moment() {
         }
         history.heal();
         history.collect_without_hanging_up();
-        // An expired token can't hang up.
-        [A, B].into_iter().for_each(|party| history.world.set_expired(party, false));
+        // An expired token can't hang up. But once a cell has the other party's goodbye, it must settle as it is.
+        if history.stores == Stores::OneCopy {
+            [A, B].into_iter().for_each(|party| history.world.set_expired(party, false));
+        } else if history.world.is_expired(A) && history.world.is_expired(B) {
+            let party = history.random.random_range(A..=B);
+            history.world.set_expired(party, false);
+        }
         history.finish();
         history.judge(A) + history.judge(B)
     });

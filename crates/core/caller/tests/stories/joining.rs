@@ -296,16 +296,19 @@ fn hanging_up_on_hearing_of_an_expiry_spoils_no_later_token() {
 
 #[test]
 fn a_party_that_was_refused_collects_the_rest_after_its_token_has_expired() {
-    let mut world = with_mail_for_an_expired_token(false, false);
-    world.set_expired(B, false);
-    world.relay(world.apps[B].credential.edges[0].id).mood = Mood::Refusing(Reason::Capacity);
-    world.join(B);
-    world.run(ms(1_500));
-    assert!(world.apps[B].messages().len() < 40);
-    world.set_expired(B, true);
-    world.join(B);
-    world.run(ms(15_000));
-    assert_eq!(world.apps[B].messages().last(), Some(&vec![49]));
+    // Without state it can't tell that the run which was reading has been killed, until that one's lease is over.
+    for (is_durable, lease) in [(true, 0), (false, 63_000)] {
+        let mut world = with_mail_for_an_expired_token(is_durable, false);
+        world.set_expired(B, false);
+        world.relay(world.apps[B].credential.edges[0].id).mood = Mood::Refusing(Reason::Capacity);
+        world.join(B);
+        world.run(ms(1_500));
+        assert!(world.apps[B].messages().len() < 40);
+        world.set_expired(B, true);
+        world.join(B);
+        world.run(ms(lease + 15_000));
+        assert_eq!(world.apps[B].messages().last(), Some(&vec![49]));
+    }
 }
 
 #[test]
@@ -328,16 +331,24 @@ fn what_an_expired_token_says_is_not_sent_however_often_it_is_run() {
 
 #[test]
 fn a_run_with_an_expired_token_does_not_replace_a_party_whose_app_is_busy() {
-    run_beside_a_busy_party(false);
+    run_beside_a_busy_party(false, |_| {});
+}
+
+#[test]
+fn nor_does_it_after_a_hang_up() {
+    run_beside_a_busy_party(true, |_| {});
+    run_beside_a_busy_party(true, |world| world.replaced[0].offline = true);
 }
 
 #[test]
 #[should_panic(expected = "an expired token replaces no party")]
-fn known_issue_after_a_hang_up_it_does() {
-    run_beside_a_busy_party(true);
+fn known_issue_it_does_if_it_has_a_copy_of_that_partys_state() {
+    run_beside_a_busy_party(true, |world| {
+        (world.apps[B].durable, world.apps[B].disk) = (true, world.replaced[0].disk.clone());
+    });
 }
 
-fn run_beside_a_busy_party(has_hung_up: bool) {
+fn run_beside_a_busy_party(has_hung_up: bool, meanwhile: impl Fn(&mut World)) {
     let mut world = World::new(2, true, 1);
     world.apps[B].durable = true;
     let mut world = world.joined();
@@ -351,9 +362,10 @@ fn run_beside_a_busy_party(has_hung_up: bool) {
     let admitted = world.apps[B].pause();
     world.replaced.push(admitted);
     world.apps[B].address.set_port(6_000);
+    meanwhile(&mut world);
     world.join(B);
     world.run(ms(if has_hung_up { 20_000 } else { 150_000 }));
-    world.replaced[0].is_disk_full = false;
+    (world.replaced[0].is_disk_full, world.replaced[0].offline) = (false, false);
     world.run(ms(2_000));
     let end = world.replaced[0].ended().map(|it| it.reason);
     assert_ne!(end, Some(EndReason::Superseded), "an expired token replaces no party");

@@ -211,6 +211,10 @@ impl World {
         self.fleet.expired[party] = is_expired;
     }
 
+    pub fn is_expired(&self, party: usize) -> bool {
+        self.fleet.expired[party]
+    }
+
     /// The store proxy that `party` last asked.
     pub fn proxy(&self, party: usize) -> u8 {
         self.fleet.proxies[party]
