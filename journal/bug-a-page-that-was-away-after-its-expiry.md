@@ -13,3 +13,4 @@ Status: partly mended
 **Not covered.** A stock WebRTC party has no socket, and a token whose issuer was removed is not let in this way.
 
 **Tests.** `a_page_that_came_in_time…` in `crates/core/relay/tests/stories/pages.rs`, and "a page is told if its token has expired…" in `clients/js/test/joining.test.mjs`. The vouching at a new socket was checked only with the tester's script.
+Expected to fail: `known_issue_a_party_that_is_away_for_long_…` in the relay's `webrtc.rs`.

@@ -10,6 +10,9 @@ Status: partly mended
 
 **Fix.** It takes two edges. A load that no edge let in says no goodbye, and takes mail only if its party has a record. A socket that was opened in time lets its leg be admitted for ten minutes.
 
-**Still open.** Only the relay with that socket knows that the page came in time. If the page rings beyond its `exp`, and is then reloaded or loses that socket, it is refused as `expired`. It still collects its mail.
+At first only the relay with that socket knew that the page came in time. Now it gives the page the library's proof of joining, which the page shows in the URL of any later socket. Every edge honours it for ten minutes after `exp`.
 
-**Tests.** "a page that comes too late…", "a party that has been in the call…" and "a page leaves an edge that has a wrong clock…" in `clients/js/test/joining.test.mjs`; `a_page_that_came_in_time…` in `crates/core/relay/tests/stories/pages.rs`; `a_token_has_expired_only…` in `crates/runtime/cli/tests/fleet/pages.rs`.
+**Still open.** A page that rings beyond its `exp`, and is then reloaded, is refused as `expired`. It still collects its mail. As in the library, the proof is not saved: a load that began after `exp` could then [send](bug-an-expired-token-sends-in-its-second-run.md), and replace the one that came in time.
+
+**Tests.** "a page that comes too late…", "a party that has been in the call…" and "a page leaves an edge that has a wrong clock…" in `clients/js/test/joining.test.mjs`; `a_page_that_came_in_time…` in `crates/core/relay/tests/stories/pages.rs`; `a_token_has_expired_only…` and `a_page_that_came_in_time_may_open_another_socket` in `crates/runtime/cli/tests/fleet/pages.rs`.
+Expected to fail: `known_issue_a_page_that_rings_beyond_its_expiry_…` in `joining.test.mjs`.

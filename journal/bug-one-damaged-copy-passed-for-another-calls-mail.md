@@ -14,10 +14,13 @@ At 3.2 s one copy was [taken for all three](bug-unreadable-former-mail-held-up-l
 
 It now takes three failures, so two damaged copies, or one late repeat, are not enough. With the first fragment damaged, the table's last two rows then fell to 0 and 2.
 
-**Cost.** Under a name that another call has used, the first message can wait for three more fetches, and up to 5 s longer if the mailbox was slow or away.
+Last, failures came to count only if they are 5.5 s apart, which outlasts a proxy's timeout of 3 s and the way back. With 2 s of jitter and half of all packets repeated, no story of 100 then lost a message.
+A party that has hung up, and knows of no later stream, keeps the shorter wait.
 
-**What is left.** An answer does not name its copy, so a repeat that is later still is counted, unless a sound copy has come first. The mail is passed over, and the receiver ends unsettled.
-The table counts the stories of 100 that lost a message, before and after the 500 ms began to grow. Each had one damaged copy, and 10% loss and this jitter for 5 s.
+**Cost.** Under a name that another call has used, the first message waits 11 s.
+
+**What is left.** An answer does not name its copy, so three that are later still are counted, unless a sound copy has come first. The mail is passed over, and the receiver ends unsettled.
+The table counts the stories of 100 that lost a message, before and after the 500 ms began to grow, and before the last two changes. Each had one damaged copy, and 10% loss and this jitter for 5 s.
 
 | jitter each way | packets repeated | first fragment damaged | second damaged |
 |---|---|---|---|
@@ -25,7 +28,7 @@ The table counts the stories of 100 that lost a message, before and after the 50
 | 1 s | none | 41, then 3 | 6, then 0 |
 | 2 s | half | 83, then 29 | 50, then 3 |
 
-A full fix needs answers that name their copy, which changes the protocol. The copy that was asked for would not do, since each proxy counts from its own nearest, among the nodes that are up. That was not built.
+A full fix needs answers that name their copy, which changes the protocol. The copy that was asked for would not do, since each proxy counts from its own nearest, among the nodes that are up. That was not built. Edges and proxies of earlier versions would drop the name, so this rule would have to stay beside it.
 
-**Tests.** `one_damaged_copy_does_not_make_the_former_versions_mail_another_calls`, `one_damaged_copy_that_arrives_twice_is_not_taken_for_two`, `one_damaged_copy_in_a_slow_mailbox_is_not_taken_for_two` `nor_for_all_three` and `two_damaged_copies_…`, in `crates/core/caller/tests/stories/versions.rs`.
-What is left is expected to fail there: `known_issue_one_damaged_copy_that_comes_again_much_later_is_taken_for_two`.
+**Tests.** `one_damaged_copy_does_not_make_the_former_versions_mail_another_calls`, `one_damaged_copy_that_arrives_twice_is_not_taken_for_two`, `one_damaged_copy_in_a_slow_mailbox_is_not_taken_for_two` `nor_for_all_three`, `one_damaged_copy_that_comes_again_seconds_later_…` and `two_damaged_copies_…`, in `crates/core/caller/tests/stories/versions.rs`.
+What is left is expected to fail there: `known_issue_one_damaged_copy_whose_answers_are_many_seconds_apart_is_taken_for_three`.

@@ -44,6 +44,8 @@ export class Sockets {
   #wanted = [];
   #edges;
   #token;
+  /** An edge's proof that this load came before its token expired. It is not saved, since a later load has not. */
+  #joined = "";
   #hooks;
 
   /** @param {import("./credential.js").Credential} credential @param {Hooks} hooks */
@@ -102,7 +104,9 @@ export class Sockets {
 
   /** @param {Edge} edge */
   #dial(edge) {
-    const [socket, now] = [new WebSocket(/** @type {string} */ (edge.web)), performance.now()];
+    const url = /** @type {string} */ (edge.web);
+    const query = this.#joined && `${url.includes("?") ? "&" : "?"}joined=${encodeURIComponent(this.#joined)}`;
+    const [socket, now] = [new WebSocket(url + query), performance.now()];
     const link = { socket, began: now, asked: now, isAwaited: true, hasAnswered: false };
     this.#links.set(edge, link);
     socket.onopen = () => {
@@ -113,7 +117,9 @@ export class Sockets {
     socket.onmessage = ({ data }) => {
       Object.assign(link, { isAwaited: false, hasAnswered: true });
       this.#failures.delete(edge);
-      this.#hooks.message(edge, JSON.parse(data));
+      const message = JSON.parse(data);
+      this.#joined = message.joined ?? this.#joined;
+      this.#hooks.message(edge, message);
     };
     socket.onclose = ({ code }) => this.#fail(edge, code);
   }

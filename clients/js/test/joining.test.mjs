@@ -37,12 +37,13 @@ globalThis.WebSocket = class {
   readyState = 0;
 
   constructor(url) {
-    Object.assign(this, routes.get(url));
+    const [route, query] = url.split("?");
+    Object.assign(this, routes.get(route), { query });
     this.tab.sockets.add(this);
   }
 
   get status() {
-    return { type: "status", ...this.tab.status(this.edge) };
+    return { type: "status", ...this.tab.status(this.edge, this) };
   }
 
   send(text) {
@@ -310,6 +311,31 @@ test("a load with an expired token leaves a shared storage to the page that ring
   assert.deepEqual([late.refusal, ringing.ended], ["expired", undefined]);
 });
 
+/** Party A rings until its token has expired, and loses its sockets. Edges then take only a proof of joining. */
+async function ringingTooLong() {
+  const [world, a] = empty();
+  let hasLapsed = false;
+  const status = (_, { query }) => (hasLapsed ? { is_expired: query !== "joined=proof" } : { joined: "proof" });
+  const ringing = new Tab(a, status);
+  await world.run(1000);
+  hasLapsed = true;
+  [...ringing.sockets].forEach((socket) => socket.onclose({ code: 1006 }));
+  await world.run(10_000);
+  return [world, ringing];
+}
+
+test("a page that came in time rings on after its token has expired, though it loses its socket", async () => {
+  const [, ringing] = await ringingTooLong();
+  assert.deepEqual([ringing.refusal, ringing.sockets.size > 0], [undefined, true]);
+});
+
+test("known_issue_a_page_that_rings_beyond_its_expiry_is_refused_if_it_is_reloaded", async () => {
+  const [world, { page, status, storage }] = await ringingTooLong();
+  const reloaded = new Tab(page, status, storage);
+  await world.run(10_000);
+  assert.throws(() => assert.equal(reloaded.refusal, undefined, "it rings on"), /it rings on/);
+});
+
 test("a listener may answer the messages that came before a hang-up", async () => {
   const [world, a, b] = empty();
   const [sender, receiver] = [new Tab(a), new Tab(b)];
@@ -385,6 +411,15 @@ test("a page that ends is told how many of its messages may not have arrived", a
   a.isAway = false;
   await world.runUntil(() => sender.ended);
   assert.deepEqual([receiver.bodies, sender.ended.unacknowledged, receiver.ended.unacknowledged], [["heard"], 2, 0]);
+});
+
+test("known_issue_a_page_that_is_upgraded_without_its_storage_is_handed_the_former_mail_again", async () => {
+  const [world, a, b] = empty({ pages: undefined });
+  await leaveFormerMail(a, ["\x01had", "\x01new", "\x03"]);
+  const tab = new Tab(b);
+  await world.runUntil(() => tab.ended);
+  assert.equal(tab.bodies.at(-1), "new");
+  assert.throws(() => assert.deepEqual(tab.bodies, ["new"], "each comes once"), /each comes once/);
 });
 
 test("a page that is upgraded after its call has ended does not ring", async () => {

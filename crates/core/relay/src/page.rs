@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use ice::Admission;
+use wire::access::Ticket;
 use wire::{Claims, Instant, Leg, RelayId, SiteId, mail};
 
 use crate::signal::Signal;
@@ -88,6 +89,16 @@ impl Relay {
         let is_vouched_for = self.edge.is_vouched_for(now, &mut self.parts, leg, token);
         self.handle_signals(now);
         is_vouched_for
+    }
+
+    /// Proof that a `page` came before its token expired. With it, it may go on waiting on another socket, at any edge.
+    pub fn prove_page_joined(&self, page: &Claims) -> Ticket {
+        self.edge.prove_joining(page)
+    }
+
+    /// Whether a relay of this fleet gave that `proof`.
+    pub fn has_page_joined(&self, page: &Claims, proof: &Ticket) -> bool {
+        self.edge.proves_joining(page, proof)
     }
 
     /// Where the call of `leg` stands.

@@ -29,7 +29,7 @@ const BASELESS_ANSWERS: u8 = 10;
 /// An answer does not say which copy it is from, and may come twice. Those within this time may be from the same one.
 const SAME_COPY: Span = Span::from_millis(500);
 
-/// That is longer by as long as the copy was being asked for, up to this. Answers to those fetches may be under way.
+/// That is longer by this, since answers to earlier fetches may be under way. It outlasts a proxy's timeout and the way back.
 const SLOWEST_ANSWER: Span = Span::from_secs(5);
 
 /// More streams than one ledger has room for.
@@ -56,8 +56,8 @@ pub struct Findings {
     pub has_former: bool,
     /// How often a wanted fragment of the range that is being read did not open: a web page's, say, in a call of the same name.
     strange: u8,
-    /// Until then, no more of those are counted.
-    same_copy_until: Instant,
+    /// Until then, no more of those are counted. The second is for a party in a hurry.
+    same_copy_until: [Instant; 2],
     /// It has held mail with such numbers, whether or not this incarnation has been given any.
     has_low_numbers: bool,
     /// The last of the former version's ranges that a fragment has shown the base of.
@@ -242,11 +242,13 @@ impl Control {
             findings.has_low_numbers = true;
             findings.has_former |= is_authentic;
             if is_wanted && !is_authentic {
-                if now < findings.same_copy_until {
+                // A party that is leaving, and knows of no later stream, waits only as long as it had been asking.
+                let is_hurried = self.goodbye.is_some() && former::contains(self.incoming.latest);
+                if now < findings.same_copy_until[usize::from(is_hurried)] {
                     return;
                 }
-                findings.same_copy_until =
-                    now + SAME_COPY + self.collecting.time_on_copy(now).min(SLOWEST_ANSWER);
+                let under_way = [SLOWEST_ANSWER, self.collecting.time_on_copy(now).min(SLOWEST_ANSWER)];
+                findings.same_copy_until = under_way.map(|it| now + SAME_COPY + it);
                 (findings.strange, number) = (findings.strange.saturating_add(1), wanted);
             }
         }

@@ -376,8 +376,18 @@ fn run_beside_a_busy_party(has_hung_up: bool, meanwhile: impl Fn(&mut World)) {
 
 #[test]
 fn a_party_that_was_let_in_collects_after_its_token_has_expired_though_it_has_no_record() {
+    collect_without_a_record(true);
+}
+
+#[test]
+#[should_panic(expected = "acknowledged mail is collected")]
+fn known_issue_it_can_not_without_its_state() {
+    collect_without_a_record(false);
+}
+
+fn collect_without_a_record(is_durable: bool) {
     let mut world = World::new(2, true, 1);
-    (world.apps[B].durable, world.store.down) = (true, true);
+    (world.apps[B].durable, world.store.down) = (is_durable, true);
     world.join(B);
     world.run(ms(2_000));
     world.edges.values_mut().for_each(|edge| edge.mood = Mood::Undecided);
@@ -389,5 +399,5 @@ fn a_party_that_was_let_in_collects_after_its_token_has_expired_though_it_has_no
     world.set_expired(B, true);
     world.join(B);
     world.run(ms(10_000));
-    assert_eq!(world.apps[B].messages(), [b"ring"]);
+    assert_eq!(world.apps[B].messages(), [b"ring"], "acknowledged mail is collected");
 }

@@ -22,7 +22,8 @@ fn they_outlast_a_cut_of_either_party() {
 }
 
 fn hang_up_and_cut(seed: u64) {
-    let (mut random, mut world) = (ChaCha8Rng::seed_from_u64(seed), World::new(2, seed % 3 != 0, seed));
+    let (mut random, mut world) =
+        (ChaCha8Rng::seed_from_u64(seed), World::new(2, !seed.is_multiple_of(3), seed));
     if seed % 3 == 1 {
         world.store.assurance = Assurance::OneCopy;
     }

@@ -706,12 +706,51 @@ fn nor_for_all_three() {
 /// An answer does not name its copy, so one that comes again and again, while the sound ones are lost or late, looks like all three.
 #[test]
 #[should_panic(expected = "an acknowledged message is delivered")]
-fn known_issue_one_damaged_copy_that_comes_again_much_later_is_taken_for_two() {
+fn known_issue_one_damaged_copy_whose_answers_are_many_seconds_apart_is_taken_for_three() {
+    for seed in 0..100 {
+        let mut world = with_one_damaged_copy(1, seed);
+        let fair = world.weather;
+        world.weather = Weather { jitter: ms(20_000), duplication: 0.5, ..fair };
+        world.join(B);
+        world.run(ms(40_000));
+        world.weather = fair;
+        world.run(ms(30_000));
+        assert_eq!(
+            world.apps[B].messages().concat(),
+            [1, 2],
+            "an acknowledged message is delivered: seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn one_damaged_copy_that_comes_again_seconds_later_is_not_taken_for_two() {
     for seed in 0..100 {
         let world = with_one_damaged_copy(1, seed);
         let weather = Weather { jitter: ms(2_000), duplication: 0.5, ..world.weather };
         assert_eq!(collect_in(world, weather), [1, 2], "an acknowledged message is delivered: seed {seed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "its messages do not wait")]
+fn known_issue_an_upgraded_sender_waits_for_the_upgrade_of_its_cells_proxies() {
+    let mut world = World::new(1, true, 1);
+    store(&mut world, A, 0, message(1));
+    (world.store.has_earlier_proxies, world.apps[A].durable) = (true, true);
+    // A party that resumes reads the mailbox before it writes.
+    for is_offline in [true, false] {
+        world.apps[A].offline = is_offline;
+        world.join(A);
+        world.run(ms(100));
+    }
+    world.send(A, &[2]);
+    world.run(ms(10_000));
+    let before = world.apps[A].acked();
+    world.store.has_earlier_proxies = false;
+    world.run(ms(10_000));
+    assert_eq!(world.apps[A].acked(), 1);
+    assert_eq!(before, 1, "its messages do not wait");
 }
 
 #[test]

@@ -137,6 +137,15 @@ impl Edge {
             || self.edge_state.vouched.claims(now, parts, token, None).is_some()
     }
 
+    /// See [`wire::access::Down::Joined`].
+    pub fn prove_joining(&self, page: &wire::Claims) -> wire::access::Ticket {
+        self.edge_state.seal.prove_joining(page.leg(), page.exp)
+    }
+
+    pub fn proves_joining(&self, page: &wire::Claims, proof: &wire::access::Ticket) -> bool {
+        self.edge_state.seal.proves_joining(proof, page.leg(), page.exp)
+    }
+
     /// Tells the token of a page to a `candidate` that has offered to be its next edge.
     pub fn share_page(&mut self, now: Instant, parts: &mut Parts, candidate: RelayId, leg: Leg) {
         let is_edge = parts.ports.get(&leg).is_some_and(|port| port.is_webrtc);

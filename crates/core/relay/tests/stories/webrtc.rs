@@ -117,6 +117,22 @@ fn a_call_older_than_its_credentials_loses_nothing_to_a_restart_of_every_relay_i
 }
 
 #[test]
+#[should_panic(expected = "its edge answers it again")]
+fn known_issue_a_party_that_is_away_for_long_after_its_credential_has_expired_can_not_come_back() {
+    let is_answered = |age_s, away_s| {
+        let mut world = three_sites(100.0);
+        let (credentials, [a, _]) = call(&mut world, VideoRate::NONE);
+        world.run(Span::from_secs(age_s));
+        let edge = edge_of(&mut world, a);
+        cut_off(&mut world, a, true);
+        world.run(Span::from_secs(away_s));
+        answers(&mut world, edge, &ice(&credentials[0])) > 0
+    };
+    assert!(is_answered(0, 25) && is_answered(62, 5), "neither the absence nor the expiry alone does it");
+    assert!(is_answered(62, 25), "its edge answers it again");
+}
+
+#[test]
 fn a_forged_source_is_sent_no_more_than_came_from_it_and_no_media() {
     let mut world = three_sites(100.0);
     let (credentials, parties) = call(&mut world, VideoRate::NONE);

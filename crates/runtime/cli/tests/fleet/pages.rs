@@ -194,6 +194,25 @@ fn a_token_has_expired_only_for_a_page_that_came_too_late() {
 }
 
 #[test]
+fn a_page_that_came_in_time_may_open_another_socket() {
+    let (fleet, certificate) = start();
+    fleet.run("mint --from london --to london --valid-s 6 a.json b.json");
+    let [a, b] = fleet.credentials();
+    let status = |credential: &Credential, proof: &str| {
+        let mut credential = credential.clone();
+        credential.edges[0].web.iter_mut().for_each(|url| *url += &format!("/?joined={proof}"));
+        let mut page = Page::open(&credential, &certificate).unwrap();
+        page.send(json!({ "type": "status", "stand_by": false }));
+        page.read()
+    };
+    let proof = status(&a, "")["joined"].as_str().unwrap().to_owned();
+    eventually("the proof is of no use to another page", || status(&b, &proof)["is_expired"] == true);
+    let [without, with] = ["", &proof].map(|proof| status(&a, proof));
+    assert!(without["is_expired"] == true && without["joined"].is_null());
+    assert!(with["is_expired"] == false);
+}
+
+#[test]
 fn a_page_whose_home_is_not_listed_has_a_socket_only_at_the_edges_that_its_token_names() {
     let (fleet, certificate) = start();
     let [a, _] = fleet.mint("london", "london");

@@ -1,11 +1,20 @@
 //! The messages on a page's socket after its first, which is its token. Each is one JSON object.
 
-use base64::prelude::{BASE64_STANDARD, Engine};
+use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use relay::{ForPage, PageRoute, PageStatus};
 use serde::{Deserialize, Serialize};
 use wire::RelayId;
-use wire::access::Reason;
+use wire::access::{Reason, Ticket};
 use wire::mail::{Assurance, MAX_FRAGMENT, MessageFragment, Record, Rejection, Reply};
+
+/// Begins a parameter of a socket's URL. A relay of an earlier version ignores it there.
+const JOINED: &str = "joined=";
+
+/// The proof of joining in the `query` of a socket's URL.
+pub(super) fn proof_in(query: &str) -> Option<Ticket> {
+    let text = query.split('&').find_map(|it| it.strip_prefix(JOINED))?;
+    BASE64_URL_SAFE_NO_PAD.decode(text).ok().map(Ticket)
+}
 
 /// A message from a page. Any may be lost in the overlay, so a page retransmits until it is answered.
 #[derive(Deserialize)]
@@ -42,6 +51,9 @@ pub(super) enum Down {
         is_cut_off: bool,
         refusal: Option<Refusal>,
         route: Option<PageRoute>,
+        /// Proof that the page came in time, in the first status of a socket. The URL of a later one has it as [`JOINED`].
+        #[serde(skip_serializing_if = "Option::is_none")]
+        joined: Option<String>,
     },
     Note {
         from: RelayId,
@@ -109,10 +121,12 @@ impl Down {
     pub fn status(
         PageStatus { is_admitted, is_heard, is_cut_off, refusal, route }: PageStatus,
         is_expired: bool,
+        joined: Option<Ticket>,
     ) -> Self {
         let refusal = refusal
             .map(|it| Refusal { reason: it.reason, retry_after_ms: it.retry_after.as_millis_f64() as u64 });
-        Self::Status { is_admitted, is_heard, is_expired, is_cut_off, refusal, route }
+        let joined = joined.map(|it| BASE64_URL_SAFE_NO_PAD.encode(it.0));
+        Self::Status { is_admitted, is_heard, is_expired, is_cut_off, refusal, route, joined }
     }
 }
 
