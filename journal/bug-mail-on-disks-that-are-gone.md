@@ -17,12 +17,12 @@ Files that are copied back [are noticed at any age](bug-a-young-backup-passed-fo
 
 So are snapshots, unless all three machines are rebooted: under its unit, a store notes how far its cell has come in `/run`, which is in memory.
 
-A running party of the library notices too, if it had seen the cell further on than the backup: a write of its record takes a version that was already given, or an answer that has that write shows less of the other party than one before it (`control/continuity.rs`).
-It reports that mail may be lost, and ends unsettled. A party that has restarted since, and a page, keep no such evidence. It would take a new field in their state, and was not built.
+A party of the library notices too, if it had seen the cell further on than the backup: a write of its record takes a version that was already given, or an answer that has that write shows less of the other party than one before it (`control/continuity.rs`).
+It reports that mail may be lost, and ends unsettled. Its state keeps what it had seen when that was last saved, so it also notices after a restart. A page keeps no such evidence.
 
 **What can't be told.** Take a snapshot of each whole disk at time T, and start everything from it at T + d. Or cut the power at T, and start everything at T + d. Every disk, every memory and every clock is the same in both, the sender has left, and the receiver has yet to join.
 So any rule answers the receiver alike in both: either it vouches after the restore, or it refuses to after the power cut. The only choice is for which d it does which, and that is `longest_outage_s`.
 At 0 no restore of disks is missed, and every call that began before a start of all three stores ends unsettled. The default keeps the promise for a power cut of some minutes, which is far more common than a restore of a whole fleet to a backup that young.
 
-**Tests.** `a_party_that_has_seen_its_cell_further_on_does_not_end_settled` (caller), `young_snapshots_of_all_disks_are_noticed_if_a_machine_was_not_rebooted`, `a_restore_that_no_witness_and_no_proxy_outlives_is_noticed_by_its_age` and `a_restore_of_two_disks_…` (store). Expected to fail: `known_issue_mail_that_was_only_on_lost_disks_is_not_delivered` (caller), and
+**Tests.** `a_party_that_has_seen_its_cell_further_on_does_not_end_settled` and `a_party_whose_state_has_seen_…` (caller), `young_snapshots_of_all_disks_are_noticed_if_a_machine_was_not_rebooted`, `a_restore_that_no_witness_and_no_proxy_outlives_is_noticed_by_its_age` and `a_restore_of_two_disks_…` (store). Expected to fail: `known_issue_mail_that_was_only_on_lost_disks_is_not_delivered` (caller), and
 `known_issue_a_restore_that_no_witness_and_no_proxy_outlives_is_not_noticed` (store), whose snapshots are seconds old. `a_garbled_database_under_the_highest_log_does_not_keep_the_cell_down` needs the opposite answer after a power cut.

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use wire::access::{Refusal, Ticket};
 use wire::{Credential, Leg};
 
+use super::continuity::Versions;
 use super::fragment::{Cursor, MessageFragment, MessageStreamId};
 use super::incoming::Progress;
 use super::slot::{self, Slot};
@@ -45,6 +46,9 @@ pub struct Checkpoint {
     /// Its goodbye answered the other party's.
     #[serde(default)]
     pub(crate) is_answer: bool,
+    /// How far the lineage has seen its mailbox come.
+    #[serde(default)]
+    pub(crate) seen: Versions,
 }
 
 /// A checkpoint of another format does not decode.
@@ -96,6 +100,7 @@ impl Checkpoint {
             outsiders: Vec::new(),
             hearsay: Hearsay::default(),
             is_answer: false,
+            seen: Versions::default(),
         }
     }
 

@@ -5,11 +5,13 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
+
 /// How many writes are remembered. No answer is as late as that.
 const WRITES_KEPT: usize = 64;
 
 /// What only grows in a cell that loses nothing.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
     /// Of this party's record.
     pub own: u64,
@@ -21,8 +23,8 @@ pub struct Versions {
 
 #[derive(Default)]
 pub struct Continuity {
-    /// The most that any answer has shown.
-    seen: Versions,
+    /// The most that any answer has shown, also to the incarnations whose state this one has.
+    pub seen: Versions,
     /// The highest version that this incarnation has tried to write, and what it had seen before it first did.
     furthest_write: (u64, Versions),
     /// The stamps of its last writes, each with whether its version had been taken before it was first sent.
@@ -31,6 +33,11 @@ pub struct Continuity {
 }
 
 impl Continuity {
+    /// Goes on from what earlier incarnations had `seen`, which was before any write of this one.
+    pub fn new(seen: Versions) -> Self {
+        Self { seen, ..Self::default() }
+    }
+
     /// Notes that the record with this `stamp` is being sent, to be this `version`.
     pub fn handle_write(&mut self, version: u64, stamp: u32) {
         if version > self.furthest_write.0 {

@@ -10,7 +10,7 @@ use wire::access::{Reason, Refusal};
 use wire::mail::{Claim, Request};
 
 use super::Post;
-use super::continuity::Continuity;
+use super::continuity::{Continuity, Versions};
 use super::fragment::{Cursor, MessageId};
 use super::incoming::{MARKS_KEPT, Progress};
 use super::slot::{self, Slot};
@@ -164,7 +164,7 @@ pub struct Recorder {
 
 impl Recorder {
     /// An incarnation that `may_be_first` tries to write without reading, which saves a round trip if it is.
-    pub fn new(may_be_first: bool) -> Self {
+    pub fn new(may_be_first: bool, seen: Versions) -> Self {
         let version = may_be_first.then_some(0);
         Self {
             version,
@@ -172,7 +172,7 @@ impl Recorder {
             writing: None,
             retry: Backoff::default(),
             is_in_doubt: false,
-            continuity: Continuity::default(),
+            continuity: Continuity::new(seen),
         }
     }
 

@@ -110,6 +110,39 @@ fn a_party_that_has_seen_its_cell_further_on_does_not_end_settled() {
     }
 }
 
+/// The same, and B is killed before the restore. It comes back with its state. Without a restore that shows no loss.
+#[test]
+fn a_party_whose_state_has_seen_its_cell_further_on_does_not_end_settled() {
+    for (is_own_record_lost, is_restored) in [(true, true), (false, true), (true, false), (false, false)] {
+        let mut world = World::new(2, true, 1);
+        world.apps[B].durable = true;
+        world.join(if is_own_record_lost { A } else { B });
+        world.run(ms(2_000));
+        let backup = world.store.clone();
+        world.join(if is_own_record_lost { B } else { A });
+        world.run(ms(2_000));
+        world.apps[B].offline = true;
+        world.send(A, b"hello");
+        world.run(ms(5_000));
+        world.apps[B].offline = false;
+        world.run(ms(5_000));
+        world.apps[B].caller = None;
+        world.send(A, b"last");
+        world.run(ms(5_000));
+        assert_eq!(world.apps[A].acked(), 2);
+        world.apps[A].caller = None;
+        if is_restored {
+            world.store = backup;
+        }
+        world.join(B);
+        world.run(ms(3_000));
+        world.hang_up(B);
+        world.run(ms(90_000));
+        let told = (world.apps[B].saw(&FORGOTTEN), world.apps[B].ended().map(|summary| summary.settled));
+        assert_eq!(told, (is_restored, Some(!is_restored)), "{is_own_record_lost}");
+    }
+}
+
 fn delivered(world: &World, party: usize) -> Vec<u64> {
     world.apps[party].pick(|event| if let Event::Delivered { seq } = event { Some(*seq) } else { None })
 }
