@@ -12,4 +12,8 @@ Status: partly mended
 
 **What is left.** Such a backup of a store that is stopped, or in its last second, leaves the same traces as files that are copied back. A possible loss is then reported if two stores start together.
 
+**Why there is no fix.** A hard link also raises a file's number of links, and changes no folder. But suppose that the links are made, and an older backup is then copied over each file with `cp -p`.
+Each file has the same inode and links, a `ctime` later than its `mtime`, and an unchanged folder, just as without that restore. So a rule that excuses the links hides that restore.
+
 **Tests.** `a_backup_that_touches_a_running_stores_files_does_not_make_them_stale` (`store/age.rs`), and the cases `restores/sound_stores.py backup`, with and without `--tar`.
+Expected to fail: `known_issue_a_backup_by_hard_links_…`. `files_that_have_hard_links_and_are_restored_in_place_are_stale` needs the opposite answer.

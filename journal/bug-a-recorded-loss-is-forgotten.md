@@ -12,9 +12,12 @@ Status: partly mended
 
 **Cost.** If the backend's clock was ahead too, new calls are told of the loss until that call's time has come.
 
-A store also remembers the date that it disputed, and when that would come by its monotonic clock. If its wall clock gets there sooner, it has been put forward. Two such stores restore the date. At first one could, so one clock that jumped struck every call. A file has one clock, and acknowledges nothing, so it does not.
+The cell also keeps the date that was disputed, and each store works out when that would come by its monotonic clock. If its wall clock gets there sooner, it has been put forward. Two such stores restore the date.
+At first each store kept that date in memory, and forgot it in a restart. Now one that finds it passed as it starts also votes for it. So it returns falsely if two stores are off just as it comes, and the third does not see it come.
+At first one could, so one clock that jumped struck every call. A file has one clock, and acknowledges nothing, so it does not.
 
-**What is left.** If no proxy's mark outlives the loss, only the clocks can tell. Four that are behind together hide it while they are, and for good if two stores are restarted before they are right. So does a backend that was ahead with the stores.
+**What is left.** If no proxy's mark outlives the loss, only the clocks can tell. Four that are behind together hide it while they are, and for good if they stay so until they have reached that date. So does a backend that was ahead with the stores.
 In each case the disks and clocks are just as after a loss that was dated ahead, which must be brought back. A store that is down can't withdraw its dispute.
 
-**Tests.** `a_date_that_was_brought_back_returns_when_two_stores_clocks_are_put_forward_and_not_for_one` (store), the case `restores/two_versions.py one-clock`, `a_date_that_was_brought_back_returns_only_if_the_clock_is_put_forward_to_it`, `a_dispute_is_withdrawn_once_its_clock_is_right` and `a_loss_that_the_gates_have_recorded_is_still_barred_from_going_back_before_its_calls` (`etcd/`), and the case `restores/loss_forgotten.py`.
+**Tests.** Expected to fail: `known_issue_a_recorded_loss_is_forgotten_while_…` (store).
+The fixes: `a_date_that_was_brought_back_returns_though_the_stores_have_restarted_since` and `a_date_that_was_brought_back_returns_when_two_stores_clocks_are_put_forward_and_not_for_one` (store), the case `restores/two_versions.py one-clock`, `a_date_that_was_brought_back_returns_only_if_the_clock_is_put_forward_to_it`, `a_dispute_is_withdrawn_once_its_clock_is_right` and `a_loss_that_the_gates_have_recorded_is_still_barred_from_going_back_before_its_calls` (`etcd/`), and the case `restores/loss_forgotten.py`.

@@ -14,3 +14,4 @@ etcd also sends snapshots by itself, to a follower that was paused. The gate see
 **Cost.** Two databases that differ [mostly show which is damaged](bug-a-damaged-ledgers-store-sends-a-snapshot.md). If both are, or the damage is to a fragment that an earlier proxy wrote, or to bytes that the mailbox does not use, the cell has no node to spare until that expires or the operator decides. A copy that etcd made serves until it has been hashed twice.
 
 **Tests.** `a_store_that_was_off_for_long_does_not_copy_the_leaders_damage` and `a_snapshot_and_its_sender_do_not_outvote_the_sound_copy` (store).
+Expected to fail: `known_issue_a_store_that_needs_a_snapshot_stays_out_beside_two_damaged_databases`.

@@ -12,6 +12,8 @@
 //! d                           in etcd, a copy of that, which shows if it is damaged
 //! c <store or call>           in etcd, a time before which that is not to be brought back
 //! e <store>                   in etcd, a time that it is to return to, if two stores say so
+//! e date                      in etcd, the last such time that a store has disputed, until it has come
+//! e clocks                    in etcd, empty: a proxy asks each store to write its clock
 //! w                           in etcd, the name of the proxy that wrote last
 //! w <name>                    in etcd, empty: written with each of that proxy's batches
 //! q                           empty; in etcd, written where nodes might else disagree on whether anything was
@@ -36,6 +38,8 @@ pub const HISTORY: &[u8] = b"h";
 
 pub const HISTORY_AGE: &[u8] = b"a";
 pub const HISTORY_COPY: &[u8] = b"d";
+pub const DISPUTED_DATE: &[u8] = b"e date";
+pub const CLOCKS_WANTED: &[u8] = b"e clocks";
 
 /// The key that says whose [stamp](crate::etcd::watermark) is the latest.
 pub const LAST_WRITER: &[u8] = b"w";

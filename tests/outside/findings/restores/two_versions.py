@@ -50,6 +50,35 @@ def mixed_deadlock():
         up = f.serving(None, 60); show(f)
         return not up, f"the cell {'serves: ' + str(collect(f, *mail)) if up else 'is still down 60 s after the cause has gone'}"
 
+def mixed_last_write():
+    """As `gate.py silent-loss`, in a cell of two versions. The store with the last write is the earlier one, or with --holder-new the
+    only later one. With --garbled its database is, and it is upgraded if the log says so. --before takes $BEFORE for $LAST. Control: its etcd can start."""
+    earlier, is_garbled = OLD if "--before" in sys.argv else os.environ.get("LAST"), "--garbled" in sys.argv and not CONTROL
+    with Fleet() as f:
+        holder, empty, behind = f.stores
+        old = [empty, behind] if "--holder-new" in sys.argv else [holder, behind] if "--one-new" in sys.argv else [holder]
+        start = lambda: [f.start(it, program=earlier if it in old else None) for it in f.address]
+        start(); need(f.serving(), "no start"); time.sleep(2.1); f.kill(behind); time.sleep(4)
+        a, b = f.mint(); sender = f.join(a); sender.send(["first"])
+        need(until(lambda: sender.told() == 1, 20), "not acknowledged"); time.sleep(5); sender.send(["last"])
+        need(until(lambda: sender.told() == 2, 20, 0.001), "not acknowledged")
+        f.kill(*f.address); sender.kill(); shutil.rmtree(f.data(empty))
+        if is_garbled: (f.data(holder) / "member/snap/db").write_bytes(b"\7" * 65536)
+        with contextlib.nullcontext() if CONTROL or is_garbled else port_taken(f, holder): start(); time.sleep(15)
+        if is_garbled and "upgrade that store" in f.log(empty): f.kill(holder); f.start(holder)
+        up = f.serving(None, 90); time.sleep(5); show(f, 14); got = collect(f, ["first", "last"], b, 10)
+        return got != (2, [], True), f"2 were acknowledged; the cell serves: {bool(up)}; messages, errors, settled: {got}"
+
+def mixed_false_loss():
+    """As `gate.py false-loss`, and the store that then hosts has $LAST. No write is at risk. Control: it has this version."""
+    with Fleet() as f:
+        unfit, host, old = f.stores
+        f.start_all(); cp(f.data(old), f.folder / "backup"); mail = leave_mail(f); time.sleep(5)
+        f.kill(*f.stores); cp(f.folder / "backup", f.data(old))
+        with port_taken(f, unfit): f.start(unfit, old); f.start(host, program=None if CONTROL else os.environ.get("LAST")); time.sleep(10)
+        need(f.serving(None, 90), "the cell did not return"); show(f); got = collect(f, *mail)
+        return got != (3, [], True), f"messages, errors, settled: {got}"
+
 def full_upgrade():
     """An old cell is beyond etcd's own quota (`quota_mib` was lowered), and hands out its mail. Its stores are restarted with the new program. Control: with the old."""
     expires = "--expires" in sys.argv

@@ -373,6 +373,77 @@ fn three_stores_whose_clocks_are_behind_hide_no_loss() {
 }
 
 #[test]
+fn three_stores_whose_clocks_are_behind_hide_no_loss_if_they_restart_before_a_proxy_comes() {
+    let mut rig = skewed();
+    let lost = lose_with_clocks(&mut rig, Disk::Empty, [-1; 3]);
+    rig.restart_all([Disk::Kept; 3]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+/// Steps the clock of a running store, and waits until its disk has that time.
+fn set_clock(rig: &Rig, place: usize, hours: i64) {
+    let data_dir = &rig.cell.config(place).data_dir;
+    let file = std::fs::File::options().write(true).open(data_dir.with_extension("clock"));
+    file.unwrap().write_all_at(&(hours * 3_600).to_ne_bytes(), 0).unwrap();
+    let held = || std::fs::read_to_string(data_dir.join("held")).ok()?.split(' ').next()?.parse::<i64>().ok();
+    wait_until("the store to see it", || {
+        held().is_some_and(|held| held.abs_diff(token().since as i64 + hours * 3_600) < 60)
+    });
+}
+
+/// The cell is then just like one that was founded an hour ago, by clocks that were right.
+#[test]
+#[should_panic(expected = "a store that has lost mail says so")]
+fn known_issue_slow_clocks_hide_a_loss_if_they_are_set_right_and_restarted_before_a_proxy_comes() {
+    let mut rig = skewed();
+    let lost = lose_with_clocks(&mut rig, Disk::Empty, [-1; 3]);
+    (0..3).for_each(|place| set_clock(&rig, place, 0));
+    rig.restart_all([Disk::Kept; 3]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+/// The stores' and the backend's clocks are the right ones here, so this process is an hour ahead.
+#[test]
+#[should_panic(expected = "a call that nothing has struck is told of no loss")]
+fn known_issue_a_first_proxy_whose_clock_is_ahead_reports_a_loss_to_new_calls() {
+    let mut rig = skewed();
+    start_with_clocks(&mut rig, [-1; 3]);
+    let new = Validity { since: token().since - 3_600 + 1, ..token() };
+    let told = collect(&rig.proxy(0, 3), 1, new).1;
+    assert_eq!(told, Assurance::Replicated, "a call that nothing has struck is told of no loss");
+}
+
+/// Founds a cell with clocks that are an hour later than this process's, steps them back, and waits for the date to follow.
+/// Returns a proxy, and a call that began before the founding by the first time.
+fn bring_the_date_back(rig: &mut Rig) -> (Mailbox, Validity) {
+    let earlier = Validity { since: token().since + 3_600 - 60, ..token() };
+    start_with_clocks(rig, [1; 3]);
+    let proxy = rig.proxy(0, 3);
+    assert_eq!(collect(&proxy, 1, earlier).1, Assurance::Unknown);
+    (0..3).for_each(|place| set_clock(rig, place, 0));
+    wait_until("the date to be brought back", || collect(&proxy, 2, token()).1 == Assurance::Replicated);
+    (proxy, earlier)
+}
+
+/// The first time is the right one here, so this process is behind too.
+#[test]
+#[should_panic(expected = "a recorded loss is still told")]
+fn known_issue_a_recorded_loss_is_forgotten_while_the_stores_and_a_proxy_are_behind() {
+    let mut rig = skewed();
+    let (proxy, lost) = bring_the_date_back(&mut rig);
+    assert_eq!(collect(&proxy, 1, lost).1, Assurance::Unknown, "a recorded loss is still told");
+}
+
+#[test]
+fn a_date_that_was_brought_back_returns_though_the_stores_have_restarted_since() {
+    let mut rig = skewed();
+    let (proxy, lost) = bring_the_date_back(&mut rig);
+    rig.restart_all([Disk::Kept; 3]);
+    (0..2).for_each(|place| set_clock(&rig, place, 1));
+    wait_until("the date to return", || collect(&proxy, 1, lost).1 == Assurance::Unknown);
+}
+
+#[test]
 fn one_store_whose_clock_is_ahead_keeps_no_new_call_from_being_acknowledged() {
     let mut rig = skewed();
     start_with_clocks(&mut rig, [0, 1, 0]);

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::process::{Child, Stdio};
 use std::thread::{scope, sleep};
@@ -27,14 +27,18 @@ fn log(rig: &Rig, place: usize) -> String {
     fs::read_to_string(order(rig, place, "log")).unwrap()
 }
 
+/// Has the etcd at `address` carry out a `request`.
+fn post(address: SocketAddr, request: &str, json: &str) -> Option<()> {
+    let (mut etcd, mut answer) = (TcpStream::connect(address).ok()?, String::new());
+    let request = format!("POST /v3/kv/{request} HTTP/1.0\r\nContent-Length: {}\r\n\r\n{json}", json.len());
+    etcd.write_all(request.as_bytes()).ok()?;
+    etcd.read_to_string(&mut answer).ok().filter(|_| answer.contains("revision")).map(drop)
+}
+
 /// Has the cell commit so many writes, through the node at `place`.
 fn lengthen_log(rig: &Rig, place: usize, entries: usize) {
     let address = rig.cell.config(place).listen.client;
-    let write = || {
-        let (mut etcd, mut answer) = (TcpStream::connect(address).ok()?, String::new());
-        etcd.write_all(b"POST /v3/kv/put HTTP/1.0\r\nContent-Length: 14\r\n\r\n{\"key\":\"cQ==\"}").ok()?;
-        etcd.read_to_string(&mut answer).ok().filter(|_| answer.contains("revision"))
-    };
+    let write = || post(address, "put", r#"{"key":"cQ=="}"#);
     let share = || (0..entries.div_ceil(32)).for_each(|_| wait_until("a write", || write().is_some()));
     scope(|scope| (0..32).for_each(|_| _ = scope.spawn(share)));
 }
@@ -258,10 +262,13 @@ fn a_sound_copy_does_not_give_way_to_a_damaged_ledger() {
 #[test]
 fn a_copy_of_a_damaged_leader_is_replaced_by_one_of_the_sound_store() {
     let mut rig = rig(600);
-    let [_, away, sound] = damage_the_leader(&mut rig, pause_for_long);
+    let [damaged, away, sound] = damage_the_leader(&mut rig, pause_for_long);
     rig.cell.resume(away);
     // An election on a busy machine may have the sound store send the first snapshot.
-    wait_until("a sound copy", || log(&rig, away).contains("so this copy stays"));
+    // Either of two stores may be the first to find that the copy is like the sound one, and only that one says so.
+    wait_until("a sound copy", || {
+        log(&rig, away).contains("so this copy stays") || log(&rig, damaged).contains("so it is replaced")
+    });
     for place in [away, sound] {
         assert_eq!(count_lost(&rig.proxy(place, 1), &[(1, 1)].into()), 0);
     }
@@ -322,6 +329,73 @@ fn a_cell_beyond_its_quota_comes_back_from_a_long_power_cut() {
     start_all(&mut rig);
     rig.settle();
     assert_eq!(count_lost(&rig.proxy(0, 3), &[(1, 1)].into()), 0);
+}
+
+/// etcd's folders are restored, and one of the former is then put back. The cell's log has become longer than its own.
+#[test]
+fn a_folder_from_before_a_restore_is_kept_aside() {
+    let mut rig = rig(600);
+    leave_mail(&rig);
+    (0..3).for_each(|place| rig.back_up(place));
+    store(&rig.proxy(0, 1), &[(2, 1)].into());
+    lengthen_log(&rig, 0, 32);
+    rig.crash(0, Disk::Kept);
+    fs::rename(file(&rig, 0, "member"), order(&rig, 0, "former")).unwrap();
+    rig.restart_all([Disk::Copied; 3]);
+    // A later term, and a log that is too long to be copied.
+    rig.restart_all([Disk::Kept; 3]);
+    lengthen_log(&rig, 0, 10_500);
+    rig.crash(0, Disk::Kept);
+    fs::remove_dir_all(file(&rig, 0, "member")).unwrap();
+    fs::rename(order(&rig, 0, "former"), file(&rig, 0, "member")).unwrap();
+    rig.start(0);
+    wait_until("the disk to be judged", || log(&rig, 0).contains("a disk that was set aside"));
+    assert!(is_in(&file(&rig, 0, "aside"), &fragment(2, 1).body), "the last copy is kept");
+    assert!(!log(&rig, 0).contains("so that is deleted"), "the last copy is kept");
+}
+
+/// A cell whose quota was lowered below what it holds, in keys that begin with `z`.
+fn beyond_its_quota() -> Rig {
+    let mut rig = rig(600);
+    leave_mail(&rig);
+    let (address, megabyte) = (rig.cell.config(0).listen.client, "AAAA".repeat(350_000));
+    for key in 'a'..='t' {
+        let json = format!(r#"{{"key":"enp{key}","value":"{megabyte}"}}"#);
+        wait_until("a write", || post(address, "put", &json).is_some());
+    }
+    wait_until("the files to grow", || (0..3).all(|place| rig.cell.store_status(place).bytes > 18 << 20));
+    cut_power(&mut rig, 0);
+    let configs = [0, 1, 2].map(|place| Config { quota_mib: 1, ..rig.cell.config(place).clone() });
+    rig.cell = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), configs);
+    start_all(&mut rig);
+    rig.settle();
+    rig
+}
+
+/// Nothing is written meanwhile, so no alarm is raised again once the first store has cleared them all.
+#[test]
+fn every_store_shrinks_its_file_once_a_cell_beyond_its_quota_has_been_emptied() {
+    let rig = beyond_its_quota();
+    let (address, all) = (rig.cell.config(0).listen.client, r#"{"key":"eg==","range_end":"ew=="}"#);
+    assert_eq!(post(address, "put", r#"{"key":"cQ=="}"#), None, "it is full");
+    wait_until("the deletion", || post(address, "deleterange", all).is_some());
+    let has_shrunk = |place| (1..12 << 20).contains(&rig.cell.store_status(place).bytes);
+    wait_until("all files to shrink", || (0..3).all(has_shrunk));
+}
+
+/// The log is too long to be copied, and each of the other two databases has damage of its own.
+#[test]
+#[should_panic(expected = "a store with an empty disk rejoins")]
+fn known_issue_a_store_that_needs_a_snapshot_stays_out_beside_two_damaged_databases() {
+    let mut rig = rig(600);
+    store(&rig.proxy(0, 3), &[(1, 1), (2, 1)].into());
+    rig.crash(2, Disk::Empty);
+    lengthen_log(&rig, 0, 10_500);
+    (0..2).for_each(|place| flip(&rig, place, 1 + place as u64));
+    rig.start(2);
+    let serves = || rig.cell.store_status(2).serving;
+    wait_until("it to decide", || serves() || log(&rig, 2).contains("so this one copies neither"));
+    assert!(serves(), "a store with an empty disk rejoins");
 }
 
 /// One round of [`random_faults_cost_no_sound_copy`]. It has one bad disk at most, and ends with all three started.

@@ -10,7 +10,7 @@
 //! It never goes back before a call that a proxy knows to have been struck, and it returns if two of those clocks are put forward.
 //!
 //! Clocks that are behind date a loss too early. So the stores also count a new history's age, on their monotonic clocks,
-//! and the first proxy to see it works out the date by its own.
+//! and the first proxy to see it works out the date by its own. If nobody counts any more, it goes by how far their clocks are behind.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -120,9 +120,10 @@ pub async fn keep_age(own: Client, dated: Instant) {
 /// Dates a new history by this proxy's clock, if the stores' were behind that. Returns whether it still begins at `since`.
 ///
 /// A date that differs from its copy is an error, though two nodes have it: one may be a snapshot of the other.
-/// An age counts only if it is seen to be written again. The gates that kept it may have stopped long ago.
+/// An age counts only if it is seen to be written again. The gates that kept it may have stopped long ago. The date is then
+/// moved by as much as the stores' clocks are still behind.
 pub async fn check_age(client: &Client, since: u64) -> Result<bool, Status> {
-    let (mut first_written, began) = (None, Instant::now());
+    let (mut first_written, mut question, began) = (None, None, Instant::now());
     let corrected = loop {
         let ranges = [keys::HISTORY, keys::HISTORY_COPY, keys::HISTORY_AGE]
             .map(|key| Operation::Range(Range::of(key)));
@@ -138,37 +139,81 @@ pub async fn check_age(client: &Client, since: u64) -> Result<bool, Status> {
         let is_same = history.and_then(time_in) == Some(since);
         let Some(age) = entries.next().flatten().filter(|_| is_same) else { return Ok(is_same) };
         let dated = time_in(age).map_or(0, |age| unix_time().saturating_sub(age));
-        if dated <= since + WRONG_S {
+        // No clock has dated a history that begins at 0: the cell is from before there were any.
+        if since == 0 || dated <= since + WRONG_S {
             break None;
         } else if *first_written.get_or_insert(age.mod_revision) != age.mod_revision {
             break Some(dated);
-        } else if began.elapsed() > LOOK * 3 {
-            break None;
+        }
+        let asked = match question {
+            Some(asked) => asked,
+            None => *question.insert(ask_for_clocks(client).await?),
+        };
+        if began.elapsed() > LOOK * 3 {
+            break lag_of_clocks(client, asked).await?.map(|lag| (since + lag).min(unix_time()).max(since));
         }
         sleep(LOOK / 5).await;
     };
-    if let Some(dated) = corrected {
-        warn!("the stores' clocks are behind this one, so the cell's history is dated by this one");
-        begin(client, dated).await?;
-    }
-    client.transact(Txn::new(None, [Operation::Delete(Delete { key: keys::HISTORY_AGE.into() })])).await?;
-    Ok(corrected.is_none())
+    let checked = Operation::Delete(Delete { key: keys::HISTORY_AGE.into() });
+    let Some(dated) = corrected else {
+        return client.transact(Txn::new(None, [checked])).await.map(|_| true);
+    };
+    warn!("the stores' clocks are behind this one, so the cell's history is dated by this one");
+    // In one step, so that no date is moved twice.
+    let is_same = Compare::holds(keys::HISTORY.into(), since.to_string().into());
+    let change = Operation::Txn(Txn::new(None, [put_time(keys::HISTORY.into(), dated), checked]));
+    change_if(client, is_same, change).await.map(|_| false)
 }
 
-/// A date that this host's clock has found ahead, and when it is going to come by that clock.
+/// Has each store write its clock. Returns a time before they do by this clock, and the revision.
+async fn ask_for_clocks(client: &Client) -> Result<(u64, i64), Status> {
+    let (now, question) = (unix_time(), Put { key: keys::CLOCKS_WANTED.into(), value: Vec::new() });
+    match client.transact(Txn::new(None, [Operation::Put(question)])).await {
+        // A cell that is full must still hand out its mail.
+        Err(status) if super::is_full(&status) => Ok((now, i64::MAX)),
+        answer => Ok((now, answer?.header.revision)),
+    }
+}
+
+/// How far the latest of the clocks that have answered may be behind this one, if it surely is wrong. One alone shows nothing.
+async fn lag_of_clocks(client: &Client, (asked_at, revision): (u64, i64)) -> Result<Option<u64>, Status> {
+    let clocks = (0..3).map(|place| Operation::Range(Range::of(keys::clock(place))));
+    let read = client.transact(Txn::new(None, clocks)).await?;
+    let entries = read.outcomes.iter().filter_map(|it| it.range.as_ref()?.found.first());
+    let answers: Vec<_> = entries.filter(|it| it.mod_revision > revision).filter_map(time_in).collect();
+    let latest = answers.iter().max().filter(|&&latest| answers.len() > 1 && latest + WRONG_S < asked_at);
+    Ok(latest.map(|&latest| (unix_time() + 1).saturating_sub(latest)))
+}
+
+/// The date that the cell keeps as disputed, and when it is going to come by this host's monotonic clock.
 #[derive(Default)]
 struct Disputed(Option<(u64, Instant)>);
 
+/// What has become of a disputed date.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Verdict {
+    Pending,
+    /// It has come by itself, which shows nothing.
+    HasCome,
+    /// The clock was put forward to it, or may have been while the store was off.
+    ClockWasBehind,
+}
+
 impl Disputed {
-    /// Notes the present `date`. Returns one that was disputed, if the clock has since been put forward to it: so it was
-    /// the clock that was wrong.
-    fn vindicated(&mut self, date: u64, now: u64) -> Option<u64> {
-        self.0.take_if(|(_, due)| due.saturating_duration_since(Instant::now()).as_secs() <= WRONG_S);
-        if date > date_of_loss(now) && self.0.is_none_or(|(earlier, _)| earlier < date) {
+    fn judge(&mut self, date: Option<u64>, now: u64) -> Verdict {
+        self.0.take_if(|(known, _)| Some(*known) != date);
+        let Some(date) = date else { return Verdict::Pending };
+        let is_ahead = date > date_of_loss(now);
+        if is_ahead && self.0.is_none() {
             self.0 = Instant::now().checked_add(Duration::from_secs(date - now)).map(|due| (date, due));
         }
-        let (disputed, _) = self.0.filter(|&(disputed, _)| disputed <= date_of_loss(now))?;
-        (disputed > date).then_some(disputed)
+        match self.0 {
+            Some((_, due)) if due.saturating_duration_since(Instant::now()).as_secs() <= WRONG_S => {
+                Verdict::HasCome
+            }
+            _ if is_ahead => Verdict::Pending,
+            _ => Verdict::ClockWasBehind,
+        }
     }
 }
 
@@ -184,7 +229,7 @@ pub async fn decide(client: &Client) -> Result<(), Status> {
 }
 
 /// For ever, has the store at `place` write its clock into the cell when it finds the date ahead of that clock.
-/// It does so again when it no longer does, which withdraws the dispute. It also keeps the history's copy up to date.
+/// It does so again when it no longer does, which withdraws the dispute, and when a proxy asks. It also keeps the history's copy up to date.
 pub async fn tend(own: Client, place: usize) {
     let mut disputed = Disputed::default();
     loop {
@@ -204,9 +249,23 @@ async fn dispute(own: &Client, place: usize, disputed: &mut Disputed) -> Result<
     let said =
         read(keys::clock(place)).await?.found.pop().filter(|it| it.mod_revision > history.mod_revision);
     let (now, date) = (unix_time(), time_in(&history));
-    second_former_date(own, place, date.and_then(|date| disputed.vindicated(date, now))).await?;
     let disputes = |clock| date > Some(date_of_loss(clock));
-    if disputes(now) != said.as_ref().and_then(time_in).is_some_and(disputes) {
+    let kept = read(keys::DISPUTED_DATE.into()).await?.found.pop();
+    let former = kept.as_ref().and_then(time_in);
+    let verdict = disputed.judge(former, now);
+    if disputes(now) && former < date {
+        let put = Operation::Put(Put { key: keys::DISPUTED_DATE.into(), value: history.value.clone() });
+        change_if(own, Compare::holds(history.key.clone(), history.value.clone()), put).await?;
+    } else if let Some(kept) = kept.filter(|_| verdict == Verdict::HasCome) {
+        let forget = Operation::Delete(Delete { key: kept.key.clone() });
+        change_if(own, Compare::holds(kept.key, kept.value), forget).await?;
+    }
+    let is_vindicated = verdict == Verdict::ClockWasBehind && date.is_some() && former > date;
+    second_former_date(own, place, former.filter(|_| is_vindicated)).await?;
+    let question = read(keys::CLOCKS_WANTED.into()).await?.found.pop();
+    let is_asked =
+        question.is_some_and(|it| it.mod_revision > said.as_ref().unwrap_or(&history).mod_revision);
+    if is_asked || disputes(now) != said.as_ref().and_then(time_in).is_some_and(disputes) {
         if disputes(now) {
             warn!("the cell's last loss is dated ahead of this clock, so new calls are told of it too");
         }
@@ -290,13 +349,13 @@ mod tests {
     #[test]
     fn a_date_that_was_brought_back_returns_only_if_the_clock_is_put_forward_to_it() {
         let mut disputed = Disputed::default();
-        let looks = [(5_000, 5_010), (5_000, 1_410), (1_413, 1_411), (1_413, 5_012), (5_000, 5_013)];
-        assert_eq!(
-            looks.map(|(date, now)| disputed.vindicated(date, now)),
-            [None, None, None, Some(5_000), None]
-        );
+        let verdicts = [1_410, 1_411, 5_012].map(|now| disputed.judge(Some(5_000), now));
+        assert_eq!(verdicts, [Verdict::Pending, Verdict::Pending, Verdict::ClockWasBehind]);
+        assert_eq!(disputed.judge(None, 5_013), Verdict::Pending);
 
-        let mut come_by_itself = Disputed(Some((5_000, Instant::now())));
-        assert_eq!(come_by_itself.vindicated(1_413, 5_000), None);
+        let (mut restarted, mut come_by_itself) =
+            (Disputed::default(), Disputed(Some((5_000, Instant::now()))));
+        assert_eq!(restarted.judge(Some(5_000), 5_012), Verdict::ClockWasBehind);
+        assert_eq!(come_by_itself.judge(Some(5_000), 5_000), Verdict::HasCome);
     }
 }

@@ -801,6 +801,19 @@ mod tests {
         .await;
     }
 
+    /// So is a cell of `84367a9` left by the first store that is upgraded.
+    #[tokio::test]
+    async fn no_age_moves_a_history_that_was_never_dated() {
+        let dir = tempfile::tempdir().unwrap();
+        let (_stores, client, proxy) = cell(&dir);
+        drop(proxy);
+        insist(async || time_at(&client, keys::HISTORY).await).await;
+        let puts = [keys::HISTORY, keys::HISTORY_COPY, keys::HISTORY_AGE].map(|key| put_time(key, 0));
+        insist(async || client.transact(Txn::new(None, puts.clone())).await.ok()).await;
+        let _ageing = JoinSet::from_iter([history::keep_age(client.clone(), Instant::now())]);
+        assert!(insist(async || history::check_age(&client, 0).await.ok()).await);
+    }
+
     fn put_time(key: &[u8], time: u64) -> Operation {
         Operation::Put(Put { key: key.into(), value: time.to_string().into() })
     }

@@ -283,6 +283,7 @@ pub struct AlarmRequest {
 }
 
 impl AlarmRequest {
+    pub const RAISE: i32 = 1;
     pub const DISARM: i32 = 2;
 }
 

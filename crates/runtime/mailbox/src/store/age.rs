@@ -206,6 +206,25 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a backup is no restore")]
+    fn known_issue_a_backup_by_hard_links_makes_a_stopped_stores_disk_stale() {
+        let dir = tempfile::tempdir().unwrap();
+        let (config, _) = used(&dir);
+        shell(&config, "sleep 0.2; cp -al store-0 backup");
+        assert!(!config.is_disk_stale(), "a backup is no restore");
+    }
+
+    /// Each file has the same inode, times and number of links as in the test above, and no folder has changed.
+    #[test]
+    fn files_that_have_hard_links_and_are_restored_in_place_are_stale() {
+        let dir = tempfile::tempdir().unwrap();
+        let (config, _) = used(&dir);
+        let restore = "for file in held origin member/wal/0.wal; do cp -p older/$file store-0/$file; done";
+        shell(&config, &format!("cp -a store-0 older; sleep 0.2; cp -al store-0 backup; {restore}"));
+        assert!(config.is_disk_stale());
+    }
+
+    #[test]
     fn a_time_in_the_future_is_replaced_by_the_present() {
         let dir = tempfile::tempdir().unwrap();
         let (config, _) = used(&dir);

@@ -36,6 +36,17 @@ impl Config {
         Ok(())
     }
 
+    /// Notes that etcd's folder has served in this `history`. The file `history` stays behind if that folder is moved.
+    pub(super) fn label_data(&self, history: u64) {
+        _ = note::update(&self.member_dir().join("served"), [history]);
+    }
+
+    /// Whether the disk is of this `history` by both labels. An earlier version wrote only one.
+    pub(super) fn is_of_history(&self, history: u64) -> bool {
+        self.history() == history
+            && note::read(&self.member_dir().join("served")).is_none_or(|it| it == [history])
+    }
+
     /// A file that exists from when a loss is found until the cell has recorded it. Proxies are kept out meanwhile.
     pub(super) fn loss_mark(&self) -> PathBuf {
         self.data_dir.join("lost")

@@ -23,6 +23,8 @@ const REST_PER_COMPACTION: u32 = 3;
 const LOOK: Duration = Duration::from_millis(100);
 /// The least space beyond the quota: for records, and for what arrives before the cell says that it is full.
 const LEAST_RESERVED: u64 = 16 << 20;
+/// More than etcd allows in one request.
+const LARGEST_WRITE: u64 = 2 << 20;
 
 /// The size at which etcd itself refuses every write, in a cell that refuses mail at `quota`.
 pub fn hard_quota(quota: u64) -> u64 {
@@ -113,14 +115,28 @@ async fn reopen(own: &Client, quota: u64) -> Result<(), Status> {
     // With less than a quarter free, the cell would be full again before the defragmentation had paid off.
     let comfortable = quota / 4 * 3;
     let status = own.status().await?;
-    if !status.is_serving() || status.complaints.is_empty() || status.used_bytes > comfortable {
+    // Another store may have cleared the alarm already, and this one's file would raise it again with the next write.
+    let is_full = !status.complaints.is_empty() || status.file_bytes + LARGEST_WRITE > quota;
+    if !status.is_serving() || !is_full {
         return Ok(());
+    }
+    if status.used_bytes > comfortable {
+        return if status.complaints.is_empty() { Ok(()) } else { recount(own).await };
     }
     // The quota applies to the file's size, which only defragmentation reduces.
     if status.file_bytes > comfortable {
         own.defragment().await?;
     }
     disarm(own).await
+}
+
+/// Has each node commit to its database, since it counts freed pages as used until then. Under an alarm nothing else may
+/// be left to write, so this raises and clears another, for no member.
+async fn recount(own: &Client) -> Result<(), Status> {
+    for action in [AlarmRequest::RAISE, AlarmRequest::DISARM] {
+        own.alarm(AlarmRequest { action, member: 0, kind: Alarm::NO_SPACE }).await?;
+    }
+    Ok(())
 }
 
 /// Clears the no-space alarms, also of other members, which may be gone. One that is still full raises its alarm again.

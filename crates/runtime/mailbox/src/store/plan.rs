@@ -38,8 +38,6 @@ pub struct Disk<'a> {
     pub history: u64,
     /// Whether etcd can't start from it.
     pub is_unfit: bool,
-    /// Whether its gate would lend all of its log then, and would copy all of another's. An earlier one does neither.
-    pub can_salvage: bool,
 }
 
 /// The logs that a start may rest on. Any other counts as an empty disk, though it is kept if the host's continues it.
@@ -62,13 +60,8 @@ pub fn candidates(mut disks: [Disk<'_>; 3]) -> [Option<&Log>; 3] {
         && let Some(log) = logs[place]
     {
         // Its last entry may have been acknowledged, and another log may only seem to be the second disk that has it.
-        // But the three must agree on the host, and earlier gates take that risk if all have logs.
-        let are_all_there =
-            log.voters.len() < 3 || others(place).iter().all(|&other| disks[other].log.is_some());
-        let is_mixed = !disks.iter().all(|disk| disk.can_salvage);
-        let needed = if is_mixed && are_all_there { log.committed } else { log.end() };
         let can_stand_in = |other: &Log| {
-            other.voters.contains(&other.member) && other.term >= needed.0 && other.index >= needed.1
+            other.voters.contains(&other.member) && other.term >= log.term && other.index >= log.index
         };
         if others(place).iter().any(|&other| logs[other].is_some_and(can_stand_in)) {
             logs[place] = None;
@@ -242,12 +235,8 @@ mod tests {
 
     /// Which of these logs count, in such histories, if etcd can't start from the `unfit` ones.
     fn counted(logs: [Option<&Log>; 3], histories: [u64; 3], unfit: &[usize]) -> [bool; 3] {
-        let disk = |place| Disk {
-            log: logs[place],
-            history: histories[place],
-            is_unfit: unfit.contains(&place),
-            can_salvage: false,
-        };
+        let disk =
+            |place| Disk { log: logs[place], history: histories[place], is_unfit: unfit.contains(&place) };
         candidates([0, 1, 2].map(disk)).map(|log| log.is_some())
     }
 
@@ -260,33 +249,17 @@ mod tests {
 
     #[test]
     fn an_unfit_disk_stands_down_only_for_one_that_has_its_mail() {
-        let [unfit, level, behind] = [(1, 50), (2, 49), (3, 20)]
+        let [unfit, level, close, behind] = [(1, 50), (2, 50), (2, 49), (3, 20)]
             .map(|(id, index)| Log { committed: (2, index - 1), ..log(id, (2, index), &[1, 2, 3], &[]) });
         let counts = |others: [_; 2], which| counted([Some(&unfit), others[0], others[1]], [1; 3], which)[0];
         assert!(!counts([Some(&level), Some(&behind)], &[0]));
+        assert!(!counts([Some(&level), None], &[0]));
         assert!(counts([Some(&level), Some(&behind)], &[0, 1]));
         assert!(counts([None, Some(&behind)], &[0]));
         assert!(counts([Some(&behind), Some(&behind)], &[0]));
-        assert!(counts([Some(&level), None], &[0]), "its last entry may have been acknowledged");
-        let [unfit, level] = [unfit, level].map(|log| Log { voters: [1, 2].into(), ..log });
-        assert!(!counted([Some(&unfit), Some(&level), None], [1; 3], &[0])[0]);
-    }
-
-    #[test]
-    fn an_unfit_disk_stands_down_only_once_its_last_entry_is_copied_unless_a_gate_is_earlier() {
-        let counts = |index, can_salvage| {
-            let [unfit, other] = [(1, 50), (2, index)]
-                .map(|(id, index)| Log { committed: (2, 49), ..log(id, (2, index), &[1, 2, 3], &[]) });
-            let disk =
-                |log, is_unfit, can_salvage| Disk { log: Some(log), history: 1, is_unfit, can_salvage };
-            candidates([
-                disk(&unfit, true, can_salvage),
-                disk(&other, false, true),
-                disk(&other, false, true),
-            ])[0]
-                .is_some()
-        };
-        assert_eq!([counts(49, true), counts(50, true), counts(49, false)], [true, false, false]);
+        for third in [None, Some(&behind)] {
+            assert!(counts([Some(&close), third], &[0]), "its last entry may have been acknowledged");
+        }
     }
 
     #[test]
@@ -294,11 +267,11 @@ mod tests {
         let own = Log { cluster: 7, committed: (2, 49), ..log(1, (2, 50), &[1, 2, 3], &[]) };
         let hides = |is_unfit, cluster, index| {
             let other = Log { cluster, ..log(2, (2, index), &[1, 2, 3], &[]) };
-            let disk = |log, is_unfit| Disk { log: Some(log), history: 1, is_unfit, can_salvage: false };
+            let disk = |log, is_unfit| Disk { log: Some(log), history: 1, is_unfit };
             must_hide([disk(&own, is_unfit), disk(&other, false), disk(&other, false)], 0)
         };
-        assert!(hides(true, 0, 49));
-        assert!(!hides(true, 0, 48) && !hides(true, 7, 49) && !hides(false, 0, 49));
+        assert!(hides(true, 0, 50));
+        assert!(!hides(true, 0, 49) && !hides(true, 7, 50) && !hides(false, 0, 50));
     }
 
     #[test]

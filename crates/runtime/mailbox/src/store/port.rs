@@ -41,9 +41,7 @@ pub async fn publish(
         readers.spawn(async move {
             let mut reader = timeout(SLOWEST_REPORT, greet(stream, tls, &report)).await??;
             match timeout(SLOWEST_REQUEST, read_line(&mut reader)).await {
-                Ok(landmark) => {
-                    lender.lend(reader, landmark?, report.is_unfit && report.visit().is_some()).await
-                }
+                Ok(landmark) => lender.lend(reader, landmark?, report.lends_all()).await,
                 Err(_) => timeout(SLOWEST_REPORT, reader.shutdown()).await?,
             }
         });

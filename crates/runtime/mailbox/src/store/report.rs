@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::node::Start;
+use super::plan::Disk;
 use super::wal::Log;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,7 +18,8 @@ pub struct Report {
     /// Whether its disk has a log that it could not read, and that `phase` therefore omits.
     #[serde(default)]
     pub unreadable: bool,
-    /// Whether etcd has exited by itself again and again, so that its database is taken to be damaged.
+    /// Whether etcd has exited by itself again and again, so that its database is taken to be damaged. A store
+    /// also says so to keep an earlier gate from standing down.
     #[serde(default)]
     pub is_unfit: bool,
     /// Whether its version lends the whole log of such a disk, and copies it from another.
@@ -110,6 +112,20 @@ impl Report {
             Phase::Waiting { log, .. } => log.as_ref(),
             Phase::Inside { .. } => None,
         }
+    }
+
+    pub fn disk(&self) -> Disk<'_> {
+        Disk { log: self.log(), history: self.history, is_unfit: self.is_unfit }
+    }
+
+    /// Whether it last left the gate as the host.
+    pub fn is_host(&self) -> bool {
+        matches!(self.phase, Phase::Inside { invitation: Some(_) })
+    }
+
+    /// Whether it lends its log beyond what that knows to be committed: etcd can't start from it, and it waits or hosts.
+    pub fn lends_all(&self) -> bool {
+        self.is_unfit && (self.visit().is_some() || self.is_host())
     }
 
     /// The latest history, and commit index, that it has seen the cell of `log` reach.

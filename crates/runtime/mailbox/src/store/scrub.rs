@@ -287,7 +287,7 @@ impl Scrubber {
                 continue;
             }
             // Within one history nothing acknowledged is lost. After a loss, any entry may be one that was.
-            let is_of_history = disk.history() == report.history;
+            let is_of_history = disk.is_of_history(report.history);
             let is_behind = disk.blank_mark().exists() || cell.is_some_and(|cell| cell.descends_from(&wal));
             let landmark = if is_of_history { wal.landmark() } else { wal.last_landmark() };
             if is_of_history && is_behind || copy::has(lender, landmark).await {

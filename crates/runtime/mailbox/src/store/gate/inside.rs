@@ -191,8 +191,12 @@ impl StartupGate {
         });
         if store_status.serving && !self.report.borrow().store_status.serving {
             info!(leader = store_status.leader, "serving");
+            self.config.label_data(self.report.borrow().history);
             _ = (fs::remove_file(self.config.rejoining_mark()), fs::remove_file(self.config.blank_mark()));
-            self.report.send_modify(|report| (report.rejoining, report.is_stale) = (false, false));
+            self.report.send_modify(|report| {
+                (report.rejoining, report.is_stale, report.is_unfit) = Default::default()
+            });
+            self.restraint = Default::default();
         }
         if let Some(status) = status.filter(|_| store_status.serving) {
             let history = self.report.borrow().history;

@@ -45,7 +45,8 @@ pub struct Log {
     /// etcd's identifier for the cell, which is new at each founding. An earlier gate reports 0.
     #[serde(default)]
     pub cluster: u64,
-    /// The term and the index of the last entry that is known to be committed.
+    /// How far another log must go for an earlier gate to do without this one. Such a gate reports the last entry that it
+    /// knows to be committed. This version reports the last of all, which may have been acknowledged too.
     #[serde(default)]
     pub committed: (u64, u64),
 }
@@ -114,8 +115,7 @@ impl Wal {
         let mut wal = Self::default();
         files.into_iter().try_for_each(|file| wal.read_file(file))?;
         wal.find_members(member_dir)?;
-        let commit = wal.state.commit;
-        wal.log.committed = (wal.locate(commit).map_or(0, |location| location.mark.term), commit);
+        wal.log.committed = wal.log.end();
         Ok(Some(wal).filter(|wal| wal.log.index > 0))
     }
 
@@ -169,12 +169,14 @@ impl Wal {
         self.addresses.iter().find_map(|(&member, address)| (address == peer).then_some(member))
     }
 
-    /// Whether this log has come at least as far as an `earlier` one of the same cell, and knows all its members.
+    /// Whether this log has come at least as far as an `earlier` one of the same cell, knows all its members, and has no
+    /// other entry in place of its last.
     pub fn descends_from(&self, earlier: &Self) -> bool {
         self.log.cluster == earlier.log.cluster
             && self.log.term >= earlier.log.term
             && self.log.index >= earlier.log.index
             && earlier.log.memberships().all(|membership| self.has_heard_of(membership))
+            && earlier.landmark().is_none_or(|mark| self.locate(mark.index).is_none_or(|it| it.mark == mark))
     }
 
     /// Whether `membership` is or ever was a member, as far as this log goes.

@@ -49,7 +49,7 @@ fn a_later_leader_overwrites_entries_and_their_changes() {
             voters: [1, 2].into(),
             learners: [4].into(),
             cluster: 9,
-            committed: (2, 5),
+            committed: (3, 6),
             ..Log::default()
         }
     );
@@ -62,10 +62,7 @@ fn a_promotion_is_settled_over_a_torn_tail() {
     assert_eq!((before.log.index, before.state.commit, &before.log.voters), (7, 5, &[1, 2, 4].into()));
     before.settle_membership().unwrap();
     let after = read(&disk);
-    assert_eq!(
-        (after.log, after.state.commit, after.state.vote),
-        (Log { committed: (2, 6), ..before.log }, 6, 1)
-    );
+    assert_eq!((after.log, after.state.commit, after.state.vote), (before.log, 6, 1));
 }
 
 fn commit(term: u64, commit: u64) -> (i64, Vec<u8>) {
@@ -176,4 +173,12 @@ fn a_log_is_of_another_cell_if_they_share_one_machine_at_most() {
     };
     let logs = [&["a", "b", "c"][..], &["a", "b"], &["a", "b", "z"], &[], &["a", "y", "z"], &["y", "z"]];
     assert_eq!(logs.map(is_foreign), [false, false, false, false, true, true]);
+}
+
+#[test]
+fn a_longer_log_does_not_descend_from_one_whose_entry_it_has_replaced() {
+    let committed = || record(Record::STATE, HardState { term: 3, vote: 1, commit: 6 });
+    let earlier = read(&disk(vec![write(2, 6), committed()], 0));
+    let later = |term| read(&disk(vec![write(term, 6), write(3, 7), committed()], 0));
+    assert_eq!([2, 3].map(|term| later(term).descends_from(&earlier)), [true, false]);
 }

@@ -1,0 +1,13 @@
+# A disk from before a restore was deleted with the last copy of its mail
+
+Status: mended
+
+**Found by** a tester.
+
+**How it showed.** etcd's `member` folder was restored at all three stores. The former folders were later put back, one at a time. Each was set aside, and deleted a second later.
+
+**Cause.** The file `history` is outside `member`, so the former folder had the label of the present history. Within one history, a longer log with the same members was taken to have all of a shorter one.
+
+**Fix.** A store also labels `member` itself when it begins to serve. And a log that has another entry in place of the disk's last does not descend from it, whatever the labels say (`store/scrub.rs`).
+
+**Tests.** `a_folder_from_before_a_restore_is_kept_aside` (store), `a_longer_log_does_not_descend_from_one_whose_entry_it_has_replaced` (`store/wal/`), and the case `restores/undone.py aside-deleted`.
