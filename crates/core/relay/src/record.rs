@@ -44,6 +44,8 @@ impl LegReport {
 #[derive(Debug, Default)]
 pub struct Reports {
     parties: [Option<LegReport>; 2],
+    /// The longest for which each party was silent at a sound edge, which gave it up, before it came back.
+    absences: [Span; 2],
     is_counted: bool,
 }
 
@@ -53,11 +55,18 @@ impl Reports {
     pub fn add(&mut self, report: LegReport) -> bool {
         let known = &mut self.parties[report.leg.party as usize];
         let is_news = known.as_ref().is_none_or(|known| {
-            known.ending == Ending::Vanished
-                && known.epoch != report.epoch
-                && !report.epoch.is_before(known.epoch)
+            let has_moved = known.epoch != report.epoch && !report.epoch.is_before(known.epoch);
+            // A WebRTC party that is admitted again starts its moves afresh.
+            let is_back = report.history.began >= known.ended && report.ended > known.ended;
+            known.ending == Ending::Vanished && (has_moved || is_back)
         });
         if is_news {
+            if let Some(known) =
+                known.as_ref().filter(|it| it.history.has_lost_edge >= report.history.has_lost_edge)
+            {
+                let absence = &mut self.absences[report.leg.party as usize];
+                *absence = known.history.from_party.0.final_silence().max(*absence);
+            }
             *known = Some(report);
         }
         is_news
@@ -86,7 +95,10 @@ impl Reports {
     pub fn record(&self, call: CallId, directory: &Directory) -> CallRecord {
         let ([a, b], reports) =
             (self.parties.each_ref().map(Option::as_ref), || self.parties.iter().flatten());
-        let parties = [(a, b), (b, a)].map(|(own, other)| Some(PartyRecord::new(own?, other, directory)));
+        let parties = [(a, b), (b, a)].map(|(own, other)| {
+            let absence = self.absences[own?.leg.party.other() as usize];
+            Some(PartyRecord::new(own?, other, absence, directory))
+        });
         let parties: Vec<_> = parties.into_iter().flatten().collect();
         // A party that joins again without its state is admitted anew.
         let began = reports().map(|it| it.history.began).min().unwrap_or_default();
@@ -143,7 +155,7 @@ pub struct PartyRecord {
 }
 
 impl PartyRecord {
-    fn new(own: &LegReport, other: Option<&LegReport>, directory: &Directory) -> Self {
+    fn new(own: &LegReport, other: Option<&LegReport>, others_absence: Span, directory: &Directory) -> Self {
         let history = &own.history;
         let placements = history.moves.iter().map(|it| Placement {
             after_s: it.after_s,
@@ -152,6 +164,11 @@ impl PartyRecord {
             path: it.path.sites().iter().map(|&site| directory.site_name(site).to_owned()).collect(),
         });
         let (mut at_far_edge, mut at_edge) = (other.map(|it| it.history.from_party.0), history.for_party.0);
+        // No meter at the sender's edge saw both ends of its absence, and that edge saw only the beginning.
+        let gap = Span::from_millis(at_edge.audio.worst_gap_ms.into());
+        if others_absence > Span::ZERO && gap + STALL >= others_absence {
+            at_far_edge.iter_mut().for_each(|it| it.audio.note_gap(gap));
+        }
         // What the party missed at the end is no gap at its edge if the sender had paused, or had left.
         let silence = at_edge.final_silence();
         if silence > other.map_or(Span::ZERO, |other| other.idle_at(own.ended)) {
@@ -172,10 +189,22 @@ impl PartyRecord {
     }
 }
 
+/// How many packets of audio an edge may have sent since its party last counted: those of a second.
+const UNDER_WAY: u64 = 50;
+
+/// How many packets of audio a meter has accounted for.
+fn packets(reception: Reception) -> u64 {
+    u64::from(reception.audio.received) + u64::from(reception.audio.lost)
+}
+
 /// The stretch of the way that added the most harm, if what the `receiver` got was unusable.
 fn blame(receiver: &LegReport, at_far_edge: Reception, at_edge: Reception) -> Option<Blame> {
     let (party, history) = (receiver.leg.party, &receiver.history);
-    let in_all = receiver.at_party.unwrap_or(history.for_party.0).harm();
+    let mut in_all = receiver.at_party.unwrap_or(history.for_party.0).harm();
+    // A party that has restarted knows nothing of what it missed before.
+    if receiver.at_party.is_some_and(|it| packets(it) + UNDER_WAY < packets(history.for_party.0)) {
+        in_all = in_all.max(history.for_party.0.harm());
+    }
     // No edge sees the silence between a failed edge and its successor, so the last mile is not blamed for that.
     let at_edge = if history.has_lost_edge { in_all } else { at_edge.harm().min(in_all) };
     let at_far_edge = at_far_edge.harm().min(at_edge);

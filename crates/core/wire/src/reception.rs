@@ -154,13 +154,14 @@ impl Sample {
         kind.is_media().then_some(Self { kind, source: 0, sequence, clock, sent_at, bytes: packet.len() })
     }
 
-    /// Of SRTP, but not of RTCP or DTLS. The clock rates are those of Opus, and of every video codec.
+    /// Of SRTP, but not of RTCP or DTLS. The clock rates are those of the telephone's codecs, of Opus, and of video.
     pub fn rtp(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Self> {
         let &[128..=191, ..192 | 224.., high, low, t0, t1, t2, t3, s0, s1, s2, s3, ..] = packet else {
             return None;
         };
         let (source, sequence) = (u32::from_be_bytes([s0, s1, s2, s3]), u16::from_be_bytes([high, low]));
-        let clock = (u32::from_be_bytes([t0, t1, t2, t3]), if kind == Kind::Audio { 48 } else { 90 });
+        let audio_rate = if crate::uplink::is_telephone(packet) { 8 } else { 48 };
+        let clock = (u32::from_be_bytes([t0, t1, t2, t3]), if kind == Kind::Audio { audio_rate } else { 90 });
         Some(Self { kind, source, sequence, clock, sent_at, bytes: packet.len() })
     }
 }
@@ -312,6 +313,16 @@ mod tests {
             [note(0, 111, 1, 0, 7), note(9, 200, 2, 0, 7), note(9, 111, 2, 0, 8), note(250, 111, 2, 960, 7)];
         assert_eq!(counted, [true, false, false, true]);
         assert_eq!(meter.reception().audio.worst_gap_ms, 250);
+    }
+
+    #[test]
+    fn a_telephone_that_is_silent_leaves_no_gap() {
+        let mut meter = Meter::default();
+        for (sequence, ms) in [(1, 0_u32), (2, 1_000)] {
+            let packet = [&[0x80, 0, 0, sequence][..], &(ms * 8).to_be_bytes(), &[0; 4]].concat();
+            meter.note(at(ms.into()), Sample::rtp(Kind::Audio, at(ms.into()), &packet).unwrap());
+        }
+        assert_eq!(meter.reception().audio.worst_gap_ms, PACKET_MS);
     }
 
     #[test]

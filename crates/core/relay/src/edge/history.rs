@@ -19,6 +19,9 @@ const MOVES_KEPT: usize = 5;
 /// The least time in which another site takes over a WebRTC party whose own has gone dark.
 const SITE_TAKEOVER: Span = Span::from_millis(300);
 
+/// A caller whose ticket is this old has missed two renewals.
+const OUT_OF_TOUCH: Span = Span::from_secs(25);
+
 /// How many sites keep a record: one more than can go dark in a single failure.
 const KEEPERS: usize = 2;
 
@@ -150,6 +153,16 @@ impl CallLeg {
         };
         if has_failed && before.site != here && cx.webrtc.legs.contains_key(&self.id) && is_dark() {
             history.for_party.0.audio.note_gap(SITE_TAKEOVER);
+        }
+        // The party has long been out of touch with an edge that ran. No meter saw both ends of that.
+        let age = Span::from_secs(cx.unix_time_at(Some(before)).saturating_sub(written).min(u32::MAX.into()));
+        if age >= OUT_OF_TOUCH
+            && !has_failed
+            && !is_new_here
+            && !self.has_given_way
+            && !cx.webrtc.legs.contains_key(&self.id)
+        {
+            history.from_party.0.audio.note_gap(age);
         }
         self.recorder.history = history;
         self.recorder.note_move(cx, if has_failed { Cause::EdgeFailed } else { Cause::EdgeChanged }, path);

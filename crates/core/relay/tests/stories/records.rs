@@ -83,3 +83,39 @@ fn a_dead_downlink_is_not_blamed_on_the_overlay_because_the_sender_gave_up_first
     let record = record(world);
     assert_ne!(record.blame, Some(Blame::Overlay));
 }
+
+#[test]
+fn a_party_that_was_offline_for_longer_than_its_edge_waits_is_blamed_for_that() {
+    for (seconds, has_uplink) in [(35, false), (55, false), (40, true)] {
+        let (mut world, _, [a, b]) = call(&[2, 2], [0, 1]);
+        let relays = Vec::from_iter(world.directory.relays().map(address));
+        world.broken_paths.extend(relays.iter().map(|&relay| [relay, a]));
+        world.broken_paths.extend(relays.iter().map(|&relay| [a, relay]).filter(|_| !has_uplink));
+        world.run(Span::from_secs(seconds));
+        world.broken_paths.clear();
+        world.run(Span::from_secs(15));
+        hang_up(&mut world, a);
+        hang_up(&mut world, b);
+        assert_eq!(record(world).blame, Some(Blame::LastMile(Party::A)), "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_cut_is_not_forgotten_when_its_party_restarts() {
+    let (mut world, credentials, [a, b]) = call(&[2, 2], [0, 1]);
+    let [london, paris] =
+        [0, 1].map(|site| Vec::from_iter(world.directory.relays_at(SiteId(site)).map(address)));
+    for (&near, &far) in london.iter().flat_map(|near| paris.iter().map(move |far| (near, far))) {
+        world.broken_paths.extend([[near, far], [a, far], [near, b]]);
+    }
+    world.run(Span::from_secs(2));
+    world.broken_paths.clear();
+    world.run(Span::from_secs(15));
+    let saved = world.phone(b).caller.checkpoint();
+    world.kill(b);
+    let b = world.resume(&credentials[1], VideoRate::NONE, saved);
+    world.run(Span::from_secs(5));
+    hang_up(&mut world, a);
+    hang_up(&mut world, b);
+    assert_eq!(record(world).parties[1].blame, Some(Blame::Overlay));
+}
