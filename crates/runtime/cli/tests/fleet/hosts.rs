@@ -516,3 +516,40 @@ fn a_run_that_can_not_note_a_change_does_not_make_it() {
     fleet.run("fleet hosts");
     assert!(file(&fleet).contains("mbps = 70.0"));
 }
+
+#[test]
+fn an_old_folder_lowers_no_limit_when_what_was_applied_is_lost() {
+    let fleet = plan(&format!("{THREE}{STORES}"), "");
+    fleet.configure("london/0", |config| config.mailbox[0].store.limits.retention_s = 60);
+    fs::remove_file(fleet.shared("hosts.applied")).unwrap();
+    for _ in 0..2 {
+        fleet.run("fleet hosts");
+        assert!(file(&fleet).contains("retention_s = 600,"));
+    }
+}
+
+#[test]
+fn a_new_proxy_gets_the_default_limits_if_a_running_one_has_gone_back_to_them() {
+    let (leaver, sites) = (ipv4(), ["london", "london store=0", "london store=0", "london store=0"]);
+    let others: String = sites.iter().map(|site| format!("{} {site}\n", ipv4())).collect();
+    let mut fleet = plan(&format!("{leaver} london\n{others}"), "--open-admin");
+    fleet.leave_home();
+    fs::write(
+        fleet.shared("directory.toml"),
+        file(&fleet).replace("retention_s = 600,", "retention_s = 60,"),
+    )
+    .unwrap();
+    fleet.spawn("london/1");
+    eventually("it runs", || fleet.admin("london/1").status().is_ok());
+    edit_hosts(&fleet, |hosts| hosts.replace(&leaver.to_string(), &ipv4().to_string()));
+    fleet.run("fleet hosts");
+    assert_eq!(config(&fleet, "london/2").mailbox[0].store.limits.retention_s, 600);
+}
+
+#[test]
+fn a_new_cell_is_not_founded_on_the_stores_of_one_that_is_in_use() {
+    let fleet = plan(&format!("{THREE}{STORES}"), "");
+    edit_hosts(&fleet, |_| format!("{THREE}192.0.2.44 london\n{}", STORES.replace("store=0", "store=1")));
+    let output = fleet.command("fleet hosts").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("a cell that is in use"), "{output:?}");
+}

@@ -171,7 +171,11 @@ impl Applied {
         match Self::stored(out)? {
             Some(this) => Ok(this),
             None if record.options.is_none() => Ok(Self::of_an_earlier_version(out, &listing.directory)),
-            None => Ok(Self::default()),
+            // Nothing shows that a folder's limits are newer than the record's, so they lower none.
+            None => Ok(Self {
+                limits: super::cells::limits_within(record, &listing.directory, out),
+                ..Self::default()
+            }),
         }
     }
 

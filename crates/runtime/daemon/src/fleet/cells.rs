@@ -81,6 +81,16 @@ pub(super) fn limits_in_folders(id: CellId, directory: &Directory, out: &Path) -
     Some(limits)
 }
 
+/// The limits in the folders of each cell that has them in its `record` already, or greater ones.
+pub(super) fn limits_within(record: &Record, directory: &Directory, out: &Path) -> BTreeMap<CellId, Limits> {
+    let within = |(&id, store): (&CellId, &Store)| {
+        limits_in_folders(id, directory, out)
+            .filter(|&it| greater(store.limits, it) == store.limits)
+            .map(|it| (id, it))
+    };
+    record.cell.iter().filter_map(within).collect()
+}
+
 /// What limits become if others are `set`. They are lowered only from the default.
 pub(super) fn with_limits(limits: Limits, set: Limits) -> Limits {
     if limits == Limits::default() { set } else { greater(limits, set) }
@@ -109,7 +119,9 @@ pub(super) fn ask_for_limits(record: &mut Record, new: &Directory, newcomers: &[
         let proxies =
             console.listing.directory.cells.get(id).map(|it| it.proxies.clone()).unwrap_or_default();
         let reports = console.ask_each(proxies, Client::status).into_values().flatten();
-        raise(&mut store.limits, reports.flat_map(|it| it.limits).filter(|it| it.0 == *id).map(|it| it.1));
+        let running = reports.flat_map(|it| it.limits).filter(|it| it.0 == *id).map(|it| it.1);
+        // One that runs with the default has vouched for mail by it, whatever the others say.
+        store.limits = running.reduce(greater).map_or(store.limits, |it| with_limits(store.limits, it));
     }
 }
 
@@ -146,6 +158,13 @@ pub(super) fn found<'a>(
         } else if was_founded && !is_added_again && !old.sites.is_empty() {
             // Tokens name a cell by its number alone.
             return problem("was retired", "take its lines out, or give a new cell another number");
+        } else if old
+            .cells
+            .keys()
+            .filter_map(|other| record.cell.get(other))
+            .any(|it| it.shares_a_node(&cell.store()))
+        {
+            return problem("has a node where a cell that is in use has one", "give it other hosts or ports");
         } else if choose_proxies(&cell.store(), directory, new_relays).is_empty() {
             return problem("has no relay to be its proxy", "list a new relay at one of its sites");
         } else {

@@ -55,6 +55,12 @@ pub(super) struct Store {
     pub authority: Option<String>,
 }
 
+impl Store {
+    pub fn shares_a_node(&self, other: &Self) -> bool {
+        self.nodes.iter().any(|ours| other.nodes.iter().any(|theirs| ours.0 == theirs.0))
+    }
+}
+
 impl Record {
     /// The record in a directory's `file`.
     pub fn read(file: &str) -> Result<Self, Problem> {
@@ -192,4 +198,17 @@ impl Defaults {
             Err(Problem::new(what, "put a copy back: it must be the one that the fleet has"))
         })
     }
+}
+
+/// In words, how the limits for each cell's new proxies differ between an `old` directory's file and a `new` one.
+pub(crate) fn changed_limits(old: &str, new: &str) -> Vec<String> {
+    let [old, new] = [old, new].map(|file| Record::read(file).unwrap_or_default().cell);
+    let change = |(id, store): (&CellId, &Store)| {
+        let [was, now] =
+            [old.get(id)?.limits, store.limits].map(|Limits { retention_s, memory_s, quota }| {
+                format!("retention_s = {retention_s}, memory_s = {memory_s} and quota = {quota}")
+            });
+        (was != now).then(|| format!("cell {}'s new proxies get {now}, and not {was}", id.0))
+    };
+    new.iter().filter_map(change).collect()
 }

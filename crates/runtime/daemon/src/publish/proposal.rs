@@ -404,8 +404,9 @@ impl<'a> Proposal<'a> {
 
     /// What the operator's file has changed, to make the `next` directory from the `newest`, and what it has not.
     fn changes(&self, newest: &Edition, next: &Edition) -> Vec<String> {
-        let changes =
-            next.listing.changes_from(&newest.listing).into_iter().map(|it| format!("Changed: {it}"));
+        let changes = next.listing.changes_from(&newest.listing).into_iter();
+        let changes = changes.chain(crate::fleet::changed_limits(&newest.file, &next.file));
+        let changes = changes.map(|it| format!("Changed: {it}"));
         let kept = "The fleet keeps denials that the file lacked. `meshline deny --undo` takes them away.";
         let has_kept = next.listing.directory.denied != self.draft.listing.directory.denied;
         changes.chain(has_kept.then(|| kept.into())).collect()
@@ -578,7 +579,7 @@ fn keeps_cells(old: &wire::Directory, next: &wire::Directory) -> Result<(), Prob
         None => Ok(()),
         Some(cell) => Err(Problem::new(
             format!("cell {} is in use, and its messages would be out of reach", cell.0),
-            "first publish it with `retiring = true`, and wait until its tokens have expired and its calls have ended",
+            "first publish it with `retiring = true`, and wait until its calls have ended, and its tokens and their mail have expired",
         )),
     }
 }

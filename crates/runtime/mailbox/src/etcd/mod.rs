@@ -11,6 +11,7 @@ mod confirm;
 mod contact;
 pub mod expiry;
 pub mod history;
+mod memory;
 pub mod proto;
 pub mod watermark;
 
@@ -25,6 +26,7 @@ pub use contact::watch_for_hangs;
 use contact::{Contact, Nodes};
 use expiry::{Group, Groups};
 use history::SKEW_S;
+use memory::Memory;
 use proto::{Compare, KeyValue, Operation, Put, Range, Ranged, Txn};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -66,6 +68,7 @@ pub async fn serve(
         contact: Contact::new(&endpoints),
         groups: Groups::new(limits),
         watermark: Watermark::load(mark_file.borrow().clone().as_deref()),
+        memory: Memory::load(mark_file.borrow().clone().as_deref(), limits.memory_s, unix_time()),
         name: rand::random(),
         limits,
     });
@@ -80,6 +83,7 @@ struct Proxy {
     contact: Contact,
     groups: Groups,
     watermark: Watermark,
+    memory: Memory,
     /// What it stamps its writes with.
     name: u64,
     limits: Limits,
@@ -171,13 +175,19 @@ impl Proxy {
             _ = timeout_at(Instant::now() + WATCH, file.changed()).await;
             let Some(path) = file.borrow_and_update().clone() else { continue };
             let outcome = tokio::select! {
-                outcome = self.watermark.save(path.clone()) => outcome,
+                outcome = self.save(path.clone()) => outcome,
                 _ = file.wait_for(|file| file.as_ref() != Some(&path)) => continue,
             };
             if let (false, Err(error)) = (std::mem::replace(&mut has_failed, outcome.is_err()), outcome) {
                 warn!(file = %path.display(), %error, "this proxy can't save how far its cell has come");
             }
         }
+    }
+
+    async fn save(&self, mark: PathBuf) -> std::io::Result<()> {
+        self.watermark.save(mark.clone()).await?;
+        let memory = self.memory;
+        tokio::task::spawn_blocking(move || memory.save(&mark)).await?
     }
 
     async fn watch(self: Arc<Self>) {
@@ -422,7 +432,7 @@ impl Proxy {
         if let Some(token) = job.validity.filter(|token| job.put().is_some() && !is_early(token)) {
             self.watermark.vouch(token.since);
         }
-        finish(job, self.limits, since, replies);
+        finish(job, self.memory, since, replies);
     }
 }
 
@@ -499,7 +509,7 @@ fn is_early(token: &Validity) -> bool {
 }
 
 /// Answers `job` from a cell that has lost nothing `since` that time. If the cell can't say yet, a caller gets no answer.
-fn finish(job: &mut Job, limits: Limits, since: Option<u64>, replies: Vec<Reply>) {
+fn finish(job: &mut Job, memory: Memory, since: Option<u64>, replies: Vec<Reply>) {
     let is_early = job.put().is_some() && job.validity.as_ref().is_some_and(is_early);
     if is_early {
         static WARNING: Once = Once::new();
@@ -511,7 +521,7 @@ fn finish(job: &mut Job, limits: Limits, since: Option<u64>, replies: Vec<Reply>
     }
     let usual = match job.validity {
         // A ledger of this call may have expired by now, and left no trace. The retention is slack for the edge's clock.
-        Some(token) if token.overdue_s > limits.memory_s => Assurance::Unknown,
+        Some(token) if token.overdue_s > memory.of_call(token.since) => Assurance::Unknown,
         _ if is_early => Assurance::OneCopy,
         _ => Assurance::Replicated,
     };

@@ -1,0 +1,66 @@
+//! For how long a call's ledgers are sure to have been kept.
+//!
+//! That is the `memory_s` under which they were written, which may have been lower than it is now. So a proxy notes beside its
+//! mark when its own was raised.
+
+use std::path::Path;
+
+use crate::note;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Memory {
+    present_s: u64,
+    /// What it was before it was last raised.
+    former_s: u64,
+    raised: u64,
+    /// When it was raised before that. What it had been until then is not known.
+    raised_before: u64,
+}
+
+impl Memory {
+    /// That of a proxy which starts `now` with `present_s`, and has its `mark` there.
+    pub fn load(mark: Option<&Path>, present_s: u64, now: u64) -> Self {
+        let [last_s, former_s, raised, raised_before] =
+            mark.and_then(|it| note::read(&it.with_extension("memory"))).unwrap_or([present_s, 0, 0, 0]);
+        match last_s < present_s {
+            true => Self { present_s, former_s: last_s, raised: now.max(raised), raised_before: raised },
+            false => Self { present_s, former_s, raised, raised_before },
+        }
+    }
+
+    pub fn save(self, mark: &Path) -> std::io::Result<()> {
+        let Self { present_s, former_s, raised, raised_before } = self;
+        note::update(&mark.with_extension("memory"), [present_s, former_s, raised, raised_before])
+    }
+
+    /// For a call that began at `since`.
+    pub fn of_call(self, since: u64) -> u64 {
+        let was_before = |time| time > 0 && since <= time + super::SKEW_S;
+        match (was_before(self.raised_before), was_before(self.raised)) {
+            (true, _) => 0,
+            (false, true) => self.former_s.min(self.present_s),
+            (false, false) => self.present_s,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_is_judged_by_the_least_memory_that_it_may_have_had() {
+        let dir = tempfile::tempdir().unwrap();
+        let mark = dir.path().join("cell-0.mark");
+        let start = |memory_s, now| {
+            let memory = Memory::load(Some(&mark), memory_s, now);
+            memory.save(&mark).unwrap();
+            [500, 1_500, 2_500, 9_000].map(|since| memory.of_call(since))
+        };
+        assert_eq!(start(40, 100), [40; 4]);
+        assert_eq!(start(70, 1_000), [40, 70, 70, 70]);
+        assert_eq!(start(70, 1_800), [40, 70, 70, 70]);
+        assert_eq!(start(60, 1_900), [40, 60, 60, 60]);
+        assert_eq!(start(90, 2_000), [0, 60, 90, 90]);
+    }
+}
