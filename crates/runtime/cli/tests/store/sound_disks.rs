@@ -331,17 +331,21 @@ fn a_cell_beyond_its_quota_comes_back_from_a_long_power_cut() {
     assert_eq!(count_lost(&rig.proxy(0, 3), &[(1, 1)].into()), 0);
 }
 
-/// etcd's folders are restored, and one of the former is then put back. The cell's log has become longer than its own.
+/// Whole disks are restored, which only a proxy notices, and a former folder is then put back. The cell's log has become
+/// longer than its own.
 #[test]
 fn a_folder_from_before_a_restore_is_kept_aside() {
     let mut rig = rig(600);
     leave_mail(&rig);
     (0..3).for_each(|place| rig.back_up(place));
-    store(&rig.proxy(0, 1), &[(2, 1)].into());
+    let proxy = rig.proxy(0, 3);
+    store(&proxy, &[(2, 1)].into());
     lengthen_log(&rig, 0, 32);
+    assert_eq!(count_lost(&rig.proxy(0, 1), &[(2, 1)].into()), 0);
     rig.crash(0, Disk::Kept);
     fs::rename(file(&rig, 0, "member"), order(&rig, 0, "former")).unwrap();
-    rig.restart_all([Disk::Copied; 3]);
+    rig.restart_all([Disk::Old; 3]);
+    assert_eq!(count_lost(&proxy, &[(2, 1)].into()), 1);
     // A later term, and a log that is too long to be copied.
     rig.restart_all([Disk::Kept; 3]);
     lengthen_log(&rig, 0, 10_500);

@@ -49,6 +49,11 @@ pub fn parse(range: &Ranged) -> Option<u64> {
     time_in(range.found.first()?)
 }
 
+/// The same, as the cell has it now.
+pub async fn date(client: &Client) -> Result<Option<u64>, Status> {
+    Ok(parse(&client.range(Range::of(keys::HISTORY)).await?))
+}
+
 fn time_in(entry: &KeyValue) -> Option<u64> {
     std::str::from_utf8(&entry.value).ok()?.parse().ok()
 }

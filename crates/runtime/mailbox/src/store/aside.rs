@@ -46,7 +46,8 @@ impl Config {
     /// Whether there may be a fragment on the disk. A database whose log is gone may still have some.
     pub(super) fn may_hold_mail(&self) -> bool {
         match Wal::read(&self.member_dir()) {
-            Ok(Some(wal)) => may_hold_fragments(&wal.log),
+            // etcd's own tool for restoring a database gives it a new log of a few entries, with a snapshot.
+            Ok(Some(wal)) => may_hold_fragments(&wal.log) || wal.has_snapshot(),
             Ok(None) => {
                 let has = |name| self.member_dir().join(name).exists();
                 has("wal.old") || has("snap/db") && !self.blank_mark().exists()

@@ -36,15 +36,15 @@ impl Config {
         Ok(())
     }
 
-    /// Notes that etcd's folder has served in this `history`. The file `history` stays behind if that folder is moved.
-    pub(super) fn label_data(&self, history: u64) {
-        _ = note::update(&self.member_dir().join("served"), [history]);
+    /// Notes in etcd's folder the `date` that the cell has for its history. The file `history` stays behind if that
+    /// folder is moved, and knows nothing of a loss that a proxy has recorded.
+    pub(super) fn label_data(&self, date: Option<u64>) {
+        _ = note::update(&self.member_dir().join("served"), [date.unwrap_or(u64::MAX)]);
     }
 
-    /// Whether the disk is of this `history` by both labels. An earlier version wrote only one.
-    pub(super) fn is_of_history(&self, history: u64) -> bool {
-        self.history() == history
-            && note::read(&self.member_dir().join("served")).is_none_or(|it| it == [history])
+    /// Whether etcd's folder may have served under this `date`. An earlier version did not note that.
+    pub(super) fn may_have_served_under(&self, date: Option<u64>) -> bool {
+        note::read(&self.member_dir().join("served")).is_none_or(|[noted]| Some(noted) == date)
     }
 
     /// A file that exists from when a loss is found until the cell has recorded it. Proxies are kept out meanwhile.

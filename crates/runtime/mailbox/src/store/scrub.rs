@@ -21,7 +21,7 @@ use super::report::Report;
 use super::wal::Wal;
 use super::{Config, copy, port};
 use crate::etcd::proto::{Operation, Range, Txn};
-use crate::etcd::{Client, audit};
+use crate::etcd::{Client, audit, history};
 use crate::job::REQUEST_TIMEOUT;
 use crate::{keys, note};
 
@@ -281,13 +281,14 @@ impl Scrubber {
     /// Whether the cell's log goes on from that of `disk`. `cell` is this node's own log, if it serves.
     async fn cell_has_all_of(&self, disk: &Config, cell: Option<&Wal>) -> bool {
         let Some(wal) = read(disk).await else { return false };
-        for gate in &self.gates {
+        for (gate, node) in self.gates.iter().zip(&self.others) {
             let Ok((report, lender)) = port::ask(gate, self.tls.as_ref()).await else { continue };
             if report.cell != self.config.cell || report.visit().is_some() {
                 continue;
             }
             // Within one history nothing acknowledged is lost. After a loss, any entry may be one that was.
-            let is_of_history = disk.is_of_history(report.history);
+            let date = step(history::date(node)).await.ok().flatten();
+            let is_of_history = disk.history() == report.history && disk.may_have_served_under(date);
             let is_behind = disk.blank_mark().exists() || cell.is_some_and(|cell| cell.descends_from(&wal));
             let landmark = if is_of_history { wal.landmark() } else { wal.last_landmark() };
             if is_of_history && is_behind || copy::has(lender, landmark).await {

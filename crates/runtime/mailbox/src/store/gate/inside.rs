@@ -100,10 +100,11 @@ impl StartupGate {
         if is_loss {
             janitor::disarm(own).await?;
             history::record_loss(own, self.next_history, self.latest_start, self.invited).await?;
-        } else if !history::found(own, self.next_history, self.invited).await? {
-            return Ok(());
         }
-        self.ageing = JoinSet::from_iter([history::keep_age(own.clone(), self.invited)]);
+        if is_loss || history::found(own, self.next_history, self.invited).await? {
+            self.ageing = JoinSet::from_iter([history::keep_age(own.clone(), self.invited)]);
+        }
+        self.config.label_data(history::date(own).await?);
         Ok(())
     }
 
@@ -191,7 +192,6 @@ impl StartupGate {
         });
         if store_status.serving && !self.report.borrow().store_status.serving {
             info!(leader = store_status.leader, "serving");
-            self.config.label_data(self.report.borrow().history);
             _ = (fs::remove_file(self.config.rejoining_mark()), fs::remove_file(self.config.blank_mark()));
             self.report.send_modify(|report| {
                 (report.rejoining, report.is_stale, report.is_unfit) = Default::default()

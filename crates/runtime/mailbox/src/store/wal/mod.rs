@@ -164,6 +164,10 @@ impl Wal {
         self
     }
 
+    pub fn has_snapshot(&self) -> bool {
+        self.snapshots.iter().any(|snapshot| snapshot.index > 0)
+    }
+
     /// The member that has this peer address.
     pub fn membership_at(&self, peer: &str) -> Option<u64> {
         self.addresses.iter().find_map(|(&member, address)| (address == peer).then_some(member))

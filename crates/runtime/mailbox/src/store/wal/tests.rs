@@ -182,3 +182,20 @@ fn a_longer_log_does_not_descend_from_one_whose_entry_it_has_replaced() {
     let later = |term| read(&disk(vec![write(term, 6), write(3, 7), committed()], 0));
     assert_eq!([2, 3].map(|term| later(term).descends_from(&earlier)), [true, false]);
 }
+
+/// `etcdutl snapshot restore` gives a database such a log.
+#[test]
+fn a_short_log_with_a_snapshot_may_stand_for_mail() {
+    let holds_mail = |more| {
+        let (disk, dir) = (disk(more, 0), tempfile::tempdir().unwrap());
+        let [config, ..] = crate::store::Config::local(dir.path());
+        fs::create_dir_all(config.member_dir().join("snap")).unwrap();
+        fs::rename(disk.path().join("wal"), config.member_dir().join("wal")).unwrap();
+        let snapshot = SnapshotFile::default().encode_to_vec();
+        fs::write(config.member_dir().join(format!("snap/{:016x}-{:016x}.snap", 1, 3)), snapshot).unwrap();
+        assert!(Wal::read(&config.member_dir()).is_ok());
+        config.may_hold_mail()
+    };
+    assert!(!holds_mail(vec![record(Record::SNAPSHOT, SnapshotMark::default())]));
+    assert!(holds_mail(vec![record(Record::SNAPSHOT, SnapshotMark { index: 3, term: 1 })]));
+}
