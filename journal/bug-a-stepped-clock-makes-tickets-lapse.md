@@ -12,4 +12,5 @@ Status: mended within a site; open between sites
 
 **What is left.** A ticket from another site is judged by the reader's clock. One that was written before its writer's step is judged by the new time, so a party that was offline just then can still be cut for a few seconds.
 
-**Tests.** `a_ticket_is_dated_by_the_clock_of_its_writer` (relay), and `time/clock_and_failover.py`. No test shows what is left: it is known from the code.
+**Tests.** `a_ticket_is_dated_by_the_clock_of_its_writer` (relay), and `time/clock_and_failover.py`. Expected to fail: `known_issue_the_ticket_of_a_party_that_was_offline_at_a_step_of_the_clocks_has_lapsed`.
+In stories of a failover to another site, a clock that was 100 s ahead cut no video that right clocks kept: such a ticket keeps no path there anyway.

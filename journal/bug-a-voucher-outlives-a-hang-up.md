@@ -1,6 +1,6 @@
 # A voucher lets a call that has hung up be admitted again
 
-Status: open
+Status: mended, unless its edges restart
 
 **Found by** a tester.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** [A voucher](bug-a-removed-issuers-call-is-lost.md) is good for five minutes, and `TicketSealer::honours` knows nothing of the hang-up. Its holder could also have kept the call up. A denial stops both.
 
-**Still to try.** Relays could remember a vouched call's hang-up for as long as its vouchers last. That would not outlive their restart.
+**Fix.** An edge tells all of a caller's possible edges when the holder of such a token hangs up (`Ended`), and they remember that for as long as its vouchers last. They then refuse it as expired, unless its ticket is of a later date. It can still finish its hang-up and collect its mail.
 
-**Tests.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `media/revived_by_a_voucher.py`.
+**What is left.** An edge that has restarted since, or missed the signal, still admits it. Refusing every lapsed ticket instead would need no memory, but would end honest calls that have given way or meet a wrong clock, so that was not built.
+
+**Tests.** `a_voucher_does_not_bring_back_a_call_that_has_hung_up` (relay), and `media/revived_by_a_voucher.py` among [the findings' cases](../tests/outside/findings/README.md). Expected to fail: `known_issue_it_does_if_every_relay_has_restarted_since`.

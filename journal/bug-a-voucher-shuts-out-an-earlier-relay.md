@@ -12,6 +12,6 @@ Status: mended for other issuers and for failovers; open for a party that no rel
 
 **Cost.** A call that needs its voucher comes back a few seconds later.
 
-**What is left.** A party that has a voucher, and has been offline for over 2.5 s, can take 5 s more to reach a relay of an earlier version. To try: send both forms of hello at once. No test shows this.
+**What is left.** A party that has a voucher, and has been offline for over 2.5 s, can take 5 s more to reach a relay of an earlier version. To try: send both forms of hello at once.
 
-**Tests.** `the_removal_of_another_issuer_draws_no_voucher` (relay).
+**Tests.** `the_removal_of_another_issuer_draws_no_voucher` (relay). Expected to fail: `known_issue_a_party_with_a_voucher_is_slow_to_reach_an_earlier_relay`.

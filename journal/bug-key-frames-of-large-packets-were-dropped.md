@@ -10,6 +10,8 @@ Status: partly mended
 
 **Fix.** `WireCost` keeps a copy of both of the edge's buckets, and tries each piece on it.
 
-**What is left.** For what it carries as best effort, the edge counts pieces, so `over_rate` is higher than the number of such large packets.
+The edge counted the pieces of what it carried as best effort, so `over_rate` was too high. It now counts a packet once, and knows its last piece because that is never full.
 
-**Tests.** `a_key_frame_of_large_packets_is_sent_if_its_edge_would_carry_it` (caller), and `media/key_frames.py`.
+**What is left.** Pieces that expire on a narrow uplink are divided by the size of the latest packet, and a last piece that is lost or overtaken miscounts one packet. An earlier library's packets that exactly fill their pieces are counted as one. No test shows this.
+
+**Tests.** `a_key_frame_of_large_packets_is_sent_if_its_edge_would_carry_it` (caller), `a_large_packet_that_is_over_the_rate_is_counted_once` (relay), and `media/key_frames.py`.

@@ -16,4 +16,4 @@ An address in a credential stands unless the relay was seen to move from it, sin
 
 **What is left.** A caller is not told of a move by an edge that has restarted since. Web pages and stock clients still know only their credential's relays.
 
-**Tests.** `a_call_outlives_every_relay_that_its_credentials_name` and the three after it in `rekeying.rs` (relay), and the three cases of `upkeep/hosts_replaced_under_a_call.py`.
+**Tests.** `a_call_outlives_every_relay_that_its_credentials_name` and the three after it in `rekeying.rs` (relay), and the three cases of `upkeep/hosts_replaced_under_a_call.py`. Expected to fail: `known_issue_a_webrtc_call_ends_with_the_relays_that_its_credentials_name`.

@@ -1,6 +1,6 @@
 # A party that joins again and its earlier process fight over the call
 
-Status: mended; open while the cell is down
+Status: mended, but for 2 s while the cell is down
 
 **Found by** a tester.
 
@@ -11,6 +11,8 @@ Status: mended; open while the cell is down
 **Fix.** A party knows which incarnation wrote the other's latest stream. Media from any other, or that it can't open, draws a note every 200 ms, which asks for an answer. That tells an earlier incarnation that it is superseded, and tells this party of a later one.
 Media is still bound to whichever was heard last, so a later process that has died silences nobody.
 
-**What is left.** Only the cell can say which is the later. While it is down the two share the media, and the earlier ends once it is back.
+While the cell was down nothing said which was the later. But one that has no stream takes over as soon as it can write its record. So if the other party has heard such a newcomer for 1.5 s, it tells any incarnation that it met earlier to end (`caller/src/control/rivalry.rs`). To the messages that is the same as a kill.
 
-**Tests.** `an_incarnation_that_talks_on_after_a_later_one_has_joined_is_superseded` (relay), and the four cases of `media/two_incarnations.py`.
+**What is left.** The two share the media for about 2 s. They do until the cell is back if the earlier one or the other party has an earlier library, or if that party restarts and meets them in the wrong order. No test shows this.
+
+**Tests.** `an_incarnation_that_talks_on_after_a_later_one_has_joined_is_superseded` and the two after it (relay), and the four cases of `media/two_incarnations.py`.

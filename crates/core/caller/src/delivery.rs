@@ -24,15 +24,15 @@ const LATE_FOR: Span = Span::from_secs(1);
 /// The most payloads under reassembly. About 60 video packets are sent in one lifetime, and few are incomplete at once.
 const MAX_INCOMPLETE: usize = 64;
 
-/// Splits a payload that is too large for one sealed packet.
+/// Splits a payload that is too large for one sealed packet. The last piece is never full, so edges can tell where it ends.
 pub fn pieces(payload: &[u8]) -> impl Iterator<Item = ([u8; 2], &[u8])> {
-    let count = payload.len().div_ceil(PIECE) as u8;
-    (0..count).map(move |index| [index, count]).zip(payload.chunks(PIECE))
+    let count = piece_count(payload.len()) as u8;
+    (0..count).map(move |index| [index, count]).zip(payload.chunks(PIECE).chain([&[][..]]))
 }
 
 /// How many sealed packets a payload of so many `bytes` takes.
 pub fn piece_count(bytes: usize) -> usize {
-    if bytes > MAX_WHOLE { bytes.div_ceil(PIECE) } else { 1 }
+    if bytes > MAX_WHOLE { bytes / PIECE + 1 } else { 1 }
 }
 
 /// The sequence numbers of the whole payload that `packet` is of.

@@ -59,6 +59,8 @@ pub struct WireCost {
     video: usize,
     video_cost: usize,
     audio_cost: usize,
+    /// The pieces of the last video packet that was sent.
+    pieces: usize,
 }
 
 fn cost(bytes: usize) -> usize {
@@ -84,6 +86,11 @@ impl WireCost {
         delivery::piece_count(bytes) > 1 && !fits(self.allowance) && fits(Allowance::default())
     }
 
+    /// How many video packets so many dropped `pieces` are taken to be.
+    pub fn packets_in(&self, pieces: u64) -> u64 {
+        pieces.div_ceil(self.pieces.max(1) as u64)
+    }
+
     /// Notes a packet that the app has offered, and whether it `is_sent`.
     pub fn note(&mut self, now: Instant, is_video: bool, bytes: usize, is_sent: bool) {
         if now >= self.since + INTERVAL {
@@ -94,6 +101,9 @@ impl WireCost {
             (self.video, self.video_cost) = (self.video + bytes, self.video_cost + cost(bytes));
         } else {
             self.audio_cost += cost(bytes);
+        }
+        if is_sent && is_video && bytes > 0 {
+            self.pieces = delivery::piece_count(bytes);
         }
         if is_sent {
             self.allowance.take(now, bytes, self.reserved, if is_video { BURST } else { AUDIO_BURST });

@@ -6,10 +6,30 @@
 use serde::{Deserialize, Serialize};
 use wire::access::Epoch;
 use wire::reception::Reception;
-use wire::{CallId, Directory, Leg, Party, STALL, Span};
+use wire::{Address, CallId, Directory, Instant, Leg, Party, STALL, Span, mix};
 
-use crate::Ending;
 use crate::edge::History;
+use crate::signal::Signal;
+use crate::{Ending, Relay};
+
+/// The role of a site's keeper of the record of `call`. With the call's own hash, that would be its first edge.
+pub(crate) fn keeper_role(call: CallId) -> u64 {
+    mix(call.0, 1)
+}
+
+impl Relay {
+    /// Sends `report` to its keeper if this relay only stood in for that, and says whether it did.
+    pub fn return_report(&mut self, now: Instant, report: LegReport) -> bool {
+        let (me, neighbours) = (self.parts.view.me, &self.parts.neighbours);
+        let keeper = neighbours.holder(now, keeper_role(report.call()));
+        let is_back = keeper != me && !neighbours.is_leaving(now, me);
+        if is_back {
+            self.parts.out.signal(me.site, Address::Relay(keeper.index), Signal::LegEnded(report.into()));
+            self.handle_signals(now);
+        }
+        is_back
+    }
+}
 
 /// One party's half of a record, which its last edge sends to the record's keepers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +50,11 @@ impl LegReport {
     /// The call.
     pub fn call(&self) -> CallId {
         self.leg.call
+    }
+
+    /// When its party left, in seconds since 1970.
+    pub fn ended(&self) -> u64 {
+        self.ended
     }
 
     /// The longest for which its party may have sent nothing, at that second since 1970.
@@ -70,6 +95,21 @@ impl Reports {
             *known = Some(report);
         }
         is_news
+    }
+
+    /// The report, if there is only one.
+    pub fn half(&self) -> Option<&LegReport> {
+        self.parties[0].as_ref().xor(self.parties[1].as_ref())
+    }
+
+    /// Whether it is settled which keeper counts the call.
+    pub fn is_counted(&self) -> bool {
+        self.is_counted
+    }
+
+    /// Notes that another keeper counts the call, or that an earlier run of this one has.
+    pub fn leave_count(&mut self) {
+        self.is_counted = true;
     }
 
     /// Whether both parties have reported, and neither is known to have gone on afterwards.

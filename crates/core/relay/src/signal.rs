@@ -131,6 +131,8 @@ pub(crate) enum Audit {
     Clock(u64),
     /// Another answer to `Resumed`: "I have restarted since I wrote that ticket."
     Restarted(Leg),
+    /// To a caller's other edges: "the issuer of this token has been removed, and its holder had hung up at this date."
+    Ended { leg: Leg, token: TokenDigest, date: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -159,7 +161,7 @@ pub(crate) enum Local {
     Crowded,
     /// Site leader to all: "I go on leading, though a relay that outranks me may be back."
     Incumbent,
-    /// To all: "I have lost gateways that still work, so another relay should lead."
+    /// To all: "I have just started, or have lost gateways that still work, so another relay should lead."
     Unfit,
     /// The answer to either of those: "I go along with that." Earlier versions don't, and follow the first in rank.
     Heeded,
@@ -195,7 +197,9 @@ impl Envelope {
             | Signal::Ice(ice::Message::Moved { leg, .. })
             | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
             | Signal::Audit(Audit::Resumed { leg, .. } | Audit::Released(leg, _) | Audit::Restarted(leg))
-            | Signal::Audit(Audit::Lowered { leg, .. } | Audit::Forgotten { leg, .. })
+            | Signal::Audit(
+                Audit::Lowered { leg, .. } | Audit::Forgotten { leg, .. } | Audit::Ended { leg, .. },
+            )
             | Signal::Ice(ice::Message::Offer { leg, .. } | ice::Message::Lead { leg, .. }) => {
                 only(leg.call.lane_key())
             }
@@ -261,6 +265,7 @@ impl Signal {
             | Self::Audit(
                 Audit::Lowered { .. } | Audit::Forgotten { .. } | Audit::Clock(_) | Audit::Restarted(_),
             )
+            | Self::Audit(Audit::Ended { .. })
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {

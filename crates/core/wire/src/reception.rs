@@ -137,6 +137,14 @@ pub struct Sample {
     bytes: usize,
 }
 
+/// Whether the caller library's sealed `packet` is a piece of a larger one that has more. Only the last is not full.
+pub fn has_more_pieces(kind: Kind, packet: &[u8]) -> bool {
+    let Some(&flags) = packet.first() else { return false };
+    let (is_salted, is_piece) = (flags & 0x80 != 0, flags >= 0x40 && flags & 0x20 != 0);
+    let unused = if is_salted { 0 } else { 8 } + usize::from(kind != Kind::Audio);
+    is_piece && packet.len() + unused == crate::MAX_SEALED
+}
+
 impl Sample {
     /// Of media that the caller library has sealed. Its short form has the sequence number in its first two bytes.
     pub fn sealed(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Self> {

@@ -12,6 +12,9 @@ const KEPT: usize = 16_384;
 /// How long the other party's report is waited for. A caller gives a call up after a minute of silence.
 const PATIENCE: Span = Span::from_secs(90);
 
+/// For how many seconds after its party left a half that was logged is remembered across a restart.
+const SAVED_FOR_S: u64 = 600;
+
 /// Counts of ended calls. Each is counted by one relay, so they can be summed over the fleet.
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct Totals {
@@ -62,6 +65,35 @@ impl Records {
         }
     }
 
+    /// The reports that are still waiting for the other party's.
+    pub fn open_halves(&self) -> Vec<LegReport> {
+        let open = self.waiting.iter().map(|(_, call)| &self.calls[call]).filter(|it| !it.is_counted());
+        open.filter_map(Reports::half).cloned().collect()
+    }
+
+    /// Leaves `call` to another keeper.
+    pub fn leave_count(&mut self, call: CallId) {
+        self.calls.get_mut(&call).into_iter().for_each(Reports::leave_count);
+    }
+
+    /// What the next run must know, or it would log a call again when its other half comes.
+    pub fn save(&self, unix_time: u64) -> Vec<LegReport> {
+        let halves = self.calls.values().filter(|it| it.is_counted()).filter_map(Reports::half);
+        halves.filter(|it| is_recent(it, unix_time)).cloned().collect()
+    }
+
+    /// Takes up what the last run has saved.
+    pub fn restore(&mut self, halves: Vec<LegReport>, unix_time: u64) {
+        for half in halves.into_iter().filter(|it| is_recent(it, unix_time)).take(KEPT) {
+            let reports = self.calls.entry(half.call()).or_insert_with(|| {
+                self.order.push_back(half.call());
+                Reports::default()
+            });
+            reports.add(half);
+            reports.leave_count();
+        }
+    }
+
     pub fn find(&self, call: CallId, directory: &Directory) -> Option<CallRecord> {
         Some(self.calls.get(&call)?.record(call, directory))
     }
@@ -80,4 +112,8 @@ impl Records {
         } += 1;
         Some(record)
     }
+}
+
+fn is_recent(half: &LegReport, unix_time: u64) -> bool {
+    unix_time.saturating_sub(half.ended()) < SAVED_FOR_S
 }

@@ -37,9 +37,14 @@ pub struct Phone {
     pub heard: BTreeSet<(Instant, u8)>,
     /// Whether it sends video.
     pub has_video: bool,
+    /// The size of each of its three packets of video in a frame.
+    pub video_bytes: usize,
+    /// It sends no audio.
+    pub is_muted: bool,
     /// Which frames of the other party's audio a stolen relay passed off as new, and when.
     lies: Vec<(u32, Instant)>,
-    leg: Leg,
+    /// Its leg.
+    pub leg: Leg,
     frames: u32,
     next_frame: Instant,
 }
@@ -63,6 +68,8 @@ impl Phone {
             leg,
             frames: 0,
             has_video,
+            video_bytes: VIDEO_BYTES,
+            is_muted: false,
             next_frame,
         }
     }
@@ -87,9 +94,11 @@ impl Phone {
         if now >= self.next_frame {
             self.next_frame = now + FRAME;
             self.longest_gap = self.longest_gap.max(now - self.last_heard.unwrap_or(now));
-            self.say(now, Stream::Audio, 0, AUDIO_BYTES);
+            if !self.is_muted {
+                self.say(now, Stream::Audio, 0, AUDIO_BYTES);
+            }
             (1..if self.has_video { 4 } else { 0 })
-                .for_each(|n| self.say(now, Stream::Video, n, VIDEO_BYTES));
+                .for_each(|n| self.say(now, Stream::Video, n, self.video_bytes));
             self.frames += 1;
         }
         self.caller.advance(now, out);

@@ -66,6 +66,12 @@ pub struct World {
     pub symmetric_nat: Option<Handle>,
     /// The relays for which that NAT keeps the host's own port all the same.
     pub keeps_port_for: Vec<Handle>,
+    /// The key with which calls are minted.
+    pub app_key: Secret,
+    /// The secrets with which relays start.
+    pub fleet_secrets: Vec<Secret>,
+    /// The keys with which relays start, where those are not their first.
+    pub identities: BTreeMap<RelayId, Secret>,
     network: Network,
     serial: u32,
 }
@@ -91,6 +97,9 @@ impl World {
             is_private_network_down: false,
             symmetric_nat: None,
             keeps_port_for: Vec::new(),
+            app_key: APP_KEY,
+            fleet_secrets: vec![FLEET_SECRET],
+            identities: BTreeMap::new(),
             network,
             serial: 0,
         }
@@ -108,7 +117,7 @@ impl World {
 
     /// Starts a relay, in place of whatever was at its address.
     pub fn start(&mut self, id: RelayId) {
-        self.start_with(id, identity(id));
+        self.start_with(id, self.identities.get(&id).map_or_else(|| identity(id), Identity::new));
     }
 
     /// The same, with other keys than its first.
@@ -123,7 +132,7 @@ impl World {
             id,
             identity,
             directory: self.directory.clone(),
-            fleet_secrets: vec![FLEET_SECRET],
+            fleet_secrets: self.fleet_secrets.clone(),
             policy: Policy::default(),
             unix_time: self.unix_time(),
             seed: self.seed(),
@@ -179,7 +188,7 @@ impl World {
     pub fn mint(&mut self, video: VideoRate, homes: [u8; 2]) -> [Credential; 2] {
         let (secret, expires) = (Secret(self.seed()), self.unix_time() + TOKEN_LIFETIME_S);
         let (call, homes) = (format!("call-{}", self.serial), homes.map(SiteId));
-        Issuer::new(&APP_KEY).mint(
+        Issuer::new(&self.app_key).mint(
             &self.directory,
             &Invitation { call, video: [video; 2], homes, since: self.unix_time(), expires, secret },
         )

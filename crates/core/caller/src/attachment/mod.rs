@@ -284,7 +284,7 @@ impl Attachment {
         let dropped = dropped - std::mem::replace(&mut self.video_dropped, dropped);
         // Video also expires in an outage, however little is sent.
         if self.admission.uplink.is_some() && self.is_online() {
-            self.admission.video.note_over_rate(dropped as u32);
+            self.admission.video.note_over_rate(self.admission.cost.packets_in(dropped) as u32);
         }
         self.admission.uplink = self.active.and_then(|index| self.trunks.video_limit(self.session(index).id));
         self.send_attach(now);

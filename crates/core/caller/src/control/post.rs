@@ -101,9 +101,11 @@ impl Post<'_> {
         self.paces_until(now).max(now + poll)
     }
 
-    pub fn note(&mut self, now: Instant, note: &Note) {
+    /// It may be followed by the salt of an incarnation that is [`replaced`](super::rivalry), which earlier versions ignore.
+    pub fn note(&mut self, now: Instant, note: &Note, replaced: Option<u64>) {
+        let plain = replaced.map_or_else(|| wire::encode(note), |salt| wire::encode(&(note, salt)));
         let mut buffer = [0; MAX_SEALED];
-        let sealed = self.seal.seal(Kind::Control, Form::Full, &[&wire::encode(note)], &mut buffer);
+        let sealed = self.seal.seal(Kind::Control, Form::Full, &[&plain], &mut buffer);
         self.send(now, Kind::Control, sealed);
     }
 

@@ -80,6 +80,9 @@ pub(super) struct CallLeg {
     packets: u64,
     is_odd_audio: bool,
     policed: u64,
+    /// How many of the app's packets that makes, and whether the audio and the video packet at hand are among them.
+    over_rate: u32,
+    is_counted: [bool; 2],
 }
 
 impl CallLeg {
@@ -136,6 +139,8 @@ impl CallLeg {
             packets: 0,
             is_odd_audio: false,
             policed: 0,
+            over_rate: 0,
+            is_counted: [false; 2],
         };
         admission.iter_mut().for_each(|ticket| call_leg.check_ticket(cx, ticket));
         if let Some(TicketContents { route_state, edge, history, written, .. }) = admission {
@@ -191,7 +196,7 @@ impl CallLeg {
             answered,
             reserved: self.video(),
             allowed: self.allowed_video(),
-            over_rate: self.policed as u32,
+            over_rate: self.over_rate,
         }
     }
 
@@ -387,11 +392,18 @@ impl CallLeg {
         allowance.classify(cx.now, self.video(), (is_minimal, is_shaped), kind, bytes).or_else(|| {
             // The caller hears of it at the leg's next review.
             (self.policed, self.has_news) = (self.policed + 1, true);
+            let was_counted = std::mem::replace(&mut self.is_counted[usize::from(kind == Kind::Video)], true);
+            self.over_rate = self.over_rate.wrapping_add((!was_counted).into());
             cx.out.counters.policed += 1;
             let is_tolerated = allowance.tolerates(cx.now, kind, bytes);
             cx.out.counters.over_limit += u64::from(!is_tolerated);
             is_tolerated.then_some(TrafficClass::BestEffort)
         })
+    }
+
+    /// The last piece of one of the app's packets has passed.
+    pub fn end_packet(&mut self, kind: Kind) {
+        self.is_counted[usize::from(kind == Kind::Video)] = false;
     }
 
     pub fn crosses(&self, is_meant: impl Fn((SiteId, SiteId)) -> bool) -> bool {

@@ -4,7 +4,7 @@
 
 use trunk::AccessId;
 use wire::access::{Down, Epoch, Greeting, LONGEST_WAIT_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
-use wire::reception::Sample;
+use wire::reception::{Sample, has_more_pieces};
 use wire::{BaseRtt, Claims, IceClaims, Instant, Kind, LIFETIME, MAX_SEALED, RelayId, Span, VideoRate, mail};
 
 use super::history::Account;
@@ -271,7 +271,12 @@ impl ClientSession {
                 Ok(message) => return self.on_message(cx, message),
                 Err(_) => cx.out.counters.malformed += 1,
             },
-            (_, Some(call_leg)) => call_leg.write_headers(cx, &mut self.allowance, kind, body.len()),
+            (_, Some(call_leg)) => {
+                call_leg.write_headers(cx, &mut self.allowance, kind, body.len());
+                if kind.is_media() && !(self.token.is_some() && has_more_pieces(kind, body)) {
+                    call_leg.end_packet(kind);
+                }
+            }
             (_, None) => {
                 cx.out.counters.unadmitted += u64::from(kind.is_media());
                 if cx.now >= self.told_detached + DETACHED_EVERY {
@@ -341,6 +346,9 @@ impl ClientSession {
             if let Some(reason) = self.objection(cx, admission.is_some() || may_wait) {
                 return self.refuse(cx, reason);
             }
+            if !hung_up && self.has_ended_for_good(cx, admission.as_ref().map(|it| it.written)) {
+                return self.refuse(cx, Reason::Expired);
+            }
             cx.out.counters.strays += u64::from(self.pass.is_stray);
             // A new caller may give up when it is sent away, so this attach must not get the other party admitted.
             if (self.pass.is_stray || (self.is_sent_away && !hung_up)) && admission.is_none() {
@@ -384,6 +392,7 @@ impl ClientSession {
                 cx.out.tell_caller(self.id, Down::Joined(proof));
             }
         }
+        self.announce_ended(cx);
         self.repeat_changes(cx);
         if cx.edge_state.is_draining {
             self.send_away(cx);

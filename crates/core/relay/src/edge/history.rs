@@ -10,7 +10,7 @@ use wire::{Address, Path, RelayId, STALL, SiteId, Span, mix};
 use super::route_state::RouteState;
 use super::{CallLeg, Context};
 use crate::Ending;
-use crate::record::{Cause, LegReport};
+use crate::record::{Cause, LegReport, keeper_role};
 use crate::signal::Signal;
 
 /// A ticket holds the first move and the latest few.
@@ -238,8 +238,7 @@ impl CallLeg {
             at_party: self.recorder.at_party,
             is_spare: false,
         };
-        // With the call's own hash, the keeper would be its first edge.
-        let keeper = Address::Role(mix(self.pass.leg.call.0, 1));
+        let keeper = Address::Role(keeper_role(self.pass.leg.call));
         for (rank, site) in self.keeper_sites(cx).into_iter().enumerate() {
             let report = Box::new(LegReport { is_spare: rank > 0, ..report.clone() });
             cx.out.signal(site, keeper, Signal::LegEnded(report));

@@ -33,7 +33,7 @@ pub(super) const RESERVED_FOR_S: u64 = 72;
 
 /// How long a ticket is valid at all, which allows for clock skew. Without a limit, tickets could be collected now and
 /// used when the network is full.
-const FRESH_FOR_S: u64 = 300;
+pub(super) const FRESH_FOR_S: u64 = 300;
 
 impl TicketContents {
     /// The date to write. A leg that has given way gets a ticket that has lapsed already, even by a clock that is

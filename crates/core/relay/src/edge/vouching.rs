@@ -5,6 +5,7 @@
 //! token on each new socket, and is treated alike. It may have only one socket, so its edge also tells its other candidates.
 //!
 //! Those edges may all restart, or give a silent caller up. So they also give it a voucher, to show with its token.
+//! That outlasts a hang-up, so the caller's edges remember those. The token then only opens the mailbox, like an expired one.
 //!
 //! A stolen relay can vouch for anything, so the token must also bear the signature of a former issuer.
 
@@ -13,11 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use wire::access::Down;
-use wire::{Claims, Instant, Leg, RelayId, SiteId, Span};
+use wire::{Claims, Directory, Instant, Leg, RelayId, SiteId, Span};
 
+use super::leg_state::Stage;
+use super::ticket::FRESH_FOR_S;
 use super::{ClientSession, Context, Edge};
 use crate::parts::Parts;
-use crate::signal::Signal;
+use crate::signal::{Audit, Signal};
 
 /// How long an answer is good. It outlasts a caller's longest wait between tries.
 const VOUCHED_FOR: Span = Span::from_secs(60);
@@ -31,6 +34,12 @@ const PAGE_KNOWN_FOR: Span = Span::from_secs(120);
 
 /// The most open questions, which bounds the signals that forged tokens can cause.
 const MOST_ASKED: usize = 256;
+
+/// How long a hang-up is remembered: until its last voucher has run out, and so has the answer that this gave.
+const ENDED_FOR: Span = Span(Span::from_secs(FRESH_FOR_S + 2).0 + VOUCHED_FOR.0);
+
+/// The most hang-ups that are remembered, which bounds what a stolen relay can make a lane hold.
+const MOST_ENDED: usize = 1 << 16;
 
 /// Enough of a token's SHA-256 that nobody can make another with the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,6 +58,8 @@ pub(super) struct Vouched {
     good: BTreeMap<TokenDigest, Instant>,
     /// The tokens of pages in admitted calls. They are many, so they are swept seldom.
     pages: BTreeMap<Leg, (TokenDigest, Instant)>,
+    /// The tokens whose holders have hung up, and the date of that.
+    ended: BTreeMap<TokenDigest, (u64, Instant)>,
     next_sweep: Instant,
 }
 
@@ -69,10 +80,8 @@ impl Vouched {
         let (leg, directory) = (claims.leg(), &parts.view.directory);
         if self.asked.len() < MOST_ASKED && !self.asked.contains_key(&token) {
             self.asked.insert(token, now + ASKED_FOR);
-            let homes =
-                [claims.home].into_iter().chain(measured).filter(|it| directory.sites.contains_key(it));
-            let edges: BTreeSet<_> = homes.flat_map(|home| directory.edges_for(home, leg.call)).collect();
-            for edge in edges.into_iter().filter(|&edge| edge != parts.view.me) {
+            for edge in other_edges(directory, parts.view.me, [claims.home].into_iter().chain(measured), leg)
+            {
                 parts.out.tell(edge, Signal::UnknownToken { leg, token });
             }
         }
@@ -84,11 +93,18 @@ impl Vouched {
         self.good.insert(token, now + VOUCHED_FOR);
     }
 
+    fn note_ended(&mut self, now: Instant, token: TokenDigest, date: u64) {
+        if self.ended.get(&token).map_or(self.ended.len() < MOST_ENDED, |&(known, _)| known <= date) {
+            self.ended.insert(token, (date, now + ENDED_FOR));
+        }
+    }
+
     pub fn forget(&mut self, now: Instant) {
         self.asked.retain(|_, until| now < *until);
         self.good.retain(|_, until| now < *until);
         if now >= self.next_sweep {
             self.pages.retain(|_, (_, until)| now < *until);
+            self.ended.retain(|_, (_, until)| now < *until);
             self.next_sweep = now + PAGE_KNOWN_FOR;
         }
     }
@@ -97,14 +113,56 @@ impl Vouched {
 impl ClientSession {
     /// Gives the caller a voucher, if its call is admitted and its token's issuer has been removed.
     pub(super) fn tell_voucher(&self, cx: &mut Context) {
-        let needs_one = self.issuer.is_none_or(|it| !cx.view.directory.issuers.contains(&it));
-        if let Some(token) = self.token.filter(|&token| needs_one && self.vouches_for(token)) {
+        if let Some(token) = self.orphaned_token(cx).filter(|&token| self.vouches_for(token)) {
             cx.out.tell_caller(self.id, Down::Vouched(cx.edge_state.seal.vouch(token, cx.unix_time())));
+            self.announce_ended(cx);
         }
+    }
+
+    /// Its token, if the issuer of that has been removed.
+    fn orphaned_token(&self, cx: &Context) -> Option<TokenDigest> {
+        self.token.filter(|_| self.issuer.is_none_or(|it| !cx.view.directory.issuers.contains(&it)))
+    }
+
+    /// Tells the edges of such a token if its holder has hung up, at most once a second.
+    pub(super) fn announce_ended(&self, cx: &mut Context) {
+        let has_hung_up = self.call_leg.as_ref().is_some_and(|it| it.stage == Stage::HungUp);
+        let Some(token) = self.orphaned_token(cx).filter(|_| has_hung_up) else { return };
+        let (leg, date, directory) = (self.pass.leg, cx.unix_time(), &cx.view.directory);
+        if cx.edge_state.vouched.ended.get(&token).is_some_and(|&(known, _)| known == date) {
+            return;
+        }
+        cx.edge_state.vouched.note_ended(cx.now, token, date);
+        let homes = [self.pass.guessed_home, self.pass.homes[0]];
+        for edge in other_edges(directory, cx.view.me, homes, leg) {
+            cx.out.tell(edge, Signal::Audit(Audit::Ended { leg, token, date }));
+        }
+    }
+
+    /// Whether its issuer has been removed, and it has hung up since its ticket was `written`, if it has one. A later
+    /// ticket shows that the call went on, and that it was only an earlier incarnation that gave up.
+    pub(super) fn has_ended_for_good(&self, cx: &Context, written: Option<u64>) -> bool {
+        let ended = self.orphaned_token(cx).and_then(|token| cx.edge_state.vouched.ended.get(&token));
+        ended.is_some_and(|&(date, _)| written <= Some(date))
     }
 }
 
+/// The relays that the caller of `leg` may turn to, given its `homes`.
+fn other_edges(
+    directory: &Directory,
+    me: RelayId,
+    homes: impl IntoIterator<Item = SiteId>,
+    leg: Leg,
+) -> BTreeSet<RelayId> {
+    let homes = homes.into_iter().filter(|it| directory.sites.contains_key(it));
+    homes.flat_map(|home| directory.edges_for(home, leg.call)).filter(|&edge| edge != me).collect()
+}
+
 impl Edge {
+    pub fn on_ended(&mut self, now: Instant, token: TokenDigest, date: u64) {
+        self.edge_state.vouched.note_ended(now, token, date);
+    }
+
     pub fn on_unknown_token(
         &mut self,
         now: Instant,

@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use attack::{Handle, World, address, directory};
 use emulation::{Dice, Use};
-use wire::{Credential, RelayId, SiteId, Span, VideoRate};
+use wire::{Credential, Directory, Identity, Issuer, RelayId, Secret, SiteId, Span, VideoRate};
 
 use crate::ms;
 
@@ -12,6 +12,9 @@ use crate::ms;
 const HEALED_AFTER: Span = Span::from_secs(35);
 
 const VIDEO: VideoRate = VideoRate::USUAL;
+
+/// A sixth of the usual size.
+const SMALL_PACKET: usize = 200;
 
 struct Story {
     world: World,
@@ -104,6 +107,90 @@ impl Story {
         }
     }
 
+    /// A party mutes or speaks, and sends video in small packets or none.
+    fn change_media(&mut self) {
+        let (call, party) = (self.dice.below(self.calls.len()), self.dice.below(2));
+        let phone = self.world.phone(self.calls[call].1[party]);
+        (phone.is_muted, phone.has_video) = (self.dice.below(3) > 0, self.dice.below(2) > 0);
+        phone.video_bytes = SMALL_PACKET;
+        trace(format_args!("{call}/{party} is muted: {}, has video: {}", phone.is_muted, phone.has_video));
+    }
+
+    fn publish(&mut self, change: impl FnOnce(&mut Directory)) {
+        let mut next = Directory::clone(&self.world.directory);
+        change(&mut next);
+        self.relays = next.relays().collect();
+        self.world.reload(next);
+        self.world.run(Span::from_secs(3));
+    }
+
+    fn stop(&mut self, relay: RelayId) {
+        let now = self.world.now;
+        self.world.relay(relay).drain(now);
+        while !self.world.relay(relay).is_drained() {
+            self.world.run(ms(50));
+        }
+        self.world.kill(address(relay));
+    }
+
+    /// One of the runbook's procedures. A fault may come between its steps.
+    fn upkeep(&mut self) {
+        let (one, kind, key) =
+            (self.relay(), self.dice.below(5), Secret([5; 32]).derive(&self.dice.bits().to_le_bytes()));
+        trace(format_args!("{:?}: upkeep {kind} of {one:?}", self.world.now));
+        match kind {
+            0 => self.replace(one),
+            1 => {
+                let site: Vec<_> = self.world.directory.relays_at(one.site).take(3).collect();
+                site.into_iter().for_each(|it| self.replace(it));
+            }
+            2 => {
+                self.stop(one);
+                self.world.identities.insert(one, key);
+                let keys = Identity::new(&key);
+                self.publish(|next| {
+                    let member = next.sites.get_mut(&one.site).unwrap().relays.get_mut(&one.index).unwrap();
+                    (member.exchange_key, member.signing_key) = (keys.exchange_key(), keys.signing_key());
+                });
+            }
+            3 => {
+                let issuer = Issuer::new(&key).public_key();
+                self.publish(|next| next.issuers.push(issuer));
+                self.world.app_key = key;
+                self.perhaps_fault();
+                self.publish(|next| next.issuers = vec![issuer]);
+            }
+            _ => {
+                let old = self.world.fleet_secrets[0];
+                for (secrets, wait_s) in [(vec![old, key], 1), (vec![key, old], 60), (vec![key], 1)] {
+                    self.relays
+                        .iter()
+                        .for_each(|&it| self.world.relay(it).set_fleet_secrets(secrets.clone()));
+                    self.world.fleet_secrets = secrets;
+                    self.perhaps_fault();
+                    self.world.run(Span::from_secs(wait_s));
+                }
+            }
+        }
+    }
+
+    fn perhaps_fault(&mut self) {
+        if self.dice.below(3) == 0 {
+            self.fault();
+        }
+    }
+
+    /// A host gets a successor at its site, and is then removed.
+    fn replace(&mut self, old: RelayId) {
+        let index = self.world.directory.relays_at(old.site).map(|it| it.index).max().unwrap() + 1;
+        let sizes = vec![index + 1; old.site.index() + 1];
+        let member = directory(&sizes, 100.0).member(RelayId { index, ..old }).cloned().unwrap();
+        self.publish(|next| _ = next.sites.get_mut(&old.site).unwrap().relays.insert(index, member));
+        self.perhaps_fault();
+        self.stop(old);
+        self.publish(|next| _ = next.sites.get_mut(&old.site).unwrap().relays.remove(&old.index));
+    }
+
     fn check(&mut self) {
         self.call();
         self.world.run(Span::from_secs(1));
@@ -113,10 +200,12 @@ impl Story {
         world.run(Span::from_secs(4));
         let mut hops = 0;
         for (index, (&party, before)) in parties.iter().zip(before).enumerate() {
+            let other = world.phone(parties[index ^ 1]);
+            let each_frame = usize::from(!other.is_muted) + 3 * usize::from(other.has_video);
             let phone = world.phone(party);
             let at = phone.placement.as_ref().unwrap_or_else(|| panic!("party {index} is not admitted"));
             assert!(
-                phone.heard.len() >= before + 199,
+                phone.heard.len() >= before + 199 * each_frame,
                 "party {index} heard {} at {at:?}",
                 phone.heard.len() - before
             );
@@ -143,9 +232,31 @@ fn play(seed: u64) {
     story.check();
 }
 
+fn play_with_upkeep(seed: u64) {
+    let mut story = Story::new(seed);
+    for _ in 0..2 + story.dice.below(3) {
+        (0..2).for_each(|_| story.change_media());
+        if story.dice.below(2) == 0 {
+            story.upkeep();
+        }
+        story.fault();
+    }
+    story.world.run(HEALED_AFTER);
+    story.check();
+}
+
 #[test]
 fn a_fleet_heals_when_its_faults_have_ended() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..24".into());
+    assert_each_heals("0..24", play);
+}
+
+#[test]
+fn so_it_does_with_muted_parties_small_packets_new_hosts_and_new_keys() {
+    assert_each_heals("0..12", play_with_upkeep);
+}
+
+fn assert_each_heals(seeds: &str, play: fn(u64)) {
+    let seeds = std::env::var("SEEDS").unwrap_or(seeds.into());
     let [first, end] = <[_; 2]>::from(seeds.split_once("..").unwrap()).map(|it| it.parse::<u64>().unwrap());
     let failed: Vec<_> =
         (first..end).filter(|&seed| catch_unwind(AssertUnwindSafe(|| play(seed))).is_err()).collect();

@@ -259,3 +259,25 @@ fn an_increase_waits_for_a_leg_that_has_lost_its_reservation() {
     world.run(Span::from_secs(7));
     assert_eq!(news(&mut world, a), (vec![Event::VideoGranted(USUAL)], USUAL));
 }
+
+/// Its edge carries the excess as best effort, so the library sends it all.
+#[test]
+fn a_large_packet_that_is_over_the_rate_is_counted_once() {
+    for size in [2_458, 2_460, 5_000] {
+        let mut world = three_sites(100.0);
+        let [a, b] = world.mint(VideoRate(100), [0, 1]).map(|it| world.join(&it, VideoRate::NONE));
+        world.run(Span::from_secs(2));
+        let (call, sent) = (world.phone(a).leg.call, 60);
+        for _ in 0..sent {
+            let now = world.now;
+            let mut payload = wire::encode(&(call, now, 0u32, 1u8));
+            payload.resize(size, 0);
+            world.phone(a).caller.send_media(now, caller::Stream::Video, &payload).unwrap();
+            world.run(ms(size as u64 / 40));
+        }
+        world.run(Span::from_secs(3));
+        assert_eq!(world.phone(b).heard.iter().filter(|it| it.1 == 1).count() as u64, sent);
+        let told = world.phone(a).over_rate;
+        assert!((sent / 2..=sent).contains(&told), "{told} of {sent} packets of {size} bytes");
+    }
+}

@@ -119,3 +119,15 @@ fn a_cut_is_not_forgotten_when_its_party_restarts() {
     hang_up(&mut world, b);
     assert_eq!(record(world).parties[1].blame, Some(Blame::Overlay));
 }
+
+#[test]
+fn a_keeper_that_stood_in_returns_its_half_to_the_one_that_is_back() {
+    let (mut world, _, [a, b]) = call(&[2], [0, 0]);
+    world.kill(b);
+    hang_up(&mut world, a);
+    let (half, now) = (world.reports.pop().unwrap(), world.now);
+    let relays: Vec<_> = world.directory.relays().collect();
+    let returned = relays.into_iter().filter(|&it| world.relay(it).return_report(now, half.clone())).count();
+    world.run(Span::from_secs(1));
+    assert_eq!((returned, world.reports.len()), (1, 1));
+}

@@ -266,3 +266,16 @@ fn the_relays_that_a_stolen_edge_names_are_forgotten_at_the_next_edge() {
     let (call, _) = deceived(&mut world, false, lie);
     assert!(world.phone(call[0]).caller.edges().all(|it| it.address == address(it.id) && it.id.index < 99));
 }
+
+#[test]
+#[should_panic(expected = "the call goes on")]
+fn known_issue_a_webrtc_call_ends_with_the_relays_that_its_credentials_name() {
+    let mut world = World::new(directory(&[2], 100.0));
+    let parties = world.mint_ice(VideoRate::NONE, [0, 0]).map(|it| world.browse(&it));
+    world.run(Span::from_secs(6));
+    assert!(world.browser(parties[0]).heard[0] > 0);
+    replace_hosts(&mut world);
+    let before = world.browser(parties[0]).heard[0];
+    world.run(Span::from_secs(2));
+    assert!(world.browser(parties[0]).heard[0] > before, "the call goes on");
+}

@@ -135,3 +135,22 @@ fn a_stolen_relays_word_that_a_call_has_hung_up_does_not_outlive_its_removal() {
     world.run(Span::from_secs(20));
     keeps_its_video_through_a_crash(&mut world, call);
 }
+
+/// The correction is best effort, so it is not repaired after its 400 ms.
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_a_raised_rate_is_lost_with_its_edge_if_the_siblings_did_not_hear_of_it() {
+    let (mut world, _, call) = only_call();
+    request(&mut world, call[0], VideoRate(500));
+    world.run(Span::from_secs(2));
+    request(&mut world, call[0], VideoRate::USUAL);
+    let edge = edge_of(&mut world, call[0]);
+    let siblings = Vec::from_iter((0..3).map(|index| relay(0, index)).filter(|&it| it != edge).map(address));
+    siblings.iter().for_each(|&it| world.pause(it));
+    set_clocks(&mut world, UNIX_START);
+    world.run(Span::from_secs(2));
+    siblings.iter().for_each(|&it| world.wake(it));
+    world.run(Span::from_secs(12));
+    assert_eq!((are_whole(&mut world, &[call])[0], edge_of(&mut world, call[0])), (true, edge));
+    keeps_its_video_through_a_crash(&mut world, call);
+}

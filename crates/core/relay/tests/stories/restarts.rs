@@ -125,3 +125,52 @@ fn an_incarnation_that_talks_on_after_a_later_one_has_joined_is_superseded() {
         assert_eq!(world.phone(later).heard.len(), heard + 100);
     }
 }
+
+/// No store answers in these worlds.
+fn with_a_cell_that_is_down() -> World {
+    let mut fleet = directory(&[2, 2], 100.0);
+    fleet.cells.insert(wire::CellId(0), wire::Cell { proxies: vec![attack::relay(0, 0)] });
+    World::new(fleet)
+}
+
+#[test]
+fn so_it_is_while_their_cell_is_down() {
+    for (is_first_join, is_paused) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut world, none) = (with_a_cell_that_is_down(), VideoRate::NONE);
+        let credentials = world.mint(none, [0, 1]);
+        let options = || caller::Options { is_first_join, ..Default::default() };
+        let [earlier, other] = credentials.each_ref().map(|it| world.join_with(it, none, options()));
+        world.run(ms(3_007));
+        if is_paused {
+            world.pause(earlier);
+        }
+        let later = world.join(&credentials[0], none);
+        world.run(ms(5_003));
+        world.wake(earlier);
+        world.run(ms(3_000));
+        assert_eq!(world.phone(earlier).caller.summary().reason, caller::EndReason::Superseded);
+        let before = [later, other].map(|it| world.phone(it).heard.len());
+        world.run(ms(2_000));
+        assert_eq!([later, other].map(|it| world.phone(it).heard.len()), before.map(|it| it + 100));
+    }
+}
+
+#[test]
+fn an_incarnation_that_has_died_replaces_nobody() {
+    for (lives_ms, is_restarted) in [(500, false), (3_000, true)] {
+        let (mut world, none) = (with_a_cell_that_is_down(), VideoRate::NONE);
+        let credentials = world.mint(none, [0, 1]);
+        let [mut survivor, _] = credentials.each_ref().map(|it| world.join(it, none));
+        world.run(ms(3_007));
+        let victim = world.join(&credentials[0], none);
+        world.run(ms(lives_ms));
+        world.kill(victim);
+        if is_restarted {
+            survivor = world.join(&credentials[0], none);
+        }
+        world.run(ms(5_000));
+        let before = world.phone(survivor).heard.len();
+        world.run(ms(2_000));
+        assert_eq!(world.phone(survivor).heard.len(), before + 100);
+    }
+}

@@ -326,3 +326,84 @@ fn known_issue_a_party_that_was_away_at_its_issuers_removal_needs_its_edge() {
     world.wake(call[0]);
     assert!(is_heard(&mut world, call), "the call goes on");
 }
+
+/// A call's issuer is removed, and it hangs up. Both parties then start from earlier copies of their state.
+fn is_revived(wait_s: u64, meanwhile: fn(&mut World, &[wire::Credential; 2])) -> bool {
+    let (mut world, none) = (three_sites(100.0), VideoRate::NONE);
+    let credentials = world.mint(none, [1, 0]);
+    let call = credentials.each_ref().map(|it| world.join(it, none));
+    world.run(Span::from_secs(2));
+    remove_issuer(&mut world);
+    let (copies, now) = (call.map(|it| world.phone(it).caller.checkpoint()), world.now);
+    world.phone(call[0]).caller.hang_up(now);
+    world.run(Span::from_secs(wait_s));
+    meanwhile(&mut world, &credentials);
+    let again = credentials.iter().zip(copies).map(|(it, copy)| world.resume(it, none, copy));
+    let again: Vec<_> = again.collect();
+    world.run(Span::from_secs(12));
+    again.iter().any(|&it| world.phone(it).placement.is_some())
+}
+
+#[test]
+fn a_voucher_does_not_bring_back_a_call_that_has_hung_up() {
+    assert!(!is_revived(5, |_, _| {}) && !is_revived(75, |_, _| {}));
+    assert!(!is_revived(75, |world, parties| parties.iter().for_each(|it| world.kill(it.edges[0].address))));
+}
+
+#[test]
+#[should_panic(expected = "its tokens are void")]
+fn known_issue_it_does_if_every_relay_has_restarted_since() {
+    assert!(
+        !is_revived(75, |world, _| relays(world).into_iter().for_each(|it| world.start(it))),
+        "its tokens are void"
+    );
+}
+
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_the_ticket_of_a_party_that_was_offline_at_a_step_of_the_clocks_has_lapsed() {
+    for ahead_s in [0, 100] {
+        let mut world = World::new(attack::directory(&[3, 2], 3.0));
+        let leader = relays(&world).into_iter().find(|&it| world.status(it).leader).unwrap();
+        let mut minted = std::iter::repeat_with(|| world.mint(VideoRate::USUAL, [0, 1]));
+        let credentials = minted.find(|it| it[0].edges[0].id != leader).unwrap();
+        let call = credentials.each_ref().map(|it| world.join(it, VideoRate::USUAL));
+        world.run(Span::from_secs(3));
+        let (edge, now, time) = (credentials[0].edges[0].id, world.now, world.unix_time());
+        world.pause(call[0]);
+        relays(&world).into_iter().for_each(|relay| world.relay(relay).set_wall_clock(now, time + ahead_s));
+        world.run(Span::from_secs(1));
+        world.kill(address(edge));
+        world.wake(call[0]);
+        for _ in 0..50 {
+            world.run(ms(100));
+            let is_whole = world.phone(call[0]).allowed == VideoRate::USUAL;
+            assert!(is_whole || ahead_s > 0, "without the step it keeps its video");
+            assert!(is_whole, "an admitted call was degraded");
+        }
+    }
+}
+
+/// A relay of an earlier version can read only a greeting that has no voucher.
+#[test]
+#[should_panic(expected = "it is greeted without a voucher")]
+fn known_issue_a_party_with_a_voucher_is_slow_to_reach_an_earlier_relay() {
+    let (mut world, edge) = (World::new(attack::directory(&[1], 100.0)), attack::relay(0, 0));
+    let call = world.call(VideoRate::NONE, [0, 0]);
+    remove_issuer(&mut world);
+    world.kill(call[1]);
+    world.kill(address(edge));
+    world.run(Span::from_secs(3));
+    let earlier = world.pose(edge, &attack::identity(edge));
+    world.rogue(earlier).accepts = |greeting| wire::access::Greeting::parse(greeting).voucher.is_none();
+    let mut tenths = 0;
+    while world.rogue(earlier).access.is_none() {
+        world.run(ms(100));
+        tenths += 1;
+        assert!(tenths < 300, "it never came");
+    }
+    assert!(
+        world.rogue(earlier).refused == 0,
+        "it is greeted without a voucher, and not after {tenths}00 ms"
+    );
+}

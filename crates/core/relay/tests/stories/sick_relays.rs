@@ -389,6 +389,16 @@ fn a_call_goes_on_when_the_only_neighbour_of_a_site_is_cut_off() {
 
 #[test]
 fn either_party_moves_if_the_other_can_not_when_the_link_of_two_sites_is_cut() {
+    assert_either_party_moves_within(secs(2));
+}
+
+#[test]
+#[should_panic(expected = "media stopped")]
+fn known_issue_that_can_take_over_a_second() {
+    assert_either_party_moves_within(secs(1));
+}
+
+fn assert_either_party_moves_within(longest_gap: Span) {
     for (size, homes) in [(1, [0, 1]), (1, [1, 0]), (2, [0, 1]), (2, [1, 0])] {
         let mut fleet = directory(&[size; 2], 100.0);
         fleet.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(1)];
@@ -399,7 +409,7 @@ fn either_party_moves_if_the_other_can_not_when_the_link_of_two_sites_is_cut() {
         cut(&mut world, &london, &paris, true);
         london.iter().for_each(|&it| world.sever(address(it), call[usize::from(homes[1])], true));
         world.run(secs(15));
-        assert_heard(&mut world, &[call], secs(2));
+        assert_heard(&mut world, &[call], longest_gap);
     }
 }
 
@@ -451,20 +461,26 @@ fn known_issue_callers_stay_at_a_lone_relay_that_is_slow_to_the_others() {
 }
 
 #[test]
-#[should_panic(expected = "a call was not admitted")]
-fn known_issue_a_leader_in_a_quick_crash_loop_stops_new_calls() {
-    let mut world = World::new(directory(&[2, 3], 100.0));
-    let (first, mut calls) = (ranked(&world, 1)[0], Vec::new());
-    for round in 0..12 {
-        world.kill(address(first));
-        world.run(ms(200));
-        world.start(first);
-        if round == 4 {
-            calls.push(start_call(&mut world, [0, 1]));
+fn a_leader_in_a_quick_crash_loop_stops_no_new_calls() {
+    for (size, down, up) in [(3, 200, 1_000), (2, 0, 400), (2, 450, 1_000), (6, 600, 1_500), (3, 100, 2_000)]
+    {
+        let mut world = World::new(directory(&[2, size], 100.0));
+        let (first, mut calls) = (ranked(&world, 1)[0], Vec::new());
+        for round in 0..14_400 / (down + up) {
+            world.kill(address(first));
+            world.run(ms(down));
+            world.start(first);
+            if round == 4_800 / (down + up) {
+                calls.push(start_call(&mut world, [0, 1]));
+            }
+            world.run(ms(up));
         }
-        world.run(secs(1));
+        println!("{size} relays, down for {down} ms and up for {up} ms");
+        assert_heard(&mut world, &calls, secs(1));
+        world.run(secs(6));
+        let leaders: Vec<_> = at(&world, 1).into_iter().filter(|&it| world.status(it).leader).collect();
+        assert_eq!(leaders, [first]);
     }
-    assert_heard(&mut world, &calls, secs(1));
 }
 
 #[test]
@@ -487,4 +503,16 @@ fn a_slow_leader_does_not_stay_beside_one_that_has_returned() {
             world.run(ms(100));
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "the party has moved")]
+fn known_issue_a_stock_webrtc_party_stays_at_an_edge_that_is_slow_towards_it_alone() {
+    let mut world = World::new(directory(&[3, 2], 100.0));
+    let parties = world.mint_ice(AUDIO, [0, 1]).map(|it| world.browse(&it));
+    world.run(secs(6));
+    let slow = crate::webrtc::edge_of(&mut world, parties[0]);
+    world.slow_paths.insert([address(slow), parties[0]], ms(250));
+    world.run(secs(25));
+    assert_ne!(crate::webrtc::edge_of(&mut world, parties[0]), slow, "the party has moved");
 }

@@ -213,4 +213,11 @@ fn a_relay_that_stops_logs_the_calls_of_which_it_has_half_a_record() {
     eventually("one half is there", || fleet.admin("london/0").record(&call).unwrap().is_some());
     assert!(fleet.stop("london/0", SIGTERM));
     assert_eq!(fleet.log("london/0").matches("call ended").count(), 1);
+
+    // Its next run knows that call, and so won't log it again for a half that comes late.
+    fleet.spawn("london/0");
+    fleet.wait_until_ready();
+    assert!(fleet.admin("london/0").record(&call).unwrap().is_some());
+    assert!(fleet.stop("london/0", SIGTERM));
+    assert_eq!(fleet.log("london/0").matches("call ended").count(), 1);
 }
