@@ -12,7 +12,7 @@ use wire::access::{Reason, Refusal};
 use wire::{Instant, Party, Route, SiteId, Span, VideoRate};
 
 use super::balance::{is_full, is_repairing};
-use super::leg_state::Stage;
+use super::leg_state::{LegState, Stage};
 use super::route_state::RouteState;
 use super::startup_copies::StartupCopies;
 use super::{CallLeg, Context};
@@ -174,7 +174,7 @@ impl CallLeg {
         }
         let Some(peer) = self.contact.peer else { return };
         match (self.stage, peer.stage) {
-            (_, Stage::Admitted(route)) => {
+            (_, Stage::Admitted(route)) if !self.is_returning() => {
                 self.admit(
                     cx,
                     Reservation { route: route.reversed(), video: peer.peer_video.min(self.video()) },
@@ -182,16 +182,22 @@ impl CallLeg {
             }
             (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
             (_, Stage::HungUp) => self.requests.abandon(cx),
-            _ if self.pass.leg.party == Party::B || self.pass.is_stray => {}
+            _ if self.pass.leg.party == Party::B && !self.is_returning() || self.pass.is_stray => {}
             (Stage::EdgeFull, _) | (_, Stage::EdgeFull) => self.refuse_for_capacity(cx),
             _ if self.requests.is_free(cx) => self.try_a_route(cx, self.trip(cx, peer.location.edge.site)),
             _ => {}
         }
     }
 
+    /// Whether the other party has stayed in the call, while this one's reservation has ended. It asks for that anew.
+    fn is_returning(&self) -> bool {
+        let is_released = |peer: LegState| peer.is_admitted() && peer.peer_video == LegState::RELEASED;
+        self.contact.peer.is_some_and(is_released) && !self.pass.is_stray
+    }
+
     fn try_a_route(&mut self, cx: &mut Context, trip: Trip) {
         let is_out_of_time = cx.now >= *self.requests.first_try.get_or_insert(cx.now) + PATIENCE;
-        let (video, far) = (self.video(), self.rates.far);
+        let (video, far) = (self.video(), Some(self.rates.far).filter(|_| !self.is_returning()));
         let route = match cx.view.policy.steering {
             Steering::Reserved if self.requests.denials >= MOST_ROUTES => Err(Reason::Capacity),
             Steering::Reserved => self.plan(cx, trip, video, far),
@@ -201,21 +207,27 @@ impl CallLeg {
                     .for_each(|route| self.admit(cx, Reservation { route, video }));
             }
         };
-        let [stream, back] = [video, far].map(|video| Stream { video, held: None });
+        let (stream, back) = (Stream { video, held: None }, far.map(|video| Stream { video, held: None }));
         match route {
-            Err(Reason::Capacity) if !is_out_of_time && self.try_in_order(cx, stream, Some(back)) => {}
+            Err(Reason::Capacity) if !is_out_of_time && self.try_in_order(cx, stream, back) => {}
             Err(Reason::Capacity) => self.refuse_for_capacity(cx),
             _ if is_out_of_time => self.refuse(cx, Reason::Unreachable),
             Err(_) if self.is_too_slow_for_turn(cx, trip) => self.refuse(cx, Reason::Unreachable),
             Err(_) => self.requests.not_before = cx.now + NO_PATH_RETRY,
-            Ok(route) => self.request_as_new(cx, route, stream, Some(back)),
+            Ok(route) => self.request_as_new(cx, route, stream, back),
         }
     }
 
     /// The best route for a new call. A transit site whose leader has long been silent counts as down.
-    fn plan(&self, cx: &Context, trip: Trip, video: VideoRate, far: VideoRate) -> Result<Route, Reason> {
-        let planner = cx.view.planner_for(video.max(far));
-        let is_full = cx.edge_state.shortages.of_request((video, Some(far)));
+    fn plan(
+        &self,
+        cx: &Context,
+        trip: Trip,
+        video: VideoRate,
+        far: Option<VideoRate>,
+    ) -> Result<Route, Reason> {
+        let planner = cx.view.planner_for(video.max(far.unwrap_or_default()));
+        let is_full = cx.edge_state.shortages.of_request((video, far));
         let RequestState { silent, first_try, .. } = &self.requests;
         if silent.is_empty() || first_try.is_none_or(|at| cx.now < at + WAIT_FOR_TRANSIT) {
             return planner.route(trip, is_full);

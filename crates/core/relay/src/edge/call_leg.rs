@@ -76,7 +76,7 @@ pub(super) struct CallLeg {
     pub next_advice: Instant,
     pub started: Instant,
     pub recorder: Recorder,
-    stage_since: Instant,
+    pub stage_since: Instant,
     packets: u64,
     is_odd_audio: bool,
     policed: u64,

@@ -39,6 +39,8 @@ pub(super) struct Contact {
     /// When leg state last came from the other edge itself.
     last_word: Instant,
     owes_answer: bool,
+    /// The other party is a WebRTC client whose edge has forgotten it, and it has not been admitted since.
+    is_peer_gone: bool,
     /// What the last mile counted for in the leg state that was last sent.
     told_last_mile: Span,
     next_measurement: Instant,
@@ -55,6 +57,7 @@ impl Contact {
             is_hearsay: true,
             last_word: Instant(0),
             owes_answer: false,
+            is_peer_gone: false,
             told_last_mile: Span::ZERO,
             next_measurement: cx.now,
             tries: 0,
@@ -104,6 +107,7 @@ impl CallLeg {
 
     /// Sends the leg's state, if due, to the other edge and the rendezvous points, and returns the next deadline.
     pub fn keep_in_touch(&mut self, cx: &mut Context) -> Instant {
+        self.review_absence(cx);
         let is_lost = !self.contact.is_known || self.is_starved(cx);
         let is_due = is_lost && cx.now >= self.contact.next_try;
         let owes_answer = std::mem::take(&mut self.contact.owes_answer);
@@ -142,6 +146,16 @@ impl CallLeg {
             }
         }
         if is_lost { self.contact.next_try } else { Instant::NEVER }
+    }
+
+    /// Notes whether the other party's reservation has ended for its silence. One that uses the library is given up first.
+    fn review_absence(&mut self, cx: &Context) {
+        let port = cx.ports.get(&self.pass.leg).filter(|port| port.is_webrtc && self.route_state.is_some());
+        let is_silent =
+            port.is_some_and(|port| cx.now >= port.last_packet.max(self.stage_since) + ice::FORGOTTEN);
+        // Its handshake comes through before it is admitted.
+        let is_waiting = self.contact.peer.is_some_and(|peer| !peer.is_admitted());
+        self.contact.is_peer_gone = is_silent || self.contact.is_peer_gone && is_waiting;
     }
 
     /// Keeps a slow sample of the last mile from refusing the call, and returns the next deadline.
@@ -196,7 +210,7 @@ impl CallLeg {
             epoch: self.epoch,
             stage: if self.is_refusal_in_doubt { Stage::Waiting } else { self.stage },
             video: self.video(),
-            peer_video: self.rates.far,
+            peer_video: if self.contact.is_peer_gone { LegState::RELEASED } else { self.rates.far },
             receivable: self.rates.receivable,
             joint_request: self.joint_request(),
             joint_reply: self.rates.joint_reply,

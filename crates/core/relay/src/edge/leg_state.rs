@@ -15,7 +15,7 @@ pub(crate) struct LegState {
     pub stage: Stage,
     /// The rate reserved for the party or, until it is admitted, the rate that it requests.
     pub video: VideoRate,
-    /// The rate reserved for the other party, as far as the sending edge knows.
+    /// The rate reserved for the other party, as far as the sending edge knows, or [`Self::RELEASED`].
     pub peer_video: VideoRate,
     /// The most video that the party can receive, if there is a limit.
     pub receivable: Option<AllowedVideo>,
@@ -41,6 +41,9 @@ pub(crate) struct LegState {
 const MOST_OVERTAKEN: u32 = 1 << 12;
 
 impl LegState {
+    /// The other party has been gone for so long that nothing is reserved for it. Earlier versions admit it all the same.
+    pub(super) const RELEASED: VideoRate = VideoRate(u32::MAX);
+
     /// Whether `other` is known to have been written later.
     pub fn is_before(&self, other: &Self) -> bool {
         let is_same_count = (self.epoch, self.location.edge) == (other.epoch, other.location.edge);

@@ -1091,3 +1091,47 @@ fn a_credential_whose_home_has_been_removed_starts_a_call_that_outlives_its_edge
         }
     }
 }
+
+/// One `party` leaves for 30 s, in which another call may fill its way. Returns its credential.
+fn leave(world: &mut World, party: usize, is_full: bool) -> (Credential, Handle) {
+    let (credentials, parties) = call(world, VideoRate::USUAL);
+    world.kill(parties[party]);
+    world.run(Span::from_secs(30));
+    for (at, credential) in world.mint(VideoRate::USUAL, [1, 0]).iter().enumerate().filter(|_| is_full) {
+        let options =
+            caller::Options { video: (at != party).then_some(VideoRate::NONE), ..Default::default() };
+        world.join_with(credential, VideoRate::NONE, options);
+    }
+    world.run(Span::from_secs(2));
+    assert_eq!(world.total(|status| status.callers), if is_full { 3 } else { 1 });
+    (credentials[party].clone(), parties[1 - party])
+}
+
+#[test]
+fn a_party_that_comes_back_after_its_reservation_has_ended_needs_a_grant() {
+    for (party, is_full) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut world = World::new(directory(&[2, 2], 3.0));
+        let (credential, _) = leave(&mut world, party, is_full);
+        let before = streams_held(&world);
+        for _ in 0..if is_full { 2 } else { 1 } {
+            let back = world.browse(&credential);
+            world.run(Span::from_secs(4));
+            assert_eq!(world.browser(back).is_refused, is_full);
+            assert_eq!(streams_held(&world), before + f64::from(u8::from(!is_full)));
+            world.kill(back);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is refused")]
+fn known_issue_it_gets_none_if_the_other_party_has_just_changed_edge() {
+    let mut world = World::new(directory(&[2, 2], 3.0));
+    let (credential, other) = leave(&mut world, 0, true);
+    let (edge, now) = (edge_of(&mut world, other), world.now);
+    world.relay(edge).drain(now);
+    world.run(Span::from_secs(6));
+    let back = world.browse(&credential);
+    world.run(Span::from_secs(4));
+    assert!(world.browser(back).is_refused, "it is refused");
+}
