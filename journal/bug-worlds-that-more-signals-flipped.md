@@ -22,7 +22,12 @@ With the changes to video rates, `room-on-a-lossy-path` holds again, and `late-i
 Two more broke with those changes and the ones to leaders. In `last-mile-taken-for-a-queue` a call loses 29 packets on a full link; of 100 other seeds, 2 failed before and 3 after.
 On seed 3 of `stranded-on-a-slow-path` 24 packets are slow at a full relay; of 100 seeds, 4 failed before and 3 after.
 
-**Cause.** Not traced, except for the last, whose path is [only just in time](bug-silent-on-a-path-just-in-time.md).
+**Cause.** The last in the table has a path that is [only just in time](bug-silent-on-a-path-just-in-time.md). Two more were traced through their notices and links' loads, and the rest were not.
+
+- Seed 3 of `stranded-on-a-slow-path`: the partition puts the calls on the direct link, which takes 257 ms of the 300. The quicker links count as unsettled until 11.7 s, and the calls are held down until 12.5 to 13.7 s.
+  The relay that crashed gets no callers back until 12.6 s, so a sibling of 20 Mbit/s runs at 94%. Packets are slow only in single bursts, at 9.7, 10.6, 10.9, 11.7 and 12.6 s, which is the pace of key frames. It is [a small relay that is full](bug-the-last-small-relay.md), on a path with 40 ms to spare.
+- `last-mile-taken-for-a-queue`: Bogota's callers flee to Delhi, and come home between 14 and 17.5 s. Those that are home get their video back while the last are still served across the same link. From 15.6 s Delhi to Bogota is full, at 10.8 Mbit/s against 7.4 before the fault, and the 29 packets are lost there.
+  It is the other direction that then sheds calls, though it carries only 7 Mbit/s. Why the full direction sheds none was not found.
 
 **Tried.** Nothing. The changes are kept: without them any user could degrade admitted calls at will, and these worlds fail about as often either way.
 
