@@ -150,11 +150,23 @@ impl Output {
         }
     }
 
-    /// Empties a pipe that has no reader. A named one would keep the line for its next reader, who is also given it again.
-    pub fn take_back(&self) {
-        if self.kind == Kind::Pipe && self.shows(PollFlags::POLLERR) {
+    /// Waits until no other `connect` is handing a line to this reader, and keeps them out until the result is dropped. A
+    /// queue shows only whether all of it has been read, and not whose line is left.
+    pub fn take_turn(&self) -> Turn {
+        let has_queue = !matches!(self.kind, Kind::File | Kind::Device);
+        let turn = Turn(self.file.try_clone().ok().filter(|_| has_queue));
+        // These locks belong to a process, so they also part those that have inherited one descriptor.
+        let lock = |file| fcntl(file, FcntlArg::F_SETLKW(&whole_lock()));
+        while turn.0.as_ref().map(lock) == Some(Err(nix::Error::EINTR)) {}
+        turn
+    }
+
+    /// Empties a pipe that has no reader, if it holds no more than the last line, of `len` bytes. A named one would keep that
+    /// for its next reader, who is also given it again.
+    pub fn take_back(&self, len: usize) {
+        let left = self.queued(libc::FIONREAD) as u64;
+        if self.kind == Kind::Pipe && self.shows(PollFlags::POLLERR) && left <= len as u64 {
             let pipe = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(self.link());
-            let left = self.queued(libc::FIONREAD) as u64;
             pipe.and_then(|pipe| io::copy(&mut pipe.take(left), &mut io::sink())).ok();
         }
     }
@@ -171,6 +183,15 @@ impl Output {
         unsafe { libc::ioctl(self.file.as_raw_fd(), request, &raw mut bytes) };
         bytes
     }
+}
+
+/// See [`Output::take_turn`]. The lock ends when this closes its descriptor.
+pub struct Turn(Option<File>);
+
+/// A writer's lock on all of a file.
+pub fn whole_lock() -> libc::flock {
+    // SAFETY: it is plain numbers, and zeros mean from the start to the end.
+    libc::flock { l_type: libc::F_WRLCK as _, ..unsafe { std::mem::zeroed() } }
 }
 
 /// Whether a call that failed so can simply be made again, once its descriptor is ready.

@@ -204,6 +204,7 @@ impl Printer {
 
     /// Writes a `line` that is not a message.
     pub fn print(&mut self, line: &[u8]) -> io::Result<()> {
+        let _turn = self.out.take_turn();
         if std::mem::take(&mut self.is_cut) {
             self.out.write(CUT_SHORT)?;
             self.progress.output.store(0, SeqCst);
@@ -226,6 +227,7 @@ impl Printer {
 
     fn deliver_once(&mut self, label: Label, line: &[u8]) -> io::Result<()> {
         self.print(&[])?;
+        let _turn = self.out.take_turn();
         // Once the app has read this incarnation's earlier lines, it has finished with the last one's.
         self.out.make_room(line.len())?;
         // The record is about to be that of another line, so this is the last look at it.
@@ -236,7 +238,7 @@ impl Printer {
             return Ok(());
         }
         self.write_recorded(label, line)?;
-        self.progress.hand_over(&self.out, self.incarnation).inspect_err(|_| self.out.take_back())
+        self.progress.hand_over(&self.out, self.incarnation).inspect_err(|_| self.out.take_back(line.len()))
     }
 
     fn write_recorded(&mut self, label: Label, line: &[u8]) -> io::Result<()> {
@@ -432,6 +434,25 @@ mod tests {
         (0..2)
             .for_each(|_| incarnation(folder.path(), appended(folder.path()), None).print(b"[]\n").unwrap());
         assert_eq!(fs::read_to_string(folder.path().join("out")).unwrap(), text);
+    }
+
+    /// A lock of the other kind stands for another process's.
+    #[test]
+    fn no_other_run_gets_a_turn_at_a_pipe_until_its_line_has_been_read() {
+        use nix::fcntl::{FcntlArg, fcntl};
+        let (folder, (mut reader, writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+        let mut printer = incarnation(folder.path(), &writer, None);
+        let progress = printer.progress;
+        let printing =
+            std::thread::spawn(move || printer.deliver_once(label(7, 1), b"one\n").map(|()| printer));
+        while !progress.is_written() {
+            std::thread::yield_now();
+        }
+        let gets_a_turn = || fcntl(&writer, FcntlArg::F_OFD_SETLK(&crate::output::whole_lock())).is_ok();
+        assert!(!gets_a_turn());
+        reader.read_exact(&mut [0; 4]).unwrap();
+        let _printer = printing.join().unwrap().unwrap();
+        assert!(gets_a_turn());
     }
 
     #[test]
