@@ -130,7 +130,7 @@ export class State {
    * @param {string} latest
    */
   yield(latest) {
-    if (!this.successor) this.update({ latest });
+    if (!this.successor) this.enter({ latest });
     else if (this.#read(this.#key).owner !== this.id) this.#remove(this.id);
   }
 

@@ -145,6 +145,37 @@ test("a reload needs no space for a second copy of its state", () => {
   }
 });
 
+test("a new tab is handed nothing again after its party has ended settled", async () => {
+  for (let steps = 0; steps < 8; steps++) {
+    const [world, a, b] = await calm();
+    const { send } = a;
+    // B's receipts are lost, and A's puts are late.
+    const [puts, fromB] = [[], b.send];
+    a.send = (message) => (message.type === "put" ? puts.push(message) : send(message));
+    b.send = (message) => message.type === "note" || fromB(message);
+    hangUp(b);
+    await world.run(steps * STEP_MS);
+    say(a, "crossing");
+    await world.runUntil(() => b.control.isSettled);
+    b.control.stop();
+    a.send = send;
+    await world.run(3000);
+    b.forget();
+    await world.run(3000);
+    assert.ok(b.delivered.length <= 1, `${steps} steps`);
+  }
+});
+
+test("a page sends no fragment again while those before it keep arriving", async () => {
+  const [world, a, b] = await calmWith({ cell: null });
+  const [{ send }, queue] = [a, []];
+  let fragments = 0;
+  a.send = (message) => (message.body.length > 1000 ? (queue.push(message), fragments++) : send(message));
+  say(a, "x".repeat(16_000));
+  for (let left = 200; left > 0 && b.delivered.length === 0; left--, await world.run(3 * STEP_MS)) if (queue[0]) send(queue.shift());
+  assert.ok(b.delivered.length === 1 && fragments < 30, `${fragments} were sent`);
+});
+
 test("last words that wait for a slow mailbox are not left behind", async () => {
   const [world, a, b] = await calm();
   const { send } = a;

@@ -336,6 +336,76 @@ test("known_issue_a_page_that_rings_beyond_its_expiry_is_refused_if_it_is_reload
   assert.throws(() => assert.equal(reloaded.refusal, undefined, "it rings on"), /it rings on/);
 });
 
+/** Party A has been offline until it is `lost`, and has yet to end. */
+async function lostPage() {
+  const [world, a, b] = empty();
+  const [lost, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(1000);
+  const [{ send }, { handle }] = [a, a.control];
+  [a.send, a.control.handle] = [() => {}, () => {}];
+  return [world, lost, other, () => ([a.send, a.control.handle] = [send, handle])];
+}
+
+test("what a page says as it is lost is kept for its next load", async () => {
+  const [world, lost, other, mend] = await lostPage();
+  await world.run(62_000);
+  assert.equal(lost.call.send("kept"), 1);
+  await world.runUntil(() => lost.ended && other.ended);
+  mend();
+  const [again, receiver] = [lost, other].map(({ page, storage }) => new Tab(page, ADMITTED, storage));
+  assert.equal(again.call.send("next"), 2);
+  await world.runUntil(() => again.call.counts.acked === 2);
+  assert.deepEqual(receiver.bodies, ["kept", "next"]);
+});
+
+test("a page that is lost, and then collects a hang-up, ends as that", async () => {
+  const [world, lost, other, mend] = await lostPage();
+  other.call.hangUp();
+  await world.run(61_000);
+  mend();
+  await world.runUntil(() => lost.ended);
+  assert.deepEqual([lost.ended.reason, lost.ended.isSettled], ["peer-hung-up", true]);
+});
+
+test("storage that another tab has overtaken collects at its second load, though the token has expired", async () => {
+  const [world, a, b] = empty();
+  const first = new Tab(b);
+  await world.run(1000);
+  world.isStoreDown = true;
+  first.call.send("unsent");
+  await world.run(200);
+  b.isAway = true;
+  await world.run(200);
+  world.isStoreDown = false;
+  new Tab(b);
+  await world.run(1000);
+  b.isAway = true;
+  const sender = new Tab(a);
+  sender.call.send("mail");
+  sender.call.hangUp();
+  await world.runUntil(() => sender.ended);
+  b.claims = { exp: 0 };
+  const bodies = [];
+  for (let loads = 0; loads < 2; loads++) {
+    const late = new Tab(b, EXPIRED, first.storage);
+    await world.runUntil(() => late.ended);
+    bodies.push(...late.bodies);
+  }
+  assert.deepEqual(bodies, ["mail"]);
+});
+
+test("known_issue_a_new_tab_names_the_wrong_party_as_having_hung_up", async () => {
+  const [world, a, b] = empty();
+  const tabs = [new Tab(a), new Tab(b)];
+  await world.run(1000);
+  tabs[0].call.hangUp();
+  await world.runUntil(() => tabs.every(({ ended }) => ended));
+  const again = [new Tab(a), new Tab(b)];
+  await world.runUntil(() => again.every(({ ended }) => ended));
+  const reasons = (tabs) => tabs.map(({ ended }) => ended.reason);
+  assert.throws(() => assert.deepEqual(reasons(again), reasons(tabs), "it says who hung up"), /it says who hung up/);
+});
+
 test("a listener may answer the messages that came before a hang-up", async () => {
   const [world, a, b] = empty();
   const [sender, receiver] = [new Tab(a), new Tab(b)];

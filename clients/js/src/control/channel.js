@@ -40,8 +40,13 @@ export class Channel {
     }
   }
 
-  /** @param {number} arrived The other page's. */
-  confirm(arrived) {
+  /**
+   * While fragments keep arriving, those behind them are only queued, and are not sent again (RFC 6298, 5.3).
+   * @param {number} arrived The other page's.
+   * @param {number} dueAt
+   */
+  confirm(arrived, dueAt) {
+    if (this.unarrived[0]?.number <= arrived) this.unarrived.forEach((it) => (it.dueAt &&= dueAt));
     this.unarrived = this.unarrived.filter(({ number }) => number > arrived);
   }
 

@@ -60,6 +60,10 @@ export class Inbox {
     return [this.#state.saved.collected, this.#state.saved.hasPeerClosed];
   }
 
+  get last() {
+    return this.#last;
+  }
+
   /** Nothing more will be handed over from the other's log up to this record. */
   get reached() {
     return Math.max(this.#state.saved.collected, this.logged.length === 0 ? this.passed : 0);

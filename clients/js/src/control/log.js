@@ -47,6 +47,7 @@ const CHECK = 2 ** 48;
  * @property {boolean} isSummary
  * @property {boolean} [isRefused] The store has no space for it.
  * @property {Cursor[]} cursors
+ * @property {Cursor | undefined} handed The last message that had been handed over.
  * @property {boolean} hasNews
  * @property {number} safe
  * @property {Cursor | null} fenced
@@ -108,6 +109,8 @@ export class Log {
   hasTakenOver = false;
   /** @type {Cursor[]} What the last summary that was stored says of the other party's messages. */
   #recorded = [];
+  /** @type {Cursor | undefined} The last of those that any record names. */
+  #handed;
   /** A summary says that the app's messages up to this one are safe. */
   #kept = 0;
   /** @type {Cursor | null} The last message that has passed its fence, or that another incarnation's record says is safe. */
@@ -200,7 +203,7 @@ export class Log {
 
   /** Whether this party's hang-up is stored, and the app has all that the other had stored by then. */
   get isSettled() {
-    const isWriting = this.#inbox.hasNews || this.#owesFence || this.#batch !== undefined;
+    const isWriting = this.#inbox.hasNews || this.#owesFence || this.#owesCursor || this.#batch !== undefined;
     return this.#hasCollected && !this.isLossy && this.#inbox.logged.length === 0 && !isWriting;
   }
 
@@ -252,8 +255,10 @@ export class Log {
     Object.assign(this.#fetch, { at: now, from: this.#next });
     const number = this.isCurrent ? 0 : this.#reported;
     if (number) this.#hooks.send({ type: "recall", attempt, copy, number });
+    // A full inbox would drop the records, so it asks for none.
+    const from = this.#inbox.isFull ? Math.max(this.#next, this.peerHighest + 1) : this.#next;
     // A store that has lost that record does not answer a recall.
-    if (!number || attempt > 1) this.#hooks.send({ type: "fetch", attempt, copy, from: this.#next });
+    if (!number || attempt > 1) this.#hooks.send({ type: "fetch", attempt, copy, from });
   }
 
   /** The mailbox, or the other page, says that mail may be lost. */
@@ -270,6 +275,8 @@ export class Log {
     const { type, number, summary } = message;
     const record = (this.#record?.isSummary ? 0 : this.#record?.number) === number ? this.#record : undefined;
     if (type === "letter") {
+      // An answer is still coming. To ask again now would only queue a second one behind it.
+      if (this.#fetch.at > -Infinity && number >= this.#next) this.#fetch.at = performance.now();
       this.#onRecord(number, await this.#open(this.#seal.open(number, message.body)));
     } else if (type === "recalled") {
       await this.#onRecalled(number, message.body ? { number, body: message.body } : summary);
@@ -306,7 +313,12 @@ export class Log {
     return safe > Math.max(this.#kept, acked);
   }
 
-  /** The same goes for one that has passed its fence. It is kept until the app is told, in case the store loses it first. */
+  /** A message that is handed over after the hang-up was stored may yet be stored too, and come to a new tab. */
+  get #owesCursor() {
+    return this.#hasClosed && this.#handed !== this.#inbox.last;
+  }
+
+  /** A message that has passed its fence needs a summary too. It is kept until the app is told, in case the store loses it first. */
   get #owesFence() {
     return !this.#hasCarried && upTo(this.#state.saved.pending, this.#fenced).some(({ seq }) => seq);
   }
@@ -332,7 +344,7 @@ export class Log {
     const { pending, cursors, echo, safe } = this.#state.saved;
     const isFinal = this.isDenied || this.#isFinal;
     const owesRenewal = now - this.#storedAt > RENEW_MS && this.hasMail;
-    const owesSummary = !this.hasTakenOver || owesRenewal || this.#inbox.hasNews || this.#owesReceipt || this.#owesFence;
+    const owesSummary = !this.hasTakenOver || owesRenewal || this.#inbox.hasNews || this.#owesReceipt || this.#owesFence || this.#owesCursor;
     // A summary needs no quota, so it does not wait behind messages that do.
     if (this.#batch?.last && (isFinal || (owesSummary && this.#record?.isRefused))) this.#dropBatch();
     /** @param {Message} message Nothing that was said after a hang-up is stored. */
@@ -358,7 +370,7 @@ export class Log {
       const body = this.#seal.close(number, encode({ by, isFinal, isFirst, isLast, isClosed, logged, ...news }, bytes));
       // Other records expire, so only a summary counts for that.
       const hasNews = isSummary && this.#inbox.hasNews;
-      this.#record = { number, claim, isFinal, isSummary, cursors: isSummary ? news.cursors : [], hasNews, safe, fenced, body };
+      this.#record = { number, claim, isFinal, isSummary, cursors: isSummary ? news.cursors : [], handed: this.#inbox.last, hasNews, safe, fenced, body };
       if (isSummary) this.#inbox.hasNews = false;
       if (this.#state.saved.writer !== by) this.#state.update({ writer: by });
       this.#put = { dueAt: now, attempt: 0, proxy: this.#proxy };
@@ -380,6 +392,7 @@ export class Log {
     const [batch, record] = [this.#batch, this.#record];
     if (!batch || !record) return;
     this.#isFinal ||= record.isFinal;
+    this.#handed = record.handed;
     this.#proxy = this.#put.proxy + Math.max(this.#put.attempt - 1, 0);
     [this.hasTakenOver, this.#hasSummarized, this.#storedAt] = [true, record.isSummary, performance.now()];
     if (record.isSummary) [this.#recorded, this.#kept] = [record.cursors, Math.max(this.#kept, record.safe)];

@@ -112,6 +112,18 @@ fn a_call_is_lost_after_a_minute_without_the_other_party() {
 }
 
 #[test]
+fn but_it_ends_as_a_hang_up_if_one_is_then_collected() {
+    let mut world = World::talking(2);
+    world.apps[B].offline = true;
+    world.send(A, b"bye");
+    world.hang_up(A);
+    world.run(ms(60_500));
+    world.apps[B].offline = false;
+    world.run(ms(10_000));
+    assert_eq!((reasons(&world), world.apps[B].messages().len()), (A_HUNG_UP, 1));
+}
+
+#[test]
 fn a_call_in_which_nobody_speaks_is_not_lost() {
     let mut world = World::talking(2);
     world.apps.iter_mut().for_each(|app| app.talks = false);
