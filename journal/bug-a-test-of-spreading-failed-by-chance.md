@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** The test was wrong. Its text is random, and after an edit the cuts fall into step again only by chance. In a model of the cutting, 18 texts of 2,000 differed in more than ten pieces, and none in more than 16.
 
-**Fix.** The test now demands that a relay fetches exactly the pieces that differ. How many differ is judged apart, on 100 fixed texts.
+**Fix.** The test now demands that a relay fetches exactly the pieces that differ, and at most 32. How many differ is judged more closely, on 100 fixed texts.
 
 **Tests.** That one, and `a_small_edit_of_the_largest_directory_is_a_few_pieces` in `directory`.

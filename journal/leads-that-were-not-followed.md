@@ -65,3 +65,9 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - Adding a site makes relays that have just started unready for about 9 s (seen, and not traced).
 - A link that is cut while its queue overflows stays `Up` for 3 s, and `deny` allows 2 s for noticing a cut.
 - If only datagrams of up to 150 bytes pass, a relay keeps its lease and never hears of a denial (seen).
+
+**The judges**
+- The outside check demands `settled` only in a world without faults, and names none of the promises from P137 on. Its `readers` and `power` excuse more repeats than the documents do.
+- In the library's histories, one loss of disks turns off the judges of repeats and of succession for the whole history, and a life that has paused is never again held to its state.
+- The pages' histories always have a cell, and never two live tabs.
+- The simulator's judge excuses a call's drop, however late, if the last fault to hit it was one of several. It judges neither `settled` nor `delivered`.

@@ -110,6 +110,7 @@ mod tests {
         };
         let counts: Vec<_> = (0..100).map(edit).collect();
         assert!(counts.iter().filter(|&&count| count > 10).count() <= 2, "{counts:?}");
+        assert!(counts.iter().all(|&count| count <= 16), "{counts:?}");
         assert!(counts.iter().sum::<usize>() <= 5 * counts.len(), "{counts:?}");
     }
 }

@@ -16,11 +16,19 @@ pub fn read<const N: usize>(path: &Path) -> Option<[u64; N]> {
     numbers?.try_into().ok().filter(|&numbers| line(numbers) == text)
 }
 
-/// Updates the file in place, without a sync. It is for numbers whose earlier values stay true.
+/// Updates the file in place. It is for numbers whose earlier values stay true, so only the first are synced: a power cut
+/// would else leave none.
 pub fn update<const N: usize>(path: &Path, numbers: [u64; N]) -> io::Result<()> {
-    if read(path) == Some(numbers) {
+    let earlier = read(path);
+    if earlier == Some(numbers) {
         return Ok(());
     }
     let (file, line) = (File::options().write(true).create(true).truncate(false).open(path)?, line(numbers));
-    file.write_all_at(line.as_bytes(), 0).and_then(|()| file.set_len(line.len() as u64))
+    file.write_all_at(line.as_bytes(), 0)?;
+    file.set_len(line.len() as u64)?;
+    if earlier.is_none() {
+        file.sync_all()?;
+        File::open(path.with_file_name("."))?.sync_all()?;
+    }
+    Ok(())
 }

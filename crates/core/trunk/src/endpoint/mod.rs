@@ -175,6 +175,15 @@ impl Endpoint {
         members.reduce(|all, one| Some(all?.merge(one?)))?
     }
 
+    /// [`Quality::rtt`] and [`Quality::last_rtt`] alone, which take far less work.
+    pub fn round_trips(&self, peer: Peer) -> Option<(Span, Span)> {
+        let mut members = self.trunks.members(peer);
+        match (members.next()?, members.next()) {
+            (slot, None) => Some(self.trunks[slot].session.as_ref()?.round_trips()),
+            _ => self.quality(peer).map(|it| (it.rtt, it.last_rtt)),
+        }
+    }
+
     /// Notes that the owner has left datagrams unread. Peers are told, so that they don't take it for path delay.
     pub fn note_backlog(&mut self, now: Instant) {
         self.shared.stall.note_backlog(now);

@@ -396,6 +396,11 @@ impl Session {
         self.clock.samples < FIRST_ROUND_TRIPS
     }
 
+    /// [`Quality::rtt`] and [`Quality::last_rtt`].
+    pub fn round_trips(&self) -> (Span, Span) {
+        (self.rtt.path, self.rtt.latest)
+    }
+
     pub fn quality(&self, now: Instant, health: Health, since: Instant) -> Quality {
         Quality {
             health,

@@ -114,6 +114,7 @@ fn a_large_change_reaches_every_relay_though_some_are_killed_paused_and_restarte
     fleet.run("publish --wait");
     let differ = signed(&fleet, "", 3).pieces_beyond(&next).count();
     assert_eq!(fetched(&fleet, "paris/0") - before, differ as u64);
+    assert!(differ <= 32, "{differ} pieces differ");
     assert_eq!(call.finish().lost, 0);
 }
 

@@ -74,7 +74,9 @@ impl Config {
         note::update(&self.held(), [now])?;
         if !self.has_own_origin() {
             note::update(&self.origin(), [identity(&fs::metadata(self.held())?)])?;
-            File::open(self.origin())?.set_modified(UNIX_EPOCH + Duration::from_secs(ORIGIN_MTIME))?;
+            let origin = File::open(self.origin())?;
+            origin.set_modified(UNIX_EPOCH + Duration::from_secs(ORIGIN_MTIME))?;
+            origin.sync_all()?;
         }
         self.undo_times_after(fs::metadata(self.held())?.modified()? + LONGEST_LAG);
         Ok(now)
