@@ -18,6 +18,6 @@ Now the trunk that was heard last says which route is meant (`trunk/src/endpoint
 We tried taking over no rise at all. That mends them, but after any restart it made ages 190 ms too high on a route that had grown by that much, which silences it. The late packets need a wrong clock, such a change, a new trunk and a path near the limit together.
 
 One idea was not built, and is untested. A relay's timestamps begin as its wall clock's, so a clock that stays wrong by the same amount keeps its offset across a restart. A new trunk could compare its bounds with the old trunk's, and take a shift for a changed route.
-It would only help in part, since a clock that was set meanwhile shifts them in just the same way.
+It can't be sound across a restart. A clock that was set meanwhile shifts the bounds in just the same way, and that is how an operator ends [a wrong clock's silence](bug-a-wrong-clock-silences-a-long-link.md). And a clock that was set by as much as the route changed shifts nothing.
 
 **Tests** (trunk stories). `a_new_session_takes_over_no_rise_of_a_route_that_has_ended`, `a_new_session_takes_over_a_rise_that_was_measured_late`, `a_new_session_takes_over_the_rise_of_a_live_trunk_and_not_of_a_dead_one`, and `known_issue_a_route_that_changes_between_two_sessions_and_keeps_its_rtt_flatters_ages`.

@@ -12,4 +12,4 @@ Status: partly mended
 
 **What is left.** If the last mile's round trip is longer than the time between two frames, and every frame is a segment or longer, the gap is still up to 2 s. Frames then look just like the bursts of a backlog.
 
-**Tests.** `a_client_that_sends_only_whole_segments_has_caught_up_once_it_pauses_between_them` (daemon), which also shows what is left. Among [the findings' cases](../tests/outside/findings/README.md): `operations/stock_clients.py video-over-tcp`.
+**Tests.** `a_client_that_sends_only_whole_segments_has_caught_up_once_it_pauses_between_them` (daemon). The `known_issue_…` after it is expected to fail. Among [the findings' cases](../tests/outside/findings/README.md): `operations/stock_clients.py video-over-tcp`.

@@ -14,6 +14,6 @@ A correction is at most 10 ms, plus 100 ppm of the time since that same clock's 
 **What is left.** Once the first reading is disproved, a wrong step within that limit is believed. The limit is 16 ms after a minute without a step, and 370 ms after an hour. Ages on an uneven link are then too low by as much as the clock is wrong, and by at most half the difference between the two ways.
 For a clock in which the trunk has seen no step yet, that time is counted from 72 to 143 minutes before this relay started, so the limit is at least 440 ms.
 By its size, such a step could be a correction. We had a trunk take a new reading at every step, and that overstated ages again and again.
-To measure a clock's real drift from the trunk's bounds might narrow the limit. That was not built.
+To measure a clock's real drift from the trunk's bounds might narrow the limit. That was not built, and could not close it: a route that slowly grows more uneven moves the bounds just as drift does, so a wrong step of that size would pass for its correction.
 
 **Tests** (trunk stories). `a_wrong_step_after_many_right_ones_does_not_flatter_an_uneven_link`, `two_clocks_that_are_kept_nearly_right_by_steps_do_not_overstate_ages_again_and_again` and `known_issue_a_wrong_step_that_is_as_small_as_drift_flatters_an_uneven_link`.

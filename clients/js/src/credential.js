@@ -79,3 +79,43 @@ export function candidatesOf(credential, edges) {
     return edges.some((edge) => edge === edgeAt(credential, ip, Number(port)));
   });
 }
+
+/** The most relays that a page remembers beside those of its credential: two credentials' worth. */
+const MOST_LEARNED = 16;
+
+/** The priority of a candidate that ranks below all those of a credential (RFC 8445, section 5.1.2.1). */
+const LOW_PRIORITY = 2_130_706_431 - (64 << 8);
+
+/**
+ * Adds the relays that an edge has `told` of to those that were `learned` before. Its word replaces that of an earlier edge.
+ * @param {Edge[]} learned
+ * @param {Edge[]} told
+ */
+export function learn(learned, told) {
+  const isSame = (/** @type {Edge} */ a, /** @type {Edge} */ b) => JSON.stringify(a) === JSON.stringify(b);
+  const fresh = told.map((edge) => learned.find((it) => isSame(it, edge)) ?? edge);
+  return [...fresh, ...learned.filter((it) => !told.some(({ name }) => name === it.name))].slice(0, MOST_LEARNED);
+}
+
+/**
+ * The edges and candidates of a credential, and after those of each site, the ones that have been `learned` since.
+ * @param {Credential} credential
+ * @param {Edge[]} learned
+ */
+export function withEdges({ edges, ice }, learned) {
+  const added = learned.filter((edge) => !edges.some(({ name }) => name === edge.name));
+  const lines = added.flatMap(({ address, ipv6, tcp_port }) => {
+    const [host, port] = address.split(/:(?=\d+$)/);
+    const ips = [host.replace(/[[\]]/g, ""), ...(ipv6 ? [ipv6] : [])];
+    return ips.flatMap((ip) => [
+      `udp ${LOW_PRIORITY} ${ip} ${port} typ host`,
+      ...(tcp_port ? [`tcp ${LOW_PRIORITY - 256} ${ip} ${tcp_port} typ host tcptype passive`] : []),
+    ]);
+  });
+  const all = [...edges, ...added];
+  const rank = (/** @type {Edge} */ edge) => all.findIndex(({ id }) => id.site === edge.id.site);
+  return {
+    edges: added.length > 0 ? [...all].sort((a, b) => rank(a) - rank(b)) : all,
+    ice: { ...ice, candidates: [...ice.candidates, ...lines.map((line, n) => `candidate:n${n} 1 ${line}`)] },
+  };
+}

@@ -42,18 +42,21 @@ export class Sockets {
   #avoided = new Map();
   /** @type {Edge[]} */
   #wanted = [];
-  #edges;
-  #token;
+  #credential;
   /** An edge's proof that this load came before its token expired. It is not saved, since a later load has not. */
   #joined = "";
   #hooks;
 
   /** @param {import("./credential.js").Credential} credential @param {Hooks} hooks */
-  constructor({ edges, token }, hooks) {
-    this.#edges = edges.filter((edge) => edge.web);
-    this.#token = token;
+  constructor(credential, hooks) {
+    this.#credential = credential;
     this.#hooks = hooks;
     if (this.#edges.length === 0) throw new TypeError("no edge has a `web` URL; give relays one in the directory");
+  }
+
+  /** The call adds to these as relays are added. */
+  get #edges() {
+    return this.#credential.edges.filter((edge) => edge.web);
   }
 
   /** The edges that have an open socket, best first. */
@@ -110,7 +113,7 @@ export class Sockets {
     const link = { socket, began: now, asked: now, isAwaited: true, hasAnswered: false };
     this.#links.set(edge, link);
     socket.onopen = () => {
-      socket.send(this.#token);
+      socket.send(this.#credential.token);
       this.#ask(edge, link);
       this.#hooks.opened();
     };
@@ -139,7 +142,7 @@ export class Sockets {
     // One relay may only have an old directory.
     const rejections = [...this.#failures.values()].filter((failure) => failure.code === BAD_TOKEN);
     if (rejections.length >= Math.min(2, this.#edges.length)) this.#hooks.badToken();
-    if (code === NOT_ITS_EDGE && this.#failures.size === this.#edges.length) this.#hooks.turnedAway();
+    if (code === NOT_ITS_EDGE && this.#edges.every((it) => this.#failures.has(it))) this.#hooks.turnedAway();
   }
 
   /** @param {Edge} edge */

@@ -43,6 +43,8 @@ const fresh = () => ({
   spare: SPARE,
   /** The last fragment that has been handled, of the mail that the package of `84367a9` left. */
   former: 0,
+  /** @type {import("./credential.js").Edge[] | undefined} The relays that edges have told of, beside the credential's. */
+  edges: undefined,
   wasAdmitted: false,
   wasLetIn: false,
   /** @type {{sent: number, hasHungUp: boolean} | null} What had been said in time, if no edge has let a load in since. Nothing later has left. */

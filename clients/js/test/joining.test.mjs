@@ -146,6 +146,25 @@ test("a party that has been in the call collects its mail with an expired token,
   assert.deepEqual([late.refusal, late.bodies, ringing.ended], ["expired", texts, undefined]);
 });
 
+test("a page goes on through a relay that an edge has told it of, and still knows that after a reload", async () => {
+  const [world, a] = empty();
+  const added = { name: "london/3", id: { site: 0, index: 3 }, address: "127.0.0.1:3", web: "added" };
+  const edgesInUse = (tab) => [...tab.sockets].map(({ edge }) => edge);
+  let isReplaced = false;
+  const status = (edge) => (edge === 3 ? {} : isReplaced ? { is_cut_off: true } : { new_edges: [added] });
+  const first = new Tab(a, status);
+  routes.set(added.web, { tab: first, edge: 3 });
+  await world.run(2000);
+  assert.deepEqual(edgesInUse(first), [0]);
+  isReplaced = true;
+  await world.run(5000);
+  assert.deepEqual(edgesInUse(first), [3]);
+  const second = new Tab(a, status, first.storage);
+  routes.set(added.web, { tab: second, edge: 3 });
+  await world.run(5000);
+  assert.deepEqual(edgesInUse(second), [3]);
+});
+
 /** B has joined and gone, and A has left it a message. */
 async function withMail() {
   const [world, a, b] = empty();

@@ -12,6 +12,9 @@ use crate::{Action, Agent};
 /// The most users for one session. A credential of one more is refused, since to forget one would hide its denial.
 const MOST_USERS: usize = 1_024;
 
+/// The most that an edge names when its party moves. With more, each candidate waits for a check.
+const MOST_NAMED: usize = 16;
+
 impl Agent {
     /// Ends the session in `slot` if it has shown a user who is `denied`, or else leaves it to that user's successor.
     pub(crate) fn deny(&mut self, now: Instant, slot: usize, denied: &Denied) {
@@ -34,7 +37,7 @@ impl Agent {
             session.previous.take_if(|it| is_barred(it.0.user));
             let gone = session.paths.keep_to(|user| !is_barred(Some(user)));
             // She must not come back as the successor at a new address, by her audio or by another relay's word.
-            let audio = session.audio.take();
+            let audio = session.position.take();
             session.has_expelled = true;
             self.sessions.change_ssrc(slot, audio.map(|(ssrc, _)| ssrc), None);
             gone.into_iter().for_each(|address| self.sessions.unbind(slot, address));
@@ -49,7 +52,8 @@ impl Agent {
     }
 }
 
-/// The users of a party's credentials, each with its latest expiry. It is empty until a second credential comes.
+/// The users of a party's credentials, each with its latest expiry. It is empty until a second credential comes, or the
+/// edge names one.
 #[derive(Default)]
 pub struct Shown(BTreeMap<Option<UserId>, u64>);
 
@@ -64,6 +68,21 @@ impl Shown {
             *expires = claims.expires.max(*expires);
         }
         true
+    }
+
+    /// Its users and the `present` one, unless they are too many for a message.
+    pub fn users_beside(&self, present: Option<UserId>) -> Option<Vec<u64>> {
+        let others = self.0.keys().copied().filter(|&user| user != present);
+        Some(others.chain([present]).flatten().map(|it| it.0).collect::<Vec<_>>())
+            .filter(|it| it.len() <= MOST_NAMED)
+    }
+
+    /// Notes the `users` of an address that only the edge has seen, and says whether that address may be served.
+    pub fn hear_of(&mut self, users: &[u64], denied: &Denied) -> bool {
+        let is_denied = users.iter().any(|&it| denied.users.contains(&UserId(it)));
+        let may = !is_denied && self.0.len() + users.len() <= MOST_USERS;
+        users.iter().filter(|_| may).for_each(|&user| _ = self.0.entry(Some(UserId(user))).or_default());
+        may
     }
 
     /// Takes out the credentials that name nobody, a user who is `denied`, or one of her `aliases`.

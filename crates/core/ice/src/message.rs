@@ -98,6 +98,9 @@ pub enum Message {
         /// The SSRCs of its streams, by which the reader can tell it from the address's next owner.
         #[serde(default)]
         streams: Vec<u32>,
+        /// The [`wire::UserId`]s of those who may be there. One may be denied, and never show the reader her credential.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        users: Vec<u64>,
     },
 }
 
@@ -129,6 +132,13 @@ pub struct Lead {
     pub successors: Vec<RelayId>,
     /// The call's admission state.
     pub admission: Admission,
+    /// The party has repeated packets up to so long after it first sent them, and may do so at its next edge.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub repeats_within: Span,
+}
+
+fn is_zero(span: &Span) -> bool {
+    *span == Span::ZERO
 }
 
 impl Lead {

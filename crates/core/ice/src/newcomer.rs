@@ -1,12 +1,15 @@
 //! Tells a party from another call's, to which a NAT has given its address before any relay has come to doubt that.
 //!
-//! The newcomer sends no check at first. But it sends media only to its own edge, which knows where its audio had got to.
+//! The newcomer sends no check at first. But it sends media only to its own edge, which knows where its audio had got to, or else its video.
 
 use std::net::SocketAddr;
 
 use crate::Agent;
 use crate::media::rtp_position;
 use crate::session::REBINDING;
+
+/// Bounds the search among sessions that use one SSRC.
+const MOST_SENDERS: usize = 64;
 
 /// The session whose audio has gone on at this one's address, its SSRC and last sequence number at its own, and that address.
 #[derive(Clone, Copy)]
@@ -20,7 +23,7 @@ impl Agent {
             _ if position.is_some_and(|(ssrc, _)| owner.ssrc() == Some(ssrc)) => None,
             // Two apps may use the same numbers. Then the other's audio goes on at its own address too.
             Some(known) => Some(known)
-                .filter(|it| self.sessions.get(it.0).is_some_and(|other| other.audio == Some(it.1))),
+                .filter(|it| self.sessions.get(it.0).is_some_and(|other| other.position == Some(it.1))),
             None => position
                 .filter(|_| !owner.classifier.knows(packet))
                 .and_then(|it| self.continued_by(it, from)),
@@ -41,8 +44,9 @@ impl Agent {
     }
 
     fn continued_by(&self, (ssrc, sequence): (u32, u16), from: SocketAddr) -> Option<Newcomer> {
-        let other = self.sessions.sending(ssrc)?;
-        let audio = self.sessions[other].audio?;
-        (1..=REBINDING.1).contains(&sequence.wrapping_sub(audio.1)).then_some(Newcomer(other, audio, from))
+        self.sessions.sending(ssrc).take(MOST_SENDERS).find_map(|other| {
+            let last = self.sessions[other].position?;
+            (1..=REBINDING.1).contains(&sequence.wrapping_sub(last.1)).then_some(Newcomer(other, last, from))
+        })
     }
 }

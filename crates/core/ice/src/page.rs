@@ -10,7 +10,10 @@ use crate::{Agent, Lead, stun};
 /// The time between sweeps of [`Waiting`].
 const SWEEP: Span = Span::from_secs(60);
 
-/// The legs whose pages came in time, and until when each may be admitted though its credential has expired.
+/// How long after its session a party of an admitted call may come back, as a page may.
+const AWAY: Span = Span::from_secs(120);
+
+/// The legs whose parties came in time, and until when each may be admitted though its credential has expired.
 #[derive(Default)]
 pub(crate) struct Waiting {
     legs: BTreeMap<Leg, Instant>,
@@ -28,6 +31,14 @@ impl Agent {
             *next_sweep = now + SWEEP;
         }
         legs.insert(leg, until);
+    }
+
+    /// Lets the party of an admitted call, whose `session` at its edge has ended in silence, come back. It need have no page.
+    pub(crate) fn await_return(&mut self, now: Instant, session: &Session) {
+        let (leg, until) = (session.leg(), now + AWAY);
+        if session.election.is_edge() && session.election.ticket().is_some() && !self.is_waiting(until, leg) {
+            self.let_wait(now, leg, until);
+        }
     }
 
     /// See [`Self::let_wait`].

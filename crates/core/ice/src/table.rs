@@ -1,7 +1,7 @@
 //! The session table, indexed by slot, leg, address, audio SSRC and timer.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::net::SocketAddr;
 use std::ops::{Index, IndexMut, Range};
 
@@ -18,7 +18,7 @@ pub struct Table {
     by_address: FxHashMap<SocketAddr, usize>,
     /// Whose check last came from an address, which it may not have validated yet.
     by_check: FxHashMap<SocketAddr, usize>,
-    by_ssrc: FxHashMap<u32, usize>,
+    by_ssrc: BTreeSet<(u32, usize)>,
     alarms: BinaryHeap<Reverse<(Instant, usize)>>,
 }
 
@@ -31,14 +31,18 @@ impl Table {
         self.by_address.get(&address).copied()
     }
 
-    pub fn sending(&self, ssrc: u32) -> Option<usize> {
-        self.by_ssrc.get(&ssrc).copied()
+    /// The sessions that send this `ssrc`. An app may use one for all its calls.
+    pub fn sending(&self, ssrc: u32) -> impl Iterator<Item = usize> {
+        self.by_ssrc.range((ssrc, 0)..=(ssrc, usize::MAX)).map(|&(_, slot)| slot)
+    }
+
+    pub fn only_sender(&self, ssrc: u32) -> Option<usize> {
+        let mut senders = self.sending(ssrc);
+        senders.next().filter(|_| senders.next().is_none())
     }
 
     pub fn change_ssrc(&mut self, slot: usize, old: Option<u32>, new: Option<u32>) {
-        if let Some(old) = old.filter(|&old| self.sending(old) == Some(slot)) {
-            self.by_ssrc.remove(&old);
-        }
+        old.inspect(|&old| _ = self.by_ssrc.remove(&(old, slot)));
         self.by_ssrc.extend(new.map(|new| (new, slot)));
     }
 

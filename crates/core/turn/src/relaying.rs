@@ -110,7 +110,9 @@ impl Server {
                 self.overlay.handle_hello(now, allocation.near(), far, datagram, &mut self.counters)
             }
             Way::Forbidden => self.counters.forbidden += 1,
-            Way::Direct if !allocation.permits(now, peer) => self.counters.unpermitted += 1,
+            Way::Direct if !allocation.permits(now, peer) || allocation.presence.is_absent() => {
+                self.counters.unpermitted += 1
+            }
             Way::Direct => {
                 if self.police(now, port, Way::Direct, datagram) {
                     self.deliver(now, port, peer, Packet { sent_at: now, payload: datagram }, sockets);

@@ -32,6 +32,10 @@ pub fn is_telephone(packet: &[u8]) -> bool {
 /// A longer silence, or step of the timestamps, says nothing of the rate.
 const PAUSE: Span = Span::from_millis(150);
 
+/// A queue that keeps its order falls by no more than the time between two challenges, which is less than this
+/// while they follow one.
+const DRAINING: Span = Span::from_millis(100);
+
 /// A packet may have been overtaken by so many others. It may have been by more if its stream has had its timestamp.
 const MOST_OVERTAKING: i16 = 4_096;
 
@@ -51,6 +55,8 @@ const MOST_STREAMS: usize = 8;
 #[derive(Clone, Default)]
 pub struct Uplink {
     streams: Vec<Stream>,
+    /// The queue that the latest echo met.
+    queue: Span,
 }
 
 #[derive(Clone, Default)]
@@ -84,12 +90,18 @@ impl Uplink {
         let Some((ssrc, sequence, timestamp)) = header(packet) else { return Span::ZERO };
         let Some(stream) = self.streams.iter_mut().find(|it| it.ssrc == ssrc) else { return Span::ZERO };
         let behind = stream.sequence.wrapping_sub(sequence).cast_signed();
-        let is_behind = |&(ticks, khz): &(u64, u64)| {
+        let khz = stream.rate().unwrap_or(if is_telephone(packet) { TELEPHONE_KHZ } else { OPUS_KHZ });
+        let is_behind = |&ticks: &u64| {
             (0..MOST_OVERTAKING).contains(&behind)
                 || (ticks <= stream.ticks && (behind > 0 || Span(ticks * 1_000 / khz) >= OLDEST_RESENT))
         };
         let ticks = u64::try_from(stream.timestamp.wrapping_sub(timestamp).cast_signed()).ok();
-        let Some((ticks, khz)) = ticks.zip(stream.rate()).filter(is_behind) else {
+        // Until it has shown a rate it may be other data that looks like RTP, unless its numbers and timestamps agree.
+        let is_timed = |&ticks: &u64| {
+            let most = u64::try_from(behind).unwrap_or(0) * PAUSE.0 * khz / 1_000;
+            stream.rate().is_some() || (1..=most).contains(&ticks)
+        };
+        let Some(ticks) = ticks.filter(is_behind).filter(is_timed) else {
             stream.behind_since = None;
             return Span::ZERO;
         };
@@ -119,9 +131,16 @@ impl Uplink {
             .map_or(own, |audio| own.clamp(audio.wait, audio.wait + (arrived - audio.arrived - OPUS_PACKET)))
     }
 
-    /// Takes the RTT of an echo, above the path's least.
-    pub fn on_echo(&mut self, queue: Span) {
+    /// Takes the `round_trip` of an echo, and the path's `least` before it.
+    ///
+    /// Waits are counted above the least. If that falls, it had a queue in it, in which every stream has waited too.
+    pub fn on_echo(&mut self, round_trip: Span, least: Span) {
+        let (queue, fall) = (round_trip - least, least - round_trip);
+        // An echo that has taken a quicker way than the last may have overtaken packets, whose waits it does not limit.
+        let last = std::mem::replace(&mut self.queue, queue) + fall;
+        let queue = if last > queue + DRAINING { last } else { queue };
         for stream in &mut self.streams {
+            stream.waits.iter_mut().for_each(|wait| *wait += fall);
             (stream.wait, stream.assumed) = (stream.wait.min(queue), Span::ZERO);
             stream.echoed = Some(stream.echoed.map_or(queue, |before| before.min(queue)));
         }
@@ -357,7 +376,7 @@ mod tests {
             let packet =
                 [&[0x80, 96][..], &sequence.to_be_bytes(), &(frame * 960).to_be_bytes(), &[0; 4]].concat();
             assert_eq!(uplink.wait(Instant(u64::from(frame) * 20_000), &packet, false, Some(queue)), queue);
-            uplink.on_echo(queue);
+            uplink.on_echo(queue, Span::ZERO);
         }
     }
 
@@ -369,8 +388,41 @@ mod tests {
             wait_ms(uplink, u64::from(n) * 20 + queue, n, u32::from(n) * 960, false)
         };
         assert_eq!([(0, 0), (1, 0), (2, 1_000)].map(|(n, queue)| wait(&mut uplink, n, queue)), [0, 0, 1_000]);
-        uplink.on_echo(Span::ZERO);
+        uplink.on_echo(Span::ZERO, Span::ZERO);
         assert_eq!(wait(&mut uplink, 500, 900), 900);
+    }
+
+    /// The stream begins while the least RTT is a second. That queue drains while it is elsewhere, and another begins.
+    #[test]
+    fn a_stream_has_waited_for_as_long_as_the_least_round_trip_falls() {
+        let mut uplink = Uplink::default();
+        let wait = |uplink: &mut Uplink, n: u16, queue: u64| {
+            wait_ms(uplink, u64::from(n) * 20 + queue, n, u32::from(n) * 960, false)
+        };
+        assert_eq!([0, 1].map(|n| wait(&mut uplink, n, 1_000)), [0, 0]);
+        uplink.on_echo(Span::ZERO, Span::from_secs(1));
+        assert_eq!(wait(&mut uplink, 500, 700), 700);
+    }
+
+    #[test]
+    fn an_echo_that_has_overtaken_packets_does_not_shorten_their_wait() {
+        let mut uplink = Uplink::default();
+        let wait = |uplink: &mut Uplink, n: u16, queue: u64| {
+            wait_ms(uplink, u64::from(n) * 20 + queue, n, u32::from(n) * 960, false)
+        };
+        assert_eq!([(0, 0), (1, 0), (2, 900)].map(|(n, queue)| wait(&mut uplink, n, queue)), [0, 0, 900]);
+        [900, 0].into_iter().for_each(|queue| uplink.on_echo(Span::from_millis(queue), Span::ZERO));
+        assert_eq!(wait(&mut uplink, 3, 900), 900);
+        uplink.on_echo(Span::ZERO, Span::ZERO);
+        assert_eq!(wait(&mut uplink, 4, 900), 0);
+    }
+
+    #[test]
+    fn an_overtaken_packet_is_dated_before_its_streams_rate_is_known() {
+        let packet = |n: u8| [&[0x80, 96, 0, n][..], &(u32::from(n) * 960).to_be_bytes(), &[0; 4]].concat();
+        let mut uplink = Uplink::default();
+        uplink.wait(Instant(0), &packet(30), false, None);
+        assert_eq!(uplink.lag(Instant(0), &packet(0)), Span::from_millis(600));
     }
 
     #[test]

@@ -14,7 +14,7 @@ const place = (page, lists, hasVideo = false) =>
   page.evaluate(async (lists, hasVideo) => {
     const { failOverTurn, lateFilter } = await import("/src/index.js");
     const all = (window.all = []);
-    window.RTCPeerConnection = class extends RTCPeerConnection { place = all.push(this); };
+    window.RTCPeerConnection = class extends RTCPeerConnection { place = all.push(this); restartIce() { window.restarts = (window.restarts ?? 0) + 1; super.restartIce(); } };
     const filters = [await lateFilter(), await lateFilter()];
     const audio = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
     const mics = (window.mics = [await navigator.mediaDevices.getUserMedia({ audio }), await navigator.mediaDevices.getUserMedia({ audio })]);
@@ -100,20 +100,23 @@ const cases = {
     const last = (await page.evaluate(() => heard.map((it) => it.at(-1)))).map((it) => Math.round(it - since));
     return [last.some((it) => it > 5000), `the muted microphones were played until ${last} ms, of 30,000 that were watched`];
   },
-  // The link has room for one call's video. B mutes its microphone for a second. No fault. Control: it does not.
+  // The link has room for the audio of the 16 pairs that ICE tries, and for the video of one. B mutes its microphone for a second. No fault. Control: it does not.
   async "mute-costs-video"(fleet, page) {
     await place(page, [servers(fleet, "london", "alice", { port: ":3478" }), servers(fleet, "paris", "bob", { port: ":3478" })], true);
     const frames = () => page.evaluate(async () => [...(await peers[1].getStats()).values()].find((it) => it.type === "inbound-rtp" && it.kind === "video")?.framesDecoded ?? 0);
     await need("video", async () => (await frames()) > 150, 120_000);
+    for (const name of fleet.relays)
+      if (/turn_calls_refused_total [1-9]/.test(await (await fetch(`http://${fleet.hosts.get(name)}:9400/metrics`)).text())) throw new Error("the video was refused before the mute");
     if (!isControl) { await mute(page, 1); await sleep(1000); await mute(page, 1, false); }
     const counts = [];
     for (let last = await frames(); counts.length < 30; last += counts.at(-1)) { await sleep(1000); counts.push((await frames()) - last); }
-    return [counts.filter((it) => it === 0).length > 1, `frames decoded in each second: ${counts.join(" ")}`];
+    const restarts = await page.evaluate(() => window.restarts ?? 0);
+    return [restarts > 0 || counts.filter((it) => it === 0).length > 1, `${restarts} restarts of ICE; frames decoded in each second: ${counts.join(" ")}`];
   },
 };
 
 main(async () => {
-  const fleet = await Fleet.start({ stores: 0, relays: 3, flags: ["--turn", ...(CASE === "mute-costs-video" ? ["--link-mbps", process.env.LINK ?? "3.5"] : [])] });
+  const fleet = await Fleet.start({ stores: 0, relays: 3, flags: ["--turn", ...(CASE === "mute-costs-video" ? ["--link-mbps", process.env.LINK ?? "5.5"] : [])] });
   const tab = await Tab.open(await chromium(), "page");
   return cases[CASE](fleet, tab.page);
 });

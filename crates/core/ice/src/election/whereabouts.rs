@@ -86,8 +86,9 @@ impl Session {
         }
         if *left > 0 && announced.take(now, 1, ANNOUNCING.0, ANNOUNCING.1) {
             *left -= 1;
+            let Some(users) = self.shown.users_beside(self.claims.user) else { return };
             let firsts = self.election.lead.iter().flat_map(|lead| lead.first_successors());
-            let moved = Message::Moved { leg, address, streams: self.classifier.streams() };
+            let moved = Message::Moved { leg, address, streams: self.classifier.streams(), users };
             firsts.for_each(|to| shared.tell(to, moved.clone()));
         }
     }

@@ -135,6 +135,68 @@ fn a_copy_from_the_senders_uplink_is_not_sent_by_the_receivers_next_edge() {
     }
 }
 
+/// Two parties share an edge, which drains or dies. From step `first` of 5 ms on, one repeats each packet so many `steps`
+/// later, to whichever relay is its edge by then. Gives the packets that the other is sent, and the copies.
+fn repeated_across_a_change_of_edge(is_killed: bool, first: usize, steps: usize) -> (usize, usize) {
+    let mut world = three_sites(100.0);
+    let [a, b] = world.mint_ice(VideoRate::NONE, [1, 1]).map(|it| world.browse(&it));
+    world.run(Span::from_secs(3));
+    let (edge, mut copied) = (edge_of(&mut world, b), VecDeque::new());
+    assert_eq!(edge_of(&mut world, a), edge);
+    (world.tap, world.browser(b).is_judged) = (Some(Vec::new()), false);
+    for step in 0..400 {
+        let (now, before) = (world.now, world.tap.as_ref().unwrap().len());
+        match (step, is_killed) {
+            (100, true) => world.kill(address(edge)),
+            (100, false) => world.relay(edge).drain(now),
+            _ => {}
+        }
+        world.run(ms(5));
+        let sent = world.tap.as_ref().unwrap()[before..].iter().filter(|it| it.0 == a && is_rtp(&it.2));
+        copied.push_back(sent.map(|it| it.2.clone()).collect::<Vec<_>>());
+        let to = world.browser(a).client.edge().unwrap();
+        let due = (step >= steps).then(|| copied.pop_front()).flatten();
+        due.into_iter().flatten().filter(|_| step >= first).for_each(|it| world.inject(a, to, &it));
+    }
+    assert_ne!(edge_of(&mut world, b), edge);
+    sent_to(&mut world, &[b])
+}
+
+#[test]
+fn a_packet_that_its_sender_repeats_at_its_next_edge_is_sent_once() {
+    let outcomes = [false, true].map(|is_killed| {
+        [3, 20, 21, 22, 23, 40, 70].map(|steps| repeated_across_a_change_of_edge(is_killed, 0, steps))
+    });
+    assert!(outcomes.as_flattened().iter().all(|&(sent, copies)| sent > 70 && copies == 0), "{outcomes:?}");
+}
+
+/// The sender had never repeated a packet before its edge died.
+#[test]
+fn a_first_repeat_that_a_newer_packet_has_overtaken_is_not_passed_on_by_the_next_edge() {
+    assert_eq!([40, 41, 42, 43].map(|steps| repeated_across_a_change_of_edge(true, 101, steps).1), [0; 4]);
+}
+
+/// The next edge sees just what it would if that packet were new.
+#[test]
+#[should_panic(expected = "each packet is sent to a party at most once")]
+fn known_issue_a_senders_first_repeat_is_the_first_packet_at_its_next_edge() {
+    let mut world = three_sites(100.0);
+    let [a, b] = world.mint_ice(VideoRate::NONE, [1, 1]).map(|it| world.browse(&it));
+    world.run(Span::from_secs(3));
+    let edge = address(edge_of(&mut world, a));
+    world.tap = Some(Vec::new());
+    world.run(ms(20));
+    world.browser(a).is_muted = true;
+    world.run(ms(5));
+    let packet = world.tap.iter().flatten().find(|it| it.0 == a && is_rtp(&it.2)).unwrap().2.clone();
+    world.kill(edge);
+    world.run(ms(300));
+    let next = world.browser(a).client.edge().unwrap();
+    world.inject(a, next, &packet);
+    world.run(ms(100));
+    assert_eq!(sent_to(&mut world, &[b]).1, 0, "each packet is sent to a party at most once");
+}
+
 /// One copy of a packet waits for the edge's own link. Then its lease lapses, and the standby is lent another copy.
 #[test]
 fn an_edge_does_not_send_what_it_has_lent_while_that_waited_in_its_queue() {

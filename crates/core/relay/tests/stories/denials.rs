@@ -287,6 +287,46 @@ fn a_denied_users_audio_does_not_pass_for_her_successors_at_a_new_address() {
     }
 }
 
+/// Eve checks only her edge, and Ada all candidates. Eve changes her port, and after her denial sends to the standby.
+#[test]
+fn a_denied_user_does_not_stay_at_a_standby_that_has_only_heard_of_her_address() {
+    let mut world = three_sites(100.0);
+    let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+    let of = |user: &str| amended(&credential, |it| it.sub = Some(user.into()));
+    let [edge, standby] = [0, 1].map(|rank| credential.edges[rank].address);
+    let eve =
+        world.browse(&attack::with_ice(Credential { edges: credential.edges[..1].to_vec(), ..of("eve") }));
+    let bob = world.browse(&attack::with_ice(for_bob));
+    world.run(Span::from_secs(5));
+    let ada = world.browse(&attack::with_ice(of("ada")));
+    (world.browser(ada).is_muted, world.browser(bob).is_judged) = (true, false);
+    world.run(Span::from_secs(3));
+    world.kill(ada);
+    world.run(Span::from_secs(1));
+    let (mut packet, at) = (next_audio(&mut world, eve), SocketAddr::new(eve.ip(), eve.port() + 1));
+    let (first, mut is_known) = (u16::from_be_bytes([packet[2] ^ 0x40, packet[3]]), false);
+    world.kill(eve);
+    for tick in 0..300_u16 {
+        if tick == 50 {
+            assert!(is_known, "the standby has heard of her address");
+            let denied = Denied { users: [UserId::named("eve")].into(), ..Denied::default() };
+            world.reload(Directory { denied, ..(*world.directory).clone() });
+        }
+        world.tap = Some(Vec::new());
+        packet[2..4].copy_from_slice(&first.wrapping_add(tick + 1).to_be_bytes());
+        world.inject(at, if tick < 50 { edge } else { standby }, &packet);
+        world.run(ms(20));
+        for (from, to, datagram) in world.tap.take().unwrap() {
+            let is_media = datagram[0] >> 6 == 2 && [at, bob].contains(&to);
+            assert!(!is_media || tick < 100, "she is still in the call");
+            if to == at && datagram[..2] == [0, 1] {
+                is_known |= from == standby;
+                world.inject(at, from, &[&[1, 0x11, 0, 0], &datagram[4..20]].concat());
+            }
+        }
+    }
+}
+
 #[test]
 fn a_waiting_webrtc_party_is_judged_by_the_credential_that_it_now_uses() {
     let mut world = three_sites(100.0);

@@ -116,9 +116,67 @@ fn a_call_older_than_its_credentials_loses_nothing_to_a_restart_of_every_relay_i
     assert!(world.total(|status| status.ice_counters.takeovers) > 0);
 }
 
+/// Its browser has forgotten every candidate by then, so the app connects again with the same credential.
 #[test]
-#[should_panic(expected = "its edge answers it again")]
-fn known_issue_a_party_that_is_away_for_long_after_its_credential_has_expired_can_not_come_back() {
+fn a_party_that_was_away_after_its_credential_had_expired_can_come_back_for_two_minutes() {
+    for (away_s, is_heard) in [(25, true), (130, true), (150, false)] {
+        let mut world = three_sites(100.0);
+        let (credentials, [gone, other]) = call(&mut world, VideoRate::NONE);
+        world.run(Span::from_secs(62));
+        world.kill(gone);
+        world.run(Span::from_secs(away_s));
+        world.kill(other);
+        let parties = credentials.each_ref().map(|it| world.browse(it));
+        world.run(Span::from_secs(5));
+        assert_eq!(parties.map(|it| world.browser(it).heard[0] > 0), [is_heard; 2], "after {away_s} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an admitted party can come back")]
+fn known_issue_a_party_that_is_away_after_its_expiry_is_forgotten_with_its_edge() {
+    let mut world = three_sites(100.0);
+    let (credentials, [gone, other]) = call(&mut world, VideoRate::NONE);
+    world.run(Span::from_secs(62));
+    let edge = edge_of(&mut world, gone);
+    world.kill(gone);
+    world.run(Span::from_secs(25));
+    world.start(edge);
+    world.run(Span::from_secs(5));
+    world.kill(other);
+    let [party, _] = credentials.each_ref().map(|it| world.browse(it));
+    world.run(Span::from_secs(5));
+    assert!(world.browser(party).heard[0] > 0, "an admitted party can come back");
+}
+
+/// What the edge sends its party grows 450 ms slower, in so many `steps`. Says whether the party is heard afterwards.
+fn is_heard_after_its_edge_grew_slow_towards_it(steps: u64) -> bool {
+    let mut world = three_sites(100.0);
+    let (_, parties) = call(&mut world, VideoRate::NONE);
+    let edge = address(edge_of(&mut world, parties[0]));
+    // What the edge has sent before it can know comes late.
+    world.browser(parties[0]).is_judged = false;
+    for step in 1..=steps {
+        world.slow_paths.insert([edge, parties[0]], ms(450 * step / steps));
+        world.run(Span::from_secs(1));
+    }
+    world.browser(parties[0]).is_judged = true;
+    gap(&mut world, parties) < Span::from_secs(3)
+}
+
+#[test]
+fn a_party_leaves_an_edge_that_is_suddenly_slow_only_towards_it() {
+    assert!(is_heard_after_its_edge_grew_slow_towards_it(1));
+}
+
+#[test]
+#[should_panic(expected = "media flows again")]
+fn known_issue_a_party_stays_at_an_edge_that_gradually_grows_slow_only_towards_it() {
+    assert!(is_heard_after_its_edge_grew_slow_towards_it(15), "media flows again");
+}
+
+#[test]
+fn a_party_that_was_cut_off_for_long_after_its_credential_had_expired_is_answered_again() {
     let is_answered = |age_s, away_s| {
         let mut world = three_sites(100.0);
         let (credentials, [a, _]) = call(&mut world, VideoRate::NONE);
@@ -943,12 +1001,25 @@ fn a_standby_takes_only_the_partys_own_stream_for_proof_of_it() {
 /// The port changes hands before any relay doubts it, and goes to a party whose edge is the first party's edge or standby.
 #[test]
 fn a_running_call_that_is_given_a_partys_port_does_not_pass_for_it() {
+    give_a_partys_port_to_a_running_call(Stream::Audio);
+}
+
+#[test]
+fn nor_does_one_that_sends_only_video() {
+    give_a_partys_port_to_a_running_call(Stream::Video);
+}
+
+fn give_a_partys_port_to_a_running_call(stream: Stream) {
+    let video = if stream == Stream::Video { VideoRate::USUAL } else { VideoRate::NONE };
     let mut roles = std::collections::BTreeSet::new();
     for others in 1..=4 {
         let mut world = three_sites(100.0);
         let (_, [party, other]) = call(&mut world, VideoRate::NONE);
-        let newcomer =
-            (0..others).map(|_| call(&mut world, VideoRate::NONE).1[0]).collect::<Vec<_>>()[others - 1];
+        let newcomer = (0..others).map(|_| call(&mut world, video).1[0]).collect::<Vec<_>>()[others - 1];
+        if stream == Stream::Video {
+            (world.browser(newcomer).has_microphone, world.browser(newcomer).video_packets) = (false, 1);
+            world.run(Span::from_secs(1));
+        }
         let (edge, mut packet) = (edge_of(&mut world, newcomer), next_audio(&mut world, newcomer));
         roles.insert(edge == edge_of(&mut world, party));
         world.browser(other).is_judged = false;
@@ -969,6 +1040,68 @@ fn a_running_call_that_is_given_a_partys_port_does_not_pass_for_it() {
         }
     }
     assert_eq!(roles.len(), 2);
+}
+
+/// For half a second, the `senders` play one stream to the `edge`, from this `tick` on, and answer its challenges. Gives the
+/// packets of media that each is sent.
+fn play_one_stream<const N: usize>(
+    world: &mut World,
+    senders: [Handle; N],
+    edge: Handle,
+    tick: u16,
+) -> [usize; N] {
+    let mut sent = [0; N];
+    for tick in tick..tick + 25 {
+        world.tap = Some(Vec::new());
+        let timestamp = (u32::from(tick) * 960).to_be_bytes();
+        let packet = [&[0x80, 111][..], &tick.to_be_bytes(), &timestamp, &[7; 32]].concat();
+        senders.iter().for_each(|&from| world.inject(from, edge, &packet));
+        world.run(ms(20));
+        for (from, to, datagram) in world.tap.take().unwrap() {
+            let Some(place) = senders.iter().position(|&it| it == to) else { continue };
+            sent[place] += usize::from(datagram[0] >> 6 == 2);
+            if datagram[..2] == [0, 1] {
+                world.inject(to, from, &[&[1, 0x11, 0, 0], &datagram[4..20]].concat());
+            }
+        }
+    }
+    sent
+}
+
+/// A gateway plays one stream into two calls, and its NAT gives both sockets new ports. Only one call's other party talks.
+#[test]
+fn two_calls_with_one_ssrc_are_not_crossed_when_their_ports_change() {
+    for talker in 0..2 {
+        let mut world = World::new(directory(&[1, 1], 100.0));
+        let calls = [(); 2].map(|()| call(&mut world, VideoRate::NONE).1);
+        let edge = address(edge_of(&mut world, calls[0][0]));
+        for (place, [sender, other]) in calls.into_iter().enumerate() {
+            world.kill(sender);
+            (world.browser(other).is_muted, world.browser(other).is_judged) = (place != talker, false);
+        }
+        assert!(play_one_stream(&mut world, calls.map(|it| it[0]), edge, 0)[talker] > 20);
+        world.run(ms(100));
+        let moved = calls.map(|it| SocketAddr::new(it[0].ip(), 6_000));
+        assert_eq!(play_one_stream(&mut world, moved, edge, 30)[1 - talker], 0, "it is sent another call");
+    }
+}
+
+/// This relay has had that stream from one call only, whose party has just left.
+#[test]
+fn a_check_takes_an_address_that_another_call_has_only_by_its_stream() {
+    let mut world = World::new(directory(&[1, 1], 100.0));
+    let (_, [gone, other]) = call(&mut world, VideoRate::NONE);
+    let edge = address(edge_of(&mut world, gone));
+    world.kill(gone);
+    world.browser(other).is_judged = false;
+    play_one_stream(&mut world, [gone], edge, 0);
+    world.run(ms(100));
+    let moved = SocketAddr::new(gone.ip(), 6_000);
+    assert!(play_one_stream(&mut world, [moved], edge, 30)[0] > 0, "the edge follows the stream");
+    let [newcomer, _] = world.mint_ice(VideoRate::NONE, [1, 0]);
+    world.inject(moved, edge, &Signer::new(&ice(&newcomer), 1).check(1, false));
+    world.run(ms(1));
+    assert_eq!(play_one_stream(&mut world, [moved], edge, 55), [0], "it is sent another call");
 }
 
 /// A gateway goes on with one call's stream in another at the same relay.

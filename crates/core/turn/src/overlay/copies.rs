@@ -1,7 +1,9 @@
-//! Drops the copies of an RTP packet that its sender's own uplink has made.
+//! Drops the copies of an RTP or DTLS packet that its sender's own uplink has made.
 //!
 //! A copy has the very bytes of a packet that is sent again because its receiver lost it. But the receiver must ask for
 //! that, in RTCP. So a client is handed a packet again only if it may have asked since it was last handed it.
+//!
+//! DTLS numbers every record anew, even one that it resends (RFC 6347, section 4.1). So a repeat of those is always a copy.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -30,6 +32,8 @@ struct Handed {
 pub struct Copies {
     handed: VecDeque<Handed>,
     reports_until: Instant,
+    /// The hashes of its packets of DTLS.
+    records: VecDeque<(Instant, u64)>,
 }
 
 impl Copies {
@@ -43,6 +47,9 @@ impl Copies {
 
     /// Whether a `packet` for the client is a copy. If not, it counts as handed over.
     pub fn is_copy(&mut self, now: Instant, packet: &[u8]) -> bool {
+        if is_dtls_data(packet) {
+            return self.is_repeated_record(now, packet);
+        }
         let &[128..=191, 0..192 | 224.., s0, s1, _, _, _, _, a, b, c, d, ..] = packet else { return false };
         let (ssrc, sequence) = ([a, b, c, d], u16::from_be_bytes([s0, s1]));
         let hash = FxBuildHasher.hash_one(packet);
@@ -66,4 +73,25 @@ impl Copies {
         self.handed.push_back(Handed { at: now, ssrc, sequence, hash, is_wanted: false });
         false
     }
+
+    fn is_repeated_record(&mut self, now: Instant, packet: &[u8]) -> bool {
+        while self.records.pop_front_if(|it| now > it.0 + MEMORY).is_some() {}
+        let hash = FxBuildHasher.hash_one(packet);
+        if self.records.iter().any(|it| it.1 == hash) {
+            return true;
+        }
+        if self.records.len() == MOST_PACKETS {
+            self.records.pop_front();
+        }
+        self.records.push_back((now, hash));
+        false
+    }
+}
+
+/// Whether `packet` is one whole record of application data, in DTLS 1.0 or 1.2.
+fn is_dtls_data(packet: &[u8]) -> bool {
+    let Some((&[23, 0xfe, 0xfd | 0xff, .., high, low], body)) = packet.split_first_chunk::<13>() else {
+        return false;
+    };
+    body.len() == usize::from(u16::from_be_bytes([high, low]))
 }

@@ -88,9 +88,9 @@ impl LastMile {
         let round_trip = Span::from_millis(ms.cast_signed().try_into().unwrap_or(0));
         self.round_trips.rotate_right(1);
         self.round_trips[0] = Some(round_trip);
-        let shortest = self.shortest.unwrap_or(round_trip).min(round_trip);
-        self.shortest = Some(shortest);
-        self.confirmed.on_echo(round_trip - shortest);
+        let least = self.shortest.unwrap_or(round_trip);
+        self.shortest = Some(least.min(round_trip));
+        self.confirmed.on_echo(round_trip, least);
         let sent = Some(dated + self.counted - round_trip);
         self.echoed = self.echoed.max(sent);
         self.answered = self.answered.max(sent.filter(|_| self.has_own_format));

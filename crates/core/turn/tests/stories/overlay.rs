@@ -394,6 +394,18 @@ fn a_client_of_ice_that_stops_answering_is_sent_nothing_until_it_is_back() {
 }
 
 #[test]
+fn nor_is_it_sent_anything_from_a_peer_outside_the_fleet() {
+    let (mut world, mut parties) = call_to_ice();
+    let peer = ([198, 51, 100, 7], 9).into();
+    parties[1].permit(&mut world, peer).unwrap();
+    for (echo_delay, is_sent) in [(Some(0), true), (None, false)] {
+        reaching_ice(&mut world, &parties, 50, echo_delay);
+        world.arrive(peer, parties[1].relayed, b"direct".into());
+        assert_eq!(parties[1].collect(&mut world).iter().any(|it| it.peer == Some(peer)), is_sent);
+    }
+}
+
+#[test]
 fn a_listener_whose_ice_agent_has_stopped_is_not_silenced_for_good() {
     let (mut world, parties) = call_to_ice();
     for _ in 0..2 {
@@ -921,6 +933,18 @@ fn a_packet_comes_again_each_time_that_its_receiver_may_have_asked() {
 }
 
 /// A check, a handshake, a format of the client's own, and data that only looks like RTP.
+#[test]
+fn a_copy_of_a_data_channels_packet_is_dropped() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    let record = |number| [&[23, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 0, number, 0, 40][..], &[7; 40]].concat();
+    b.collect(&mut world);
+    for number in [1, 1, 2, 1, 3] {
+        a.send_on_channel(&mut world, &record(number));
+        world.run(Span::from_millis(100));
+    }
+    assert_eq!(b.collect(&mut world).len(), 3);
+}
+
 #[test]
 fn what_is_not_rtp_may_be_repeated() {
     let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);

@@ -225,6 +225,22 @@ fn a_page_whose_home_is_not_listed_has_a_socket_only_at_the_edges_that_its_token
 }
 
 #[test]
+fn a_page_is_told_once_of_the_relays_that_its_token_does_not_name() {
+    let (fleet, certificate) = start();
+    let [a, _] = fleet.mint("london", "london");
+    let issuer = wire::Issuer::new(&daemon::secrets::read(&fleet.shared("issuer.key")).unwrap());
+    let older = issuer.sign(&wire::Claims { edges: vec![9], ..wire::Claims::peek(&a.token).unwrap() });
+    let told = [a.token.clone(), older].map(|token| {
+        let mut page = Page::open(&Credential { token, ..a.clone() }, &certificate).unwrap();
+        [(); 2].map(|()| {
+            page.send(json!({ "type": "status", "stand_by": false }));
+            page.read()["new_edges"].clone()
+        })
+    });
+    assert_eq!(told, [[Value::Null, Value::Null], [json!(a.edges), Value::Null]]);
+}
+
+#[test]
 fn a_page_of_the_former_package_may_put_its_fragments_again() {
     let (fleet, certificate) = start();
     let mut page = Page::open(&fleet.mint("london", "london")[0], &certificate).unwrap();

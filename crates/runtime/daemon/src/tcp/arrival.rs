@@ -141,19 +141,28 @@ mod tests {
         assert_eq!(is_old, [true, true, true, true, false, false]);
     }
 
+    /// After a pause, a client with this round trip sends a frame every 33 ms. Which is the first that counts as fresh?
+    fn first_fresh_frame(round_trip_ms: u64) -> Option<usize> {
+        let paused = since_boot() - Duration::from_secs(1);
+        let polled = Arc::new(Mutex::new(paused));
+        let mut dating = Dating::new(&mut Heartbeat(Arc::downgrade(&polled)), Arrival::default());
+        [60_000, 5_770, 5_770, 5_770, 5_770].into_iter().position(|bytes| {
+            dating.on_read(bytes, || Duration::from_millis(round_trip_ms));
+            dating.on_empty();
+            *polled.lock().unwrap() = dating.emptied + Duration::from_millis(33);
+            dating.arrival.get() != paused
+        })
+    }
+
     #[test]
     fn a_client_that_sends_only_whole_segments_has_caught_up_once_it_pauses_between_them() {
-        for (round_trip_ms, caught_up_at) in [(10, Some(3)), (100, None)] {
-            let paused = since_boot() - Duration::from_secs(1);
-            let polled = Arc::new(Mutex::new(paused));
-            let mut dating = Dating::new(&mut Heartbeat(Arc::downgrade(&polled)), Arrival::default());
-            let first_fresh = [60_000, 5_770, 5_770, 5_770, 5_770].into_iter().position(|bytes| {
-                dating.on_read(bytes, || Duration::from_millis(round_trip_ms));
-                dating.on_empty();
-                *polled.lock().unwrap() = dating.emptied + Duration::from_millis(33);
-                dating.arrival.get() != paused
-            });
-            assert_eq!(first_fresh, caught_up_at);
-        }
+        assert_eq!([10, 100].map(first_fresh_frame), [Some(3), None]);
+    }
+
+    /// Its frames come more often than its round trip, as the bursts of a backlog would.
+    #[test]
+    #[should_panic(expected = "its video is heard again")]
+    fn known_issue_a_distant_client_that_sends_only_whole_segments_never_shows_that_it_has_caught_up() {
+        assert!(first_fresh_frame(100).is_some(), "its video is heard again");
     }
 }

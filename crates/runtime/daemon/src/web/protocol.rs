@@ -3,9 +3,9 @@
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use relay::{ForPage, PageRoute, PageStatus};
 use serde::{Deserialize, Serialize};
-use wire::RelayId;
 use wire::access::{Reason, Ticket};
 use wire::mail::{Assurance, MAX_FRAGMENT, MessageFragment, Record, Rejection, Reply};
+use wire::{EdgeHint, RelayId};
 
 /// Begins a parameter of a socket's URL. A relay of an earlier version ignores it there.
 const JOINED: &str = "joined=";
@@ -54,6 +54,9 @@ pub(super) enum Down {
         /// Proof that the page came in time, in the first status of a socket. The URL of a later one has it as [`JOINED`].
         #[serde(skip_serializing_if = "Option::is_none")]
         joined: Option<String>,
+        /// The relays that a new credential would name, and its own does not. Each socket is told of a change once.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        new_edges: Vec<EdgeHint>,
     },
     Note {
         from: RelayId,
@@ -122,11 +125,12 @@ impl Down {
         PageStatus { is_admitted, is_heard, is_cut_off, refusal, route }: PageStatus,
         is_expired: bool,
         joined: Option<Ticket>,
+        new_edges: Vec<EdgeHint>,
     ) -> Self {
         let refusal = refusal
             .map(|it| Refusal { reason: it.reason, retry_after_ms: it.retry_after.as_millis_f64() as u64 });
         let joined = joined.map(|it| BASE64_URL_SAFE_NO_PAD.encode(it.0));
-        Self::Status { is_admitted, is_heard, is_expired, is_cut_off, refusal, route, joined }
+        Self::Status { is_admitted, is_heard, is_expired, is_cut_off, refusal, route, joined, new_edges }
     }
 }
 
