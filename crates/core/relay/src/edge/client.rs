@@ -113,6 +113,7 @@ impl ClientSession {
     /// Takes the claims of a WebRTC party's new credential.
     pub fn renew(&mut self, IceClaims { video_limit, expires, user, .. }: IceClaims) {
         self.pass = Pass { video_limit: video_limit.min(VideoRate::MOST), expires, user, ..self.pass };
+        self.call_leg.iter_mut().for_each(|it| it.pass.video_limit = self.pass.video_limit);
     }
 
     pub fn set_user(&mut self, user: wire::UserId) {

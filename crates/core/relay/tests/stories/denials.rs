@@ -345,6 +345,25 @@ fn a_waiting_webrtc_party_is_judged_by_the_credential_that_it_now_uses() {
     assert!(!world.browser(party).is_refused && world.browser(party).heard[0] > 0);
 }
 
+/// The backend mints the leg again, and its page connects anew at the same edge.
+#[test]
+fn a_webrtc_party_gets_the_video_of_the_credential_that_it_now_uses() {
+    let mut world = World::new(attack::directory(&[1, 1], 100.0));
+    let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+    let with_video = amended(&credential, |it| it.video_kbps = VideoRate::USUAL);
+    let call = CallId::named(&credential.call);
+    let [first, bob] = [credential, for_bob.clone()].map(|it| world.browse(&attack::with_ice(it)));
+    world.run(Span::from_secs(3));
+    world.kill(first);
+    world.kill(bob);
+    let [party, _] = [with_video, for_bob].map(|it| world.browse(&attack::with_ice(it)));
+    world.browser(party).video_packets = 2;
+    world.run(Span::from_secs(8));
+    let (edge, now) = (edge_of(&mut world, party), world.now);
+    let legs = world.relay(edge).call(now, call);
+    assert!(legs.iter().any(|leg| leg.video_kbps >= VideoRate(1_000)), "{legs:?}");
+}
+
 /// No relay can tell her from the credential's rightful holder.
 #[test]
 #[should_panic(expected = "she is back")]
