@@ -4,6 +4,7 @@ mod forgetful_quorum;
 mod full_disks;
 mod hung_node;
 mod lifecycle;
+mod live_backups;
 mod losses;
 mod mid_rejoin;
 mod random_faults;

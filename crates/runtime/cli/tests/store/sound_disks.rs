@@ -10,12 +10,12 @@ use std::thread::{scope, sleep};
 use super::losses::{ROTTEN, committed_database, flip_its_key_in};
 use super::*;
 
-fn rig(longest_outage_s: u64) -> Rig {
+pub fn rig(longest_outage_s: u64) -> Rig {
     let etcd = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/troubled-etcd");
     Rig::serving(|config| Config { etcd: etcd.into(), election_ms: 200, longest_outage_s, ..config })
 }
 
-fn file(rig: &Rig, place: usize, name: &str) -> PathBuf {
+pub fn file(rig: &Rig, place: usize, name: &str) -> PathBuf {
     rig.cell.config(place).data_dir.join(name)
 }
 
@@ -23,7 +23,7 @@ fn order(rig: &Rig, place: usize, name: &str) -> PathBuf {
     rig.cell.config(place).data_dir.with_extension(name)
 }
 
-fn log(rig: &Rig, place: usize) -> String {
+pub fn log(rig: &Rig, place: usize) -> String {
     fs::read_to_string(order(rig, place, "log")).unwrap()
 }
 
@@ -36,7 +36,7 @@ fn post(address: SocketAddr, request: &str, json: &str) -> Option<()> {
 }
 
 /// Has the cell commit so many writes, through the node at `place`.
-fn lengthen_log(rig: &Rig, place: usize, entries: usize) {
+pub fn lengthen_log(rig: &Rig, place: usize, entries: usize) {
     let address = rig.cell.config(place).listen.client;
     let write = || post(address, "put", r#"{"key":"cQ=="}"#);
     let share = || (0..entries.div_ceil(32)).for_each(|_| wait_until("a write", || write().is_some()));

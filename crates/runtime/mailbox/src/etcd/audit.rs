@@ -40,6 +40,12 @@ impl Database for Client {
 
 /// The index of the one of two `nodes` that has lost something which the other has, if the other has lost nothing.
 pub async fn worse<D: Database>(nodes: [&D; 2]) -> Result<Option<usize>, Status> {
+    let has_lost = losses(nodes).await?;
+    Ok((0..2).find(|&node| has_lost[node] && !has_lost[1 - node]))
+}
+
+/// Whether each of two `nodes` has lost something which the other has.
+pub async fn losses<D: Database>(nodes: [&D; 2]) -> Result<[bool; 2], Status> {
     let (mut has_lost, mut from) = ([false; 2], vec![ANY]);
     loop {
         let page = Range { end: vec![ANY], limit: PAGE as i64, ..Range::of(from.clone()) };
@@ -59,12 +65,12 @@ pub async fn worse<D: Database>(nodes: [&D; 2]) -> Result<Option<usize>, Status>
                 has_lost = [0, 1].map(|node| has_lost[node] || losses[node]);
             }
             if has_lost == [true; 2] {
-                return Ok(None);
+                return Ok(has_lost);
             }
         }
         match next {
             Some(next) => from = next,
-            None => return Ok(has_lost.iter().position(|&has_lost| has_lost)),
+            None => return Ok(has_lost),
         }
     }
 }

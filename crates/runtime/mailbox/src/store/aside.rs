@@ -9,9 +9,9 @@ use std::path::PathBuf;
 use nix::sys::statvfs::statvfs;
 use tracing::warn;
 
-use super::Config;
 use super::plan::may_hold_fragments;
 use super::wal::Wal;
+use super::{Config, database};
 
 /// Most disks that one store keeps aside.
 const MOST: usize = 4;
@@ -43,11 +43,15 @@ impl Config {
         self.member_dir().join("blank")
     }
 
+    /// A file that exists if the database was outvoted or torn, and may have mail that the other two lack.
+    pub(super) fn sole_copy_mark(&self) -> PathBuf {
+        self.member_dir().join("sole-copy")
+    }
+
     /// Whether there may be a fragment on the disk. A database whose log is gone may still have some.
     pub(super) fn may_hold_mail(&self) -> bool {
         match Wal::read(&self.member_dir()) {
-            // etcd's own tool for restoring a database gives it a new log of a few entries, with a snapshot.
-            Ok(Some(wal)) => may_hold_fragments(&wal.log) || wal.has_snapshot(),
+            Ok(Some(wal)) => may_hold_fragments(&wal.log),
             Ok(None) => {
                 let has = |name| self.member_dir().join(name).exists();
                 has("wal.old") || has("snap/db") && !self.blank_mark().exists()
@@ -72,6 +76,24 @@ impl Config {
         fs::rename(self.member_dir(), folder.join("member"))?;
         warn!(folder = %folder.display(), "this store starts afresh, and keeps what it had aside");
         [&folder, &aside, &self.data_dir].into_iter().try_for_each(|folder| File::open(folder)?.sync_all())
+    }
+
+    /// Leaves a backup without its database if that is torn, and its log can make another. It is `InvalidData` if not.
+    pub(super) fn set_torn_database_aside(&self) -> io::Result<()> {
+        if !database::is_torn(&self.member_dir(), self.history() > 0) {
+            return Ok(());
+        }
+        if !Wal::rewind(&self.member_dir())? {
+            File::create(self.sole_copy_mark())?;
+            return Err(io::Error::new(
+                ErrorKind::InvalidData,
+                "its database is torn, as by a copy of a running store",
+            ));
+        }
+        warn!("this store's database is torn, so it is set aside and made again from the log");
+        let aside = self.data_dir.join("aside");
+        DirBuilder::new().recursive(true).mode(0o700).create(&aside)?;
+        fs::rename(self.member_dir().join("snap/db"), aside.join("torn-db"))
     }
 
     /// Deletes a `folder` in `data_dir`. It renames first, so that a crash leaves all of it or none.

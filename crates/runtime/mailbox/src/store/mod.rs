@@ -15,6 +15,7 @@ mod backlog;
 mod config;
 mod connection;
 mod copy;
+mod database;
 mod disk;
 mod gate;
 mod history;

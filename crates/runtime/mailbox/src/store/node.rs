@@ -24,7 +24,7 @@ const LAST_WORDS: Duration = Duration::from_secs(3);
 
 /// Entries are whole batches and stay in memory until a snapshot: the default of 3.4 would be gigabytes. It is passed in
 /// the environment, so that a wrapper can change it.
-const SNAPSHOT_COUNT: &str = "5000";
+pub const SNAPSHOT_COUNT: u64 = 5_000;
 
 /// A quota that etcd takes for none.
 const NO_QUOTA: i64 = -1;
@@ -86,7 +86,7 @@ impl Etcd {
         command
             .args(flags(config, place, start))
             .args(version.flags)
-            .env("ETCD_SNAPSHOT_COUNT", SNAPSHOT_COUNT);
+            .env("ETCD_SNAPSHOT_COUNT", SNAPSHOT_COUNT.to_string());
         command.stdin(self.lock.try_clone().map_err(Error::file(&config.data_dir))?).stdout(Stdio::null());
         let gate = getpid();
         let die_with_gate = move || {

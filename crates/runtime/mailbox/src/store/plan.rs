@@ -16,7 +16,7 @@ use super::wal::{Log, NO_MEMBERSHIP};
 
 /// The highest index of a log that has no fragments: three founders, a leader's first entry, a node's address and the
 /// cell's history all come first.
-const LAST_INDEX_WITHOUT_FRAGMENTS: u64 = 6;
+pub const LAST_INDEX_WITHOUT_FRAGMENTS: u64 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Plan {
@@ -107,7 +107,10 @@ pub fn plan(
     // But one that is known to have no vote can elect nobody.
     let in_turn = [failures, failures + 1].map(|turn| guests[turn as usize % 2]);
     let guest = in_turn.into_iter().find(|&place| votes[place]).unwrap_or(in_turn[0]);
-    let guest_start = if is_among(guest, voters) || is_among(guest, learners) {
+    // Raft takes logs that end alike for the same, whatever their databases have.
+    let is_apart = |place: usize| logs[place].is_some_and(|log| log.is_overtaken() || log.is_padded);
+    let is_member = is_among(guest, voters) || is_among(guest, learners);
+    let guest_start = if is_member && !is_apart(guest) && !is_apart(host) {
         Start::Resume
     } else if voters.len() + learners.len() == 2 {
         Start::Blank { without: Some(3 - host - guest) }
@@ -120,7 +123,7 @@ pub fn plan(
 }
 
 pub fn may_hold_fragments(log: &Log) -> bool {
-    log.index > LAST_INDEX_WITHOUT_FRAGMENTS
+    log.index.max(log.applied) > LAST_INDEX_WITHOUT_FRAGMENTS
 }
 
 fn rank(logs: [Option<&Log>; 3], place: usize) -> impl Ord {

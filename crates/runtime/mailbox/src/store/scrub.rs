@@ -55,7 +55,8 @@ impl Scrubber {
         let (received, mut snapshots) = watch::channel(0);
         let comparing = async {
             _ = snapshots.changed().await;
-            let is_urgent = self.report.borrow().is_copy || !self.config.disks_aside().is_empty();
+            let Report { is_copy, is_stale, .. } = *self.report.borrow();
+            let is_urgent = is_copy || is_stale || !self.config.disks_aside().is_empty();
             let mut rest = if is_urgent { 0 } else { FIRST };
             loop {
                 _ = timeout(self.config.election() * rest, snapshots.changed()).await;
@@ -87,7 +88,8 @@ impl Scrubber {
                     return None;
                 }
                 if std::mem::replace(&mut has_differed, true) {
-                    return self.judge(hashes).await;
+                    let reason = self.judge(hashes).await?;
+                    return self.may_give_way(hashes).await.then_some(reason);
                 }
             }
             self.rest(began).await;
@@ -118,6 +120,29 @@ impl Scrubber {
             }
         }
         Some("this store's database differs from the other two")
+    }
+
+    /// Whether this node's database can be spared, whatever the majority. One that is only better than both others stays.
+    /// If it may have mail that both lack, though it has lost something too, its disk is marked so that it is never deleted.
+    async fn may_give_way(&self, [own, one, other]: [u32; 3]) -> bool {
+        if [one, other].contains(&own) {
+            return true;
+        }
+        let mut is_better = true;
+        for node in &self.others[..if one == other { 1 } else { 2 }] {
+            let losses = timeout(self.config.election() * FIRST, audit::losses([&self.own, node])).await;
+            match losses.ok().and_then(Result::ok) {
+                Some([_, false]) => return true,
+                losses => is_better &= losses == Some([false, true]),
+            }
+        }
+        if is_better {
+            warn!(
+                "the other two databases lack what this one has, so it stays: \
+                 start the cell from this disk alone"
+            );
+        }
+        !is_better && fs::File::create(self.config.sole_copy_mark()).is_ok()
     }
 
     /// Whether `suspect` is shown to have lost something that `witness` has, and not the other way round.
@@ -280,7 +305,7 @@ impl Scrubber {
 
     /// Whether the cell's log goes on from that of `disk`. `cell` is this node's own log, if it serves.
     async fn cell_has_all_of(&self, disk: &Config, cell: Option<&Wal>) -> bool {
-        let Some(wal) = read(disk).await else { return false };
+        let Some(wal) = read(disk).await.filter(|_| !disk.sole_copy_mark().exists()) else { return false };
         for (gate, node) in self.gates.iter().zip(&self.others) {
             let Ok((report, lender)) = port::ask(gate, self.tls.as_ref()).await else { continue };
             if report.cell != self.config.cell || report.visit().is_some() {
@@ -291,6 +316,11 @@ impl Scrubber {
             let is_of_history = disk.history() == report.history && disk.may_have_served_under(date);
             let is_behind = disk.blank_mark().exists() || cell.is_some_and(|cell| cell.descends_from(&wal));
             let landmark = if is_of_history { wal.landmark() } else { wal.last_landmark() };
+            if wal.log.is_overtaken() {
+                // Its database has more than its log can show.
+                let has_all = |cell: &Wal| cell.descends_from(&wal) && cell.log.index >= wal.log.applied;
+                return is_of_history && cell.is_some_and(has_all);
+            }
             if is_of_history && is_behind || copy::has(lender, landmark).await {
                 return true;
             }

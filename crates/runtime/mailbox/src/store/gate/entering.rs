@@ -52,6 +52,9 @@ impl StartupGate {
 
     /// Prepares to `start` as the guest of `host`.
     pub(super) async fn enter_as_guest(&self, host: usize, start: Start) -> io::Result<Entry> {
+        // An earlier gate does not know that such a disk can't be resumed.
+        let is_refused = start == Start::Resume && self.read_log()?.log.is_overtaken();
+        let start = if is_refused { Start::Blank { without: None } } else { start };
         self.while_inside(&[host], async {
             match start {
                 Start::Found(_) => {}
@@ -128,7 +131,7 @@ impl StartupGate {
     async fn is_mere_copy(&self, lender: usize) -> bool {
         let (true, Ok(wal)) = (self.config.blank_mark().exists(), self.read_log()) else { return false };
         let Ok((_, lender)) = self.call(lender).await else { return false };
-        copy::has(lender, wal.last_landmark()).await
+        !wal.log.is_overtaken() && copy::has(lender, wal.last_landmark()).await
     }
 
     pub(super) fn lacks_room(&self) -> bool {
@@ -159,6 +162,9 @@ impl StartupGate {
             let mut last_round = None;
             loop {
                 let wal = Wal::read(&member_dir)?;
+                if wal.as_ref().is_some_and(|wal| wal.log.is_overtaken()) {
+                    return Ok(false);
+                }
                 let Some(bytes) = copy::borrow(self.call(lender).await?.1, &member_dir, wal).await? else {
                     break;
                 };

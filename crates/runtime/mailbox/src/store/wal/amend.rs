@@ -7,8 +7,8 @@ use std::path::Path;
 
 use prost::Message;
 
-use super::format::{Entry, HardState, Metadata, Record, chain, next_record};
-use super::{Landmark, NO_MEMBERSHIP, Wal};
+use super::format::{Entry, HardState, Metadata, Record, SnapshotMark, chain, next_record};
+use super::{Landmark, Log, NO_MEMBERSHIP, PADDING, Wal, snapshot_file};
 
 impl Wal {
     /// Starts a log in `member_dir`, which must not exist. It belongs to no member until [`Wal::assign_member`].
@@ -59,9 +59,55 @@ impl Wal {
         self.append([(Record::STATE, state.encode_to_vec())])
     }
 
+    /// Appends empty entries until well beyond what the database has applied, and commits them. Only for the cell's
+    /// highest log. They stand for entries that no log has any more.
+    pub fn pad(self) -> io::Result<()> {
+        let (term, commit, mut checksum) = (self.log.term, self.log.applied + PADDING, self.checksum);
+        let empty = |index| (Record::ENTRY, Entry { kind: 0, term, index, data: Vec::new() }.encode_to_vec());
+        let state = HardState { commit, term: term.max(self.state.term), ..self.state };
+        let records =
+            (self.log.index + 1..=commit).map(empty).chain([(Record::STATE, state.encode_to_vec())]);
+        let frames: Vec<_> = records.flat_map(|(kind, data)| chain(&mut checksum, kind, data)).collect();
+        let file = File::options().write(true).open(&self.files[self.files.len() - 1])?;
+        file.set_len(self.end)?;
+        // Half of it would pass for a sound log. A log ends where a length is zero, so the first is written last.
+        let (length, rest) = frames.split_at(size_of::<u64>());
+        file.write_all_at(rest, self.end + length.len() as u64).and_then(|()| file.sync_all())?;
+        file.write_all_at(length, self.end).and_then(|()| file.sync_all())
+    }
+
+    /// As [`Wal::read`], but the log first forgets its last snapshots if their files are missing or the database is from
+    /// before them, and it still has every entry since an earlier one. A backup that took `snap` before `wal` can be so.
+    pub fn read_and_mend(member_dir: &Path) -> io::Result<Option<Self>> {
+        let Some(wal) = Self::read_records(member_dir)? else { return Ok(None) };
+        let Log { applied, member, .. } = wal.log;
+        let is_there =
+            |&&mark: &&SnapshotMark| mark.index <= applied && snapshot_file(member_dir, mark).exists();
+        let last = wal.snapshots.iter().filter(is_there).map(|mark| mark.index).max().unwrap_or(0);
+        // The founders' term has no snapshot that entries could stand in for.
+        let has_more = wal.snapshots.iter().any(|mark| mark.index > last && mark.term > 1);
+        if applied > 0 && has_more && wal.locate(last + 1).is_some() {
+            return wal.rewrite(member, last).and_then(|()| Self::read(member_dir));
+        }
+        wal.summarise(member_dir)
+    }
+
+    /// Has the log in `member_dir` forget all its snapshots, if it has every entry since the first, so that etcd can make a
+    /// database from it alone. Returns whether it has.
+    pub fn rewind(member_dir: &Path) -> io::Result<bool> {
+        let is_whole = |wal: &Self| wal.locate(1).is_some() && wal.snapshots.iter().all(|it| it.term != 1);
+        let Some(wal) = Self::read_records(member_dir)?.filter(is_whole) else { return Ok(false) };
+        let member = wal.log.member;
+        wal.rewrite(member, 0).map(|()| true)
+    }
+
     /// Rewrites the log as that of `member`. The member's id is in each file's header and so affects every checksum. A
     /// crash between the renames leaves no log, so the node must not be a voter at this point.
     pub fn assign_member(self, member: u64) -> io::Result<()> {
+        self.rewrite(member, u64::MAX)
+    }
+
+    fn rewrite(self, member: u64, last_snapshot: u64) -> io::Result<()> {
         let folder = self.files[0].parent().expect("a file is in a folder");
         let [new, old] = ["new", "old"].map(|extension| folder.with_extension(extension));
         _ = (fs::remove_dir_all(&new), fs::remove_dir_all(&old));
@@ -74,6 +120,8 @@ impl Wal {
             while let Some((Record { kind, mut data, .. }, _)) = next_record(&mut from)? {
                 if kind == Record::METADATA {
                     data = Metadata { member, ..Metadata::decode(&data[..])? }.encode_to_vec();
+                } else if kind == Record::SNAPSHOT && SnapshotMark::decode(&data[..])?.index > last_snapshot {
+                    continue;
                 }
                 to.write_all(&chain(&mut checksum, kind, data))?;
             }

@@ -17,11 +17,18 @@ use format::{Change, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotM
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
+use super::database::applied_index;
+use super::node::SNAPSHOT_COUNT;
+use super::plan::LAST_INDEX_WITHOUT_FRAGMENTS;
+
 /// The longest log that is copied to an empty disk. A leader keeps 5,000 entries from before its last snapshot, and takes
 /// the next 5,000 later. Beyond that it is sure to send a snapshot, which etcd sends only once.
 ///
 /// A disk that has a log is lent all that it lacks. Entries have checksums, so its database stays a second opinion.
 const REACH: usize = 10_000;
+
+/// So many empty entries in a row are [padding](Wal::pad). etcd is sure to take a snapshot among them.
+const PADDING: u64 = SNAPSHOT_COUNT + 1;
 
 /// The member id of a copied log, until it is given a real one.
 pub const NO_MEMBERSHIP: u64 = 0;
@@ -49,9 +56,21 @@ pub struct Log {
     /// knows to be committed. This version reports the last of all, which may have been acknowledged too.
     #[serde(default)]
     pub committed: (u64, u64),
+    /// The last index that the database beside it has applied, or 0 if that is not known.
+    #[serde(default)]
+    pub applied: u64,
+    /// Whether it ends in [padding](Wal::pad).
+    #[serde(default)]
+    pub is_padded: bool,
 }
 
 impl Log {
+    /// Whether its database has applied entries that it lacks. etcd would skip whichever entries took their places, so
+    /// such a log is never continued.
+    pub fn is_overtaken(&self) -> bool {
+        self.applied > self.index
+    }
+
     /// The term and the index of its last entry.
     pub fn end(&self) -> (u64, u64) {
         (self.term, self.index)
@@ -96,6 +115,8 @@ pub struct Wal {
     changes: Vec<(u64, u64, Change)>,
     /// The last entries, with no gap between them.
     locations: VecDeque<EntryLocation>,
+    /// How many entries at the end are empty.
+    empty_run: u64,
     files: Vec<PathBuf>,
     /// The end of the last whole record in the last file.
     end: u64,
@@ -105,6 +126,12 @@ pub struct Wal {
 impl Wal {
     /// Reads etcd's `member` folder, which may hold no log. A corrupt log is `InvalidData`.
     pub fn read(member_dir: &Path) -> io::Result<Option<Self>> {
+        Self::read_records(member_dir)?.map_or(Ok(None), |wal| wal.summarise(member_dir))
+    }
+
+    fn read_records(member_dir: &Path) -> io::Result<Option<Self>> {
+        // The database is read first, so that a running etcd's does not seem to be ahead.
+        let applied = applied_index(member_dir).unwrap_or(0);
         let folder = match fs::read_dir(member_dir.join("wal")) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             folder => folder?,
@@ -112,11 +139,21 @@ impl Wal {
         let mut files = folder.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
         files.retain(|file| file.extension().is_some_and(|extension| extension == "wal"));
         files.sort();
-        let mut wal = Self::default();
+        let mut wal = Self { log: Log { applied, ..Log::default() }, ..Self::default() };
         files.into_iter().try_for_each(|file| wal.read_file(file))?;
-        wal.find_members(member_dir)?;
-        wal.log.committed = wal.log.end();
-        Ok(Some(wal).filter(|wal| wal.log.index > 0))
+        Ok(Some(wal))
+    }
+
+    fn summarise(mut self, member_dir: &Path) -> io::Result<Option<Self>> {
+        self.find_members(member_dir)?;
+        self.log.committed = self.log.end();
+        // `etcdutl snapshot restore` puts a full database beside a log that has only the founders, and a snapshot there.
+        if self.log.index <= LAST_INDEX_WITHOUT_FRAGMENTS && self.snapshots.iter().any(|mark| mark.term == 1)
+        {
+            self.log.applied = self.log.applied.max(LAST_INDEX_WITHOUT_FRAGMENTS + 1);
+            self.locations.clear();
+        }
+        Ok(Some(self).filter(|wal| wal.log.index > 0))
     }
 
     /// Whether it is the log of a cell at other peer addresses than these. The two may share a machine.
@@ -164,8 +201,9 @@ impl Wal {
         self
     }
 
-    pub fn has_snapshot(&self) -> bool {
-        self.snapshots.iter().any(|snapshot| snapshot.index > 0)
+    /// Whether it ends in padding that etcd has yet to take a snapshot in.
+    pub fn awaits_snapshot(&self) -> bool {
+        self.log.is_padded && self.snapshots.iter().all(|it| it.index + PADDING <= self.log.index)
     }
 
     /// The member that has this peer address.
@@ -252,6 +290,12 @@ impl Wal {
         while self.locations.back().is_some_and(|location| location.mark.index + 1 != index) {
             self.locations.pop_back();
         }
+        self.empty_run = if data.is_empty() { self.empty_run + 1 } else { 0 };
+        self.log.is_padded = self.empty_run >= PADDING;
+        if self.log.is_padded {
+            // The database is not what the entries up to here would make, so none is lent.
+            self.locations.clear();
+        }
         let (mark, file) = (Landmark { term, index, digest }, self.files.len() - 1);
         self.locations.push_back(EntryLocation { mark, is_empty: data.is_empty(), file, offset: self.end });
         Ok(())
@@ -261,8 +305,8 @@ impl Wal {
     fn find_members(&mut self, member_dir: &Path) -> io::Result<()> {
         let usable = self.snapshots.iter().filter(|mark| (1..=self.state.commit).contains(&mark.index));
         let log = &mut self.log;
-        if let Some(&SnapshotMark { index, term }) = usable.max_by_key(|mark| mark.index) {
-            let file = match fs::read(member_dir.join(format!("snap/{term:016x}-{index:016x}.snap"))) {
+        if let Some(&mark @ SnapshotMark { index, term }) = usable.max_by_key(|mark| mark.index) {
+            let file = match fs::read(snapshot_file(member_dir, mark)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {
                     return Err(damaged("a snapshot is missing"));
                 }
@@ -307,6 +351,10 @@ impl Wal {
         });
         Ok(())
     }
+}
+
+fn snapshot_file(member_dir: &Path, SnapshotMark { index, term }: SnapshotMark) -> PathBuf {
+    member_dir.join(format!("snap/{term:016x}-{index:016x}.snap"))
 }
 
 /// The first peer address in etcd's `json`, whose quotes may be escaped.

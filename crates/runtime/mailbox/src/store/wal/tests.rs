@@ -115,6 +115,29 @@ fn entries_that_a_snapshot_overtook_are_not_lent() {
 }
 
 #[test]
+fn padding_is_committed_and_nothing_before_it_is_lent() {
+    let (host, borrower) = (disk(vec![write(2, 6)], 0), read(&disk(vec![], 0)));
+    let mut wal = read(&host);
+    wal.log.applied = 9;
+    assert!(wal.log.is_overtaken() && lend(&host, &borrower).is_some());
+    wal.pad().unwrap();
+    let wal = read(&host);
+    assert_eq!([wal.log.index, wal.state.commit], [9 + PADDING; 2]);
+    assert!(wal.awaits_snapshot() && wal.after(None).is_none() && lend(&host, &borrower).is_none());
+}
+
+/// As `etcdutl snapshot restore` leaves it.
+#[test]
+fn a_log_with_a_snapshot_of_its_founding_is_behind_its_database() {
+    let disk = disk(vec![record(Record::SNAPSHOT, SnapshotMark { term: 1, index: 3 })], 0);
+    fs::create_dir(disk.path().join("snap")).unwrap();
+    fs::write(disk.path().join(format!("snap/{:016x}-{:016x}.snap", 1, 3)), "").unwrap();
+    let wal = read(&disk);
+    assert!(wal.log.is_overtaken() && crate::store::plan::may_hold_fragments(&wal.log));
+    assert!(wal.after(None).is_none() && !Wal::rewind(disk.path()).unwrap());
+}
+
+#[test]
 fn nothing_is_lent_to_a_log_with_another_history() {
     let other = record(Record::ENTRY, Entry { kind: 0, term: 2, index: 6, data: vec![8; 99] });
     let borrower = read(&disk(vec![other, commit(2, 6)], 0));

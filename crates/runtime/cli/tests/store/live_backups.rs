@@ -1,0 +1,137 @@
+//! Backups that were copied file by file from running stores, so that a disk's log and database are of different times.
+
+use std::fs;
+
+use super::losses::{ROTTEN, committed_database, flip_its_key_in, quick};
+use super::sound_disks::{file, lengthen_log, log, rig};
+use super::*;
+
+/// Puts a running store's present `part` of etcd's folder in its backup.
+fn back_up_again(rig: &Rig, place: usize, part: &str) {
+    let old = rig.old_disk(place).join("member").join(part);
+    fs::remove_dir_all(&old).unwrap();
+    rig.cell.pause(place);
+    run(Command::new("cp").arg("-a").args([file(rig, place, "member").join(part), old]));
+    rig.cell.resume(place);
+}
+
+/// Backs up all three. The databases at these `places` are ahead of every log, and each has one more call from 10 on.
+fn back_up_logs_first(rig: &Rig, places: &[usize]) -> Fragments {
+    let fragments = [(1, 1)].into();
+    store(&rig.proxy(0, 3), &fragments);
+    for place in 0..3 {
+        // Each log is longer than the one before.
+        store(&rig.proxy(place, 3), &[(3, 1 + place as u64)].into());
+        assert_eq!(count_lost(&rig.proxy(place, 1), &fragments), 0);
+        rig.back_up(place);
+    }
+    for &place in places {
+        rig.settle();
+        store(&rig.proxy(place, 3), &[(10 + place as u64, 1)].into());
+        lengthen_log(rig, place, 100);
+        committed_database(rig, place);
+        back_up_again(rig, place, "snap");
+    }
+    fragments
+}
+
+/// Each store has the `fragments` and a new one, also after the one at `place` is replaced.
+fn assert_sound(rig: &mut Rig, mut fragments: Fragments, place: usize) {
+    fragments.insert((2, 1));
+    store(&rig.proxy(0, 3), &[(2, 1)].into());
+    (0..3).for_each(|place| assert_eq!(count_lost(&rig.proxy(place, 1), &fragments), 0));
+    rig.crash(place, Disk::Empty);
+    rig.start(place);
+    rig.settle();
+    assert_eq!(count_lost(&rig.proxy(place, 1), &fragments), 0);
+}
+
+#[test]
+fn three_databases_that_are_ahead_of_their_logs_give_three_sound_stores() {
+    let mut rig = Rig::serving(quick);
+    let fragments = back_up_logs_first(&rig, &[2, 1, 0]);
+    rig.restart_all([Disk::Copied; 3]);
+    assert_sound(&mut rig, fragments, 0);
+}
+
+#[test]
+fn a_database_that_is_ahead_of_every_log_is_kept_aside_if_another_disk_can_host() {
+    let mut rig = Rig::serving(quick);
+    let fragments = back_up_logs_first(&rig, &[0]);
+    rig.restart_all([Disk::Copied; 3]);
+    wait_until("the disk to be judged", || log(&rig, 0).contains("a disk that was set aside"));
+    assert!(file(&rig, 0, "aside/1/member/snap/db").exists(), "it has the only copy of call 10");
+    assert_sound(&mut rig, fragments, 1);
+}
+
+#[test]
+fn one_such_backup_beside_two_sound_disks_is_no_loss() {
+    let mut rig = Rig::serving(quick);
+    let mut fragments = back_up_logs_first(&rig, &[0]);
+    fragments.insert((10, 1));
+    rig.restart_all([Disk::Copied, Disk::Kept, Disk::Kept]);
+    wait_until("the disk to go", || log(&rig, 0).contains("so that is deleted"));
+    assert!((0..3).all(|place| !log(&rig, place).contains("disks were lost")));
+    assert_eq!(count_lost(&rig.proxy(0, 1), &fragments), 0);
+}
+
+#[test]
+fn logs_that_name_a_later_snapshot_than_their_databases_have_are_replayed() {
+    let mut rig = rig(600);
+    lengthen_log(&rig, 0, 400);
+    (0..3).for_each(|place| rig.back_up(place));
+    let fragments = [(1, 1)].into();
+    store(&rig.proxy(0, 3), &fragments);
+    lengthen_log(&rig, 0, 700);
+    (0..3).for_each(|place| back_up_again(&rig, place, "wal"));
+    rig.restart_all([Disk::Copied; 3]);
+    assert_sound(&mut rig, fragments, 0);
+}
+
+/// Gives the root of the mail's tree in a backup the contents of its last leaf, as when etcd has reused that page.
+fn tear(rig: &Rig, place: usize) {
+    const PAGE: usize = 4_096;
+    let path = rig.old_disk(place).join("member/snap/db");
+    let mut bytes = fs::read(&path).unwrap();
+    for start in (2 * PAGE..bytes.len()).step_by(PAGE) {
+        if bytes[start + 8..start + 10] == [1, 0] {
+            let last = start + 16 * usize::from(bytes[start + 10]);
+            let leaf = PAGE * usize::from_ne_bytes(bytes[last + 8..last + 16].try_into().unwrap());
+            bytes.copy_within(leaf + 8..leaf + PAGE, start + 8);
+        }
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn torn_databases_are_made_again_from_logs_that_are_whole() {
+    let mut rig = Rig::serving(quick);
+    let fragments: Fragments = (20..40).map(|call| (call, 1)).collect();
+    store(&rig.proxy(0, 3), &fragments);
+    lengthen_log(&rig, 0, 200);
+    for place in 0..3 {
+        committed_database(&rig, place);
+        rig.back_up(place);
+        tear(&rig, place);
+    }
+    rig.restart_all([Disk::Copied; 3]);
+    assert_sound(&mut rig, fragments, 0);
+}
+
+/// The other two have the same damage, so they agree.
+#[test]
+fn a_database_with_more_mail_does_not_give_way_to_the_other_two() {
+    let mut rig = Rig::serving(|config| Config { election_ms: 100, ..config });
+    let fragments = [(ROTTEN, 1)].into();
+    store(&rig.proxy(0, 3), &fragments);
+    let databases = [1, 2].map(|place| committed_database(&rig, place));
+    // A running etcd may reuse a page between the search and the flip.
+    (0..3).for_each(|place| rig.crash(place, Disk::Kept));
+    databases.iter().for_each(|database| flip_its_key_in(database));
+    rig.restart_all([Disk::Kept; 3]);
+    wait_until("a verdict", || {
+        ["so it stays", "so it is replaced"].iter().any(|it| log(&rig, 0).contains(it))
+    });
+    assert!(!log(&rig, 0).contains("so it is replaced"), "the only good database stays");
+    assert_eq!(count_lost(&rig.proxy(0, 1), &fragments), 0);
+}
