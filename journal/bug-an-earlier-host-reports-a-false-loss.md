@@ -5,7 +5,7 @@ Status: open
 **Found by** a tester, with random faults on stores of two versions.
 
 **How it shows.** All three stores start together. One has an old disk, another's etcd can't start, and the third has `072be367`. All mail is delivered, but earlier calls get an error and end unsettled.
-Three such rounds were traced, and each was this.
+Four such rounds were looked at, and each had these faults and such a host.
 
 **Cause.** That version does not count a disk that has stood down, though its log is there and is covered. It is left with one disk that is no backup. [This version counts it](bug-a-damaged-stores-last-write-was-dropped.md), but the host decides.
 

@@ -22,7 +22,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - `vouched` in a proxy's mark never falls, so one excursion far ahead, of a proxy and the backend together, dates every later loss there. That call's token stays good until then, so no earlier date is safe.
 - `embedded.rs` moves a file's `made` back for good, on one clock that is behind. A file acknowledges nothing.
 - A flipped key of a countdown once gave no verdict on which store is damaged, so the third stayed out (seen). `--check` and a start both accept an empty `cell-N-ca.pem` (seen).
-- Random faults on stores of two versions once left a cell that was not whole after 60 s: two stores of `072be367` had each other's disks (seen, and not traced).
+- Random faults on stores of two versions twice left a cell that was not whole after 60 s. In both a store of `072be367` had another's disk, whose membership that version keeps (seen). In the second, that other store rejoined and removed the membership. One store went on serving, and two waited at the gate.
 - A host that is reused in another fleet keeps `cell-N.mark`, and should then record a false loss in a sound cell.
 - A backup of `member` alone, restored into an empty `data_dir`, has no `history`. Two of those should be outranked by one older disk, and be set aside. The loss would be told.
 - A proxy of `857a11e` takes a date that was brought back for a restore, and would raise it again.

@@ -266,9 +266,11 @@ fn a_copy_of_a_damaged_leader_is_replaced_by_one_of_the_sound_store() {
     rig.cell.resume(away);
     // An election on a busy machine may have the sound store send the first snapshot.
     // Either of two stores may be the first to find that the copy is like the sound one, and only that one says so.
-    wait_until("a sound copy", || {
-        log(&rig, away).contains("so this copy stays") || log(&rig, damaged).contains("so it is replaced")
-    });
+    let is_sound =
+        || log(&rig, away).contains("so this copy stays") || log(&rig, damaged).contains("so it is replaced");
+    wait_until("the first copy to go", || is_sound() || log(&rig, away).contains("starts afresh"));
+    wait_until("the second to serve", || is_sound() || rig.cell.store_status(away).serving);
+    wait_until("a sound copy", is_sound);
     for place in [away, sound] {
         assert_eq!(count_lost(&rig.proxy(place, 1), &[(1, 1)].into()), 0);
     }

@@ -76,6 +76,8 @@ impl Scrubber {
     async fn scrub(&self, snapshots: &mut watch::Receiver<u64>) -> Option<&'static str> {
         let mut has_differed = false;
         loop {
+            // The wait for an etcd that is starting is no work, and must not lengthen the rest.
+            _ = self.report.subscribe().wait_for(|report| report.store_status.serving).await;
             let (began, received) = (Instant::now(), *snapshots.borrow_and_update());
             let all = [&self.own, &self.others[0], &self.others[1]];
             if let Some(hashes @ [own, one, other]) = self.compare(all).await {
