@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** It answered the goodbye, and kept the reason for which it had begun to leave.
 
-**Fix.** A goodbye, of either party, replaces `lost`.
+**Fix.** A goodbye, of either party, replaces `lost`. So does a denial.
 
 **Tests.** `but_it_ends_as_a_hang_up_…` (the caller's stories), "a page that is lost, and then collects…" in `clients/js/test/joining.test.mjs`, and `endings/reasons.py asleep` and `pages/asleep.mjs` among [the findings' cases](../tests/outside/findings/README.md).

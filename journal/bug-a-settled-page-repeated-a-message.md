@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** The page's last record was from before that message.
 
-**Fix.** A page settles only once a record names the last message that it has handed over.
+**Fix.** A page settles only once a summary names the last message that it has handed over. Other records expire.
 
-**Cost.** One more write, if a message is handed over after the hang-up was stored.
+**Cost.** One more write, unless a summary has that message already.
 
 **Tests.** "a new tab is handed nothing again…" in `clients/js/test/ending.test.mjs`, and `endings/reasons.py repeat pages` among [the findings' cases](../tests/outside/findings/README.md).

@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** A load that is too late leaves the storage alone, so it never saved that it had dropped that message.
 
-**Fix.** A load that gives up or yields saves that. The next collects, as with a good token.
+**Fix.** It may send none of those messages, so it drops them and collects. If an edge lets it in after all, it ends as `superseded`, and saves that. If its clock is behind, it notes the name that it yields to under a key of its own.
 
-**Tests.** "storage that another tab has overtaken…" in `clients/js/test/joining.test.mjs`, and `endings/reasons.py held pages` among [the findings' cases](../tests/outside/findings/README.md).
+**Tests.** "storage that another tab has overtaken…", "a page whose messages another tab has passed over…" and the two after it in `clients/js/test/joining.test.mjs`, and `endings/reasons.py held pages` among [the findings' cases](../tests/outside/findings/README.md).

@@ -12,6 +12,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - Two messages were once missing between `connect` and a C program. That program's short `write` is the likely cause. It did not repeat in 300 calls.
 
 **Pages and backends**
+- A page whose call was admitted gets only an `error` for an expired token. So after its call was lost it can still store new messages, for a day.
 - A listener whose `send` throws once, for `isFull` or a full storage, holds up later messages until another listens, though the cause has passed.
 - With one file, a new tab was not told of a hang-up whose goodbye an earlier tab had (seen in 7 calls of 81).
 - Ended calls leave about 350 characters each in `localStorage`.

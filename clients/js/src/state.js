@@ -13,6 +13,9 @@ import { inherit } from "./control/former.js";
 /** Holds the space that the next cursor may take, so that a storage which fills can't make a reload repeat its message. */
 export const SPARE = " ".repeat(48);
 
+/** Where a load that is held notes the name that it has yielded to. */
+const RIVAL = "rival";
+
 const fresh = () => ({
   /** The latest incarnation of this party that is known. */
   latest: "",
@@ -69,8 +72,8 @@ export class State {
   /** The load under whose key this one writes: itself, unless there was no space for a second copy. */
   #owner;
 
-  /** It leaves the storage alone, since a tab that came in time may be using that. */
-  #isHeld;
+  /** It leaves the stored state alone, since a tab that came in time may be using that. */
+  isHeld;
 
   /**
    * @param {import("./credential.js").Credential} credential
@@ -83,8 +86,8 @@ export class State {
     // Earlier versions kept the state itself under that key.
     const { owner, ...head } = this.#read(this.#key);
     this.saved = { ...fresh(), ...inherit(this.#read(`meshline/${call}/${party}`)), ...head, ...(owner && this.#read(this.#keyOf(owner))) };
-    this.#isHeld = isLate && !this.saved.wasAdmitted;
-    const times = [this.saved, head].map(({ latest = "" }) => (parseInt(latest.slice(0, 9), 36) || 0) + 1);
+    this.isHeld = isLate && !this.saved.wasAdmitted;
+    const times = [this.saved, head, this.#read(this.#keyOf(RIVAL))].map(({ latest = "" }) => (parseInt(latest.slice(0, 9), 36) || 0) + 1);
     const time = Math.max(Date.now(), ...times);
     const random = crypto.getRandomValues(new Uint32Array(1))[0];
     this.#owner = this.id = time.toString(36).padStart(9, "0") + random.toString(36);
@@ -106,7 +109,7 @@ export class State {
   save(changes) {
     const [next, { owner, latest }] = [{ ...this.saved, ...changes }, this.#read(this.#key)];
     if (latest > this.id) throw new Error("the call has ended, since this party has joined from another tab");
-    if (this.#isHeld) return void ([this.saved, this.#isWritten] = [next, true]);
+    if (this.isHeld) return void ([this.saved, this.#isWritten] = [next, true]);
     if (latest !== this.id) this.#takeOver(owner ?? "", latest !== undefined);
     this.#storage.setItem(this.#keyOf(this.#owner), JSON.stringify(next));
     [this.saved, this.#isWritten] = [next, true];
@@ -123,7 +126,7 @@ export class State {
 
   /** Takes the storage over, if it has not. @param {Partial<Saved>} changes */
   enter(changes) {
-    this.#isHeld = false;
+    this.isHeld = false;
     this.update(changes);
   }
 
@@ -132,7 +135,8 @@ export class State {
    * @param {string} latest
    */
   yield(latest) {
-    if (!this.successor) this.enter({ latest });
+    if (this.isHeld) this.#noteRival(latest);
+    else if (!this.successor) this.update({ latest });
     else if (this.#read(this.#key).owner !== this.id) this.#remove(this.id);
   }
 
@@ -160,6 +164,15 @@ export class State {
       return void (former && name());
     }
     if (former && former !== this.id) this.#remove(former);
+  }
+
+  /** @param {string} latest */
+  #noteRival(latest) {
+    try {
+      this.#storage.setItem(this.#keyOf(RIVAL), JSON.stringify({ latest }));
+    } catch {
+      // The storage is full, so the next load has only its clock.
+    }
   }
 
   /** @param {string} owner */

@@ -68,6 +68,7 @@ class App {
   load(storage = this.page.storage) {
     const { page } = this;
     page.wake();
+    page.hasLapsed = this.isExpired;
     page.restore(storage);
     [this.isLate, this.isRefused] = [this.isExpired, false];
     this.#troubles = page.troubles.length;

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
 import { join } from "../src/index.js";
 import { Seal, utf8 } from "../src/seal.js";
-import { World, settle } from "./world.mjs";
+import { World, settle, stepClock } from "./world.mjs";
 
 const EDGES = [0, 1, 2].map((index) => ({ name: `london/${index}`, id: { site: 0, index }, address: `127.0.0.1:${index}` }));
 
@@ -262,6 +262,93 @@ test("a page that has lost its call hangs nothing up, not even when it joins aga
   assert.deepEqual([other.bodies, other.ended], [["back again"], undefined]);
 });
 
+test("a page that is refused as expired gives a message no number", async () => {
+  const [world, a] = empty();
+  const late = new Tab(a, EXPIRED);
+  let number;
+  late.call.on("refused", () => (number = late.call.send("dropped")));
+  await world.runUntil(() => late.ended);
+  assert.deepEqual([number, late.ended.unacknowledged], [Infinity, 1]);
+});
+
+for (const [token, status] of Object.entries({ good: ADMITTED, expired: EXPIRED })) {
+  test(`new tabs know who hung up, if their token is ${token}`, async () => {
+    const [world, a, b] = empty();
+    let tabs = [new Tab(a), new Tab(b)];
+    await world.run(1000);
+    tabs[0].call.hangUp();
+    for (let load = 0; load < 3; load++) {
+      if (load) tabs = [new Tab(a, status), new Tab(b, status)];
+      await world.runUntil(() => tabs.every(({ ended }) => ended));
+      assert.deepEqual(tabs.map(({ ended }) => ended.reason), ["hung-up", "peer-hung-up"]);
+    }
+  });
+}
+
+test("new tabs know that their call was refused", async () => {
+  const [world, a, b] = empty();
+  for (const status of [() => ({ refusal: { reason: "capacity" } }), undefined]) {
+    const tabs = [new Tab(a, status), new Tab(b)];
+    await world.runUntil(() => tabs.every(({ ended }) => ended));
+    assert.deepEqual(tabs.map(({ ended }) => ended.reason), ["refused", "refused"]);
+  }
+});
+
+test("known_issue_a_new_tab_names_the_wrong_party_if_its_goodbye_was_not_recorded", async () => {
+  const [world, a, b] = empty();
+  const [first, other] = [new Tab(a), new Tab(b)];
+  await world.run(1000);
+  first.page = { send: (message) => message.type === "note" && a.send(message) };
+  first.call.hangUp();
+  await world.runUntil(() => other.ended);
+  const again = new Tab(a);
+  await world.runUntil(() => again.ended);
+  assert.throws(() => assert.equal(again.ended.reason, "hung-up", "it says who hung up"), /it says who hung up/);
+});
+
+/** B's first tab is closed with a message unsent, and another runs without that storage. A leaves a message, and hangs up. */
+async function passedOver(clockAheadMs = 0) {
+  const [world, a, b] = empty();
+  const first = new Tab(b);
+  await world.run(1000);
+  first.page = { send() {} };
+  first.call.send("unsent");
+  stepClock(clockAheadMs);
+  new Tab(b);
+  stepClock(-clockAheadMs);
+  await world.run(1000);
+  b.isAway = true;
+  const other = new Tab(a);
+  other.call.send("mail");
+  other.call.hangUp();
+  await world.runUntil(() => other.ended);
+  b.claims = { exp: 0 };
+  return [world, b, first.storage];
+}
+
+test("a page whose messages another tab has passed over collects with an expired token", async () => {
+  const [world, b, storage] = await passedOver();
+  const late = new Tab(b, EXPIRED, storage);
+  await world.runUntil(() => late.ended);
+  assert.deepEqual([late.bodies, late.ended.reason, late.ended.unacknowledged], [["mail"], "peer-hung-up", 1]);
+});
+
+test("so does its next load, if that tab's clock was ahead", async () => {
+  const [world, b, storage] = await passedOver(3_600_000);
+  for (const bodies of [[], ["mail"]]) {
+    const late = new Tab(b, EXPIRED, storage);
+    await world.runUntil(() => late.ended);
+    assert.deepEqual(late.bodies, bodies);
+  }
+});
+
+test("it gives them up as any other does, if an edge lets it in after all", async () => {
+  const [world, b, storage] = await passedOver();
+  const late = new Tab(b, (edge) => ({ is_expired: edge === 0 }), storage);
+  await world.runUntil(() => late.ended);
+  assert.deepEqual([late.ended.reason, new Tab(b, undefined, storage).call.counts.sent], ["superseded", 0]);
+});
+
 test("a page that hangs up stays for as long as its messages make progress", async () => {
   const [world, a, b] = empty({ one_file: true });
   const [sender, receiver] = [new Tab(a), new Tab(b)];
@@ -377,6 +464,15 @@ test("what a page says as it is lost is kept for its next load", async () => {
   assert.deepEqual(receiver.bodies, ["kept", "next"]);
 });
 
+test("a lost page ends though its app talks on", async () => {
+  const [world, a, b] = empty();
+  const [tab] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(1000);
+  b.isAway = true;
+  for (let count = 0; count < 70 && !tab.ended; count++) tab.call.send("more"), await world.run(1000);
+  assert.equal(tab.ended?.reason, "lost");
+});
+
 test("a page that is lost, and then collects a hang-up, ends as that", async () => {
   const [world, lost, other, mend] = await lostPage();
   other.call.hangUp();
@@ -411,18 +507,6 @@ test("storage that another tab has overtaken collects at its second load, though
     bodies.push(...late.bodies);
   }
   assert.deepEqual(bodies, ["mail"]);
-});
-
-test("known_issue_a_new_tab_names_the_wrong_party_as_having_hung_up", async () => {
-  const [world, a, b] = empty();
-  const tabs = [new Tab(a), new Tab(b)];
-  await world.run(1000);
-  tabs[0].call.hangUp();
-  await world.runUntil(() => tabs.every(({ ended }) => ended));
-  const again = [new Tab(a), new Tab(b)];
-  await world.runUntil(() => again.every(({ ended }) => ended));
-  const reasons = (tabs) => tabs.map(({ ended }) => ended.reason);
-  assert.throws(() => assert.deepEqual(reasons(again), reasons(tabs), "it says who hung up"), /it says who hung up/);
 });
 
 test("a listener may answer the messages that came before a hang-up", async () => {

@@ -56,6 +56,8 @@ class Page {
   isAway = false;
   /** Each load waits for an edge's word on its token. */
   beginsOutside = false;
+  /** Its own clock says that its token has expired. */
+  hasLapsed = false;
   /** @type {Function[] | undefined} While its scripts stand still, what has come for it. */
   unread;
   /** Its fragments in the mailbox. One that is empty has expired. */
@@ -79,7 +81,7 @@ class Page {
         storage.set(key, text);
       },
       removeItem: (key) => storage.delete(key),
-    });
+    }, this.hasLapsed);
     const control = (this.control = new Control(credential, this.state, {
       send: (message) => this.control === control && this.send(message),
       deliver: ({ from, number, text }) => {

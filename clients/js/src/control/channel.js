@@ -3,18 +3,27 @@
 // It is never saved. When either page is loaded again both begin a new one, and send what has had no receipt.
 
 import { Batches, cut } from "./format.js";
+import { OVERDUE_MS, POLL_MS } from "./log.js";
 
 /** @typedef {import("./format.js").Message} Message */
 /** @typedef {import("./format.js").Piece & {number: number, after: number}} Fragment */
 
-/** Most fragments in flight. */
+/** Most fragments that wait to arrive. */
 const WINDOW = 64;
+
+/** Most of them in flight: a round trip of the longest path at a page's full rate. On a thin line, all else waits behind them. */
+const IN_FLIGHT = 16;
+
+/** Most that are sent again at the first two timeouts, and one at each later. The sockets are TCP, so they are more often queued than lost. */
+const RESENT = 4;
 
 export class Channel {
   /** The last of the unbroken run of fragments that has come. It is no receipt: the app may not have them yet. */
   arrived = 0;
-  /** @type {(Fragment & {dueAt: number})[]} Those that have not arrived at the other page. */
+  /** @type {(Fragment & {isSent: boolean})[]} Those that have not arrived at the other page. */
   unarrived = [];
+  /** The retransmission timer. It starts again whenever a fragment arrives (RFC 6298, 5.3). */
+  #timer = { dueAt: Infinity, timeouts: 0 };
   #written = 0;
   /** @type {WeakSet<Message>} */
   #taken = new WeakSet();
@@ -36,18 +45,35 @@ export class Channel {
     for (const rest = messages.filter((it) => !this.has(it)); rest[0] && this.unarrived.length < WINDOW; ) {
       const { last = rest[0], pieces } = cut(rest);
       rest.splice(0, rest.indexOf(last) + 1).forEach((message) => this.#taken.add(message));
-      this.unarrived.push(...pieces.map((piece) => ({ ...piece, number: ++this.#written, after, dueAt: 0 })));
+      this.unarrived.push(...pieces.map((piece) => ({ ...piece, number: ++this.#written, after, isSent: false })));
     }
   }
 
-  /**
-   * While fragments keep arriving, those behind them are only queued, and are not sent again (RFC 6298, 5.3).
-   * @param {number} arrived The other page's.
-   * @param {number} dueAt
-   */
-  confirm(arrived, dueAt) {
-    if (this.unarrived[0]?.number <= arrived) this.unarrived.forEach((it) => (it.dueAt &&= dueAt));
-    this.unarrived = this.unarrived.filter(({ number }) => number > arrived);
+  /** The next fragment to send, if one is due. @param {number} now */
+  poll(now) {
+    const timer = this.#timer;
+    if (now >= timer.dueAt) {
+      this.unarrived.slice(0, timer.timeouts < 2 ? RESENT : 1).forEach((it) => (it.isSent = false));
+      [timer.dueAt, timer.timeouts] = [Infinity, timer.timeouts + 1];
+    }
+    const fragment = this.unarrived.slice(0, IN_FLIGHT).find(({ isSent }) => !isSent);
+    if (!fragment) return undefined;
+    if (timer.dueAt === Infinity) timer.dueAt = now + (timer.timeouts < 2 ? OVERDUE_MS : POLL_MS);
+    fragment.isSent = true;
+    return fragment;
+  }
+
+  /** Takes all that are in flight for lost. */
+  retry() {
+    this.unarrived.forEach((it) => (it.isSent = false));
+    this.#timer = { dueAt: Infinity, timeouts: 0 };
+  }
+
+  /** @param {number} arrived The other page's. @param {number} now */
+  confirm(arrived, now) {
+    const rest = this.unarrived.filter(({ number }) => number > arrived);
+    if (rest.length < this.unarrived.length) this.#timer = { dueAt: rest[0]?.isSent ? now + OVERDUE_MS : Infinity, timeouts: 0 };
+    this.unarrived = rest;
   }
 
   /** @param {Fragment} fragment @returns {(Message & {after: number})[]} The messages that it completes. */

@@ -39,7 +39,7 @@ export class Inbox {
   /** The other party's goodbye has had its turn, so no message is left that came before it. */
   hasEnded = false;
   /** @type {Cursor | undefined} The last of the app's messages that this incarnation has handed over. */
-  #last;
+  last;
   #state;
   #deliver;
   #isRemembered;
@@ -58,10 +58,6 @@ export class Inbox {
   /** @returns {Progress} */
   get progress() {
     return [this.#state.saved.collected, this.#state.saved.hasPeerClosed];
-  }
-
-  get last() {
-    return this.#last;
   }
 
   /** Nothing more will be handed over from the other's log up to this record. */
@@ -128,10 +124,10 @@ export class Inbox {
     if (this.#isHandled([from, number]) || heirs.some((heir) => this.#isHandled([heir, 0]))) return true;
     const received = this.#state.saved.received + Number(kind === Kind.APP);
     if (kind === Kind.APP) {
-      if (this.#last && !this.#isRemembered(this.#last, isDirect && covers(this.receipt, this.#last))) return false;
+      if (this.last && !this.#isRemembered(this.last, isDirect && covers(this.receipt, this.last))) return false;
       if (!this.#state.saved.spare) this.#state.update({ spare: SPARE });
       if (!(this.#state.flush() && this.#deliver(message, received))) return false;
-      this.#last = [from, number];
+      this.last = [from, number];
     }
     this.#advance([from, number], received, kind === Kind.APP ? { spare: "" } : {});
     return true;

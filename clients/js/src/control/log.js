@@ -47,7 +47,7 @@ const CHECK = 2 ** 48;
  * @property {boolean} isSummary
  * @property {boolean} [isRefused] The store has no space for it.
  * @property {Cursor[]} cursors
- * @property {Cursor | undefined} handed The last message that had been handed over.
+ * @property {Cursor} [handed] The last message that the app had had.
  * @property {boolean} hasNews
  * @property {number} safe
  * @property {Cursor | null} fenced
@@ -97,6 +97,8 @@ export class Log {
   isLossy = false;
   /** An earlier incarnation had hung up, and may have ended settled. So no new message is stored, and none gets a receipt. */
   wasFoundClosed = false;
+  /** @type {import("../call.js").Ending | undefined} Why, if its record says. */
+  foundEnding;
   #state;
   #seal;
   #inbox;
@@ -109,7 +111,7 @@ export class Log {
   hasTakenOver = false;
   /** @type {Cursor[]} What the last summary that was stored says of the other party's messages. */
   #recorded = [];
-  /** @type {Cursor | undefined} The last of those that any record names. */
+  /** @type {Cursor | undefined} The last that the app had had by then. */
   #handed;
   /** A summary says that the app's messages up to this one are safe. */
   #kept = 0;
@@ -145,7 +147,7 @@ export class Log {
   #put = { dueAt: 0, attempt: 0, proxy: 0 };
   /** Each attempt goes to the next proxy. Puts and checks begin with the one that answered last. */
   #proxy = 0;
-  #fetch = { at: -Infinity, attempt: 0, copy: 0, from: 0 };
+  #fetch = { at: -Infinity, attempt: 0, copy: 0, from: 0, count: 0, isAwaited: false };
   #damaged = 0;
   #expiries = 0;
 
@@ -203,7 +205,7 @@ export class Log {
 
   /** Whether this party's hang-up is stored, and the app has all that the other had stored by then. */
   get isSettled() {
-    const isWriting = this.#inbox.hasNews || this.#owesFence || this.#owesCursor || this.#batch !== undefined;
+    const isWriting = this.#inbox.hasNews || this.#owesCursor || this.#owesFence || this.#batch !== undefined;
     return this.#hasCollected && !this.isLossy && this.#inbox.logged.length === 0 && !isWriting;
   }
 
@@ -252,13 +254,26 @@ export class Log {
     const isWaiting = isUnsure || this.owesFetch || this.#isBehind || awaitsFence || this.#put.attempt > 1;
     if (now < this.#fetch.at + (isWaiting ? OVERDUE_MS : isAway ? POLL_MS : Infinity)) return;
     const [attempt, copy] = [this.#fetch.attempt++ % 256, this.#fetch.copy % 256];
-    Object.assign(this.#fetch, { at: now, from: this.#next });
+    this.#fetch.at = now;
     const number = this.isCurrent ? 0 : this.#reported;
     if (number) this.#hooks.send({ type: "recall", attempt, copy, number });
-    // A full inbox would drop the records, so it asks for none.
-    const from = this.#inbox.isFull ? Math.max(this.#next, this.peerHighest + 1) : this.#next;
     // A store that has lost that record does not answer a recall.
-    if (!number || attempt > 1) this.#hooks.send({ type: "fetch", attempt, copy, from });
+    if (!number || attempt > 1) this.#hooks.send({ type: "fetch", attempt, copy, from: this.#beginFetch() });
+  }
+
+  /**
+   * Gives the number to fetch from. The answer may take seconds on a thin line, so records are asked for again only when the
+   * answer to a later probe shows that it was lost. Nor are they while a full inbox would drop them.
+   */
+  #beginFetch() {
+    if (this.#fetch.isAwaited || this.#inbox.isFull) return this.#probe;
+    Object.assign(this.#fetch, { from: this.#next, count: this.#fetch.count + 1, isAwaited: true });
+    return this.#next;
+  }
+
+  /** A probe is a fetch from beyond every record. Its number names the last fetch of records before it. */
+  get #probe() {
+    return CHECK - 1 - this.#fetch.count;
   }
 
   /** The mailbox, or the other page, says that mail may be lost. */
@@ -275,8 +290,6 @@ export class Log {
     const { type, number, summary } = message;
     const record = (this.#record?.isSummary ? 0 : this.#record?.number) === number ? this.#record : undefined;
     if (type === "letter") {
-      // An answer is still coming. To ask again now would only queue a second one behind it.
-      if (this.#fetch.at > -Infinity && number >= this.#next) this.#fetch.at = performance.now();
       this.#onRecord(number, await this.#open(this.#seal.open(number, message.body)));
     } else if (type === "recalled") {
       await this.#onRecalled(number, message.body ? { number, body: message.body } : summary);
@@ -313,14 +326,14 @@ export class Log {
     return safe > Math.max(this.#kept, acked);
   }
 
-  /** A message that is handed over after the hang-up was stored may yet be stored too, and come to a new tab. */
-  get #owesCursor() {
-    return this.#hasClosed && this.#handed !== this.#inbox.last;
-  }
-
-  /** A message that has passed its fence needs a summary too. It is kept until the app is told, in case the store loses it first. */
+  /** The same goes for one that has passed its fence. It is kept until the app is told, in case the store loses it first. */
   get #owesFence() {
     return !this.#hasCarried && upTo(this.#state.saved.pending, this.#fenced).some(({ seq }) => seq);
+  }
+
+  /** The last message may have come directly. Its sender may yet store it, when this page has gone. */
+  get #owesCursor() {
+    return this.#hasClosed && this.#handed !== this.#inbox.last;
   }
 
   /**
@@ -344,7 +357,8 @@ export class Log {
     const { pending, cursors, echo, safe } = this.#state.saved;
     const isFinal = this.isDenied || this.#isFinal;
     const owesRenewal = now - this.#storedAt > RENEW_MS && this.hasMail;
-    const owesSummary = !this.hasTakenOver || owesRenewal || this.#inbox.hasNews || this.#owesReceipt || this.#owesFence || this.#owesCursor;
+    const owesNews = this.#inbox.hasNews || this.#owesCursor || this.#owesReceipt || this.#owesFence;
+    const owesSummary = !this.hasTakenOver || owesRenewal || owesNews;
     // A summary needs no quota, so it does not wait behind messages that do.
     if (this.#batch?.last && (isFinal || (owesSummary && this.#record?.isRefused))) this.#dropBatch();
     /** @param {Message} message Nothing that was said after a hang-up is stored. */
@@ -366,12 +380,13 @@ export class Log {
       const [fenced, lastReceipt] = [this.#fenced, latest(this.#state.saved.lastReceipt, this.#foundReceipt)];
       const lastSafe = latest(this.#state.saved.lastSafe, fenced, lastReceipt);
       const isLossy = this.isLossy || undefined;
-      const news = { progress, echo, lastSafe, lastReceipt, isLossy, cursors: cursors.slice(-CURSORS) };
+      const ending = (isClosed && this.#state.saved.ending) || undefined;
+      const news = { progress, echo, lastSafe, lastReceipt, isLossy, ending, cursors: cursors.slice(-CURSORS) };
       const body = this.#seal.close(number, encode({ by, isFinal, isFirst, isLast, isClosed, logged, ...news }, bytes));
       // Other records expire, so only a summary counts for that.
       const hasNews = isSummary && this.#inbox.hasNews;
-      this.#record = { number, claim, isFinal, isSummary, cursors: isSummary ? news.cursors : [], handed: this.#inbox.last, hasNews, safe, fenced, body };
-      if (isSummary) this.#inbox.hasNews = false;
+      this.#record = { number, claim, isFinal, isSummary, cursors: isSummary ? news.cursors : [], hasNews, safe, fenced, body };
+      if (isSummary) [this.#record.handed, this.#inbox.hasNews] = [this.#inbox.last, false];
       if (this.#state.saved.writer !== by) this.#state.update({ writer: by });
       this.#put = { dueAt: now, attempt: 0, proxy: this.#proxy };
     }
@@ -392,10 +407,9 @@ export class Log {
     const [batch, record] = [this.#batch, this.#record];
     if (!batch || !record) return;
     this.#isFinal ||= record.isFinal;
-    this.#handed = record.handed;
     this.#proxy = this.#put.proxy + Math.max(this.#put.attempt - 1, 0);
     [this.hasTakenOver, this.#hasSummarized, this.#storedAt] = [true, record.isSummary, performance.now()];
-    if (record.isSummary) [this.#recorded, this.#kept] = [record.cursors, Math.max(this.#kept, record.safe)];
+    if (record.isSummary) [this.#recorded, this.#handed, this.#kept] = [record.cursors, record.handed, Math.max(this.#kept, record.safe)];
     if (batch.last) this.logged = number;
     [this.highest, this.#record, this.#put.attempt] = [number, undefined, 0];
     if (record.isSummary && !this.isLossy && !this.#hasCarried) this.#vouch(record.fenced);
@@ -443,6 +457,7 @@ export class Log {
     if (header.isLossy) this.noteLoss();
     this.wasFoundClosed ||= header.isClosed && !this.isLossy && !this.#wasClosed && header.by !== this.#state.id;
     this.#wasClosed ||= header.isClosed;
+    this.foundEnding ??= header.ending;
     this.#foundReceipt = latest(this.#foundReceipt, header.lastReceipt);
     if (!this.isLossy) this.#fenced = latest(this.#fenced, header.lastSafe);
     this.#inbox.merge(header.progress, header.cursors);
@@ -505,7 +520,10 @@ export class Log {
     this.#inbox.checked = this.#read;
     if (this.isLossy && this.#showsEnd(answer)) this.#inbox.pass(assurance === "replicated" ? highest : this.peerHighest);
     for (const batch of this.#stored) if (batch.number <= own_highest) batch.fence ??= highest;
-    this.#noteAnswer(!this.isCurrent ? !wasCurrent && before !== this.#reported : this.#next > this.#fetch.from);
+    const isLost = this.#fetch.isAwaited && from === this.#probe;
+    if (isLost || from === this.#fetch.from) this.#fetch.isAwaited = false;
+    const mayReadOn = from === this.#fetch.from ? this.#next > from : isLost && this.#isBehind;
+    this.#noteAnswer(this.isCurrent ? mayReadOn : !wasCurrent && before !== this.#reported);
   }
 
   /**

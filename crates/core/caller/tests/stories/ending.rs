@@ -124,6 +124,17 @@ fn but_it_ends_as_a_hang_up_if_one_is_then_collected() {
 }
 
 #[test]
+fn or_as_refused_if_its_party_has_been_denied() {
+    let mut world = World::talking(2);
+    world.apps[B].offline = true;
+    world.run(ms(60_500));
+    world.apps[B].offline = false;
+    world.deny(B);
+    world.run(ms(10_000));
+    assert_eq!(reasons(&world)[B], Some(EndReason::Refused));
+}
+
+#[test]
 fn a_call_in_which_nobody_speaks_is_not_lost() {
     let mut world = World::talking(2);
     world.apps.iter_mut().for_each(|app| app.talks = false);
