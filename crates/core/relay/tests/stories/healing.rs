@@ -255,6 +255,12 @@ fn so_it_does_with_muted_parties_small_packets_new_hosts_and_new_keys() {
     assert_each_heals("0..12", play_with_upkeep);
 }
 
+#[test]
+#[should_panic(expected = "the ledgers hold just the running calls")]
+fn known_issue_ledgers_can_hold_too_much_long_after_a_link_has_flapped() {
+    [672, 777].into_iter().for_each(play_with_upkeep);
+}
+
 fn assert_each_heals(seeds: &str, play: fn(u64)) {
     let seeds = std::env::var("SEEDS").unwrap_or(seeds.into());
     let [first, end] = <[_; 2]>::from(seeds.split_once("..").unwrap()).map(|it| it.parse::<u64>().unwrap());
