@@ -10,4 +10,4 @@ Status: mended
 
 **Fix.** Such a file, and its folder, are synced when it is first written. Later values may still be lost, which does no harm.
 
-**Tests.** Among [the findings' cases](../tests/outside/findings/README.md): `stores/short_power_cut.py`, which needs root for its loop devices. `scripts/test` has no disk that can lose power.
+**Tests.** `tests/outside/findings/stores/short_power_cut.py`. It needs root for its loop devices, so it is run alone, and not by the runner. `scripts/test` has no disk that can lose power.

@@ -35,6 +35,8 @@ enum Kind {
 pub struct Output {
     pub file: File,
     kind: Kind,
+    /// Whether it has been opened anew, so that no other run has this very descriptor.
+    is_own: bool,
 }
 
 impl Output {
@@ -66,7 +68,10 @@ impl Output {
         } else {
             Kind::Device
         };
-        Ok(Self { file, kind })
+        let this = Self { file, kind, is_own: false };
+        let reopen = || File::options().write(true).custom_flags(libc::O_NONBLOCK).open(this.link()).ok();
+        let own = (kind == Kind::Pipe).then(reopen).flatten();
+        Ok(own.map_or(this, |file| Self { file, kind, is_own: true }))
     }
 
     /// Whether a line can be lost beyond it without a sign.
@@ -155,20 +160,28 @@ impl Output {
     pub fn take_turn(&self) -> Turn {
         let has_queue = !matches!(self.kind, Kind::File | Kind::Device);
         let turn = Turn(self.file.try_clone().ok().filter(|_| has_queue));
-        // These locks belong to a process, so they also part those that have inherited one descriptor.
-        let lock = |file| fcntl(file, FcntlArg::F_SETLKW(&whole_lock()));
-        while turn.0.as_ref().map(lock) == Some(Err(nix::Error::EINTR)) {}
+        // The first kind of lock lasts while the watcher has the descriptor. The second belongs to this process, so it also
+        // parts those that have inherited one descriptor.
+        let (whole, kind) = (
+            whole_lock(libc::F_WRLCK),
+            if self.is_own { FcntlArg::F_OFD_SETLKW } else { FcntlArg::F_SETLKW },
+        );
+        while turn.0.as_ref().map(|file| fcntl(file, kind(&whole))) == Some(Err(nix::Error::EINTR)) {}
         turn
     }
 
-    /// Empties a pipe that has no reader, if it holds no more than the last line, of `len` bytes. A named one would keep that
-    /// for its next reader, who is also given it again.
-    pub fn take_back(&self, len: usize) {
-        let left = self.queued(libc::FIONREAD) as u64;
-        if self.kind == Kind::Pipe && self.shows(PollFlags::POLLERR) && left <= len as u64 {
-            let pipe = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(self.link());
-            pipe.and_then(|pipe| io::copy(&mut pipe.take(left), &mut io::sink())).ok();
+    /// Takes what is left of `line` out of a pipe that has no reader. A named one would keep that for its next reader, who is
+    /// also given it again. What others have written stays.
+    pub fn take_back(&self, line: &[u8]) -> io::Result<()> {
+        if self.kind != Kind::Pipe || !self.shows(PollFlags::POLLERR) {
+            return Ok(());
         }
+        let pipe = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(self.link())?;
+        let mut left = Vec::new();
+        (&pipe).take(self.queued(libc::FIONREAD) as u64).read_to_end(&mut left)?;
+        let lines = left.split_inclusive(|&byte| byte == b'\n').enumerate();
+        let others = lines.filter(|&(place, it)| it != line && !(place == 0 && line.ends_with(it)));
+        self.write(&others.flat_map(|(_, it)| it).copied().collect::<Vec<_>>())
     }
 
     fn shows(&self, flags: PollFlags) -> bool {
@@ -185,13 +198,20 @@ impl Output {
     }
 }
 
-/// See [`Output::take_turn`]. The lock ends when this closes its descriptor.
+/// See [`Output::take_turn`].
 pub struct Turn(Option<File>);
 
-/// A writer's lock on all of a file.
-pub fn whole_lock() -> libc::flock {
+impl Drop for Turn {
+    /// A process's lock ends as the descriptor is closed.
+    fn drop(&mut self) {
+        self.0.iter().for_each(|file| _ = fcntl(file, FcntlArg::F_OFD_SETLK(&whole_lock(libc::F_UNLCK))));
+    }
+}
+
+/// A lock of this `kind` on all of a file.
+pub fn whole_lock(kind: libc::c_int) -> libc::flock {
     // SAFETY: it is plain numbers, and zeros mean from the start to the end.
-    libc::flock { l_type: libc::F_WRLCK as _, ..unsafe { std::mem::zeroed() } }
+    libc::flock { l_type: kind as _, ..unsafe { std::mem::zeroed() } }
 }
 
 /// Whether a call that failed so can simply be made again, once its descriptor is ready.

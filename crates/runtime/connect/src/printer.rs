@@ -238,7 +238,7 @@ impl Printer {
             return Ok(());
         }
         self.write_recorded(label, line)?;
-        self.progress.hand_over(&self.out, self.incarnation).inspect_err(|_| self.out.take_back(line.len()))
+        self.progress.hand_over(&self.out, self.incarnation).inspect_err(|_| _ = self.out.take_back(line))
     }
 
     fn write_recorded(&mut self, label: Label, line: &[u8]) -> io::Result<()> {
@@ -448,7 +448,8 @@ mod tests {
         while !progress.is_written() {
             std::thread::yield_now();
         }
-        let gets_a_turn = || fcntl(&writer, FcntlArg::F_OFD_SETLK(&crate::output::whole_lock())).is_ok();
+        let gets_a_turn =
+            || fcntl(&writer, FcntlArg::F_OFD_SETLK(&crate::output::whole_lock(libc::F_WRLCK))).is_ok();
         assert!(!gets_a_turn());
         reader.read_exact(&mut [0; 4]).unwrap();
         let _printer = printing.join().unwrap().unwrap();
@@ -462,6 +463,7 @@ mod tests {
         nix::unistd::mkfifo(&path, nix::sys::stat::Mode::S_IRWXU).unwrap();
         let open = || File::options().read(true).custom_flags(libc::O_NONBLOCK).open(&path).unwrap();
         let (reader, shell) = (open(), File::create(&path).unwrap());
+        let mut other = &shell;
         let progress = map(&folder.path().join("printed")).unwrap();
         let mut printer = Printer::after(Output::new(shell.as_fd()).unwrap(), progress, |_| None);
         std::thread::scope(|scope| {
@@ -469,10 +471,13 @@ mod tests {
                 while !progress.is_written() {
                     std::thread::yield_now();
                 }
+                other.write_all(b"another's\n").unwrap();
                 drop(reader);
             });
             printer.deliver_once(Label { origin: 1, seq: 1 }, b"unread\n").unwrap_err();
         });
-        assert!(io::Read::read(&mut open(), &mut [0]).is_err());
+        let mut left = String::new();
+        open().read_to_string(&mut left).unwrap_err();
+        assert_eq!(left, "another's\n");
     }
 }

@@ -13,31 +13,39 @@ pub struct Memory {
     /// What it was before it was last raised.
     former_s: u64,
     raised: u64,
-    /// When it was raised before that. What it had been until then is not known.
+    /// When it was raised before that, and the least that it had been until then.
     raised_before: u64,
+    least_s: u64,
 }
 
 impl Memory {
     /// That of a proxy which starts `now` with `present_s`, and has its `mark` there.
     pub fn load(mark: Option<&Path>, present_s: u64, now: u64) -> Self {
-        let [last_s, former_s, raised, raised_before] =
-            mark.and_then(|it| note::read(&it.with_extension("memory"))).unwrap_or([present_s, 0, 0, 0]);
+        let [last_s, former_s, raised, raised_before, least_s] = mark
+            .and_then(|it| note::read(&it.with_extension("memory")))
+            .unwrap_or([present_s, u64::MAX, 0, 0, u64::MAX]);
         match last_s < present_s {
-            true => Self { present_s, former_s: last_s, raised: now.max(raised), raised_before: raised },
-            false => Self { present_s, former_s, raised, raised_before },
+            true => Self {
+                present_s,
+                former_s: last_s,
+                raised: now.max(raised),
+                raised_before: raised,
+                least_s: least_s.min(former_s),
+            },
+            false => Self { present_s, former_s, raised, raised_before, least_s },
         }
     }
 
     pub fn save(self, mark: &Path) -> std::io::Result<()> {
-        let Self { present_s, former_s, raised, raised_before } = self;
-        note::update(&mark.with_extension("memory"), [present_s, former_s, raised, raised_before])
+        let Self { present_s, former_s, raised, raised_before, least_s } = self;
+        note::update(&mark.with_extension("memory"), [present_s, former_s, raised, raised_before, least_s])
     }
 
     /// For a call that began at `since`.
     pub fn of_call(self, since: u64) -> u64 {
         let was_before = |time| time > 0 && since <= time + super::SKEW_S;
         match (was_before(self.raised_before), was_before(self.raised)) {
-            (true, _) => 0,
+            (true, _) => self.least_s.min(self.former_s).min(self.present_s),
             (false, true) => self.former_s.min(self.present_s),
             (false, false) => self.present_s,
         }
@@ -61,6 +69,6 @@ mod tests {
         assert_eq!(start(70, 1_000), [40, 70, 70, 70]);
         assert_eq!(start(70, 1_800), [40, 70, 70, 70]);
         assert_eq!(start(60, 1_900), [40, 60, 60, 60]);
-        assert_eq!(start(90, 2_000), [0, 60, 90, 90]);
+        assert_eq!(start(90, 2_000), [40, 60, 90, 90]);
     }
 }
