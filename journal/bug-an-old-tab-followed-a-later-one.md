@@ -19,4 +19,4 @@ Without a cell, the other page is the only witness, and it may lose its storage 
 **Tests.** In `clients/js/test/control.test.mjs`: "a message that nobody heard does not follow…", "but it is delivered if no later tab has run", "a replaced tab has no message acknowledged, though the other page has been loaded again", "old storage gives up its messages…" and the random "whatever storage a sender returns with…".
 Expected to fail: two named `known_issue_a_message_that_nobody_heard_follows_…`.
 
-**A cell that has lost its records** is no better than none here. Seed 50214 of `histories.test.mjs` shows that, with old storage at both pages, as does the last expected failure in `doubt.test.mjs`. Both pages have had the error by then. All three witnesses have gone back to before the later tab, so no fix is possible.
+**A cell that has lost its records** is no better than none here. Seeds 50214 and 8806566 of `histories.test.mjs` show that, with old storage at both pages, as does the last expected failure in `doubt.test.mjs`. Both pages have had the error by then. All three witnesses have gone back to before the later tab, so no fix is possible.

@@ -15,6 +15,9 @@ Until then the sender can store them, and have them acknowledged. A page's `ende
 
 So the sender need not hurry, and has [its window](bug-a-long-message-stops-audio.md) again after a hang-up, with a target of 120 ms. With none, or with 500 ms, long messages jammed a thin uplink.
 
+**What the first fix broke.** A tester's sender was killed among its last words, joined again without state, and talked on. Its receiver waited, without media, for as long as messages came.
+Now a note of a later stream that is not leaving ends the wait, and both parties end (`endings/zombie.py`).
+
 **Cost.** If a sender dies between its hang-up and its last message, the other party ends up to 30 s later than it did. It is `settled`, since that speaks only of acknowledged messages, and it has no `peer_hung_up` event.
 
 **Tests.** `last_words.rs` (the caller's stories), "they are if either page stands still…" in `clients/js/test/ending.test.mjs`, and "a page that ends is told how many…" in `joining.test.mjs`.

@@ -16,6 +16,8 @@ To record the settling itself would cost each call a third write.
 **The third** takes that from the record. It says when its writer [still holds a message](bug-an-expired-run-replaces-a-busy-reader.md), and no party ends settled until it has written one that does not.
 So after such a record, or one without a goodbye, a party acknowledges as ever, with or without its state. And one that is hung up on [has no goodbye](bug-last-words-were-given-up.md) until it has the last words.
 
+It removed a flag from the checkpoint, and another change put a field in that place. A tester found that the versions on either side then refused each other's files. The place is now kept (`a_checkpoint_that_ends_with_the_flag_…`).
+
 **Cost.** Without a cell, a party that has hung up itself and joins again leaves the other's last words unacknowledged, though they are delivered. Both parties need this version.
 
 **What is left.** Without a cell, nothing shows a party that has lost its state, or has a copy from before its goodbye, that it has ever hung up. No fix is possible.

@@ -46,6 +46,9 @@ pub struct Checkpoint {
     /// Its goodbye answered the other party's.
     #[serde(default)]
     pub(crate) is_answer: bool,
+    /// Unused. Fields are known by their place, and some versions have written a flag here.
+    #[serde(default)]
+    reserved: bool,
     /// How far the lineage has seen its mailbox come.
     #[serde(default)]
     pub(crate) seen: Versions,
@@ -100,6 +103,7 @@ impl Checkpoint {
             outsiders: Vec::new(),
             hearsay: Hearsay::default(),
             is_answer: false,
+            reserved: false,
             seen: Versions::default(),
         }
     }
@@ -134,5 +138,58 @@ impl Checkpoint {
     /// The same, among the messages that one incarnation of the other party wrote.
     pub fn received_in(&self, stream: MessageStreamId) -> u64 {
         self.received.last_by(stream)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A field that is removed or moved makes other versions refuse the file.
+    #[test]
+    fn a_checkpoint_that_ends_with_the_flag_of_an_earlier_version_is_read() {
+        #[derive(Serialize)]
+        struct Earlier {
+            format: Format,
+            leg: Leg,
+            ticket: Option<()>,
+            sent: Sent,
+            received: Progress,
+            refusal: Option<()>,
+            lineage: Vec<()>,
+            slot: Slot,
+            peer_origin: Option<()>,
+            predecessor: Slot,
+            former: Option<()>,
+            was_let_in: bool,
+            outsiders: Vec<()>,
+            hearsay: Hearsay,
+            is_answer: bool,
+            is_unsettled: bool,
+        }
+        let leg = Leg { call: wire::CallId(7), party: wire::Party::A };
+        let Checkpoint { format, sent, received, hearsay, .. } = Checkpoint::blank(leg);
+        let (ticket, refusal, lineage, slot, peer_origin, predecessor, former, was_let_in, outsiders) =
+            Default::default();
+        let earlier = Earlier {
+            format,
+            leg,
+            ticket,
+            sent,
+            received,
+            refusal,
+            lineage,
+            slot,
+            peer_origin,
+            predecessor,
+            former,
+            was_let_in,
+            outsiders,
+            hearsay,
+            is_answer: true,
+            is_unsettled: true,
+        };
+        let read = wire::decode::<Checkpoint>(&wire::encode(&earlier));
+        assert_eq!(read, Ok(Checkpoint { is_answer: true, reserved: true, ..Checkpoint::blank(leg) }));
     }
 }

@@ -217,7 +217,7 @@ impl Control {
     }
 
     /// Asks for a later stream, since another incarnation's has the same numbers in the mailbox as ours.
-    pub(super) fn leave_stream(&mut self) {
+    fn leave_stream(&mut self) {
         self.succession.meet(self.outgoing.stream.unwrap_or(0), None, false);
     }
 

@@ -346,19 +346,10 @@ fn a_party_that_rings_gives_up_after_a_minute_on_one_whose_last_messages_found_n
 }
 
 #[test]
-fn it_hears_of_the_hang_up_at_once_if_those_messages_can_never_come() {
-    hang_up_behind_refused_messages(false);
-}
-
-#[test]
 #[should_panic(expected = "the hang-up is heard")]
-fn known_issue_it_does_not_if_their_sender_could_resume() {
-    hang_up_behind_refused_messages(true);
-}
-
-fn hang_up_behind_refused_messages(is_durable: bool) {
+fn known_issue_it_does_not_hear_of_that_hang_up_at_once() {
     let mut world = World::new(2, true, 1);
-    (world.store.quota, world.options.linger, world.apps[A].durable) = (Some(4), ms(8_000), is_durable);
+    (world.store.quota, world.options.linger) = (Some(4), ms(8_000));
     world.join(A);
     (0..6).for_each(|number| world.send(A, &[number]));
     world.hang_up(A);

@@ -44,6 +44,31 @@ fn hang_up_and_cut(seed: u64) {
 }
 
 #[test]
+fn they_are_not_waited_for_once_their_sender_has_come_back_without_its_state() {
+    let mut world = World::new(2, false, 1);
+    world.apps[B].pace = Some(ms(1));
+    let mut world = world.joined();
+    world.uplink_queue = ms(100);
+    (0..6).for_each(|number| world.send(A, &[number; 15_000]));
+    world.hang_up(A);
+    // Only a note without fragments tells of the hang-up, as one that answers a message does.
+    for _ in 0..100 {
+        if world.caller(B).summary().reason != EndReason::PeerHungUp {
+            world.send(B, b"hello");
+            world.run(ms(20));
+        }
+    }
+    assert_eq!(
+        (world.apps[B].messages().len() < 6, world.caller(B).summary().reason),
+        (true, EndReason::PeerHungUp)
+    );
+    world.join(A);
+    world.run(ms(5_000));
+    let ends = world.apps.each_ref().map(|app| app.ended().is_some());
+    assert_eq!(ends, [true; 2]);
+}
+
+#[test]
 fn they_pass_a_thin_uplink() {
     for (kbps, queue) in
         [(48, 500), (64, 300), (64, 3_000), (96, 300), (128, 300), (128, 1_000), (128, 3_000)]
