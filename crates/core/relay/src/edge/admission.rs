@@ -172,6 +172,9 @@ impl CallLeg {
             Stage::EdgeFull if is_alone && !is_full(cx, self.video()) => self.enter(cx, Stage::Waiting),
             _ => {}
         }
+        if self.bar.take_if(|it| *it == Reason::Unreachable && cx.now < cx.view.current_until).is_some() {
+            self.contact.changed(cx.now);
+        }
         let Some(peer) = self.contact.peer else { return };
         match (self.stage, peer.stage) {
             (_, Stage::Admitted(route)) if !self.is_returning() => {
@@ -182,6 +185,7 @@ impl CallLeg {
             }
             (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
             (_, Stage::HungUp) => self.requests.abandon(cx),
+            _ if self.bar.is_some() => {}
             _ if self.pass.leg.party == Party::B && !self.is_returning() || self.pass.is_stray => {}
             (Stage::EdgeFull, _) | (_, Stage::EdgeFull) => self.refuse_for_capacity(cx),
             _ if self.requests.is_free(cx) => self.try_a_route(cx, self.trip(cx, peer.location.edge.site)),
@@ -193,6 +197,17 @@ impl CallLeg {
     fn is_returning(&self) -> bool {
         let is_released = |peer: LegState| peer.is_admitted() && peer.peer_video == LegState::RELEASED;
         self.contact.peer.is_some_and(is_released) && !self.pass.is_stray
+    }
+
+    /// Its stage as the other edge is told it. That ignores a refusal only if its own party is admitted.
+    pub fn shown_stage(&self) -> Stage {
+        let stage = if self.is_refusal_in_doubt { Stage::Waiting } else { self.stage };
+        match (stage, self.bar) {
+            (Stage::Waiting | Stage::EdgeFull, Some(reason)) => {
+                Stage::Refused(Refusal { reason, retry_after: RETRY_AFTER })
+            }
+            _ => stage,
+        }
     }
 
     fn try_a_route(&mut self, cx: &mut Context, trip: Trip) {

@@ -2,7 +2,7 @@
 
 use routing::Reservation;
 use trunk::{AccessId, Peer};
-use wire::access::{Epoch, State, Ticket, VideoRequest, VideoStatus};
+use wire::access::{Epoch, Reason, State, Ticket, VideoRequest, VideoStatus};
 use wire::{Address, Header, Instant, Kind, Location, Path, RelayId, SiteId, Span, TrafficClass, VideoRate};
 
 use super::Context;
@@ -41,6 +41,8 @@ pub(super) struct CallLeg {
     pub epoch: Epoch,
     pub location: Location,
     pub stage: Stage,
+    /// Why it may not start a call. It came with a stale ticket, and can only rejoin one that goes on.
+    pub bar: Option<Reason>,
     pub contact: Contact,
     pub requests: RequestState,
     pub remote_access: Option<Box<RemoteAccess>>,
@@ -112,6 +114,7 @@ impl CallLeg {
             epoch,
             location: Location { edge: cx.view.me, standby: None },
             stage: if super::balance::is_full(cx, video) { Stage::EdgeFull } else { Stage::Waiting },
+            bar: None,
             contact: Contact::new(cx, newer.or(remembered)),
             requests: RequestState::new(cx),
             remote_access: RemoteAccess::needed(cx, id, &pass, video.max(far), admission.as_ref()),

@@ -150,10 +150,9 @@ impl ClientSession {
         self.token.is_some()
     }
 
-    /// Whether the holder of `token` is in an admitted call here.
+    /// Whether the holder of `token` is in an admitted call here, or was until it hung up.
     pub fn vouches_for(&self, token: TokenDigest) -> bool {
-        let is_admitted = |call_leg: &CallLeg| matches!(call_leg.stage, Stage::Admitted(_) | Stage::HungUp);
-        self.token == Some(token) && self.call_leg.as_deref().is_some_and(is_admitted)
+        self.token == Some(token) && self.call_leg.as_deref().is_some_and(CallLeg::was_admitted)
     }
 
     /// Directs the leg's packets to this session, and returns the session that had them before.
@@ -291,6 +290,11 @@ impl ClientSession {
 
     pub fn on_message(&mut self, cx: &mut Context, message: Up) -> Stay {
         match message {
+            // It must greet again, which is where such a token is judged.
+            Up::Attach { ref ticket, hung_up: false, .. } if self.lacks_standing(cx, ticket.as_ref()) => {
+                cx.out.counters.bad_tokens += 1;
+                return Stay::No;
+            }
             Up::Attach { epoch, standby, ticket, hung_up, video, last_mile, reception, is_failover }
                 if self.advance_to(epoch) =>
             {
@@ -366,15 +370,16 @@ impl ClientSession {
                 };
             }
             let overheard = self.overheard.take().map(|leg_state| *leg_state);
-            self.call_leg = Some(Box::new(CallLeg::new(
-                cx,
-                self.id,
-                self.pass,
-                epoch,
-                admission,
-                overheard,
-                video.video,
-            )));
+            let has_ticket = admission.is_some();
+            let mut call_leg = CallLeg::new(cx, self.id, self.pass, epoch, admission, overheard, video.video);
+            // Its ticket got it past those checks, but was too old to admit it.
+            if has_ticket && !call_leg.was_admitted() && self.has_token() {
+                call_leg.bar = match cx.edge_state.wall_clock.earliest(cx.now) >= expires {
+                    true => Some(Reason::Expired),
+                    false => (cx.now >= cx.view.current_until).then_some(Reason::Unreachable),
+                };
+            }
+            self.call_leg = Some(Box::new(call_leg));
         }
         if let Some(call_leg) = &mut self.call_leg {
             let standby = standby.filter(|&standby| cx.view.directory.member(standby).is_some());

@@ -208,7 +208,7 @@ impl CallLeg {
             leg,
             location: self.location,
             epoch: self.epoch,
-            stage: if self.is_refusal_in_doubt { Stage::Waiting } else { self.stage },
+            stage: self.shown_stage(),
             video: self.video(),
             peer_video: if self.contact.is_peer_gone { LegState::RELEASED } else { self.rates.far },
             receivable: self.rates.receivable,

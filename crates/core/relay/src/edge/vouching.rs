@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
-use wire::access::Down;
+use wire::access::{Down, Ticket};
 use wire::{Claims, Directory, Instant, Leg, RelayId, SiteId, Span};
 
 use super::leg_state::Stage;
@@ -111,6 +111,15 @@ impl Vouched {
 }
 
 impl ClientSession {
+    /// Whether its issuer has been removed since it greeted, or was last vouched for, and no call of its is known.
+    pub(super) fn lacks_standing(&self, cx: &Context, ticket: Option<&Ticket>) -> bool {
+        let is_unvouched = |token| !cx.edge_state.vouched.good.contains_key(&token);
+        let admission = || ticket.and_then(|it| cx.edge_state.seal.open(it, self.pass.leg));
+        self.call_leg.is_none()
+            && self.orphaned_token(cx).is_some_and(is_unvouched)
+            && admission().is_none_or(|it| it.is_stale(cx.unix_time_at(it.edge)))
+    }
+
     /// Gives the caller a voucher, if its call is admitted and its token's issuer has been removed.
     pub(super) fn tell_voucher(&self, cx: &mut Context) {
         if let Some(token) = self.orphaned_token(cx).filter(|&token| self.vouches_for(token)) {

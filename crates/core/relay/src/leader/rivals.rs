@@ -33,6 +33,12 @@ impl Rivals {
         now < self.until
     }
 
+    /// Notes that it has one, which has half filled the `tight` ledgers.
+    pub fn note(&mut self, now: Instant, tight: impl IntoIterator<Item = Resource>) {
+        self.until = now + RESYNC;
+        self.tight.extend(tight.into_iter().map(|resource| (resource, now + RESYNC)));
+    }
+
     /// Whether `request` might be given what another leader has granted. The ledgers that are `tight` here include it.
     pub fn may_clash(&self, now: Instant, request: &ReservationRequest, tight: &BTreeSet<Resource>) -> bool {
         let is_tight = |it| tight.contains(&it) || self.tight.get(&it).is_some_and(|&until| now < until);
@@ -107,8 +113,7 @@ impl Leader {
         if of != cx.view.me {
             cx.out.tell_neighbour(of, Signal::Audit(Audit::Rival { of, tight }));
         } else if let Some(term) = &mut self.term {
-            term.rivals.until = now + RESYNC;
-            term.rivals.tight.extend(tight.into_iter().map(|resource| (resource, now + RESYNC)));
+            term.rivals.note(now, tight);
         }
     }
 }

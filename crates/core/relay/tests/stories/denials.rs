@@ -18,7 +18,7 @@ fn calls(names: &[&str]) -> Denied {
     Denied { calls: names.iter().map(|name| CallId::named(name)).collect(), ..Denied::default() }
 }
 
-fn amended(credential: &Credential, change: impl FnOnce(&mut Claims)) -> Credential {
+pub fn amended(credential: &Credential, change: impl FnOnce(&mut Claims)) -> Credential {
     let mut claims = Claims::peek(&credential.token).unwrap();
     change(&mut claims);
     Credential { token: Issuer::new(&APP_KEY).sign(&claims), ..credential.clone() }

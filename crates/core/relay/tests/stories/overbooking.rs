@@ -125,6 +125,78 @@ fn the_two_leaders_of_a_split_site_do_not_both_grant_the_link() {
     only_the_old_are_admitted(&mut world, &old, &new);
 }
 
+/// Places calls a quarter of a second apart that have video only from London, so that only its leader can refuse them.
+fn place_one_way(world: &mut World, calls: usize) -> Vec<Call> {
+    let place = |_| {
+        let [a, b] = world.mint(VideoRate::USUAL, [0, 1]);
+        let b = crate::denials::amended(&b, |it| it.video_kbps = VideoRate::NONE);
+        let call = [a, b].map(|it| world.join(&it, VideoRate::NONE));
+        world.run(ms(250));
+        call
+    };
+    (0..calls).map(place).collect()
+}
+
+/// A world whose link from London is full, with that site's leader and its siblings.
+fn full_from_london() -> (World, RelayId, Vec<RelayId>) {
+    let mut world = World::new(directory(&[3, 2], 12.0));
+    let leader = leader(&mut world, 0);
+    let siblings = Vec::from_iter(world.directory.relays_at(SiteId(0)).filter(|&it| it != leader));
+    let calls = place_one_way(&mut world, FIT + 1);
+    world.run(Span::from_secs(2));
+    assert_eq!(admitted(&mut world, &calls).len(), FIT);
+    (world, leader, siblings)
+}
+
+/// It has yet to hear what their edges hold, so it takes the link for half empty.
+#[test]
+fn a_leader_that_was_just_cut_off_from_its_siblings_leaves_its_successor_nothing_to_grant() {
+    for gap in (100..1_200).step_by(200) {
+        let (mut world, leader, siblings) = full_from_london();
+        world.broken_paths.extend(siblings.iter().map(|&it| [address(it), address(leader)]));
+        world.run(ms(6_000 + gap));
+        world.broken_paths.clear();
+        world.run(ms(gap));
+        world.kill(address(leader));
+        let new = place_one_way(&mut world, 12);
+        world.run(Span::from_secs(3));
+        assert_eq!(admitted(&mut world, &new).len(), 0, "after {gap} ms");
+    }
+}
+
+/// Both lead, and neither misses a sibling.
+#[test]
+fn a_relay_that_comes_back_slow_does_not_grant_what_its_stand_in_has() {
+    let (mut world, leader, siblings) = full_from_london();
+    world.kill(address(leader));
+    world.run(ms(1_500));
+    world.start(leader);
+    let mut new = place_one_way(&mut world, 20);
+    world.slow_paths.extend(siblings.iter().map(|&it| ([address(leader), address(it)], ms(450))));
+    new.extend(place_one_way(&mut world, 40));
+    world.run(Span::from_secs(3));
+    assert_eq!(admitted(&mut world, &new).len(), 0);
+}
+
+/// The leader restarts, and then does not hear a sibling for part of its resync.
+#[test]
+#[should_panic(expected = "a new leader grants only what is surely free")]
+fn known_issue_a_new_leader_takes_refreshes_that_were_lost_for_free_capacity() {
+    for (after, sibling) in (100..1_900).step_by(300).flat_map(|after| [(after, 0), (after, 1)]) {
+        let (mut world, leader, siblings) = full_from_london();
+        world.kill(address(leader));
+        let mut new = place_one_way(&mut world, 1);
+        world.start(leader);
+        world.run(ms(after));
+        world.broken_paths.insert([address(siblings[sibling]), address(leader)]);
+        new.extend(place_one_way(&mut world, 6));
+        world.broken_paths.clear();
+        new.extend(place_one_way(&mut world, 12));
+        world.run(Span::from_secs(3));
+        assert_eq!(admitted(&mut world, &new).len(), 0, "a new leader grants only what is surely free");
+    }
+}
+
 #[test]
 fn a_split_site_still_admits_what_is_sure_to_fit() {
     let mut world = two_sites();

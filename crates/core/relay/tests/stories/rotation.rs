@@ -283,6 +283,43 @@ fn a_voucher_is_good_only_for_its_own_token_and_for_five_minutes() {
     assert!(!opens(&mut world, &plot.credentials[0].token));
 }
 
+#[test]
+fn sessions_that_were_opened_before_an_issuers_removal_start_no_call_after_it() {
+    let mut world = three_sites(100.0);
+    let parties = world.mint(VideoRate::NONE, [1, 0]).map(|it| world.intrude(it.edges[0].id, &it.token));
+    parties.into_iter().for_each(|party| world.rogue(party).stand_by());
+    remove_issuer(&mut world);
+    assert_eq!(world.total(|status| status.standbys), 2);
+    parties.into_iter().for_each(|party| world.rogue(party).attach(None, None));
+    world.run(Span::from_secs(1));
+    assert_eq!(world.total(|status| status.counters.admitted), 0);
+}
+
+#[test]
+fn no_edge_vouches_for_a_party_that_only_rang_and_hung_up() {
+    let mut world = three_sites(100.0);
+    let [credential, _] = world.mint(VideoRate::NONE, [1, 0]);
+    let party = world.intrude(credential.edges[0].id, &credential.token);
+    world.rogue(party).tell(&wire::access::Up::Attach {
+        epoch: wire::access::Epoch { incarnation: 1, moves: 0 },
+        hung_up: true,
+        standby: None,
+        ticket: None,
+        video: Default::default(),
+        last_mile: None,
+        reception: None,
+        is_failover: false,
+    });
+    remove_issuer(&mut world);
+    assert_eq!(world.total(|status| status.callers), 1);
+    assert!(!world.rogue(party).messages().any(|it| matches!(it, wire::access::Down::Vouched(_))));
+    for _ in 0..2 {
+        let again = world.intrude(credential.edges[1].id, &credential.token);
+        world.run(ms(200));
+        assert!(!world.rogue(again).is_connected());
+    }
+}
+
 /// The link is full, so a leg whose ticket has lapsed waits for its own old reservation to end.
 #[test]
 fn a_ticket_is_dated_by_the_clock_of_its_writer() {

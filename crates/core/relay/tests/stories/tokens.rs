@@ -150,6 +150,41 @@ fn tickets_that_were_hoarded_do_not_get_a_call_onto_a_full_link() {
     assert_eq!(world.total(|status| status.counters.bad_tickets), 2);
 }
 
+/// Both parties come back with tickets of over five minutes. Only some have new tokens, or a relay with a lease.
+#[test]
+fn an_old_ticket_starts_no_call_that_its_token_or_its_edge_could_not() {
+    let (expired, no_lease) = (Some(Reason::Expired), Some(Reason::Unreachable));
+    for (is_minted_again, has_lease, refusal) in [
+        ([true, true], true, None),
+        ([false, false], true, expired),
+        ([true, false], true, expired),
+        ([false, true], true, expired),
+        ([true, true], false, no_lease),
+    ] {
+        let mut world = attack::World::new(attack::directory(&[1, 1], 100.0));
+        let plot = Plot::hatch(&mut world, VideoRate::NONE, [0, 1]);
+        plot.parties.iter().for_each(|&party| world.kill(party));
+        world.run(Span::from_secs(310));
+        let (now, exp) = (world.now, world.unix_time() + 60);
+        if !has_lease {
+            world.relay(relay(1, 0)).set_current_until(now);
+        }
+        let parties = [0, 1].map(|party| {
+            let renew = |it: &mut Claims| it.exp = if is_minted_again[party] { exp } else { it.exp };
+            let credential = crate::denials::amended(&plot.credentials[party], renew);
+            attach(&mut world, credential.edges[0].id, &credential.token, Some(plot.tickets[party].clone()))
+        });
+        world.run(ms(2_500));
+        let answers = parties.map(|party| match world.rogue(party).state() {
+            Some(State::Refused(refusal)) => Some(refusal.reason),
+            Some(State::Admitted { .. }) => None,
+            state => panic!("no answer: {state:?}"),
+        });
+        assert_eq!(answers, [refusal; 2], "{is_minted_again:?}");
+        assert_eq!(world.total(|status| status.counters.admitted), if refusal.is_none() { 4 } else { 2 });
+    }
+}
+
 #[test]
 fn a_ticket_that_is_renewed_on_a_full_link_is_good_for_no_reservation() {
     let mut world = attack::World::new(attack::directory(&[2, 2], 3.0));
