@@ -51,6 +51,7 @@ pub(crate) async fn record(node: Arc<Node>, mut news: mpsc::Receiver<(u8, Event)
             Some(news) = news.recv() => news,
             _ = sweep.tick() => {
                 return_halves(&node).await;
+                call_roll(&node).await;
                 log_overdue(&node, clock.now());
                 continue;
             }
@@ -90,6 +91,15 @@ pub(crate) async fn return_halves(node: &Node) {
     });
     for call in timeout(STOP_WAIT, returned).await.ok().flatten().unwrap_or_default() {
         node.records().leave_count(call);
+    }
+}
+
+/// Finds out which calls are over, of those whose only report is of a party that vanished.
+async fn call_roll(node: &Node) {
+    let halves = node.records().halves_in_doubt(node.services.clock.now());
+    let deserted = node.lanes.first().ask(move |lane, now| lane.relay.call_roll(now, &halves));
+    for call in timeout(STOP_WAIT, deserted).await.ok().flatten().unwrap_or_default() {
+        node.records().note_deserted(call);
     }
 }
 

@@ -12,6 +12,12 @@ const KEPT: usize = 16_384;
 /// How long the other party's report is waited for. A caller gives a call up after a minute of silence.
 const PATIENCE: Span = Span::from_secs(90);
 
+/// For so long at the end of that wait, the edges are asked whether a party that vanished has only moved.
+const ROLL_CALL: Span = Span::from_secs(35);
+
+/// The most calls that are asked after at once, in about a dozen signals each.
+const MOST_ASKED: usize = 1_024;
+
 /// For how many seconds after its party left a half that was logged is remembered across a restart.
 const SAVED_FOR_S: u64 = 600;
 
@@ -69,6 +75,17 @@ impl Records {
     pub fn open_halves(&self) -> Vec<LegReport> {
         let open = self.waiting.iter().map(|(_, call)| &self.calls[call]).filter(|it| !it.is_counted());
         open.filter_map(Reports::half).cloned().collect()
+    }
+
+    /// The halves that will soon be given up, and be dropped unless their calls are known to be over.
+    pub fn halves_in_doubt(&self, now: Instant) -> Vec<LegReport> {
+        let due = self.waiting.iter().take_while(|(until, _)| now + ROLL_CALL >= *until);
+        due.filter_map(|(_, call)| self.calls[call].half_in_doubt()).take(MOST_ASKED).cloned().collect()
+    }
+
+    /// Notes that no edge has either party of `call`.
+    pub fn note_deserted(&mut self, call: CallId) {
+        self.calls.get_mut(&call).into_iter().for_each(Reports::note_deserted);
     }
 
     /// Leaves `call` to another keeper.

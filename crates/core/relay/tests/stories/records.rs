@@ -131,3 +131,42 @@ fn a_keeper_that_stood_in_returns_its_half_to_the_one_that_is_back() {
     world.run(Span::from_secs(1));
     assert_eq!((returned, world.reports.len()), (1, 1));
 }
+
+/// A WebRTC party in Paris has left. Says whether its keeper counts the call, after that has happened `then`.
+fn counts_a_lone_half(then: impl Fn(&mut World, Handle)) -> bool {
+    let mut world = World::new(directory(&[2, 2], 100.0));
+    let (_, [in_paris, in_london]) = crate::webrtc::call(&mut world, VideoRate::NONE);
+    world.kill(in_paris);
+    then(&mut world, in_london);
+    world.run(Span::from_secs(60));
+    let mut keepers = std::mem::take(&mut world.reports).into_iter().map(|report| {
+        let mut reports = Reports::default();
+        reports.add(report);
+        reports
+    });
+    let mut reports = keepers.find(|it| it.half_in_doubt().is_some()).unwrap();
+    for _ in 0..2 {
+        let (halves, now) = (Vec::from_iter(reports.half_in_doubt().cloned()), world.now);
+        world.relay(attack::relay(1, 0)).call_roll(now, &halves).iter().for_each(|_| reports.note_deserted());
+        world.run(Span::from_secs(1));
+    }
+    reports.take_count()
+}
+
+#[test]
+fn a_webrtc_call_that_ended_just_before_its_edge_restarted_is_counted() {
+    assert!(counts_a_lone_half(|world, other| {
+        world.kill(other);
+        world.run(Span::from_secs(5));
+        (0..2).for_each(|index| world.start(attack::relay(0, index)));
+    }));
+}
+
+#[test]
+fn but_not_while_its_other_party_stays_or_may_do_so() {
+    assert!(!counts_a_lone_half(|_, _| {}));
+    assert!(!counts_a_lone_half(|world, _| {
+        world.run(Span::from_secs(25));
+        (0..2).for_each(|index| world.pause(address(attack::relay(0, index))));
+    }));
+}
