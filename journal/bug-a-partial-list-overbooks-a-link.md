@@ -16,9 +16,9 @@ Status: mended for two leaders; open for lost refreshes
 
 **Cost.** If a leader fails within 3 s of a split, new calls wait for its successor's resync, 2.2 s.
 
-**What is left.** A resync is a time, and no leader knows which edges it should have heard. If a second fault loses an edge's refreshes just then, or just after callers have moved to it, their bandwidth looks free. Pre-emption then cuts the last call, and not the earlier ones. Of 200 worlds with twelve random faults each, 17 admitted a call too many before, and 4 do now.
+**What is left.** A resync is a time, and no leader knows which edges it should have heard. If a second fault loses an edge's refreshes just then, or just after callers have moved to it, their bandwidth looks free. Pre-emption then cuts the last call. Of 200 worlds with twelve random faults each, 17 admitted a call too many before, and 4 with this fix. With [a restarted leader that stands aside](bug-a-crash-loop-stops-new-calls.md) as well, none does.
 The ledgers of two rivals can also each be just under half full, and leave no room for key frames.
 
 **Still to try.** An edge could refresh as soon as it follows another leader, and a sibling that comes back during a resync could prolong it. The second would let a relay that flaps hold up new calls.
 
-**Tests.** `a_leader_that_was_just_cut_off_from_its_siblings_leaves_its_successor_nothing_to_grant` and `a_relay_that_comes_back_slow_does_not_grant_what_its_stand_in_has` (relay), and `relays/stale_list.py`. Expected to fail: `known_issue_a_new_leader_takes_refreshes_that_were_lost_for_free_capacity`.
+**Tests.** `a_leader_that_was_just_cut_off_from_its_siblings_leaves_its_successor_nothing_to_grant` and `a_relay_that_comes_back_slow_does_not_grant_what_its_stand_in_has` (relay), and `relays/stale_list.py`. Expected to fail: `known_issue_a_new_leader_takes_what_an_unheard_edge_holds_for_free`.

@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** `attach` waived both checks for any ticket. Only then did `CallLeg::new` find it stale.
 
-**Fix.** Such a leg can only rejoin a call that goes on. Until it has, it asks for no reservation, and tells the other edge that it is refused, which only an admitted leg ignores (`edge/admission.rs`). Both parties are refused as `expired`, or as `unreachable` for want of a lease.
+**Fix.** Such a leg can only rejoin a call that goes on. Until it has, it asks for no reservation, and tells the other edge that it is refused, which only an admitted leg ignores (`edge/admission.rs`). Both parties are refused as `expired`, or as `unreachable` for want of a lease. The library, which still has its ticket, tries its other edges and then ends the call.
 
 **Cost.** A call whose tokens have expired is lost if both parties move at once to relays that take their tickets for stale by mistake. Their clocks must be five minutes ahead, and not by a step that they have seen.
 

@@ -107,10 +107,12 @@ fn halves_file(node: &Node) -> PathBuf {
     node.settings().config.directory.with_added_extension("halves")
 }
 
-/// Reads which calls the last run logged with only one half.
+/// Reads which calls the last run logged with only one half, and which it had yet to.
 pub(crate) fn restore_halves(node: &Node) {
     let halves = std::fs::read(halves_file(node)).ok().and_then(|bytes| wire::decode(&bytes).ok());
-    node.records().restore(halves.unwrap_or_default(), node.services.clock.unix().as_secs());
+    let (clock, settings) = (node.services.clock, node.settings());
+    let unix_time = clock.unix().as_secs();
+    node.records().restore(clock.now(), halves.unwrap_or_default(), unix_time, &settings.listing.directory);
 }
 
 /// Logs every record that is waiting, and notes those for the next run. The disk may hang, so that is not waited for long.
@@ -119,7 +121,7 @@ pub(crate) async fn close_records(node: &Node) {
     let (halves, file) = (node.records().save(node.services.clock.unix().as_secs()), halves_file(node));
     let (done, is_done) = oneshot::channel();
     let write = move || {
-        done.send(if halves.is_empty() {
+        done.send(if halves.iter().all(Vec::is_empty) {
             remove_file(file)
         } else {
             std::fs::write(file, wire::encode(&halves))

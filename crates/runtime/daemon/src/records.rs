@@ -21,6 +21,12 @@ const MOST_ASKED: usize = 1_024;
 /// For how many seconds after its party left a half that was logged is remembered across a restart.
 const SAVED_FOR_S: u64 = 600;
 
+/// The same for one that is still in doubt. Any later, a sibling may have logged the call with the other half.
+const DOUBT_SAVED_FOR_S: u64 = 80;
+
+/// What a run leaves for the next: the halves that it has logged, and those that are in doubt.
+pub(crate) type Saved = [Vec<LegReport>; 2];
+
 /// Counts of ended calls. Each is counted by one relay, so they can be summed over the fleet.
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct Totals {
@@ -93,21 +99,34 @@ impl Records {
         self.calls.get_mut(&call).into_iter().for_each(Reports::leave_count);
     }
 
-    /// What the next run must know, or it would log a call again when its other half comes.
-    pub fn save(&self, unix_time: u64) -> Vec<LegReport> {
+    /// What the next run must know, or it would log a call again when its other half comes, or never log it.
+    pub fn save(&self, unix_time: u64) -> Saved {
         let halves = self.calls.values().filter(|it| it.is_counted()).filter_map(Reports::half);
-        halves.filter(|it| is_recent(it, unix_time)).cloned().collect()
+        let in_doubt = self.calls.values().filter_map(Reports::half_in_doubt);
+        [
+            halves.filter(|it| is_within(SAVED_FOR_S, it, unix_time)).cloned().collect(),
+            in_doubt.filter(|it| is_within(DOUBT_SAVED_FOR_S, it, unix_time)).cloned().collect(),
+        ]
     }
 
     /// Takes up what the last run has saved.
-    pub fn restore(&mut self, halves: Vec<LegReport>, unix_time: u64) {
-        for half in halves.into_iter().filter(|it| is_recent(it, unix_time)).take(KEPT) {
+    pub fn restore(
+        &mut self,
+        now: Instant,
+        [halves, in_doubt]: Saved,
+        unix_time: u64,
+        directory: &Directory,
+    ) {
+        for half in halves.into_iter().filter(|it| is_within(SAVED_FOR_S, it, unix_time)).take(KEPT) {
             let reports = self.calls.entry(half.call()).or_insert_with(|| {
                 self.order.push_back(half.call());
                 Reports::default()
             });
             reports.add(half);
             reports.leave_count();
+        }
+        for half in in_doubt.into_iter().filter(|it| is_within(DOUBT_SAVED_FOR_S, it, unix_time)) {
+            self.add(now, half, directory);
         }
     }
 
@@ -131,6 +150,7 @@ impl Records {
     }
 }
 
-fn is_recent(half: &LegReport, unix_time: u64) -> bool {
-    unix_time.saturating_sub(half.ended()) < SAVED_FOR_S
+/// Whether its party left less than so many `seconds` ago.
+fn is_within(seconds: u64, half: &LegReport, unix_time: u64) -> bool {
+    unix_time.saturating_sub(half.ended()) < seconds
 }

@@ -178,23 +178,20 @@ fn a_relay_that_comes_back_slow_does_not_grant_what_its_stand_in_has() {
     assert_eq!(admitted(&mut world, &new).len(), 0);
 }
 
-/// The leader restarts, and then does not hear a sibling for part of its resync.
+/// The leader dies while an edge is paused, whose callers are offline and so don't move.
 #[test]
 #[should_panic(expected = "a new leader grants only what is surely free")]
-fn known_issue_a_new_leader_takes_refreshes_that_were_lost_for_free_capacity() {
-    for (after, sibling) in (100..1_900).step_by(300).flat_map(|after| [(after, 0), (after, 1)]) {
-        let (mut world, leader, siblings) = full_from_london();
-        world.kill(address(leader));
-        let mut new = place_one_way(&mut world, 1);
-        world.start(leader);
-        world.run(ms(after));
-        world.broken_paths.insert([address(siblings[sibling]), address(leader)]);
-        new.extend(place_one_way(&mut world, 6));
-        world.broken_paths.clear();
-        new.extend(place_one_way(&mut world, 12));
-        world.run(Span::from_secs(3));
-        assert_eq!(admitted(&mut world, &new).len(), 0, "a new leader grants only what is surely free");
-    }
+fn known_issue_a_new_leader_takes_what_an_unheard_edge_holds_for_free() {
+    let mut world = two_sites();
+    let old = place_one_way(&mut world, FIT);
+    let (leader, fleet) = (leader(&mut world, 0), world.directory.clone());
+    let others = fleet.relays_at(SiteId(0)).filter(|&it| it != leader);
+    let edge = others.max_by_key(|&it| world.status(it).callers).unwrap();
+    old.iter().for_each(|call| world.pause(call[0]));
+    world.pause(address(edge));
+    world.kill(address(leader));
+    let new = place_one_way(&mut world, 14);
+    assert_eq!(admitted(&mut world, &new).len(), 0, "a new leader grants only what is surely free");
 }
 
 #[test]
