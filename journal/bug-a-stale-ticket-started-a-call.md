@@ -8,8 +8,10 @@ Status: mended
 
 **Cause.** `attach` waived both checks for any ticket. Only then did `CallLeg::new` find it stale.
 
-**Fix.** Such a leg can only rejoin a call that goes on. Until it has, it asks for no reservation, and tells the other edge that it is refused, which only an admitted leg ignores (`edge/admission.rs`). Both parties are refused as `expired`, or as `unreachable` for want of a lease. The library, which still has its ticket, tries its other edges and then ends the call.
+**Fix.** Such a leg can only rejoin a call that goes on. Until it has, it asks for no reservation, and tells the other edge that it is refused, which only an admitted leg ignores (`edge/admission.rs`). Both parties are refused as `expired`, or as `unreachable` for want of a lease.
 
 **Cost.** A call whose tokens have expired is lost if both parties move at once to relays that take their tickets for stale by mistake. Their clocks must be five minutes ahead, and not by a step that they have seen.
+
+**What is left.** The library takes no such refusal for final while it has a ticket, so its app is not told. By the code it waits for ten minutes, as when it rings, and then ends as `lost`.
 
 **Tests.** `an_old_ticket_starts_no_call_that_its_token_or_its_edge_could_not` (relay), and `media/stale_tickets.py`.

@@ -13,9 +13,9 @@ def story():
     time.sleep(305)
     since = time.time()
     [party.start() for party in pair]
-    until(lambda: all(party.got("admitted", "refused", "ended", since=since) for party in pair), 100, "an answer")
+    until(lambda: all(party.got("admitted", "refused", since=since) for party in pair), 10)
     time.sleep(2)
-    answers = [[event.get("reason", "admitted") for event in party.got("admitted", "refused", "ended", since=since)] for party in pair]
+    answers = [[event.get("reason", "admitted") for event in party.got("admitted", "refused", since=since)] for party in pair]
     return any("admitted" in it for it in answers), f"the parties were told {answers}, and heard {[party.hears(since) for party in pair]} packets"
 
 
