@@ -1,6 +1,6 @@
 # A party that joins again and its earlier process fight over the call
 
-Status: mended, but for 2 s while the cell is down
+Status: mended; open while the cell is down
 
 **Found by** a tester.
 
@@ -11,8 +11,8 @@ Status: mended, but for 2 s while the cell is down
 **Fix.** A party knows which incarnation wrote the other's latest stream. Media from any other, or that it can't open, draws a note every 200 ms, which asks for an answer. That tells an earlier incarnation that it is superseded, and tells this party of a later one.
 Media is still bound to whichever was heard last, so a later process that has died silences nobody.
 
-While the cell was down nothing said which was the later. But one that has no stream takes over as soon as it can write its record. So if the other party has heard such a newcomer for 1.5 s, it tells any incarnation that it met earlier to end (`caller/src/control/rivalry.rs`). To the messages that is the same as a kill.
+**What is left.** Only the cell can say which is the later. While it is down the two share the media, and the earlier ends once it is back.
 
-**What is left.** The two share the media for about 2 s. They do until the cell is back if the earlier one or the other party has an earlier library, or if that party restarts and meets them in the wrong order. No test shows this.
+**An attempt that failed.** The other party took an incarnation that it had met last, and that had no stream yet, for the later, and told the other to end. A tester showed that an earlier one can look just so, if it missed the answer to its first record. The live process was ended, and then the cell ended the earlier too. That was worse, and was undone.
 
-**Tests.** `an_incarnation_that_talks_on_after_a_later_one_has_joined_is_superseded` and the two after it (relay), and the four cases of `media/two_incarnations.py`.
+**Tests.** `an_incarnation_that_talks_on_after_a_later_one_has_joined_is_superseded` (relay), and the four cases of `media/two_incarnations.py`. `endings/both_end.py` showed the attempt's bug. `known_issue_it_is_not_while_their_cell_is_down` is expected to fail.

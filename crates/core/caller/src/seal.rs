@@ -62,8 +62,6 @@ pub struct Opened {
     /// It was sealed for this incarnation of the receiver.
     pub bound: bool,
     pub seen: Seen,
-    /// Nothing had come from its incarnation before.
-    pub is_first: bool,
 }
 
 struct PeerIncarnation {
@@ -106,11 +104,6 @@ impl Seal {
             pass.fetch(&incarnation.salt);
             pass.fetch(&incarnation.knows_us);
         }
-    }
-
-    /// This incarnation's salt.
-    pub fn salt(&self) -> u64 {
-        self.salt
     }
 
     /// The salt of the other party's current incarnation.
@@ -204,7 +197,6 @@ impl Seal {
             Some((head & SEQUENCE, plain))
         };
 
-        let mut is_first = false;
         let (index, (sequence, plain)) = match salt {
             Some(salt) if self.incarnations.iter().all(|incarnation| incarnation.salt != salt) => {
                 if self.retired.contains(&salt) || self.retired.len() >= MOST_RETIRED {
@@ -212,7 +204,6 @@ impl Seal {
                 }
                 let key = key_of(&self.root, self.party.other(), salt);
                 let opened = open_with(&key, &Window::default())?;
-                is_first = true;
                 (self.meet(salt, key), opened)
             }
             _ => self
@@ -228,7 +219,7 @@ impl Seal {
         if seen == Seen::Never {
             self.incarnations[..=index].rotate_right(1);
         }
-        Some(Opened { plain, incarnation, sequence, form, bound, seen, is_first })
+        Some(Opened { plain, incarnation, sequence, form, bound, seen })
     }
 
     fn meet(&mut self, salt: u64, key: LessSafeKey) -> usize {

@@ -101,11 +101,9 @@ impl Post<'_> {
         self.paces_until(now).max(now + poll)
     }
 
-    /// It may be followed by the salt of an incarnation that is [`replaced`](super::rivalry), which earlier versions ignore.
-    pub fn note(&mut self, now: Instant, note: &Note, replaced: Option<u64>) {
-        let plain = replaced.map_or_else(|| wire::encode(note), |salt| wire::encode(&(note, salt)));
+    pub fn note(&mut self, now: Instant, note: &Note) {
         let mut buffer = [0; MAX_SEALED];
-        let sealed = self.seal.seal(Kind::Control, Form::Full, &[&plain], &mut buffer);
+        let sealed = self.seal.seal(Kind::Control, Form::Full, &[&wire::encode(note)], &mut buffer);
         self.send(now, Kind::Control, sealed);
     }
 
