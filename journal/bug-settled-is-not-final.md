@@ -1,6 +1,6 @@
 # A message can be acknowledged after its receiver has ended settled
 
-Status: mended, but for a party that has neither its state nor a cell
+Status: partly mended
 
 **Found by** a tester.
 
@@ -21,6 +21,8 @@ It removed a flag from the checkpoint, and another change put a field in that pl
 **Cost.** Without a cell, a party that has hung up itself and joins again leaves the other's last words unacknowledged, though they are delivered. Both parties need this version.
 
 **What is left.** Without a cell, nothing shows a party that has lost its state, or has a copy from before its goodbye, that it has ever hung up. No fix is possible.
+With a cell, one history in some 250,000 showed another way. An earlier incarnation of the receiver still ran, and gave a receipt after its replacement had ended settled unheard. The message was delivered, to that earlier one.
+A sender could refuse a receipt that its check finds to be from a replaced incarnation. That is untried.
 
 **Tests.** `a_party_that_joins_again_after_a_settled_end_…`, `a_copy_of_the_state_from_before_…`, `last_words_are_acknowledged_…` and `and_though_it_has_hung_up_too_…` (the caller's stories), and `recovery/ending.py after-settled` among [the findings' cases](../tests/outside/findings/README.md).
-The random histories no longer excuse such an acknowledgement where there is a sound cell. Expected to fail: `known_issue_without_a_cell_or_its_state_it_acknowledges_more`.
+The random histories no longer excuse such an acknowledgement where there is a sound cell. Expected to fail: `known_issue_without_a_cell_or_its_state_it_acknowledges_more` and `known_issue_a_replaced_receiver_acknowledges_…`.

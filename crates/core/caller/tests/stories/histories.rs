@@ -740,28 +740,37 @@ fn nor_is_it_if_a_copy_is_left_in_a_cell_that_is_in_doubt() {
 /// A party has to collect its mail as it is. Only then may a token be minted again.
 #[test]
 fn nor_is_it_if_tokens_expire_and_parties_are_denied_at_any_moment() {
-    play_each("0..1000", 3, |seed, is_loud| {
-        let mut history = History::new(seed, seed % 2 == 1, is_loud);
-        for _ in 0..history.random.random_range(5..40) {
-            let party = history.random.random_range(A..=B);
-            match history.random.random_range(0..40) {
-                0 => history.deny_silently(party),
-                1..4 => history.expire(party),
-                _ => history.step(),
-            }
+    play_each("0..1000", 3, play_with_expiries);
+}
+
+/// The receipt is from a receiver that was replaced, and has yet to learn of it.
+#[test]
+#[should_panic(expected = "ended settled without the acknowledged")]
+fn known_issue_a_replaced_receiver_acknowledges_a_message_after_its_party_has_ended_settled() {
+    play_with_expiries(99_037_183, false);
+}
+
+fn play_with_expiries(seed: u64, is_loud: bool) -> usize {
+    let mut history = History::new(seed, seed % 2 == 1, is_loud);
+    for _ in 0..history.random.random_range(5..40) {
+        let party = history.random.random_range(A..=B);
+        match history.random.random_range(0..40) {
+            0 => history.deny_silently(party),
+            1..4 => history.expire(party),
+            _ => history.step(),
         }
-        history.heal();
-        history.collect_without_hanging_up();
-        // An expired token can't hang up. But once a cell has the other party's goodbye, it must settle as it is.
-        if history.stores == Stores::OneCopy {
-            [A, B].into_iter().for_each(|party| history.world.set_expired(party, false));
-        } else if history.world.is_expired(A) && history.world.is_expired(B) {
-            let party = history.random.random_range(A..=B);
-            history.world.set_expired(party, false);
-        }
-        history.finish();
-        history.judge(A) + history.judge(B)
-    });
+    }
+    history.heal();
+    history.collect_without_hanging_up();
+    // An expired token can't hang up. But once a cell has the other party's goodbye, it must settle as it is.
+    if history.stores == Stores::OneCopy {
+        [A, B].into_iter().for_each(|party| history.world.set_expired(party, false));
+    } else if history.world.is_expired(A) && history.world.is_expired(B) {
+        let party = history.random.random_range(A..=B);
+        history.world.set_expired(party, false);
+    }
+    history.finish();
+    history.judge(A) + history.judge(B)
 }
 
 /// Plays the chosen seeds. On average each must have more than `least` messages acknowledged.
