@@ -152,17 +152,18 @@ The entries keep the words and file names of their day, and some describe mechan
 One entry for each: how it showed, its cause, the fix and its cost, and the test.
 
 **Open**
+- [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
-- [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
-- [A voucher lets a call that has hung up be admitted again](bug-a-voucher-outlives-a-hang-up.md)
+- [A store of the last version reports a loss that did not happen](bug-an-earlier-host-reports-a-false-loss.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)
+- [Ledgers held more than the running calls, 40 s after a link had flapped](bug-ledgers-hold-too-much-after-flaps.md)
 - [More than the excess leaves a congested link](bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](bug-replayed-audio-held-up-video.md)
@@ -178,7 +179,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A call that had to give way after a failure lost its audio too](bug-a-call-that-gave-way-was-silent.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
 - [One relay in a crash loop stops new calls, even between other sites](bug-a-crash-loop-stops-new-calls.md)
-- [A store whose etcd could not start took the last write with it](bug-a-damaged-stores-last-write-was-dropped.md)
 - [A denied WebRTC party returned on another credential of its leg](bug-a-denied-party-returned-on-another-credential.md)
 - [A party whose address is in doubt can wait for its next check](bug-a-doubted-party-waits-for-its-check.md)
 - [A fall in a link's MTU was taken for congestion](bug-a-fall-in-mtu-was-taken-for-congestion.md)
@@ -189,7 +189,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [One long message on a thin uplink stops audio, and may never arrive](bug-a-long-message-stops-audio.md)
 - [After a link grew longer, its gateways held up media that would have been in time](bug-a-longer-link-held-up-fresh-media.md)
 - [A relay that was losing packets admitted calls](bug-a-lossy-relay-admitted-calls.md)
-- [With `failOverTurn`, a short mute costs a call its video on a busy link](bug-a-mute-costs-a-turn-call-its-video.md)
 - [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
 - [A page with old storage sent its messages again to a new tab](bug-a-page-resent-to-a-new-tab.md)
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
@@ -197,6 +196,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
 - [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
 - [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
+- [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
+- [A party's restart wiped a cut from its call's record](bug-a-restart-wiped-a-cut-from-the-record.md)
+- [A WebRTC party that came back to its call was admitted to a full link](bug-a-returning-party-had-no-grant.md)
 - [After any second offer, Chromium has no standby](bug-a-second-offer-costs-chromium-its-standby.md)
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
 - [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
@@ -206,7 +208,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
 - [A stream that goes on in another call is taken for a newcomer's](bug-a-transferred-stream-is-taken-for-a-newcomers.md)
 - [A TURN client's address was sent its call after another client had it](bug-a-turn-address-was-sent-anothers-call.md)
-- [A run with an expired token replaces an admitted party whose reader is busy](bug-an-expired-run-replaces-a-busy-reader.md)
 - [One word of an expired token ended a call for both pages](bug-an-expired-token-ended-a-pages-call.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
@@ -232,8 +233,10 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
 - [Messages between two versions of the library are acknowledged and lost](bug-parties-of-two-versions.md)
 - [Pinned worlds broke promises while their tests passed](bug-pinned-worlds-break-promises.md)
+- [Raising `memory_s` hid a loss](bug-raising-the-memory-hid-a-loss.md)
 - [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
 - [A rolling restart loses call records, and a party that joins again shortens one](bug-records-are-lost-or-shortened.md)
+- [Records blamed the overlay for a party that was offline](bug-records-blamed-the-overlay-for-an-absence.md)
 - [Refused calls made admitted calls unusable](bug-refused-calls-spoil-admitted-ones.md)
 - [A reused address got another call's packets](bug-reused-address.md)
 - [A message can be acknowledged after its receiver has ended settled](bug-settled-is-not-final.md)
@@ -272,6 +275,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A receiver with a backlog never caught up](bug-a-backlog-fed-itself.md)
 - [A backup that shares its primary's risk is kept for good](bug-a-backup-keeps-its-primarys-risk.md)
 - [A backup of a draft made its change again](bug-a-backup-of-a-draft-made-its-change-again.md)
+- [After a restore from `tar` backups of running stores, new acknowledged mail was lost](bug-a-backup-of-running-stores-lost-later-mail.md)
 - [Calls are admitted with a backup through their primary's transit site](bug-a-backup-shares-its-primarys-site.md)
 - [A sender took an earlier stream than the one it had asked for](bug-a-bid-for-a-stream-went-back.md)
 - [A browser kept a place at home that it never took](bug-a-browser-keeps-a-place-it-never-takes.md)
@@ -281,6 +285,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A caller went back and forth between a lossy edge and one that was too far](bug-a-caller-flapped-between-two-edges.md)
 - [A call whose name had been used before was blocked, and still acknowledged](bug-a-calls-name-used-again.md)
 - [After a long power cut, stored messages were skipped](bug-a-cell-in-doubt-skipped-stored-mail.md)
+- [A new cell could be founded at the addresses of one in use](bug-a-cell-was-founded-on-another.md)
+- [The runbook took a cell out while its mail was still due](bug-a-cell-was-retired-before-its-mail.md)
 - [At a fallback site, a change of rate cuts a call's video for good](bug-a-change-of-rate-away-from-home-loses-the-video.md)
 - [A claim on the way home could keep its own call out](bug-a-claim-kept-its-own-call-out.md)
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
@@ -299,12 +305,15 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A damaged lease on the leader expired mail on all three nodes](bug-a-damaged-lease.md)
 - [A damaged ledger is not replaced if its store sent a snapshot](bug-a-damaged-ledgers-store-sends-a-snapshot.md)
 - [One flipped bit in a stamp's key freezes a store, unseen](bug-a-damaged-stamp-freezes-a-store.md)
+- [A store whose etcd could not start took the last write with it](bug-a-damaged-stores-last-write-was-dropped.md)
 - [A denial just after a hang-up was told to neither party](bug-a-denial-after-a-hang-up-was-not-told.md)
 - [Denying a user who has left locks her successor out of the call](bug-a-denial-locks-out-a-successor.md)
 - [`deny` published edits that were not ready](bug-a-denial-published-edits.md)
 - [A message was acknowledged for a denied page that had left](bug-a-denied-page-whose-last-record-was-missed.md)
 - [A denied party attached again and again](bug-a-denied-party-attached-for-ever.md)
 - [A denied user stayed in her call as her successor](bug-a-denied-user-passed-for-her-successor.md)
+- [A denied WebRTC user stayed in her call, at a standby that had only heard of her address](bug-a-denied-user-stayed-at-a-standby.md)
+- [A disk from before a restore was deleted with the last copy of its mail](bug-a-disk-from-before-a-restore-was-deleted.md)
 - [A disk of another store kept a cell down, and nothing said why](bug-a-disk-of-another-store-kept-a-cell-down.md)
 - [A disk of unknown age passed for a fresh one](bug-a-disk-of-unknown-age-passed-for-fresh.md)
 - [A diverged file passed once it had lost its `# replaces` line](bug-a-diverged-file-passed-without-its-line.md)
@@ -331,6 +340,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [While the cell was down, a sender with a full window was never woken](bug-a-full-window-woke-nobody.md)
 - [A denied party's goodbye waited behind another write](bug-a-goodbye-waited-behind-a-write.md)
 - [A guest without a vote was tried after each second failure](bug-a-guest-without-a-vote-was-tried.md)
+- [A call that was hung up ended as `lost`, and settled](bug-a-hang-up-ended-as-lost.md)
 - [A page had a message acknowledged after the other had hung up and settled](bug-a-hang-up-on-a-piece-was-missed.md)
 - [A page's hang-up overtook the messages before it](bug-a-hang-up-overtook-a-pages-messages.md)
 - [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
@@ -362,17 +372,22 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A loss that was dated in the future spoiled every call until then](bug-a-loss-was-dated-in-the-future.md)
 - [A device that was left behind hung up the call](bug-a-lost-device-hung-up-the-call.md)
 - [A page that had been offline hung up a call that went on elsewhere](bug-a-lost-page-hung-up-a-live-call.md)
+- [A page that was lost gave a dropped message's number to a later one](bug-a-lost-page-reused-numbers.md)
 - [A proxy's mark froze when a reload moved `directory`](bug-a-mark-froze-when-its-directory-moved.md)
 - [A message inside a torn record could pass for the state](bug-a-message-passed-for-a-record.md)
+- [With `failOverTurn`, a short mute costs a call its video on a busy link](bug-a-mute-costs-a-turn-call-its-video.md)
 - [Video stays at the minimum for as long as its sender is muted](bug-a-mute-holds-the-circuit-breaker.md)
 - [A named pipe repeated a message after its reader's death](bug-a-named-pipe-repeated-a-message.md)
 - [A cell that was never published was taken for retired](bug-a-new-cell-was-taken-for-retired.md)
+- [A WebRTC party that came back with a credential for more video never got it](bug-a-new-credential-got-no-more-video.md)
 - [A WebRTC party's media is delivered up to 2 s late when its uplink stalls or slows](bug-a-new-edge-takes-a-queue-for-fresh.md)
 - [A new proxy forgot its cell's limits](bug-a-new-proxy-forgot-its-cells-limits.md)
 - [A reload of `rules.realm` ends allocations whose credentials have expired](bug-a-new-realm-ends-an-allocation.md)
+- [A new tab can name the wrong party as having hung up](bug-a-new-tab-names-the-wrong-party.md)
 - [A new tab stuck at a record that had expired](bug-a-new-tab-stuck-at-an-expired-record.md)
 - [A page was told `acked` for a message that was on no disk](bug-a-page-acknowledged-a-message-that-was-gone.md)
 - [An upgraded web app does not collect the mail of its earlier pages](bug-a-page-can-not-read-its-former-mail.md)
+- [A page flooded a thin line](bug-a-page-flooded-a-thin-line.md)
 - [With one proxy dead, a page gave up its last messages](bug-a-page-kept-asking-a-dead-proxy.md)
 - [After a long power cut, a new tab was handed every message again](bug-a-page-kept-no-records-in-a-cell-in-doubt.md)
 - [A web page opened no socket once its issuer was removed](bug-a-page-loses-its-sockets-with-its-issuer.md)
@@ -389,6 +404,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page with an expired token sends, and can end a page that rings](bug-a-page-with-an-expired-token-sends.md)
 - [A party that moved to a device whose clock was behind was not heard for 8 s](bug-a-page-with-another-clock-was-not-heard.md)
 - [A page's socket was read at 800 Mbit/s](bug-a-pages-socket-was-not-paced.md)
+- [A leader that knows only some reservations lets a full link be overbooked](bug-a-partial-list-overbooks-a-link.md)
 - [A party that has been started 1,024 times in a call is never heard again](bug-a-party-is-not-heard-after-1024-starts.md)
 - [Without a mailbox, a party that woke after three replacements was not heard](bug-a-party-that-wakes-is-not-heard.md)
 - [A receiver paused for 3 s in the middle of a backlog](bug-a-pause-in-a-backlog.md)
@@ -407,10 +423,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A loss that was recorded was declared again](bug-a-recorded-loss-was-declared-again.md)
 - [A denied TURN user kept its allocation by refreshing it often](bug-a-refresh-revived-a-denied-allocation.md)
 - [A rejoin that etcd refused, and one lost disk, kept a cell down](bug-a-refused-learner-kept-a-cell-down.md)
+- [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
 - [A relay that wakes delivers old leg states, and calls keep a stale video limit](bug-a-relay-that-wakes-delivers-old-leg-states.md)
 - [A relay that woke believed what had waited through its pause](bug-a-relay-that-woke-believed-old-answers.md)
 - [A relay without a lease raised `MeshlineReloadRejected`](bug-a-relay-without-a-lease-had-rejected-its-files.md)
 - [A reload took a new place for the directory, and wrote nothing there](bug-a-reload-moved-the-directory-and-wrote-nothing.md)
+- [A removed issuer's unused tokens could still start a call](bug-a-removed-issuer-still-started-calls.md)
 - [A call whose issuer was removed is lost after an absence, or a restart of the fleet](bug-a-removed-issuers-call-is-lost.md)
 - [A removed relay's key, and its name, came back](bug-a-removed-key-and-name-came-back.md)
 - [A TURN client that only listens is silenced by its own Refresh](bug-a-renewed-credential-silences-a-turn-client.md)
@@ -429,9 +447,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A sender that was there could not make up for what had expired](bug-a-sender-discarded-what-was-stored.md)
 - [After a hang-up, a sender gave up while receipts were coming](bug-a-sender-gave-up-amid-receipts.md)
 - [A setting that did not fit, or a hung disk, stopped denials](bug-a-setting-or-a-disk-stopped-denials.md)
+- [A page ended settled without recording its last message](bug-a-settled-page-repeated-a-message.md)
 - [On a Unix socket that is also an input, `connect` can repeat a message](bug-a-shared-socket-hides-its-readers-death.md)
+- [A short power cut of young stores was reported as a loss](bug-a-short-power-cut-passed-for-a-restore.md)
 - [A short queue was measured far too low, and audio was dropped for it](bug-a-short-queue-was-measured-too-low.md)
 - [A leader that does not answer is never routed round](bug-a-silent-leader-is-not-routed-round.md)
+- [A silent G.711 sender made its call unusable in the record](bug-a-silent-telephone-was-a-gap.md)
 - [Running relays that are paused or cut off miss denials](bug-a-site-that-is-cut-off-misses-denials.md)
 - [The id of a removed site was used again at once](bug-a-sites-id-was-used-again.md)
 - [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
@@ -440,6 +461,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A snapshot copied a flipped bit, and the two copies outvoted the sound one](bug-a-snapshot-spread-damage.md)
 - [A sound store steps out for a damaged one](bug-a-sound-copy-gives-way-to-damage.md)
 - [A space in a site's name made voters of relays that had never run](bug-a-space-in-a-sites-name-made-voters.md)
+- [A stale ticket started a call that its token could not](bug-a-stale-ticket-started-a-call.md)
 - [A relay behind a starved link kept its lease without a denial](bug-a-starved-link-hides-a-denial.md)
 - [A state file kept an old ticket](bug-a-state-file-kept-an-old-ticket.md)
 - [A state file could be readable by others, or be a device](bug-a-state-file-kept-its-drafts-mode.md)
@@ -462,6 +484,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A successor sent a departed party's media to the address's next owner](bug-a-successor-took-an-echo-for-the-party.md)
 - [A tab that woke overwrote a later tab's storage](bug-a-tab-that-woke-overwrote-the-storage.md)
 - [A tab that woke was handed a message that a later tab had had](bug-a-tab-that-woke-repeated-a-message.md)
+- [A test of a damaged leader failed now and then](bug-a-test-of-a-damaged-leader-waited-for-one-store.md)
+- [A test of the directory's spread failed by chance](bug-a-test-of-spreading-failed-by-chance.md)
 - [A token that was extended by over a day found no trace of earlier mail](bug-a-token-that-outlasts-its-mail.md)
 - [A token was good for up to 2 s after it expired](bug-a-token-was-good-for-two-more-seconds.md)
 - [A queue on the way in made a trunk spin, and send a probe at every turn](bug-a-trunk-spins-behind-a-queue.md)
@@ -470,6 +494,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A TURN client stays silent after its downlink's queue has drained](bug-a-turn-client-stays-silent-after-a-queue.md)
 - [A TURN secret of any text stopped every join](bug-a-turn-secret-of-any-text-stopped-joins.md)
 - [Packets are late on a TURN client's second pair, if that has carried any data](bug-a-used-turn-pair-takes-a-queue-for-fresh.md)
+- [A voucher lets a call that has hung up be admitted again](bug-a-voucher-outlives-a-hang-up.md)
 - [After an issuer's removal, callers were slow to reach a relay of an earlier version](bug-a-voucher-shuts-out-an-earlier-relay.md)
 - [A WebRTC credential whose home site was removed starts no call](bug-a-webrtc-credential-of-a-removed-site.md)
 - [A WebRTC party with a good credential is refused for its first one's expiry](bug-a-webrtc-party-keeps-its-first-expiry.md)
@@ -491,9 +516,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [`connect` printed a message twice into a file that was opened for appending](bug-an-appended-message-was-printed-twice.md)
 - [The echo of another sender let a second message come again](bug-an-echo-from-another-sender.md)
 - [A caller whose edge and standby are cut off together hears nothing](bug-an-edge-and-its-standby-are-cut-off-together.md)
+- [A cell went on answering `DiskFull` after its mail had expired](bug-an-emptied-cell-stayed-full.md)
 - [One empty packet from a caller crashed a relay](bug-an-empty-packet-crashes-a-relay.md)
 - [An etcd that could not start for a while kept its cell down for good](bug-an-etcd-that-could-not-start-filled-the-room-aside.md)
 - [A goodbye that had expired passed for a lost message](bug-an-expired-goodbye-passed-for-a-message.md)
+- [A run with an expired token replaces an admitted party whose reader is busy](bug-an-expired-run-replaces-a-busy-reader.md)
+- [A tab with an expired token ended `superseded` at every load](bug-an-expired-tab-never-collected.md)
 - [Acknowledged mail could not be collected once the token had expired](bug-an-expired-token-could-not-collect.md)
 - [An expired token sends and hangs up, if it is run twice with its state](bug-an-expired-token-sends-in-its-second-run.md)
 - [The first packets on an idle trunk were dropped as late](bug-an-idle-trunk-lost-its-clock.md)
@@ -506,6 +534,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [An incarnation that missed the answer to its first write took the call back](bug-an-unheard-first-write-took-the-call-back.md)
 - [An old state that nobody had heard of was not found old](bug-an-unheard-state-is-not-found-old.md)
 - [An unpublished `--relay-mbps` was dropped after a fetch](bug-an-unpublished-option-was-dropped.md)
+- [An upgrade from `84367a9` invented a loss](bug-an-upgrade-invented-a-loss.md)
 - [In an upgrade, a leader that stands aside leaves its site with none](bug-an-upgrade-left-a-site-without-a-leader.md)
 - [After an upgrade, new calls still waited for the one-file mailbox](bug-an-upgraded-file-was-waited-for.md)
 - [Another call's mail kept acknowledged messages from being delivered](bug-another-calls-mail-held-up-messages.md)
@@ -527,6 +556,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Offers that crossed left two pages without their new tracks](bug-crossed-offers-lose-a-track.md)
 - [A leader that had been cut off spread false link state](bug-cut-off-leader-spreads-false-link-state.md)
 - [A relay that had lost the other relays took WebRTC parties from edges that worked](bug-cut-off-relay-takes-webrtc-parties.md)
+- [The default limits counted as not set](bug-default-limits-counted-as-unset.md)
 - [`deny` vouched for a relay that an earlier command had overruled](bug-deny-vouched-for-an-overruled-relay.md)
 - [During an upgrade, `deny` vouched for relays that have no lease](bug-deny-vouched-for-relays-without-leases.md)
 - [Messages were dropped, and the summary counted none](bug-dropped-messages-were-not-counted.md)
@@ -554,10 +584,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The simulator's judge excuses more than the promises allow](bug-judge-excuses-too-much.md)
 - [The judge blamed relays for a last mile's loss, and for a long first path](bug-judge-false-verdicts.md)
 - [The runbook could not change lanes in a fleet of two](bug-lanes-could-not-change-in-a-fleet-of-two.md)
+- [The messages before a hang-up were given up after a short silence](bug-last-words-were-given-up.md)
 - [Packets were late after a right clock was stepped, or with a wrong position](bug-late-after-a-clock-was-stepped.md)
 - [A paused or starved relay sent stock clients late packets](bug-late-after-a-relays-pause.md)
 - [Packets were delivered late behind two full links that grew longer](bug-late-behind-two-full-links.md)
 - [A packet from a WebRTC party that is away was delivered late](bug-late-from-a-party-that-is-away.md)
+- [A fleet that started together on tight processors did not come up](bug-late-hosts-measured-each-other.md)
 - [A TURN client's queued packets were late once its media had moved to another pair](bug-late-on-a-turn-clients-second-pair.md)
 - [Later writes hid a restore from the proxies that remembered the cell](bug-later-writes-hid-a-restore.md)
 - [The library was acknowledged for messages that a page can't read](bug-library-calls-a-page.md)
@@ -648,6 +680,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [One TURN user locked all new clients out of a server](bug-turn-ports-used-up.md)
 - [A TURN client reached a relay's own ports at its private address](bug-turn-reached-a-relays-private-address.md)
 - [One TURN user could put a worker into an endless loop](bug-turn-worker-loops-for-ever.md)
+- [Two WebRTC calls with one SSRC were crossed when their NAT restarted](bug-two-calls-with-one-ssrc-were-crossed.md)
 - [A party that joins again and its earlier process fight over the call](bug-two-incarnations-fight-over-the-media.md)
 - [Two incarnations with one tag wrote the same stream](bug-two-incarnations-with-one-tag.md)
 - [Two lanes set and lifted one limit without end](bug-two-lanes-argue-over-a-limit.md)
@@ -656,6 +689,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Two publishers could still lose a change](bug-two-publishers-can-still-lose-a-change.md)
 - [Two processes of one party were handed the same messages](bug-two-receivers-were-handed-the-same-messages.md)
 - [Two replaced incarnations went on talking to each other](bug-two-replaced-incarnations-talk-on.md)
+- [Two runs of `connect` that shared a pipe lost a message](bug-two-runs-shared-a-pipe.md)
 - [In a fleet of two sites, a cut of their link silences every call](bug-two-sites-stay-silent-when-their-link-is-cut.md)
 - [Two hosts of a test drew the same port](bug-two-test-hosts-drew-one-port.md)
 - [Half-way through an upgrade, one damaged database keeps the cell down](bug-two-versions-wait-for-an-unfit-host.md)
