@@ -63,8 +63,14 @@ impl Database {
     fn open(member_dir: &Path) -> Option<Self> {
         let file = File::open(member_dir.join("snap/db")).ok()?;
         // The first two pages each name a root, and the one of the later transaction counts.
-        let roots = [0].into_iter().chain(PAGE_SIZES).filter_map(|offset| root_at(&file, offset));
-        let (_, root, page_size) = roots.max()?;
+        // The pages after them hold what users wrote, so the second is searched for only if the first is damaged.
+        let first = root_at(&file, 0);
+        let second_at = |offset| root_at(&file, offset).filter(|&(_, _, page_size)| page_size == offset);
+        let second = match first {
+            Some((_, _, page_size)) => second_at(page_size),
+            None => PAGE_SIZES.into_iter().find_map(second_at),
+        };
+        let (_, root, page_size) = first.max(second)?;
         Some(Self { file, root, page_size })
     }
 
@@ -114,15 +120,20 @@ impl Database {
     }
 }
 
-/// The transaction, the root page and the page size in the meta page at `offset`, if its checksum (FNV-1a) is right.
+/// The transaction, the root page and the page size in the meta page at `offset`, if its checksum is right.
 fn root_at(file: &File, offset: u64) -> Option<(u64, u64, u64)> {
     let mut meta = [0; 64];
     file.read_exact_at(&mut meta, offset + PAGE_HEADER as u64).ok()?;
     let (word, half) =
         (|at| bytes_at(&meta, at).map(u64::from_ne_bytes), |at| bytes_at(&meta, at).map(u32::from_ne_bytes));
-    let mix = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
-    let is_sound = half(0)? == MAGIC && word(56)? == meta[..56].iter().fold(0xcbf2_9ce4_8422_2325, mix);
+    let is_sound = half(0)? == MAGIC && word(56)? == checksum(&meta[..56]);
     is_sound.then_some((word(48)?, word(16)?, half(8)?.into()))
+}
+
+/// FNV-1a.
+fn checksum(bytes: &[u8]) -> u64 {
+    let mix = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+    bytes.iter().fold(0xcbf2_9ce4_8422_2325, mix)
 }
 
 /// A key of a `page`, with its value or, in a branch, the number of its child.
@@ -138,4 +149,42 @@ fn element(page: &[u8], number: u16) -> Option<(&[u8], &[u8])> {
 
 fn bytes_at<const N: usize>(bytes: &[u8], at: usize) -> Option<[u8; N]> {
     bytes.get(at..)?.first_chunk().copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The root that is read from a file with these meta pages: each an offset, a page size and a transaction, which is
+    /// also its root.
+    fn root(metas: &[(u64, u32, u64)]) -> Option<u64> {
+        let member_dir = tempfile::tempdir().unwrap();
+        std::fs::create_dir(member_dir.path().join("snap")).unwrap();
+        let file = File::create(member_dir.path().join("snap/db")).unwrap();
+        for &(offset, page_size, transaction) in metas {
+            let mut meta = [MAGIC, 2, page_size, 0].map(u32::to_ne_bytes).concat();
+            meta.extend([transaction, 0, 0, 0, transaction].map(u64::to_ne_bytes).concat());
+            meta.extend(checksum(&meta).to_ne_bytes());
+            file.write_all_at(&meta, offset + PAGE_HEADER as u64).unwrap();
+        }
+        Database::open(member_dir.path()).map(|database| database.root)
+    }
+
+    #[test]
+    fn mail_does_not_pass_for_a_meta_page() {
+        let (first, second) = ((0, 4096, 8), (4096, 4096, 7));
+        for forged in [(65_536, 1, 99), (65_536, 65_536, 99), (16_384, 16_384, 99)] {
+            assert_eq!(root(&[first, second, forged]), Some(8));
+            assert_eq!(root(&[first, forged]), Some(8));
+            assert_eq!(root(&[second, forged]), Some(7));
+        }
+    }
+
+    #[test]
+    fn the_later_meta_page_counts_whatever_the_page_size() {
+        for size in PAGE_SIZES {
+            assert_eq!(root(&[(0, size as u32, 8), (size, size as u32, 9)]), Some(9));
+            assert_eq!(root(&[(size, size as u32, 9)]), Some(9));
+        }
+    }
 }

@@ -16,12 +16,21 @@ use crate::store::wal::Wal;
 /// A database that claims to be further ahead than this is damaged. That is an hour of a busy cell.
 const FURTHEST_AHEAD: u64 = 4_000_000;
 
-/// Whether the `host`'s database only claims to be ahead of its log. If its disk is no backup, and the other two are
+/// Whether the database at `place` only claims to be ahead of its log. If its disk is no backup, and the other two are
 /// sound, one of those has every entry that was committed. That one copies the rest of this log, and then hosts.
-pub fn is_damaged(host: &Report, others: &[Report; 2]) -> bool {
+pub fn is_damaged(all: [&Report; 3], place: usize) -> bool {
     let is_sound = |other: &Report| other.log().is_some() && !other.is_unfit && !other.is_stale;
-    host.log().filter(|log| log.is_overtaken()).is_some_and(|log| {
-        log.applied - log.index > FURTHEST_AHEAD || !host.is_stale && others.iter().all(is_sound)
+    let are_others_sound = [1, 2].iter().all(|step| is_sound(all[(place + step) % 3]));
+    all[place].log().filter(|log| log.is_overtaken()).is_some_and(|log| {
+        log.applied - log.index > FURTHEST_AHEAD || !all[place].is_stale && are_others_sound
+    })
+}
+
+/// Whether a database has applied entries that the `host`'s log lacks. Those were committed, and may have been acknowledged.
+pub fn has_applied_more(all: [&Report; 3], host: usize) -> bool {
+    (0..3).filter(|&place| all[place].history == all[host].history && !is_damaged(all, place)).any(|place| {
+        let logs = all[place].log().zip(all[host].log());
+        logs.is_some_and(|(its, own)| its.cluster == own.cluster && its.applied > own.index)
     })
 }
 
@@ -50,5 +59,44 @@ impl StartupGate {
         self.exits = exits;
         self.etcd.kill().await;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::store::report::StoreStatus;
+    use crate::store::wal::Log;
+
+    /// A waiting store whose log ends at 50.
+    fn store(applied: u64, is_stale: bool) -> Report {
+        let log = Log { index: 50, applied, ..Log::default() };
+        let report = json!({
+            "cell": "", "place": 0, "witness": false, "rejoining": false,
+            "is_stale": is_stale, "is_unfit": log.is_overtaken(),
+            "phase": Phase::Waiting { visit: 1, log: Some(log) }, "store_status": StoreStatus::default(),
+        });
+        serde_json::from_value(report).unwrap()
+    }
+
+    #[test]
+    fn one_damaged_database_shows_no_loss() {
+        let sound = store(50, false);
+        for applied in [50 + (1 << 8), 50 + (1 << 24)] {
+            assert!(!has_applied_more([&sound, &sound, &store(applied, false)], 0));
+            assert!(!has_applied_more([&store(applied, false), &sound, &sound], 1));
+        }
+    }
+
+    #[test]
+    fn a_database_that_may_be_right_shows_a_loss() {
+        let (sound, ahead) = (store(50, false), store(60, false));
+        let empty = Report { phase: Phase::Waiting { visit: 1, log: None }, ..sound.clone() };
+        assert!(has_applied_more([&sound, &sound, &store(60, true)], 0));
+        for third in [&empty, &ahead, &store(50, true)] {
+            assert!(has_applied_more([&sound, third, &ahead], 0));
+        }
     }
 }
