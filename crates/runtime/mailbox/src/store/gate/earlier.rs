@@ -3,9 +3,16 @@
 //! If its etcd can't start, such a gate gives way to a log that has all that it knows to be committed, and lends no more
 //! than that. But its last entry may have been acknowledged. So this gate tells it what makes it go on trying its etcd.
 
+use std::time::Duration;
+
+use tokio::time::timeout;
+
 use crate::store::plan::{Disk, candidates};
 use crate::store::report::Report;
 use crate::store::wal::Log;
+
+/// The longest that a log stays hidden without news of the other two. No disk is replaced so soon.
+const LAPSE: Duration = Duration::from_secs(1);
 
 /// What this gate tells the others for that purpose. It changes only while all three wait, which is when they decide.
 #[derive(Default)]
@@ -21,6 +28,17 @@ pub struct Restraint {
 impl Restraint {
     pub fn is_on(&self) -> bool {
         self.feigns_unfit || self.hides_log
+    }
+
+    /// Stops hiding the log if the last look did not reach the `others`, and returns whether it has. A hidden log passes
+    /// for an empty disk, which is safe only beside the two disks that it was hidden for.
+    pub fn lapses(&mut self, others: Option<&[Report; 2]>) -> bool {
+        others.is_none() && std::mem::take(&mut self.hides_log)
+    }
+
+    /// What a `look` at the others finds. While the log is hidden, one that is slow finds nothing.
+    pub async fn bound<T>(&self, look: impl Future<Output = Option<T>>) -> Option<T> {
+        if self.hides_log { timeout(LAPSE, look).await.ok()? } else { look.await }
     }
 
     /// Takes in the reports of the `others`. `log` is this store's, whatever its `own` report shows.
@@ -89,6 +107,16 @@ mod tests {
         assert_eq!(restraint(1, 50, &[&unfit]), (false, false));
         assert_eq!(restraint(1, 49, &[&unfit, &hosting(&fit), &fit]), (false, false));
         assert_eq!(restraint(1, 49, &[&Report { can_salvage: true, ..unfit }]), (false, false));
+    }
+
+    #[tokio::test]
+    async fn a_log_stays_hidden_only_while_both_others_answer() {
+        let mut restraint = Restraint { hides_log: true, ..Restraint::default() };
+        let both = [hosting(&waiting(0, 50, 0)), waiting(1, 49, 7)];
+        let prompt = restraint.bound(async { Some(&both) }).await;
+        assert!(!restraint.lapses(prompt) && restraint.hides_log);
+        let slow = restraint.bound(std::future::pending()).await;
+        assert!(restraint.lapses(slow) && !restraint.hides_log);
     }
 
     #[test]
