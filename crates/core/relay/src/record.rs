@@ -109,6 +109,8 @@ pub struct Reports {
     /// The longest for which each party was silent at a sound edge, which gave it up, before it came back.
     absences: [Span; 2],
     is_counted: bool,
+    /// Its half was passed on to the keeper that this relay stood in for.
+    is_returned: bool,
     /// No edge has either party.
     is_deserted: bool,
 }
@@ -143,9 +145,22 @@ impl Reports {
 
     /// That report, if this keeper would count the call once it knew that it is over.
     pub fn half_in_doubt(&self) -> Option<&LegReport> {
-        self.half().filter(|it| {
-            it.ending == Ending::Vanished && !it.is_spare && !self.is_counted && !self.is_deserted
-        })
+        self.open_half().filter(|it| it.ending == Ending::Vanished && !it.is_spare && !self.is_deserted)
+    }
+
+    /// That report, if it has been neither counted nor passed on.
+    pub fn open_half(&self) -> Option<&LegReport> {
+        self.half().filter(|_| !self.is_counted && !self.is_returned)
+    }
+
+    /// Every report.
+    pub fn all(&self) -> impl Iterator<Item = &LegReport> {
+        self.parties.iter().flatten()
+    }
+
+    /// Leaves the call to the keeper that was sent its half, unless the other half comes here too: that keeper is gone again.
+    pub fn note_returned(&mut self) {
+        self.is_returned = true;
     }
 
     /// Notes that [no edge has either party](Relay::call_roll).
@@ -158,7 +173,7 @@ impl Reports {
         self.is_counted
     }
 
-    /// Notes that another keeper counts the call, or that an earlier run of this one has.
+    /// Notes that an earlier run of this keeper has settled who counts the call.
     pub fn leave_count(&mut self) {
         self.is_counted = true;
     }
@@ -176,6 +191,9 @@ impl Reports {
     /// chosen differently, so party A's decides. That is settled once, though later reports may mend the record: a spare
     /// that was told that another keeper counts the call never counts it.
     pub fn take_count(&mut self) -> bool {
+        if self.is_returned && self.half().is_some() {
+            return false;
+        }
         let reports = || self.parties.iter().flatten();
         let is_first = reports().next().is_some_and(|it| !it.is_spare);
         let is_over =
@@ -372,6 +390,16 @@ mod tests {
             (Reports::default(), [(Party::A, 0), (Party::B, 0), (Party::A, 1), (Party::B, 1)]);
         let counted = story.map(|(party, moves)| counts(&mut keeper, party, moves, false));
         assert_eq!(counted, [false, true, false, false]);
+    }
+
+    #[test]
+    fn a_stand_in_that_has_returned_a_half_counts_the_call_only_if_the_other_half_comes_to_it_too() {
+        let mut keeper = Reports::default();
+        assert!(!counts(&mut keeper, Party::A, 0, false));
+        keeper.note_returned();
+        keeper.note_deserted();
+        assert!(keeper.open_half().is_none() && !keeper.take_count());
+        assert!(counts(&mut keeper, Party::B, 0, false));
     }
 
     /// Party A's second edge can't reach the first keeper's site, and so takes the spare for the first.

@@ -74,6 +74,9 @@ pub enum Up {
         /// It left its last edge because that had failed.
         #[serde(default)]
         is_failover: bool,
+        /// It has `hung_up` with a goodbye, and not only given the call up. Only the holder of a [`Voucher`] says so.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_goodbye: bool,
     },
     /// "Another relay is my edge since `epoch`; deliver whatever reaches you."
     StandBy {

@@ -90,7 +90,7 @@ pub(crate) async fn return_halves(node: &Node) {
         halves.into_iter().filter_map(is_returned).collect::<Vec<_>>()
     });
     for call in timeout(STOP_WAIT, returned).await.ok().flatten().unwrap_or_default() {
-        node.records().leave_count(call);
+        node.records().note_returned(call);
     }
 }
 
@@ -107,7 +107,7 @@ fn halves_file(node: &Node) -> PathBuf {
     node.settings().config.directory.with_added_extension("halves")
 }
 
-/// Reads which calls the last run logged with only one half, and which it had yet to.
+/// Reads which calls the last run logged lately, and which it had yet to.
 pub(crate) fn restore_halves(node: &Node) {
     let halves = std::fs::read(halves_file(node)).ok().and_then(|bytes| wire::decode(&bytes).ok());
     let (clock, settings) = (node.services.clock, node.settings());

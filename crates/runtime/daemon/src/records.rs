@@ -24,7 +24,10 @@ const SAVED_FOR_S: u64 = 600;
 /// The same for one that is still in doubt. Any later, a sibling may have logged the call with the other half.
 const DOUBT_SAVED_FOR_S: u64 = 80;
 
-/// What a run leaves for the next: the halves that it has logged, and those that are in doubt.
+/// The same for a whole record. A party that is still closing moves, and its next edge reports it again.
+const WHOLE_SAVED_FOR_S: u64 = 120;
+
+/// What a run leaves for the next: the reports that it has logged, and the halves that are in doubt.
 pub(crate) type Saved = [Vec<LegReport>; 2];
 
 /// Counts of ended calls. Each is counted by one relay, so they can be summed over the fleet.
@@ -79,8 +82,7 @@ impl Records {
 
     /// The reports that are still waiting for the other party's.
     pub fn open_halves(&self) -> Vec<LegReport> {
-        let open = self.waiting.iter().map(|(_, call)| &self.calls[call]).filter(|it| !it.is_counted());
-        open.filter_map(Reports::half).cloned().collect()
+        self.waiting.iter().filter_map(|(_, call)| self.calls[call].open_half()).cloned().collect()
     }
 
     /// The halves that will soon be given up, and be dropped unless their calls are known to be over.
@@ -94,17 +96,20 @@ impl Records {
         self.calls.get_mut(&call).into_iter().for_each(Reports::note_deserted);
     }
 
-    /// Leaves `call` to another keeper.
-    pub fn leave_count(&mut self, call: CallId) {
-        self.calls.get_mut(&call).into_iter().for_each(Reports::leave_count);
+    /// Notes that the half of `call` has been sent to its keeper.
+    pub fn note_returned(&mut self, call: CallId) {
+        self.calls.get_mut(&call).into_iter().for_each(Reports::note_returned);
     }
 
-    /// What the next run must know, or it would log a call again when its other half comes, or never log it.
+    /// What the next run must know, or it would log a call again when a half comes, or never log it.
     pub fn save(&self, unix_time: u64) -> Saved {
-        let halves = self.calls.values().filter(|it| it.is_counted()).filter_map(Reports::half);
+        let counted = || self.calls.values().filter(|it| it.is_counted());
+        let halves = counted().filter_map(Reports::half).filter(|it| is_within(SAVED_FOR_S, it, unix_time));
+        let is_recent = |it: &LegReport| is_within(WHOLE_SAVED_FOR_S, it, unix_time);
+        let wholes = counted().filter(|it| it.half().is_none() && it.all().any(is_recent));
         let in_doubt = self.calls.values().filter_map(Reports::half_in_doubt);
         [
-            halves.filter(|it| is_within(SAVED_FOR_S, it, unix_time)).cloned().collect(),
+            halves.chain(wholes.flat_map(Reports::all)).cloned().collect(),
             in_doubt.filter(|it| is_within(DOUBT_SAVED_FOR_S, it, unix_time)).cloned().collect(),
         ]
     }

@@ -98,6 +98,7 @@ impl Rogue {
             standby,
             ticket,
             hung_up: false,
+            is_goodbye: false,
             last_mile: None,
             video: VideoRequest { video: VideoRate::MOST, ..VideoRequest::default() },
         });

@@ -40,6 +40,8 @@ pub struct AdmissionState {
     /// What it shows instead until the call is admitted: see [`wire::access::Down::Joined`].
     pub joined: Option<Ticket>,
     pub hung_up: bool,
+    /// One of the parties has said goodbye, so the call can't go on later.
+    pub is_goodbye: bool,
     /// An edge has answered with something other than that the token has expired.
     pub was_let_in: bool,
     /// Since when every edge that has answered has turned it away.
@@ -80,6 +82,7 @@ impl AdmissionState {
             ticket,
             joined: None,
             hung_up: false,
+            is_goodbye: false,
             was_let_in: false,
             turned_away: None,
             is_failover: false,
@@ -230,6 +233,7 @@ impl Attachment {
             reception: (admission.answer.is_some() || admission.hung_up)
                 .then(|| Packed(self.meter.reception())),
             is_failover: admission.is_failover,
+            is_goodbye: admission.is_goodbye && self.voucher.is_some(),
         };
         self.tell(now, edge, &attach);
         self.check_hearsay(now, edge);

@@ -295,9 +295,17 @@ impl ClientSession {
                 cx.out.counters.bad_tokens += 1;
                 return Stay::No;
             }
-            Up::Attach { epoch, standby, ticket, hung_up, video, last_mile, reception, is_failover }
-                if self.advance_to(epoch) =>
-            {
+            Up::Attach {
+                epoch,
+                standby,
+                ticket,
+                hung_up,
+                video,
+                last_mile,
+                reception,
+                is_failover,
+                is_goodbye,
+            } if self.advance_to(epoch) => {
                 self.describe_path(cx, last_mile);
                 self.attach(
                     cx,
@@ -307,6 +315,9 @@ impl ClientSession {
                     hung_up,
                     (video, Account { reception, is_failover }),
                 );
+                if is_goodbye {
+                    self.announce_ended(cx);
+                }
             }
             Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, Ending::Moved),
             Up::Mail { attempt, request } => self.post(cx, attempt, request),
@@ -398,7 +409,6 @@ impl ClientSession {
                 cx.out.tell_caller(self.id, Down::Joined(proof));
             }
         }
-        self.announce_ended(cx);
         self.repeat_changes(cx);
         if cx.edge_state.is_draining {
             self.send_away(cx);

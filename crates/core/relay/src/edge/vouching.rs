@@ -124,7 +124,6 @@ impl ClientSession {
     pub(super) fn tell_voucher(&self, cx: &mut Context) {
         if let Some(token) = self.orphaned_token(cx).filter(|&token| self.vouches_for(token)) {
             cx.out.tell_caller(self.id, Down::Vouched(cx.edge_state.seal.vouch(token, cx.unix_time())));
-            self.announce_ended(cx);
         }
     }
 
@@ -133,7 +132,7 @@ impl ClientSession {
         self.token.filter(|_| self.issuer.is_none_or(|it| !cx.view.directory.issuers.contains(&it)))
     }
 
-    /// Tells the edges of such a token if its holder has hung up, at most once a second.
+    /// Tells the edges of such a token that its holder has said goodbye, at most once a second.
     pub(super) fn announce_ended(&self, cx: &mut Context) {
         let has_hung_up = self.call_leg.as_ref().is_some_and(|it| it.stage == Stage::HungUp);
         let Some(token) = self.orphaned_token(cx).filter(|_| has_hung_up) else { return };

@@ -303,6 +303,7 @@ fn no_edge_vouches_for_a_party_that_only_rang_and_hung_up() {
     world.rogue(party).tell(&wire::access::Up::Attach {
         epoch: wire::access::Epoch { incarnation: 1, moves: 0 },
         hung_up: true,
+        is_goodbye: false,
         standby: None,
         ticket: None,
         video: Default::default(),
@@ -379,6 +380,23 @@ fn is_revived(wait_s: u64, meanwhile: fn(&mut World, &[wire::Credential; 2])) ->
     let again: Vec<_> = again.collect();
     world.run(Span::from_secs(12));
     again.iter().any(|&it| world.phone(it).placement.is_some())
+}
+
+#[test]
+fn a_call_that_was_lost_comes_back_without_its_issuer() {
+    let (mut world, none) = (three_sites(100.0), VideoRate::NONE);
+    let credentials = world.mint(none, [1, 0]);
+    let call = credentials.each_ref().map(|it| world.join(it, none));
+    world.run(Span::from_secs(2));
+    remove_issuer(&mut world);
+    let of_b = world.phone(call[1]).caller.checkpoint();
+    world.kill(call[1]);
+    world.run(Span::from_secs(70));
+    let saved = [world.phone(call[0]).caller.checkpoint(), of_b];
+    let again = credentials.iter().zip(saved).map(|(it, saved)| world.resume(it, none, saved));
+    let again: Vec<_> = again.collect();
+    world.run(Span::from_secs(12));
+    assert!(again.iter().all(|&it| world.phone(it).placement.is_some()));
 }
 
 #[test]

@@ -221,3 +221,23 @@ fn a_relay_that_stops_logs_the_calls_of_which_it_has_half_a_record() {
     assert!(fleet.stop("london/0", SIGTERM));
     assert_eq!(fleet.log("london/0").matches("call ended").count(), 1);
 }
+
+/// A party that is still closing moves when its edge stops, and is then reported again.
+#[test]
+fn a_relay_knows_the_calls_that_it_logged_just_before_it_stopped() {
+    let mut fleet = Deployment::plan(&["london"], ipv4, "");
+    fleet.start();
+    let parties =
+        fleet.mint("london", "london").map(|it| sdk::Call::join(&it, sdk::Config::default()).unwrap());
+    for party in &parties {
+        while !matches!(party.next_event(Some(Duration::from_secs(30))).unwrap(), sdk::Event::Admitted(_)) {}
+    }
+    let call = fleet.admin("london/0").calls().unwrap()[0].call.clone();
+    parties.iter().for_each(|it| it.hang_up());
+    eventually("it is logged", || fleet.log("london/0").contains("call ended"));
+    drop(parties);
+    assert!(fleet.stop("london/0", SIGTERM));
+    fleet.spawn("london/0");
+    fleet.wait_until_ready();
+    assert!(fleet.admin("london/0").record(&call).unwrap().is_some());
+}

@@ -153,6 +153,7 @@ impl Extra {
             standby: self.standby.map(|index| relay(site, index)),
             ticket: self.ticket.as_ref().map(|ticket| Ticket(ticket.to_vec())),
             hung_up,
+            is_goodbye: false,
             last_mile: None,
             video: self.request,
         })
