@@ -1,6 +1,6 @@
 # WebRTC calls that ended just before their edge's restart were never logged
 
-Status: partly mended
+Status: open
 
 **Found by** a tester.
 
@@ -8,10 +8,9 @@ Status: partly mended
 
 **Cause.** A WebRTC party is given up after 20 s of silence, so the restarted edge never sent its half. The other half said `vanished`, and a keeper drops such a half if it is alone, since its party may only have moved.
 
-**Fix.** In the last 35 s of its wait, the keeper asks all the edges that either party may turn to (`Relay::call_roll`). If each says that it knows neither, the call is logged with one half. An edge that does not answer may be cut off with the call, so silence counts for nothing. A keeper that is told to stop saves such halves for its next run.
+**An attempt that failed.** The keeper asked all the edges that either party may turn to, and logged the call if each knew neither. It also kept such halves across its restart. That mended this case.
+But a second tester showed three ways in which calls were then logged twice: every call that ended while a site was cut off for 40 s, and some around a keeper's restart. The edges rightly know nothing of a call that another keeper has counted. The second records were usable and not hit, which bent the main number, so it was undone.
 
-**Cost.** About a dozen signals and their answers, up to four times, for each call with one such half. Its record comes 90 s late.
+**Still to try.** The same, but a keeper that has counted the call must be asked too.
 
-**What is left.** The call is still lost if one of those edges stays down, or has an earlier version, or if the keeper crashes in those 90 s, or is not back within 80 s of getting its half. A keeper asks after 1,024 calls at a time. By the code, one that has counted a call and restarted counts it again, if an edge that was cut off then reports a party that had moved. No test shows these.
-
-**Tests.** `a_webrtc_call_that_ended_just_before_its_edge_restarted_is_counted` and `but_not_while_its_other_party_stays_or_may_do_so` (relay), and `operations/stock_records.py term` and `kill`.
+**Tests.** Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `operations/stock_records.py term` and `kill`. `media/twice_after_a_fault.py` showed the attempt's worst bug.

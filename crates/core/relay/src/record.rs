@@ -3,15 +3,13 @@
 //! Each direction is measured at three points. Harm that is first seen at the sender's edge was done by its last mile,
 //! at the receiver's edge by the overlay, and at the receiver by that party's last mile.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use serde::{Deserialize, Serialize};
 use wire::access::Epoch;
 use wire::reception::Reception;
-use wire::{Address, CallId, Directory, Instant, Leg, Party, RelayId, STALL, Span, mix};
+use wire::{Address, CallId, Directory, Instant, Leg, Party, STALL, Span, mix};
 
 use crate::edge::History;
-use crate::signal::{Audit, Signal};
+use crate::signal::Signal;
 use crate::{Ending, Relay};
 
 /// The role of a site's keeper of the record of `call`. With the call's own hash, that would be its first edge.
@@ -19,42 +17,7 @@ pub(crate) fn keeper_role(call: CallId) -> u64 {
     mix(call.0, 1)
 }
 
-/// The calls that a keeper has last asked after, each with the edges that have yet to say that they know nothing of it.
-#[derive(Default)]
-pub(crate) struct RollCalls(BTreeMap<CallId, BTreeSet<RelayId>>);
-
-impl RollCalls {
-    pub fn on_nobody(&mut self, call: CallId, edge: RelayId) {
-        self.0.get_mut(&call).into_iter().for_each(|edges| _ = edges.remove(&edge));
-    }
-}
-
 impl Relay {
-    /// Asks after the calls of these `halves`, and returns those that no edge knew when they were last asked after.
-    ///
-    /// A party that has vanished may only have moved, and the other party's half is lost if its edge restarts. So such a
-    /// call is over only if every edge that either may turn to says so. Silence shows nothing.
-    pub fn call_roll(&mut self, now: Instant, halves: &[LegReport]) -> Vec<CallId> {
-        let last = std::mem::take(&mut self.roll_calls.0);
-        for half in halves {
-            let (call, directory) = (half.call(), &self.parts.view.directory);
-            let ends = half
-                .history
-                .moves
-                .iter()
-                .flat_map(|it| it.path.sites().last().into_iter().chain([&it.edge.site]));
-            let sites: BTreeSet<_> = ends.copied().collect();
-            let edges: BTreeSet<_> =
-                sites.into_iter().flat_map(|site| directory.ice_candidates(site, call)).collect();
-            edges
-                .iter()
-                .for_each(|&edge| self.parts.out.tell(edge, Signal::Audit(Audit::RollCall(half.leg))));
-            self.roll_calls.0.insert(call, edges);
-        }
-        self.handle_signals(now);
-        last.into_iter().filter(|(_, edges)| edges.is_empty()).map(|(call, _)| call).collect()
-    }
-
     /// Sends `report` to its keeper if this relay only stood in for that, and says whether it did.
     pub fn return_report(&mut self, now: Instant, report: LegReport) -> bool {
         let (me, neighbours) = (self.parts.view.me, &self.parts.neighbours);
@@ -111,8 +74,6 @@ pub struct Reports {
     is_counted: bool,
     /// Its half was passed on to the keeper that this relay stood in for.
     is_returned: bool,
-    /// No edge has either party.
-    is_deserted: bool,
 }
 
 impl Reports {
@@ -143,11 +104,6 @@ impl Reports {
         self.parties[0].as_ref().xor(self.parties[1].as_ref())
     }
 
-    /// That report, if this keeper would count the call once it knew that it is over.
-    pub fn half_in_doubt(&self) -> Option<&LegReport> {
-        self.open_half().filter(|it| it.ending == Ending::Vanished && !it.is_spare && !self.is_deserted)
-    }
-
     /// That report, if it has been neither counted nor passed on.
     pub fn open_half(&self) -> Option<&LegReport> {
         self.half().filter(|_| !self.is_counted && !self.is_returned)
@@ -161,11 +117,6 @@ impl Reports {
     /// Leaves the call to the keeper that was sent its half, unless the other half comes here too: that keeper is gone again.
     pub fn note_returned(&mut self) {
         self.is_returned = true;
-    }
-
-    /// Notes that [no edge has either party](Relay::call_roll).
-    pub fn note_deserted(&mut self) {
-        self.is_deserted = true;
     }
 
     /// Whether it is settled which keeper counts the call.
@@ -196,8 +147,7 @@ impl Reports {
         }
         let reports = || self.parties.iter().flatten();
         let is_first = reports().next().is_some_and(|it| !it.is_spare);
-        let is_over =
-            self.is_complete() || self.is_deserted || reports().any(|it| it.ending != Ending::Vanished);
+        let is_over = self.is_complete() || reports().any(|it| it.ending != Ending::Vanished);
         is_over && !std::mem::replace(&mut self.is_counted, true) && is_first
     }
 
@@ -397,7 +347,7 @@ mod tests {
         let mut keeper = Reports::default();
         assert!(!counts(&mut keeper, Party::A, 0, false));
         keeper.note_returned();
-        keeper.note_deserted();
+        keeper.parties.iter_mut().flatten().for_each(|half| half.ending = Ending::HungUp);
         assert!(keeper.open_half().is_none() && !keeper.take_count());
         assert!(counts(&mut keeper, Party::B, 0, false));
     }

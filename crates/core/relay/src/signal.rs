@@ -133,10 +133,6 @@ pub(crate) enum Audit {
     Restarted(Leg),
     /// To a caller's other edges: "the issuer of this token has been removed, and its holder had hung up at this date."
     Ended { leg: Leg, token: TokenDigest, date: u64 },
-    /// A record's keeper to the edges of a call: "has any party of this leg's call a session with you?"
-    RollCall(Leg),
-    /// The answer, if none has.
-    Nobody(Leg),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,7 +195,6 @@ impl Envelope {
             | Signal::Ice(ice::Message::UnknownPassword { leg, .. } | ice::Message::Password { leg, .. })
             | Signal::Ice(ice::Message::Absent { leg, .. } | ice::Message::Floor { leg, .. })
             | Signal::Ice(ice::Message::Moved { leg, .. })
-            | Signal::Audit(Audit::RollCall(leg))
             | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
             | Signal::Audit(Audit::Resumed { leg, .. } | Audit::Released(leg, _) | Audit::Restarted(leg))
             | Signal::Audit(
@@ -270,7 +265,7 @@ impl Signal {
             | Self::Audit(
                 Audit::Lowered { .. } | Audit::Forgotten { .. } | Audit::Clock(_) | Audit::Restarted(_),
             )
-            | Self::Audit(Audit::Ended { .. } | Audit::RollCall(_) | Audit::Nobody(_))
+            | Self::Audit(Audit::Ended { .. })
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {

@@ -51,7 +51,6 @@ pub(crate) async fn record(node: Arc<Node>, mut news: mpsc::Receiver<(u8, Event)
             Some(news) = news.recv() => news,
             _ = sweep.tick() => {
                 return_halves(&node).await;
-                call_roll(&node).await;
                 log_overdue(&node, clock.now());
                 continue;
             }
@@ -94,25 +93,14 @@ pub(crate) async fn return_halves(node: &Node) {
     }
 }
 
-/// Finds out which calls are over, of those whose only report is of a party that vanished.
-async fn call_roll(node: &Node) {
-    let halves = node.records().halves_in_doubt(node.services.clock.now());
-    let deserted = node.lanes.first().ask(move |lane, now| lane.relay.call_roll(now, &halves));
-    for call in timeout(STOP_WAIT, deserted).await.ok().flatten().unwrap_or_default() {
-        node.records().note_deserted(call);
-    }
-}
-
 fn halves_file(node: &Node) -> PathBuf {
     node.settings().config.directory.with_added_extension("halves")
 }
 
-/// Reads which calls the last run logged lately, and which it had yet to.
+/// Reads which calls the last run logged lately.
 pub(crate) fn restore_halves(node: &Node) {
     let halves = std::fs::read(halves_file(node)).ok().and_then(|bytes| wire::decode(&bytes).ok());
-    let (clock, settings) = (node.services.clock, node.settings());
-    let unix_time = clock.unix().as_secs();
-    node.records().restore(clock.now(), halves.unwrap_or_default(), unix_time, &settings.listing.directory);
+    node.records().restore(halves.unwrap_or_default(), node.services.clock.unix().as_secs());
 }
 
 /// Logs every record that is waiting, and notes those for the next run. The disk may hang, so that is not waited for long.
@@ -121,7 +109,7 @@ pub(crate) async fn close_records(node: &Node) {
     let (halves, file) = (node.records().save(node.services.clock.unix().as_secs()), halves_file(node));
     let (done, is_done) = oneshot::channel();
     let write = move || {
-        done.send(if halves.iter().all(Vec::is_empty) {
+        done.send(if halves.is_empty() {
             remove_file(file)
         } else {
             std::fs::write(file, wire::encode(&halves))

@@ -12,23 +12,11 @@ const KEPT: usize = 16_384;
 /// How long the other party's report is waited for. A caller gives a call up after a minute of silence.
 const PATIENCE: Span = Span::from_secs(90);
 
-/// For so long at the end of that wait, the edges are asked whether a party that vanished has only moved.
-const ROLL_CALL: Span = Span::from_secs(35);
-
-/// The most calls that are asked after at once, in about a dozen signals each.
-const MOST_ASKED: usize = 1_024;
-
 /// For how many seconds after its party left a half that was logged is remembered across a restart.
 const SAVED_FOR_S: u64 = 600;
 
-/// The same for one that is still in doubt. Any later, a sibling may have logged the call with the other half.
-const DOUBT_SAVED_FOR_S: u64 = 80;
-
 /// The same for a whole record. A party that is still closing moves, and its next edge reports it again.
 const WHOLE_SAVED_FOR_S: u64 = 120;
-
-/// What a run leaves for the next: the reports that it has logged, and the halves that are in doubt.
-pub(crate) type Saved = [Vec<LegReport>; 2];
 
 /// Counts of ended calls. Each is counted by one relay, so they can be summed over the fleet.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -85,53 +73,29 @@ impl Records {
         self.waiting.iter().filter_map(|(_, call)| self.calls[call].open_half()).cloned().collect()
     }
 
-    /// The halves that will soon be given up, and be dropped unless their calls are known to be over.
-    pub fn halves_in_doubt(&self, now: Instant) -> Vec<LegReport> {
-        let due = self.waiting.iter().take_while(|(until, _)| now + ROLL_CALL >= *until);
-        due.filter_map(|(_, call)| self.calls[call].half_in_doubt()).take(MOST_ASKED).cloned().collect()
-    }
-
-    /// Notes that no edge has either party of `call`.
-    pub fn note_deserted(&mut self, call: CallId) {
-        self.calls.get_mut(&call).into_iter().for_each(Reports::note_deserted);
-    }
-
     /// Notes that the half of `call` has been sent to its keeper.
     pub fn note_returned(&mut self, call: CallId) {
         self.calls.get_mut(&call).into_iter().for_each(Reports::note_returned);
     }
 
-    /// What the next run must know, or it would log a call again when a half comes, or never log it.
-    pub fn save(&self, unix_time: u64) -> Saved {
+    /// What the next run must know, or it would log a call again when a half comes.
+    pub fn save(&self, unix_time: u64) -> Vec<LegReport> {
         let counted = || self.calls.values().filter(|it| it.is_counted());
-        let halves = counted().filter_map(Reports::half).filter(|it| is_within(SAVED_FOR_S, it, unix_time));
-        let is_recent = |it: &LegReport| is_within(WHOLE_SAVED_FOR_S, it, unix_time);
-        let wholes = counted().filter(|it| it.half().is_none() && it.all().any(is_recent));
-        let in_doubt = self.calls.values().filter_map(Reports::half_in_doubt);
-        [
-            halves.chain(wholes.flat_map(Reports::all)).cloned().collect(),
-            in_doubt.filter(|it| is_within(DOUBT_SAVED_FOR_S, it, unix_time)).cloned().collect(),
-        ]
+        let halves = counted().filter_map(Reports::half).filter(|it| is_recent(it, unix_time));
+        let is_young = |it: &LegReport| unix_time.saturating_sub(it.ended()) < WHOLE_SAVED_FOR_S;
+        let wholes = counted().filter(|it| it.half().is_none() && it.all().any(is_young));
+        halves.chain(wholes.flat_map(Reports::all)).cloned().collect()
     }
 
     /// Takes up what the last run has saved.
-    pub fn restore(
-        &mut self,
-        now: Instant,
-        [halves, in_doubt]: Saved,
-        unix_time: u64,
-        directory: &Directory,
-    ) {
-        for half in halves.into_iter().filter(|it| is_within(SAVED_FOR_S, it, unix_time)).take(KEPT) {
+    pub fn restore(&mut self, halves: Vec<LegReport>, unix_time: u64) {
+        for half in halves.into_iter().filter(|it| is_recent(it, unix_time)).take(KEPT) {
             let reports = self.calls.entry(half.call()).or_insert_with(|| {
                 self.order.push_back(half.call());
                 Reports::default()
             });
             reports.add(half);
             reports.leave_count();
-        }
-        for half in in_doubt.into_iter().filter(|it| is_within(DOUBT_SAVED_FOR_S, it, unix_time)) {
-            self.add(now, half, directory);
         }
     }
 
@@ -155,7 +119,6 @@ impl Records {
     }
 }
 
-/// Whether its party left less than so many `seconds` ago.
-fn is_within(seconds: u64, half: &LegReport, unix_time: u64) -> bool {
-    unix_time.saturating_sub(half.ended()) < seconds
+fn is_recent(half: &LegReport, unix_time: u64) -> bool {
+    unix_time.saturating_sub(half.ended()) < SAVED_FOR_S
 }

@@ -77,18 +77,6 @@ impl Edge {
         }
     }
 
-    /// Tells a record's `keeper` if neither party of the call of `leg` is known here, not even as a standby knows it.
-    pub fn on_roll_call(&self, parts: &mut Parts, keeper: RelayId, leg: Leg) {
-        let is_known = |leg| {
-            parts.ports.contains_key(&leg)
-                || parts.webrtc.agent.has_session(leg)
-                || self.edge_state.absentees.contains_key(&leg)
-        };
-        if !is_known(leg) && !is_known(leg.other()) {
-            parts.out.tell(keeper, Signal::Audit(Audit::Nobody(leg)));
-        }
-    }
-
     pub fn on_found(&mut self, now: Instant, parts: &mut Parts, leg: Leg) {
         if let Some(absentee) = self.edge_state.absentees.remove(&leg) {
             self.edge_state.local_reservations.release(absentee.held);

@@ -1,0 +1,34 @@
+"""One relay is paused (`pause`) or cut off (`cut`), or its whole site is cut off (`site`), for 40 s. Its callers move, and
+hang up meanwhile. Control: no fault."""
+import re
+from rig import *
+
+
+def story():
+    fleet = Fleet(["london", "london", "paris", "paris", "rome", "rome"])
+    pairs = [fleet.call("london", "paris") for _ in range(12)]
+    until(lambda: all(party.hears(0) > 100 for pair in pairs for party in pair), 30, "media")
+    heal, relay, since = lambda: None, fleet.relays["london/0"], time.time()
+    if CONTROL:
+        pass
+    elif "pause" in WORDS:
+        relay.send_signal(signal.SIGSTOP)
+        heal = lambda: relay.send_signal(signal.SIGCONT)
+    else:
+        ips = "{ " + ", ".join(fleet.ip[it] for it in ["london/0", "london/1"][: 1 + ("site" in WORDS)]) + " }"
+        heal = drop(f"ip saddr {ips} ip daddr != {ips}", f"ip daddr {ips} ip saddr != {ips}")
+    time.sleep(8)
+    until(lambda: all(party.hears(time.time() - 1) > 25 for pair in pairs for party in pair), 10, "media after the fault")
+    [b.process.send_signal(signal.SIGINT) for _, b in pairs]
+    until(lambda: all(party.got("ended") for pair in pairs for party in pair), 30, "the ends")
+    time.sleep(max(since + 40 - time.time(), 0))
+    heal()
+    time.sleep(125)
+    lines = [(name, line) for name in fleet.ip for line in open(fleet.folder(name) + "/log") if "call ended" in line]
+    calls = [re.search(r'call\W+([0-9a-f]{8,})', line)[1] for _, line in lines]
+    twice = sorted({call for call in calls if calls.count(call) > 1})
+    [print(name, line[:520].strip()) for call in twice[:1] for name, line in lines if call in line]
+    return len(lines) != len(pairs) or twice, f"{len(lines)} records of {len(pairs)} calls; {len(twice)} calls were logged more than once"
+
+
+main(story)
