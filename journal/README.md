@@ -156,7 +156,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
+- [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
+- [A shared output, or a named pipe, can repeat the last message](bug-a-shared-output-repeats-a-message.md)
 - [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [A store of the last version reports a loss that did not happen](bug-an-earlier-host-reports-a-false-loss.md)
@@ -166,6 +168,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Ledgers held more than the running calls, 40 s after a link had flapped](bug-ledgers-hold-too-much-after-flaps.md)
 - [More than the excess leaves a congested link](bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](bug-news-too-slow-for-video.md)
+- [One repeated packet makes a later failover last over a second](bug-one-repeat-slows-a-later-failover.md)
 - [A failover's replayed audio holds up the video of other calls](bug-replayed-audio-held-up-video.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
 - [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
@@ -196,7 +199,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
 - [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
 - [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
-- [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
 - [A party's restart wiped a cut from its call's record](bug-a-restart-wiped-a-cut-from-the-record.md)
 - [A WebRTC party that came back to its call was admitted to a full link](bug-a-returning-party-had-no-grant.md)
 - [After any second offer, Chromium has no standby](bug-a-second-offer-costs-chromium-its-standby.md)
@@ -291,6 +293,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A claim on the way home could keep its own call out](bug-a-claim-kept-its-own-call-out.md)
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
 - [A clock that was put right was not believed](bug-a-clock-that-was-put-right-was-not-believed.md)
+- [A restart while a party was closing logged its call twice](bug-a-closing-party-was-logged-again.md)
 - [`deny` and `join` destroyed an edit that was saved while they ran](bug-a-command-destroyed-an-edit.md)
 - [A comment was taken for the directory's record](bug-a-comment-was-taken-for-the-record.md)
 - [A confirmed denial was lost, or undone by another operator](bug-a-confirmed-denial-was-lost.md)
@@ -329,6 +332,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A silence that lasts until the hang-up is blamed on the listener's last mile](bug-a-final-silence-is-blamed-on-the-last-mile.md)
 - [A party that had joined without a record was taken for one that never had](bug-a-first-join-was-taken-for-no-join.md)
 - [A link that flaps stops new calls on its site's other links](bug-a-flapping-link-stops-new-calls.md)
+- [One flipped bit in one database made the cell report a loss](bug-a-flipped-index-passed-for-a-loss.md)
 - [A folder that was dated in the future passed for a backup](bug-a-folder-from-the-future-passed-for-a-backup.md)
 - [A former state file was given up too early](bug-a-former-state-was-given-up-too-early.md)
 - [A witness that could not be written hid a restore](bug-a-frozen-witness-hid-a-restore.md)
@@ -345,6 +349,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page's hang-up overtook the messages before it](bug-a-hang-up-overtook-a-pages-messages.md)
 - [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
 - [A TURN client that had never met its peer reached the port's next owner](bug-a-hello-reached-a-ports-next-owner.md)
+- [A gate went on hiding its log, and acknowledged mail was lost with only one disk gone](bug-a-hidden-log-passed-for-an-empty-disk.md)
 - [A host was given another host's configuration](bug-a-host-got-anothers-configuration.md)
 - [A host stood down though its sound disk had the only copy](bug-a-host-stood-down-with-the-only-copy.md)
 - [One follower's hung disk stopped the whole cell](bug-a-hung-follower-stopped-its-cell.md)
@@ -370,6 +375,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A short stall of a site's only relay cost a call its video](bug-a-lone-relays-stall-cost-video.md)
 - [Two who recorded a loss at once could leave the earlier time](bug-a-loss-could-be-backdated.md)
 - [A loss that was dated in the future spoiled every call until then](bug-a-loss-was-dated-in-the-future.md)
+- [Without its issuer, a call that was lost could not come back](bug-a-lost-call-was-taken-for-a-hang-up.md)
 - [A device that was left behind hung up the call](bug-a-lost-device-hung-up-the-call.md)
 - [A page that had been offline hung up a call that went on elsewhere](bug-a-lost-page-hung-up-a-live-call.md)
 - [A page that was lost gave a dropped message's number to a later one](bug-a-lost-page-reused-numbers.md)
@@ -462,6 +468,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A sound store steps out for a damaged one](bug-a-sound-copy-gives-way-to-damage.md)
 - [A space in a site's name made voters of relays that had never run](bug-a-space-in-a-sites-name-made-voters.md)
 - [A stale ticket started a call that its token could not](bug-a-stale-ticket-started-a-call.md)
+- [A stand-in keeper gave up its half, and the call had no record](bug-a-stand-in-gave-up-its-half.md)
 - [A relay behind a starved link kept its lease without a denial](bug-a-starved-link-hides-a-denial.md)
 - [A state file kept an old ticket](bug-a-state-file-kept-an-old-ticket.md)
 - [A state file could be readable by others, or be a device](bug-a-state-file-kept-its-drafts-mode.md)
@@ -596,6 +603,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Link state fed on itself, and a short pause left a half-idle fleet collapsed](bug-link-state-storm.md)
 - [Messages that a cell had lost were called delivered](bug-lost-messages-were-called-delivered.md)
 - [Acknowledged mail expired while its token was good](bug-mail-expired-before-its-token.md)
+- [One user's mail passed for a database's meta page](bug-mail-passed-for-a-meta-page.md)
 - [Media that keeps to the documents is over its reservation](bug-media-within-its-rate-is-over-its-reservation.md)
 - [A state file filled its own disk, and messages stopped for good](bug-messages-stop-after-a-full-disk.md)
 - [Most relays could start together without a confirmed change](bug-most-relays-start-without-a-change.md)

@@ -12,6 +12,8 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - Two messages were once missing between `connect` and a C program. That program's short `write` is the likely cause. It did not repeat in 300 calls.
 
 **Pages and backends**
+- A page on an uplink of 64 kbit/s still floods it, and nothing is acknowledged (seen).
+- Storage of `072be367` that has ended as `lost`, with a goodbye, would put `lost` into the record for new tabs.
 - A page whose call was admitted gets only an `error` for an expired token. So after its call was lost it can still store new messages, for a day.
 - A listener whose `send` throws once, for `isFull` or a full storage, holds up later messages until another listens, though the cause has passed.
 - With one file, a new tab was not told of a hang-up whose goodbye an earlier tab had (seen in 7 calls of 81).
@@ -29,6 +31,9 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - A proxy of `857a11e` takes a date that was brought back for a restore, and would raise it again.
 
 **Relays**
+- Rolling restarts beside relays of `072be367` lost one record in each of two runs (seen). A pause of every relay for 35 s is blamed on a last mile (seen).
+- A WebRTC party with a stale ticket that counts as returning may never be admitted.
+- A cut of the only link of two distant sites stopped media for up to 2.4 s, on busy cores (seen).
 - `has_hung_up_elsewhere` ignores dates, and `Neighbours::is_slow` can compare against a stale trunk. A split site of eight leaves some new calls unanswered (seen).
 - Relays of `072be367` count the signals of later ones as malformed (seen). Vouchers and tickets are judged by different clocks.
 - With longer faults than it has, the test of healing missed some audio on one seed of 90 (seen).
@@ -54,6 +59,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - The watchdog does not watch the threads `turn-streams`, `tunnel` and `web`, or the acceptors.
 
 **The operator's tools**
+- No alert, and no line of `status`, shows a store that is out, or databases that differ.
 - `meshline fleet` of `072be367` drops `authority` from a cell's record, and no later run learns it again (seen).
 - A store's address is noted before its cell is published, so a DNS entry that is then corrected is ignored.
 - A site that is put back can lose former neighbours (seen).
