@@ -11,7 +11,8 @@ The third, which had lagged, started the cell alone, and the receiver got none o
 
 **Fix.** A gate stops hiding its log when a look at the others fails, or takes over a second (`store/gate/earlier.rs`). Until a look succeeds it says that it is inside, and no version starts a cell then.
 A first try stayed inside until both others waited. That kept the cell down, since a store comes back to the gate only if it sees another wait.
+A second tester then lost the mail by pausing the gate, whose port answered before it had looked again. So the port itself says that it is inside, from 2 s after the look that decided.
 
-**Cost.** This rests on time: the gate must look while the replaced store is off, and decide again between two polls of a host. A gate of `857a11e` can't be asked to wait for that.
+**Cost.** This rests on time: no disk may be replaced within 2 s, and the gate must decide again between two polls of a host. A gate of `857a11e` can't be asked to wait for that.
 
-**Tests.** `a_log_stays_hidden_only_while_both_others_answer` (`store/gate/earlier.rs`), and the cases of `restores/hidden.py`.
+**Tests.** `a_log_stays_hidden_only_while_both_others_answer` (`store/gate/earlier.rs`), `nor_does_the_port_of_a_gate_that_was_paused_go_on_hiding_it`, and the cases of `restores/hidden.py` and `restores/hidden_and_paused.py`.

@@ -1,8 +1,8 @@
 """A1 joins, and loses its network before the answer to its first record. The party joins again as A2, B joins, and they talk. While the cell is down, A1's network comes back.
-Control: the cell stays up. With `start`, the parties are $START."""
+Control: the cell stays up."""
 from rig import *
 def story():
-    f = Fleet(cell=True); program = os.environ["START"] if "start" in WORDS else None; P = lambda it: Party(it, talks=True, program=program)
+    f = Fleet(cell=True); program = None; P = lambda it: Party(it, talks=True, program=program)
     files = [f.mint() for _ in range(4)]; f.signal(signal.SIGSTOP, *f.stores)
     olds = [P(a) for a, _ in files]; time.sleep(.5); heals = [it.cut() for it in olds]; f.signal(signal.SIGCONT, *f.stores); time.sleep(4)
     news = [P(a) for a, _ in files]; time.sleep(2); bs = [P(b) for _, b in files]

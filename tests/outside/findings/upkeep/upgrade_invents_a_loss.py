@@ -38,7 +38,7 @@ async def story(tb):
         print(*(l for f in fleet.folder.glob("*.log") for l in f.read_text().splitlines() if "clocks are behind" in l))
 
 own_network()
-out = Path(f"/tmp/t-check-scratch/upgrade-{os.getpid()}")
+out = Path(f"/tmp/meshline-upgrade-{os.getpid()}")
 asyncio.run(story(Testbed(Path(OLD), out, random.Random(1), Verdicts())))
 print(f'{sum(bad)} of {len(bad)} calls were told of a loss')
 shutil.rmtree(out); sys.exit(int(any(bad)))

@@ -35,8 +35,10 @@ pub async fn publish(
             sleep(SLOWEST_REPORT).await;
             continue;
         };
-        let report =
-            Report { uptime_ms: Some(began.elapsed().as_millis() as u64), ..report.borrow().clone() };
+        let report = Report {
+            uptime_ms: Some(began.elapsed().as_millis() as u64),
+            ..report.borrow().clone().told_at(Instant::now())
+        };
         let (tls, lender) = (tls.clone(), lender.clone());
         readers.spawn(async move {
             let mut reader = timeout(SLOWEST_REPORT, greet(stream, tls, &report)).await??;

@@ -46,6 +46,9 @@ pub struct Report {
     /// Its monotonic clock, as it answers.
     #[serde(default)]
     pub uptime_ms: Option<u64>,
+    /// Until when it may show no log though it has one. The gate may be paused, and its port then answers before it looks again.
+    #[serde(skip)]
+    pub hides_log_until: Option<tokio::time::Instant>,
     /// Whether its disk [may be a backup](super::age), and it has not served since.
     #[serde(default)]
     pub is_stale: bool,
@@ -99,6 +102,12 @@ pub struct StoreStatus {
 }
 
 impl Report {
+    /// What may be said of it `now`. No cell starts beside a store that is inside.
+    pub fn told_at(self, now: tokio::time::Instant) -> Self {
+        let has_lapsed = self.visit().is_some() && self.hides_log_until.is_some_and(|until| now >= until);
+        if has_lapsed { Self { phase: Phase::Inside { invitation: None }, ..self } } else { self }
+    }
+
     /// Its visit, if it is waiting.
     pub fn visit(&self) -> Option<u64> {
         match self.phase {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::store::plan::{Disk, candidates};
 use crate::store::report::Report;
@@ -34,6 +34,11 @@ impl Restraint {
     /// for an empty disk, which is safe only beside the two disks that it was hidden for.
     pub fn lapses(&mut self, others: Option<&[Report; 2]>) -> bool {
         others.is_none() && std::mem::take(&mut self.hides_log)
+    }
+
+    /// Until when the log may stay hidden, on the strength of a look that began at `looked`. That allows for it and the next.
+    pub fn hides_until(&self, looked: Instant) -> Option<Instant> {
+        self.hides_log.then(|| looked + 2 * LAPSE)
     }
 
     /// What a `look` at the others finds. While the log is hidden, one that is slow finds nothing.
@@ -117,6 +122,14 @@ mod tests {
         assert!(!restraint.lapses(prompt) && restraint.hides_log);
         let slow = restraint.bound(std::future::pending()).await;
         assert!(restraint.lapses(slow) && !restraint.hides_log);
+    }
+
+    #[test]
+    fn nor_does_the_port_of_a_gate_that_was_paused_go_on_hiding_it() {
+        let (restraint, looked) = (Restraint { hides_log: true, ..Restraint::default() }, Instant::now());
+        let report = Report { hides_log_until: restraint.hides_until(looked), ..waiting(0, 50, 7) };
+        assert!(report.clone().told_at(looked + LAPSE).visit().is_some());
+        assert!(report.told_at(looked + 2 * LAPSE).visit().is_none());
     }
 
     #[test]
