@@ -1,6 +1,6 @@
 # A gate went on hiding its log, and acknowledged mail was lost with only one disk gone
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester, before any release had it.
 
@@ -15,4 +15,7 @@ A second tester then lost the mail by pausing the gate, whose port answered befo
 
 **Cost.** This rests on time: no disk may be replaced within 2 s, and the gate must decide again between two polls of a host. A gate of `857a11e` can't be asked to wait for that.
 
-**Tests.** `a_log_stays_hidden_only_while_both_others_answer` (`store/gate/earlier.rs`), `nor_does_the_port_of_a_gate_that_was_paused_go_on_hiding_it`, and the cases of `restores/hidden.py` and `restores/hidden_and_paused.py`.
+**What is left.** One failed look shows the log again, until all three wait. The gate of `857a11e` can stand down meanwhile, and [the last write is then lost](bug-a-damaged-stores-last-write-was-dropped.md) as before, with no error. The second tester showed that with well-timed resets of the third gate's port.
+The gate should remember that it owes a decision, and newer gates should see a hidden log. That is untried.
+
+**Tests.** `restores/lapse.py blip` is expected to fail. `a_log_stays_hidden_only_while_both_others_answer` (`store/gate/earlier.rs`), `nor_does_the_port_of_a_gate_that_was_paused_go_on_hiding_it`, and the cases of `restores/hidden.py` and `restores/hidden_and_paused.py`.

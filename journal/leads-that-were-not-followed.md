@@ -22,6 +22,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - Neither example backend tightens the mode of a credential file that exists.
 
 **Stores**
+- `must_hide` in a gate never lapses.
 - `vouched` in a proxy's mark never falls, so one excursion far ahead, of a proxy and the backend together, dates every later loss there. That call's token stays good until then, so no earlier date is safe.
 - `embedded.rs` moves a file's `made` back for good, on one clock that is behind. A file acknowledges nothing.
 - A flipped key of a countdown once gave no verdict on which store is damaged, so the third stayed out (seen). `--check` and a start both accept an empty `cell-N-ca.pem` (seen).
@@ -31,6 +32,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - A proxy of `857a11e` takes a date that was brought back for a restore, and would raise it again.
 
 **Relays**
+- A stand-in keeper forgets a returned half when it restarts. A keeper restores only about 8,192 whole records.
 - Rolling restarts beside relays of `072be367` lost one record in each of two runs (seen). A pause of every relay for 35 s is blamed on a last mile (seen).
 - A WebRTC party with a stale ticket that counts as returning may never be admitted.
 - A cut of the only link of two distant sites stopped media for up to 2.4 s, on busy cores (seen).

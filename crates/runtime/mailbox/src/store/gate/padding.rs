@@ -16,14 +16,16 @@ use crate::store::wal::Wal;
 /// A database that claims to be further ahead than this is damaged. That is an hour of a busy cell.
 const FURTHEST_AHEAD: u64 = 4_000_000;
 
-/// Whether the database at `place` only claims to be ahead of its log. If its disk is no backup, and the other two are
-/// sound, one of those has every entry that was committed. That one copies the rest of this log, and then hosts.
+/// Whether the database at `place` only claims to be ahead of its log. Two logs that are no backups have every entry that
+/// was committed between them. If the other two stores are fit, one of them copies the rest of this log, and then hosts.
 pub fn is_damaged(all: [&Report; 3], place: usize) -> bool {
-    let is_sound = |other: &Report| other.log().is_some() && !other.is_unfit && !other.is_stale;
-    let are_others_sound = [1, 2].iter().all(|step| is_sound(all[(place + step) % 3]));
-    all[place].log().filter(|log| log.is_overtaken()).is_some_and(|log| {
-        log.applied - log.index > FURTHEST_AHEAD || !all[place].is_stale && are_others_sound
-    })
+    let is_fit = |other: &Report| other.log().is_some() && !other.is_unfit;
+    let are_others_fit = [1, 2].iter().all(|step| is_fit(all[(place + step) % 3]));
+    let backups = all.iter().filter(|it| it.is_stale).count();
+    all[place]
+        .log()
+        .filter(|log| log.is_overtaken())
+        .is_some_and(|log| log.applied - log.index > FURTHEST_AHEAD || backups <= 1 && are_others_fit)
 }
 
 /// Whether a database has applied entries that the `host`'s log lacks. Those were committed, and may have been acknowledged.
@@ -87,6 +89,9 @@ mod tests {
         for applied in [50 + (1 << 8), 50 + (1 << 24)] {
             assert!(!has_applied_more([&sound, &sound, &store(applied, false)], 0));
             assert!(!has_applied_more([&store(applied, false), &sound, &sound], 1));
+            // One store has been off for long.
+            assert!(!has_applied_more([&sound, &store(50, true), &store(applied, false)], 0));
+            assert!(!has_applied_more([&sound, &sound, &store(applied, true)], 0));
         }
     }
 
@@ -94,8 +99,8 @@ mod tests {
     fn a_database_that_may_be_right_shows_a_loss() {
         let (sound, ahead) = (store(50, false), store(60, false));
         let empty = Report { phase: Phase::Waiting { visit: 1, log: None }, ..sound.clone() };
-        assert!(has_applied_more([&sound, &sound, &store(60, true)], 0));
-        for third in [&empty, &ahead, &store(50, true)] {
+        assert!(has_applied_more([&sound, &store(50, true), &store(60, true)], 0));
+        for third in [&empty, &ahead] {
             assert!(has_applied_more([&sound, third, &ahead], 0));
         }
     }
