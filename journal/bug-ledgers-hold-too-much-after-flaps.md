@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** the tests.
+
 **How it showed.** The test of healing now has muted parties, small packets, replaced hosts and rotated keys. Of its first 892 seeds, two ended with one or two streams more on the links than the calls' paths need. Every party was heard, and was allowed its video.
 On both, the last fault cut one link three times, and a party was muted.
 
