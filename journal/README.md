@@ -492,6 +492,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A successor sent a departed party's media to the address's next owner](bug-a-successor-took-an-echo-for-the-party.md)
 - [A tab that woke overwrote a later tab's storage](bug-a-tab-that-woke-overwrote-the-storage.md)
 - [A tab that woke was handed a message that a later tab had had](bug-a-tab-that-woke-repeated-a-message.md)
+- [A test cut a follower off before it could be cut off](bug-a-test-cut-a-follower-off-too-soon.md)
 - [A test of a damaged leader failed now and then](bug-a-test-of-a-damaged-leader-waited-for-one-store.md)
 - [A test of the directory's spread failed by chance](bug-a-test-of-spreading-failed-by-chance.md)
 - [A token that was extended by over a day found no trace of earlier mail](bug-a-token-that-outlasts-its-mail.md)
