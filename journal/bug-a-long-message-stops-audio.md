@@ -17,4 +17,4 @@ On an uplink that has never shown a queue of 2 ms, it begins with room for the l
 At 64 kbit/s with a queue of 1 s, several long messages can still jam the uplink, with or without a hang-up. They then stay unacknowledged. In one such story the window stayed open while the party went to and fro between its edges.
 The edge's side of a thin downlink has no such window. That has not been tried.
 
-**Tests.** `a_long_message_on_a_thin_uplink_leaves_room_for_audio` (caller), and `control/thin_link.py uplink`. Expected to fail: `known_issue_long_messages_can_jam_an_uplink_of_64_kbps`.
+**Tests.** `a_long_message_on_a_thin_uplink_leaves_room_for_audio` (caller), and `control/thin_link.py uplink`. Expected to fail: `known_issue_long_messages_can_jam_an_uplink_of_64_kbps` and `known_issue_a_long_message_on_a_thin_downlink_stops_audio`.

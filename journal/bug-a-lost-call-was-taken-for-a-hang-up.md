@@ -1,6 +1,6 @@
 # Without its issuer, a call that was lost could not come back
 
-Status: mended; a party whose ticket is refused is still not told
+Status: mended
 
 **Found by** a tester.
 
@@ -10,6 +10,6 @@ Status: mended; a party whose ticket is refused is still not told
 
 **Fix.** `Attach` says whether there was a goodbye, and only that is announced. Only a caller with a voucher adds the field, so the signals of other calls are as before.
 
-**What is left.** A call that hangs up with an earlier library, or before its voucher has come, can be revived for five minutes, as it could before. A party that is revived from a copy of its state after a real hang-up is refused, but not told, since no refusal of a ticket is final. No test shows either.
+**What is left.** A call that hangs up with an earlier library, or before its voucher has come, can be revived for five minutes, as it could before. A party that is revived from a copy of its state after a real hang-up is refused, and [told so after a minute](bug-a-stale-ticket-started-a-call.md).
 
 **Tests.** `a_call_that_was_lost_comes_back_without_its_issuer` (relay), and `relays/lost_is_no_hang_up.py` among [the findings' cases](../tests/outside/findings/README.md).

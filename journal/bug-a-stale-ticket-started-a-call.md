@@ -12,6 +12,7 @@ Status: mended
 
 **Cost.** A call whose tokens have expired is lost if both parties move at once to relays that take their tickets for stale by mistake. Their clocks must be five minutes ahead, and not by a step that they have seen.
 
-**What is left.** The library takes no such refusal for final while it has a ticket, so its app is not told. By the code it waits for ten minutes, as when it rings, and then ends as `lost`.
+**Telling the app.** The library takes no such refusal for final while it has a ticket, since an edge's clock may be wrong. The parties heard each other's notes, so neither gave up, and their apps were told nothing.
+Now a run that came with a ticket, and has been refused and never admitted, is `refused` as `expired` a minute after its start (`is_ticket_refused`). That is as long as it waits for a silent party.
 
-**Tests.** `an_old_ticket_starts_no_call_that_its_token_or_its_edge_could_not` (relay), and `media/stale_tickets.py`.
+**Tests.** `an_old_ticket_starts_no_call_that_its_token_or_its_edge_could_not` and `parties_that_resume_in_vain_are_told_that_they_are_refused` (relay), and `media/stale_tickets.py`.

@@ -17,3 +17,4 @@ Without `hosts.applied`, any line with no relay is refused until a run without i
 **What is left.** A key can join again if the directory's record has been dropped, the operator's folder never saw it, and the host has an earlier `join` or has kept only its key. Nothing then shows that it was ever listed.
 
 **Tests.** In `cli/tests/fleet`: `a_removed_host_does_not_join_with_its_key_though_the_record_is_gone`, `a_line_whose_past_is_not_known_brings_no_relay_back` and `a_key_that_an_earlier_version_removed_is_learnt_from_its_folder`. Among [the findings' cases](../tests/outside/findings/README.md): `fleet/amendments.py old-tool`.
+Expected to fail: `known_issue_a_removed_host_that_has_kept_only_its_key_joins_once_the_record_is_gone`.

@@ -16,7 +16,7 @@ A page is told of such relays too, in the `status` on its socket (`daemon/src/we
 
 **Cost.** Such a caller is sent up to 500 bytes every 10 s. A stolen edge can make its callers send hellos to any address, at the pace of their dials, until they have another edge.
 
-**What is left.** A caller is not told of a move by an edge that has restarted since (`known_issue_an_edge_that_has_restarted_tells_of_no_earlier_move`). A page is not told of a relay's new address, which is untried.
+**What is left.** A caller is not told of a move by an edge that has restarted since (`known_issue_an_edge_that_has_restarted_tells_of_no_earlier_move`). A page is not told of a relay's new address, which is untried (`known_issue_a_page_is_not_told_of_a_relays_new_address`).
 A stock client learns a candidate only from its app, or from a check that is signed with its own ICE password, which no relay knows. So its app must give it a new credential.
 
 **Tests.** `a_call_outlives_every_relay_that_its_credentials_name` and the three after it in `rekeying.rs` (relay), and the three cases of `upkeep/hosts_replaced_under_a_call.py`. Expected to fail: `known_issue_a_webrtc_call_ends_with_the_relays_that_its_credentials_name`.

@@ -25,7 +25,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - `must_hide` in a gate never lapses.
 - `vouched` in a proxy's mark never falls, so one excursion far ahead, of a proxy and the backend together, dates every later loss there. That call's token stays good until then, so no earlier date is safe.
 - `embedded.rs` moves a file's `made` back for good, on one clock that is behind. A file acknowledges nothing.
-- A flipped key of a countdown once gave no verdict on which store is damaged, so the third stayed out (seen). `--check` and a start both accept an empty `cell-N-ca.pem` (seen).
+- A flipped key of a countdown once gave no verdict on which store is damaged, so the third stayed out (seen).
 - Random faults on stores of two versions twice left a cell that was not whole after 60 s. In both a store of `072be367` had another's disk, whose membership that version keeps (seen). In the second, that other store rejoined and removed the membership. One store went on serving, and two waited at the gate.
 - A host that is reused in another fleet keeps `cell-N.mark`, and should then record a false loss in a sound cell.
 - A backup of `member` alone, restored into an empty `data_dir`, has no `history`. Two of those should be outranked by one older disk, and be set aside. The loss would be told.
@@ -63,17 +63,8 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 **The operator's tools**
 - No alert, and no line of `status`, shows a store that is out, or databases that differ.
 - `meshline fleet` of `072be367` drops `authority` from a cell's record, and no later run learns it again (seen).
-- A store's address is noted before its cell is published, so a DNS entry that is then corrected is ignored.
-- A site that is put back can lose former neighbours (seen).
-- `publish` goes on past a relay that is too old to read a directory, so an upgraded one spreads it.
-- An empty CA file, or one endpoint that is listed three times, passes both `--check` and a start (seen).
 - A site's capacity is that of its smallest relay, and can fall by 39% when a fifth joins. Adding relays could then pre-empt admitted calls.
-- `Proposal::send` offers a denial only to the relays of the operator's draft.
 - `predates_ballots` takes any 404 or 401, as from a proxy in front of a dead relay, for an old relay. `deny` then fails.
-- A relay whose stored directory is deleted while it runs goes on voting that it is on disk.
-- Adding a site makes relays that have just started unready for about 9 s (seen, and not traced).
-- A link that is cut while its queue overflows stays `Up` for 3 s, and `deny` allows 2 s for noticing a cut.
-- If only datagrams of up to 150 bytes pass, a relay keeps its lease and never hears of a denial (seen).
 
 **The judges**
 - The outside check demands `settled` only in a world without faults, and names none of the promises from P137 on. Its `readers` and `power` excuse more repeats than the documents do.

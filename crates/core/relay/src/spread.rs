@@ -17,6 +17,9 @@ use crate::signal::{Local, Signal};
 const TELL_EVERY: Span = Span::from_secs(1);
 const BELIEVED_FOR: Span = Span::from_secs(3);
 
+/// How much longer than [`time_to_notice_a_cut`] a site whose relays are heard may go without a new LSA.
+pub const CHANGE_OF_LEADER: Span = Span::from_secs(1);
+
 /// Which directories the relays of this site hold.
 #[derive(Default)]
 pub(crate) struct Versions {
@@ -86,10 +89,11 @@ impl Relay {
     pub fn voters_out_of_reach(&mut self, voters: &BTreeSet<RelayId>) -> BTreeSet<RelayId> {
         let (me, silent) = (self.parts.view.me, BTreeSet::from_iter(self.silent_neighbours()));
         let heard = &BTreeSet::from_iter(self.neighbours().into_iter().chain([me])) - &silent;
-        let speaking =
-            self.sites_with_a_recent_lsa().into_iter().chain(heard.iter().map(|it| it.site)).collect();
+        let speaking = self.sites_with_a_recent_lsa(&heard.iter().map(|it| it.site).collect());
         let reached = self.sites_within_reach(&speaking);
-        let mut lost: BTreeSet<_> = voters.iter().copied().filter(|it| !reached.contains(&it.site)).collect();
+        let is_lost =
+            |it: &RelayId| *it != me && !(reached.contains(&it.site) && speaking.contains(&it.site));
+        let mut lost: BTreeSet<_> = voters.iter().copied().filter(is_lost).collect();
         for site in reached {
             let here = RelayId { site, index: 0 }..=RelayId { site, index: u8::MAX };
             let is_direct = heard.range(here.clone()).next().is_some();
@@ -122,7 +126,7 @@ impl Relay {
         advertised
     }
 
-    fn sites_with_a_recent_lsa(&mut self) -> Vec<SiteId> {
+    fn sites_with_a_recent_lsa(&mut self, heard: &BTreeSet<SiteId>) -> BTreeSet<SiteId> {
         let (now, view) = (self.now, &mut self.parts.view);
         let patience = time_to_notice_a_cut(&view.directory);
         let mut is_recent = |&site: &SiteId| {
@@ -131,13 +135,14 @@ impl Relay {
             if seen.0 != seq {
                 *seen = (seq, now);
             }
-            now < seen.1 + patience
+            now < seen.1 + patience + if heard.contains(&site) { CHANGE_OF_LEADER } else { Span::ZERO }
         };
         view.directory.sites.keys().copied().filter(|it| is_recent(it)).collect()
     }
 
     /// Its own site, and those to which link state shows a way. If it hears no relay at all, its link state shows nothing.
     /// They must also be `speaking`, since a site on the way may never live long enough to say that its links are down.
+    /// A trunk that works is not enough: its probes may pass where no news of a directory does.
     fn sites_within_reach(&self, speaking: &BTreeSet<SiteId>) -> BTreeSet<SiteId> {
         let view = &self.parts.view;
         let mut unreached: Vec<_> = speaking.iter().copied().filter(|&it| it != view.me.site).collect();

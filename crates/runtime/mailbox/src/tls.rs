@@ -30,8 +30,12 @@ pub struct Tls {
 impl Tls {
     /// Client settings for gRPC to etcd.
     pub(crate) fn for_grpc(&self) -> Result<ClientTlsConfig, Error> {
-        let identity = Identity::from_pem(read(&self.cert)?, read(&self.key)?);
-        Ok(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(read(&self.ca)?)).identity(identity))
+        let (identity, ca) = (Identity::from_pem(read(&self.cert)?, read(&self.key)?), read(&self.ca)?);
+        // The client would accept that, and then trust no node.
+        if !CertificateDer::pem_slice_iter(&ca).flatten().any(|it| RootCertStore::empty().add(it).is_ok()) {
+            return Err(Error::Setting(format!("put the cell's authority in {}", self.ca.display())));
+        }
+        Ok(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(ca)).identity(identity))
     }
 
     /// Client and server settings for connections between gates.

@@ -45,6 +45,8 @@ pub struct World {
     pub broken_paths: BTreeSet<[Handle; 2]>,
     /// What goes from the first of each pair to the second takes so much longer.
     pub slow_paths: BTreeMap<[Handle; 2], Span>,
+    /// No datagram of more bytes than this gets from the first of each pair to the second.
+    pub narrow_paths: BTreeMap<[Handle; 2], usize>,
     /// The requests that store proxies were given.
     pub mail: Vec<(Handle, MailJob)>,
     /// The relays that have had something for a page.
@@ -86,6 +88,7 @@ impl World {
             tap: None,
             broken_paths: BTreeSet::new(),
             slow_paths: BTreeMap::new(),
+            narrow_paths: BTreeMap::new(),
             mail,
             page_relays: BTreeSet::new(),
             reports: Vec::new(),
@@ -360,7 +363,8 @@ impl World {
                     to = host;
                 }
             }
-            if self.broken_paths.contains(&[from, to]) {
+            let is_too_long = self.narrow_paths.get(&[from, to]).is_some_and(|&most| datagram.len() > most);
+            if is_too_long || self.broken_paths.contains(&[from, to]) {
                 continue;
             }
             match self.hosts.get_mut(&to).filter(|_| !self.paused.contains(&to) && !self.deaf.contains(&to)) {

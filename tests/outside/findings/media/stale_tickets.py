@@ -1,4 +1,4 @@
-"""Both parties of a call are killed, and start again from their state files after 305 s. Their tokens have expired.
+"""Both parties of a call are killed, and start again from their state files after 305 s. Their tokens have expired, and both must be told so.
 Control: they start again without their states."""
 from rig import *
 
@@ -13,10 +13,10 @@ def story():
     time.sleep(305)
     since = time.time()
     [party.start() for party in pair]
-    until(lambda: all(party.got("admitted", "refused", since=since) for party in pair), 10)
+    until(lambda: all(party.got("admitted", "refused", since=since) for party in pair), 75)
     time.sleep(2)
     answers = [[event.get("reason", "admitted") for event in party.got("admitted", "refused", since=since)] for party in pair]
-    return any("admitted" in it for it in answers), f"the parties were told {answers}, and heard {[party.hears(since) for party in pair]} packets"
+    return any(it != ["expired"] for it in answers), f"the parties were told {answers}, and heard {[party.hears(since) for party in pair]} packets"
 
 
 main(story)

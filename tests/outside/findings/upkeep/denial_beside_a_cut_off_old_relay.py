@@ -1,5 +1,6 @@
 """Three relays of five have been upgraded from 84367a9. The other two are cut off, from them and from the operator, who denies a user.
 
+rolled-back: all five had been upgraded, and had voted, before those two went back to 84367a9.
 With --control all five have been upgraded.
 """
 
@@ -12,9 +13,14 @@ def story(folder):
         fleet.add(name)
     fleet.write()
     fleet.up()
-    for name in fleet.relays()[: 5 if CONTROL else 3]:
+    for name in fleet.relays()[: 5 if CONTROL or CASE else 3]:
         fleet.stop(name)
         fleet.up(name, program=NEW)
+    if CASE:
+        fleet.run("publish", "--wait", program=NEW)
+        for name in [] if CONTROL else fleet.relays()[3:]:
+            fleet.stop(name)
+            fleet.up(name)
     files = fleet.mint("new", "paris", "paris", "--users", "mallory", "bob")
     near, far = (", ".join(fleet.hosts[name][0] for name in names) for names in (fleet.relays()[:3], fleet.relays()[3:]))
     rules = f"ip saddr {{ {near} }} ip daddr {{ {far} }} drop; ip saddr {{ {far} }} ip daddr {{ {near} }} drop; ip daddr {{ {far} }} meta l4proto tcp drop;"

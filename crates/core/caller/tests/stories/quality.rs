@@ -196,6 +196,18 @@ fn a_long_message_on_a_thin_uplink_leaves_room_for_audio() {
 }
 
 #[test]
+#[should_panic(expected = "a message leaves room for audio")]
+fn known_issue_a_long_message_on_a_thin_downlink_stops_audio() {
+    let mut world = World::with_video();
+    world.downlink = Some((wire::Rate::from_kbps(128), ms(1_000)));
+    world.run(ms(2_000));
+    assert_eq!(world.apps[B].missed(), 0);
+    world.send(A, &[7; 16_384]);
+    world.run(ms(6_000));
+    assert!(world.apps[B].longest_gap() < ms(700), "a message leaves room for audio");
+}
+
+#[test]
 fn the_circuit_breaker_lets_go_although_the_sender_has_muted() {
     let mut world = World::with_video();
     world.weather.loss = 0.5;

@@ -53,6 +53,9 @@ pub struct World {
     /// The rate of that uplink, if it is thin, and the time that its queue holds.
     pub uplink: Option<(Rate, Span)>,
     uplink_backlog: wire::Bucket,
+    /// The same for party B's downlink.
+    pub downlink: Option<(Rate, Span)>,
+    downlink_backlog: wire::Bucket,
     /// Up to so much more is added at random, in order. And when the last such datagram leaves.
     pub uplink_jitter: Span,
     uplink_clear: Instant,
@@ -126,6 +129,8 @@ impl World {
             uplink_queue: Span::ZERO,
             uplink: None,
             uplink_backlog: Default::default(),
+            downlink: None,
+            downlink_backlog: Default::default(),
             uplink_jitter: Span::ZERO,
             uplink_clear: Instant::default(),
             theft: None,
@@ -356,6 +361,13 @@ impl World {
                         continue;
                     }
                     queue += self.uplink_backlog.debt(self.now);
+                }
+                if let Some((rate, depth)) = self.downlink.filter(|_| to == self.apps[B].address) {
+                    if !self.downlink_backlog.take(self.now, bytes.len() + wire::IP_UDP_OVERHEAD, rate, depth)
+                    {
+                        continue;
+                    }
+                    queue += self.downlink_backlog.debt(self.now);
                 }
                 if from == self.apps[A].address && self.uplink_jitter > Span::ZERO {
                     let leaves = self.now + queue + self.uplink_jitter.scaled(self.random.random());

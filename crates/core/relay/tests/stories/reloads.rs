@@ -116,3 +116,14 @@ fn the_last_site_can_be_removed_while_video_waits_for_the_link_to_it() {
         assert_eq!(world.lost(staying), 0);
     }
 }
+
+/// The new site does not run yet, so nothing is known of its links.
+#[test]
+#[should_panic(expected = "a relay stays ready")]
+fn known_issue_a_new_site_makes_a_relay_that_has_just_started_unready() {
+    let mut world = World::new(directory(&[1, 1], 100.0));
+    world.reload(directory(&[1, 1, 1], 100.0));
+    world.kill(address(relay(2, 0)));
+    world.run(Span::from_secs(3));
+    assert!(world.relay(relay(0, 0)).is_ready(), "a relay stays ready");
+}

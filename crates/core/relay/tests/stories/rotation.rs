@@ -405,6 +405,32 @@ fn a_voucher_does_not_bring_back_a_call_that_has_hung_up() {
     assert!(!is_revived(75, |world, parties| parties.iter().for_each(|it| world.kill(it.edges[0].address))));
 }
 
+/// Their tickets are too old, and their tokens have expired. Or else the call has hung up, and its issuer was removed.
+#[test]
+fn parties_that_resume_in_vain_are_told_that_they_are_refused() {
+    for has_hung_up in [false, true] {
+        let (mut world, none) = (three_sites(100.0), VideoRate::NONE);
+        let credentials = world.mint(none, [1, 0]);
+        let call = credentials.each_ref().map(|it| world.join(it, none));
+        world.run(Span::from_secs(2));
+        if has_hung_up {
+            remove_issuer(&mut world);
+        }
+        let (copies, now) = (call.map(|it| world.phone(it).caller.checkpoint()), world.now);
+        match has_hung_up {
+            true => world.phone(call[0]).caller.hang_up(now),
+            false => call.iter().for_each(|&it| world.kill(it)),
+        }
+        world.run(Span::from_secs(if has_hung_up { 75 } else { 310 }));
+        let again = credentials.iter().zip(copies).map(|(it, copy)| world.resume(it, none, copy));
+        let again: Vec<_> = again.collect();
+        world.run(Span::from_secs(62));
+        for party in again {
+            assert!(world.phone(party).is_refused && world.phone(party).placement.is_none(), "{has_hung_up}");
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "its tokens are void")]
 fn known_issue_it_does_if_every_relay_has_restarted_since() {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use attack::{Handle, Replicas, World, address, directory, identity, publisher, relay, signed};
 use directory::{Ballot, Head, Message, Replica, Signed, Stage, Status, Voters};
+use meshline_relay::CHANGE_OF_LEADER;
 use wire::{Instant, RelayId, ShortVersion, SiteId, Span, VideoRate};
 
 use crate::ms;
@@ -623,6 +624,67 @@ fn a_relay_that_is_told_nothing_loses_its_lease_until_it_has_the_change() {
             run_leases(&mut fleet, Span::from_secs(4), &mut leases);
             assert!(fleet.all_hold(&next) && leases[&me] > fleet.world.now);
         }
+    }
+}
+
+/// Its trunks work, since their probes pass.
+#[test]
+fn a_relay_that_gets_only_small_datagrams_keeps_no_lease_without_a_change() {
+    let mut kept = Vec::new();
+    for sites in [&[1, 1, 1][..], &[2, 2, 2], &[3], &[3, 1]] {
+        for (index, most) in (0..sites[0]).flat_map(|index| [60, 100, 150].map(|most| (index, most))) {
+            let (mut fleet, me, mut leases) = (voting_fleet(sites), relay(0, index), BTreeMap::new());
+            run_leases(&mut fleet, Span::from_secs(2), &mut leases);
+            for (&id, replica) in fleet.honest.iter_mut().filter(|it| *it.0 != me) {
+                fleet.world.narrow_paths.extend([[id, me], [me, id]].map(|it| (it.map(address), most)));
+                replica.hold(version(3));
+            }
+            let wait =
+                meshline_relay::time_to_notice_a_cut(&fleet.world.directory) + CHANGE_OF_LEADER + LEASE;
+            run_leases(&mut fleet, wait, &mut leases);
+            assert!(!fleet.all_hold(&version(3)));
+            kept.extend((leases[&me] > fleet.world.now).then_some((sites, index, most)));
+        }
+    }
+    assert!(kept.is_empty(), "it starts calls without a confirmed directory: {kept:?}");
+}
+
+/// Most voters are at the far site, whose next leader must take over its link state.
+#[test]
+fn no_site_seems_out_of_reach_while_it_changes_its_leader() {
+    for phase in 0..10 {
+        let mut world = World::new(directory(&[2, 4], 100.0));
+        let voters = std::collections::BTreeSet::from_iter(world.directory.relays());
+        let leader = (0..4).map(|index| relay(1, index)).find(|&it| world.status(it).leader).unwrap();
+        for look in 0..80 {
+            if look == 20 + phase {
+                world.kill(address(leader));
+            }
+            for &me in voters.iter().filter(|&&it| it != leader) {
+                assert!(
+                    world.relay(me).voters_out_of_reach(&voters).len() <= 2,
+                    "in phase {phase}, at {look}"
+                );
+            }
+            world.run(ms(100));
+        }
+    }
+}
+
+/// The link's queue overflows as it is cut, which delays the verdict of its trunks.
+#[test]
+fn a_cut_of_an_overloaded_link_is_noticed_within_the_time_that_a_publisher_allows() {
+    for link_mbps in [0.5, 2.0] {
+        let (mut fleet, me) = (voting_fleet(&[1, 2]), relay(0, 0));
+        let mut leases = BTreeMap::new();
+        crate::abuse::fill(&mut fleet.world);
+        run_leases(&mut fleet, Span::from_secs(1), &mut leases);
+        fleet.world.directory = directory(&[1, 2], link_mbps).into();
+        run_leases(&mut fleet, ms(500), &mut leases);
+        (0..2).for_each(|index| fleet.world.sever(address(me), address(relay(1, index)), true));
+        let wait = meshline_relay::time_to_notice_a_cut(&fleet.world.directory) + CHANGE_OF_LEADER + LEASE;
+        run_leases(&mut fleet, wait, &mut leases);
+        assert!(leases[&me] <= fleet.world.now, "at {link_mbps} Mbit/s");
     }
 }
 

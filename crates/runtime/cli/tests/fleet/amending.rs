@@ -271,8 +271,7 @@ fn a_join_follows_the_fleets_record_and_lists_no_host_that_it_can_not_furnish() 
 }
 
 /// As when a command of an earlier version has published last.
-#[test]
-fn a_removed_host_does_not_join_with_its_key_though_the_record_is_gone() {
+fn remove_a_host_and_drop_the_record() -> (Deployment, String) {
     let fleet = start(&["london", "paris", "rome"]);
     let line = format!("{} london", ipv4());
     assert!(join(&fleet, "stolen", &line).status.success());
@@ -283,7 +282,22 @@ fn a_removed_host_does_not_join_with_its_key_though_the_record_is_gone() {
     let signed = daemon::publish::sign(&fleet.shared("directory.toml"), Some(9)).unwrap();
     fleet.admin("london/0").publish(&signed.file()).unwrap().unwrap();
     eventually("it is in force", || fleet.names().iter().all(|it| in_force(&fleet, it) == signed.file()));
+    (fleet, line)
+}
 
+#[test]
+#[should_panic(expected = "a removed key stays out")]
+fn known_issue_a_removed_host_that_has_kept_only_its_key_joins_once_the_record_is_gone() {
+    let (fleet, line) = remove_a_host_and_drop_the_record();
+    let home = fleet.folder.path().join("bare");
+    fs::create_dir(&home).unwrap();
+    fs::copy(fleet.folder.path().join("stolen/relay.key"), home.join("relay.key")).unwrap();
+    assert!(!join(&fleet, "bare", &line).status.success(), "a removed key stays out");
+}
+
+#[test]
+fn a_removed_host_does_not_join_with_its_key_though_the_record_is_gone() {
+    let (fleet, line) = remove_a_host_and_drop_the_record();
     let said = String::from_utf8(join(&fleet, "stolen", &line).stderr).unwrap();
     assert!(said.contains("no longer is") && listing(&fleet).directory.relays().count() == 3, "{said}");
     fs::remove_file(fleet.folder.path().join("stolen/relay.key")).unwrap();

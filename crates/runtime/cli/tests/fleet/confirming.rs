@@ -317,6 +317,51 @@ fn no_later_command_vouches_for_a_relay_that_was_overruled() {
     }
 }
 
+/// In a fleet that an earlier version founded, it may be of that version, and have no lease.
+#[test]
+fn a_silent_relay_is_vouched_for_only_once_every_voter_has_been_seen_to_vote() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
+    let path = fleet.shared("directory.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    assert!(text.contains("# fleet.voters."));
+    fs::write(&path, String::from_iter(text.split_inclusive('\n').filter(|it| !it.starts_with("# fleet."))))
+        .unwrap();
+    daemon::publish::sign(&path, None).unwrap();
+    fleet.names().iter().for_each(|it| _ = fs::copy(&path, fleet.file(it, "directory.toml")).unwrap());
+    fleet.start();
+    fleet.stop("rome/0", SIGKILL);
+    let said = fleet.run("deny --user eve");
+    assert!(said.contains("NOT in force"), "{said}");
+
+    fleet.start();
+    eventually("all have voted", || {
+        fleet.attempt("publish").status.success() && in_force(&fleet, "london/0").contains("# fleet.voters.")
+    });
+    fleet.stop("rome/0", SIGKILL);
+    let said = fleet.run("deny --user mallory");
+    assert!(said.contains("start no calls") && !said.contains("NOT in force"), "{said}");
+}
+
+#[test]
+fn a_relay_whose_directory_is_deleted_stores_it_again() {
+    let fleet = start(&["london"]);
+    fleet.run("deny --user eve");
+    let path = fleet.file("london/0", "directory.toml");
+    fs::remove_file(&path).unwrap();
+    eventually("it is back", || fs::read_to_string(&path).is_ok_and(|it| denies(it, "eve")));
+}
+
+#[test]
+fn a_denial_reaches_relays_that_the_operators_file_has_yet_to_move() {
+    let fleet = start(&["london", "paris", "rome"]);
+    let london = fleet.admin("london/0");
+    for relay in ["paris/0", "rome/0"] {
+        crate::amending::edit(&fleet, &fleet.url(relay), &format!("http://{}:9400", ipv4().ip()));
+    }
+    fleet.run("deny --user eve");
+    eventually("it is in force", || denies(london.directory(Default::default()).unwrap().unwrap(), "eve"));
+}
+
 /// It is of a version that knows neither ballots nor leases, and has refused the directory.
 #[test]
 fn a_denial_fails_while_a_relay_that_can_not_vote_shows_an_older_directory() {

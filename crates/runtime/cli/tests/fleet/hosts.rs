@@ -553,3 +553,70 @@ fn a_new_cell_is_not_founded_on_the_stores_of_one_that_is_in_use() {
     let output = fleet.command("fleet hosts").output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("a cell that is in use"), "{output:?}");
 }
+
+#[test]
+fn a_site_that_is_put_back_is_again_the_neighbour_that_it_was() {
+    let hosts = format!(
+        "{THREE}192.0.2.4 rome\n192.0.2.5 oslo\n192.0.2.6 tokyo\n192.0.2.7 dublin\n192.0.2.8 madrid\n"
+    );
+    for leavers in [&["tokyo"][..], &["tokyo", "rome"], &["rome", "tokyo"]] {
+        let fleet = plan(&hosts, "");
+        let (mut listing, path) = (fleet.listing(), fleet.shared("directory.toml"));
+        let [london, rome, tokyo, oslo] =
+            ["london", "rome", "tokyo", "oslo"].map(|it| listing.site(it).unwrap());
+        for (site, neighbours) in
+            [(london, [tokyo, rome, oslo]), (tokyo, [rome, london, oslo]), (rome, [london, oslo, tokyo])]
+        {
+            listing.directory.sites.get_mut(&site).unwrap().neighbours = neighbours.into();
+        }
+        listing.write(&path).unwrap();
+        for leaver in leavers {
+            edit_hosts(&fleet, |it| it.split_inclusive('\n').filter(|it| !it.contains(leaver)).collect());
+            fleet.run("fleet hosts");
+        }
+        edit_hosts(&fleet, |_| hosts.clone());
+        fleet.run("fleet hosts");
+        for (id, site) in fleet.listing().directory.sites {
+            let was = &listing.directory.sites[&id].neighbours;
+            assert!(
+                site.neighbours.starts_with(was),
+                "{leavers:?}, {}: {:?}, not {was:?}",
+                site.name,
+                site.neighbours
+            );
+        }
+    }
+}
+
+/// The name was wrong when cell 1 was drafted. That draft is dropped, and the cell is listed again under a new number.
+#[test]
+fn a_new_cell_does_not_get_the_address_that_a_stores_name_once_had() {
+    let fleet = plan(THREE, "");
+    let stores =
+        "localhost:3000 london store=1\nlocalhost:3010 london store=1\nlocalhost:3020 london store=1\n";
+    let (published, hosts) = (file(&fleet), format!("{THREE}192.0.2.4 london\n192.0.2.5 london\n{stores}"));
+    edit_hosts(&fleet, |_| hosts.clone());
+    fleet.run("fleet hosts");
+    let applied = fs::read_to_string(fleet.shared("hosts.applied")).unwrap();
+    assert!(applied.contains("127.0.0.1:3000"));
+    fs::write(fleet.shared("hosts.applied"), applied.replace("127.0.0.1:3000", "127.0.0.9:3000")).unwrap();
+    fs::write(fleet.shared("directory.toml"), published).unwrap();
+    edit_hosts(&fleet, |_| hosts.replace("store=1", "store=2"));
+    fleet.run("fleet hosts");
+    assert!(file(&fleet).contains("127.0.0.1:3000") && !file(&fleet).contains("127.0.0.9"));
+}
+
+#[test]
+fn a_check_refuses_an_empty_authority_and_a_node_that_is_listed_three_times() {
+    let fleet = plan(&format!("{THREE}{STORES}"), "");
+    let check = |relay| {
+        let config = fleet.file(relay, "relay.toml");
+        fleet.command("relay --check --config").arg(config).output().unwrap().status.success()
+    };
+    assert!(check("london/0") && check("london/1"));
+    fs::write(fleet.file("london/0", "cell-0-ca.pem"), "").unwrap();
+    fleet.configure("london/1", |it| {
+        it.mailbox[0].store = mailbox::Config::etcd(vec!["192.0.2.7:2379".into(); 3])
+    });
+    assert_eq!([check("london/0"), check("london/1")], [false; 2]);
+}

@@ -241,6 +241,24 @@ fn a_page_is_told_once_of_the_relays_that_its_token_does_not_name() {
 }
 
 #[test]
+#[should_panic(expected = "a page is told where its relay has moved")]
+fn known_issue_a_page_is_not_told_of_a_relays_new_address() {
+    let (fleet, certificate) = start();
+    let [old, new] = [ipv4(), ipv4()].map(|it| it.to_string());
+    crate::confirming::edit_hosts(&fleet, |hosts| format!("{hosts}{old} london\n"));
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+    let [a, _] = fleet.mint_at(RELAY, "ada");
+    crate::amending::edit(&fleet, &old, &new);
+    fleet.run("publish");
+    let mut page = Page::open(&a, &certificate).unwrap();
+    page.send(json!({ "type": "status", "stand_by": false }));
+    let status = page.read();
+    assert_eq!(status["type"], "status");
+    assert!(status.to_string().contains(&new), "a page is told where its relay has moved");
+}
+
+#[test]
 fn a_page_of_the_former_package_may_put_its_fragments_again() {
     let (fleet, certificate) = start();
     let mut page = Page::open(&fleet.mint("london", "london")[0], &certificate).unwrap();

@@ -15,7 +15,7 @@ use mailbox::Limits;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Directory, PublicKey, RelayId};
 
-use super::hosts::Host;
+use super::hosts::{self, Host};
 use super::record::{Defaults, Record};
 use super::{at_address, folder, with_key};
 use crate::config::DIRECTORY_FILE;
@@ -264,6 +264,15 @@ impl Applied {
     pub fn addresses(&self) -> BTreeMap<String, SocketAddr> {
         let lines = self.lines.iter().filter(|it| it.unpublished != Some(Step::Removal));
         lines.map(|it| (it.host.clone(), it.address)).chain(self.stores.clone()).collect()
+    }
+
+    /// Has a store's name looked up again if the `list` gives it only to cells that have yet to be founded.
+    pub fn forget_stores_without_a_cell(&mut self, list: &Document, directory: &Directory) {
+        let is_founded = |id: CellId| directory.cells.contains_key(&id) || self.new_cells.contains(&id);
+        let known = self.addresses();
+        let hosts = hosts::lines(list, &known).flatten().filter(|it| it.store.is_some_and(is_founded));
+        let names: BTreeSet<_> = hosts.map(|it| it.name).collect();
+        self.stores.retain(|name, _| names.contains(name));
     }
 
     /// Names the changes that are yet to be published, if there are any, as made in a file whose head has this `version`.

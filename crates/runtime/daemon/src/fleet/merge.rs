@@ -91,7 +91,10 @@ impl Merge<'_> {
         let earlier: Vec<_> = earlier.map(|it| it.directory).collect();
         for id in returned {
             let last = earlier.iter().rfind(|it| it.site_named(directory.site_name(id)) == Some(id));
-            last.into_iter().for_each(|old| restore_links(directory, id, old));
+            if let Some(old) = last {
+                restore_links(directory, id, old);
+                restore_neighbours(directory, id, old);
+            }
         }
     }
 
@@ -333,6 +336,22 @@ fn restore_links(directory: &mut Directory, id: SiteId, old: &Directory) {
             let links = directory.risks.entry(risk.clone()).or_default();
             if !links.contains(&link) {
                 links.extend([link]);
+            }
+        }
+    }
+}
+
+/// Puts the site `id` back on the lists of neighbours that had it in the `old` directory, and them on its own.
+fn restore_neighbours(directory: &mut Directory, id: SiteId, old: &Directory) {
+    let is_same =
+        |it: &SiteId| directory.sites.contains_key(it) && directory.site_name(*it) == old.site_name(*it);
+    let sites: BTreeSet<_> = old.sites.keys().copied().filter(is_same).collect();
+    for (&here, site) in directory.sites.iter_mut().filter(|it| sites.contains(it.0)) {
+        let (was, list) = (&old.sites[&here].neighbours, &mut site.neighbours);
+        for (place, &far) in was.iter().enumerate() {
+            if (here == id || far == id) && sites.contains(&far) && !list.contains(&far) {
+                let nearer = list.iter().rposition(|it| was[..place].contains(it));
+                list.insert(nearer.map_or(0, |at| at + 1), far);
             }
         }
     }

@@ -62,8 +62,8 @@ pub(super) fn choose_neighbours(directory: &mut Directory, old: &Directory) {
     let (before, after) = (chosen(old), chosen(directory));
     for (id, site) in &mut directory.sites {
         let (best, mut more) = (&after.sites[id], after.sites[id].neighbours.clone());
-        let is_edited =
-            |was: &wire::Site| !site.neighbours.starts_with(&was.neighbours) || site.spread != was.spread;
+        let had: Vec<_> = site.neighbours.iter().copied().filter(|it| old.sites.contains_key(it)).collect();
+        let is_edited = |was: &wire::Site| !had.starts_with(&was.neighbours) || site.spread != was.spread;
         // Only a site that is put back has a list, and is not in the old directory.
         if before.sites.get(id).map_or(!site.neighbours.is_empty(), is_edited) {
             more.retain(|it| !old.sites.contains_key(it));

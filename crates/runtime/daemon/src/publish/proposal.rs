@@ -139,7 +139,11 @@ impl<'a> Proposal<'a> {
             voters.former.iter().flatten().any(|id| is_listed(&newest, id) && !is_listed(&next, id))
                 && voters.present.iter().all(|id| is_listed(&newest, id))
                 && self.change.amendment.is_none();
-        let next = self.noting_the_former_key(if demotes { newest.clone() } else { next }, &newest);
+        let mut next = self.noting_the_former_key(if demotes { newest.clone() } else { next }, &newest);
+        // A relay that can vote also keeps a lease, and none becomes a voter from now on without voting.
+        if voters.all().iter().all(|id| votes.cast.contains_key(id)) {
+            next.file = preamble::with_leases(&next.file);
+        }
         let signed = self.sign([&newest, &next], &voters, known, rival);
         let (version, answered) = (signed.version(), self.urls.of(&votes));
         let ballot = Ballot::new(version, &self.publisher);
@@ -249,9 +253,13 @@ impl<'a> Proposal<'a> {
             let [old, new] = [newest, next].map(|it| &it.listing.directory).map(|it| {
                 directory::time_to_announce(relay::most_neighbours(it)) + relay::time_to_notice_a_cut(it)
             });
-            match self.outwait_leases(signed, &running, &answered, voters, (old.max(new) + LEASE).into()) {
+            let leases_end = old.max(new) + relay::CHANGE_OF_LEADER + LEASE;
+            match self.outwait_leases(signed, &running, &answered, voters, leases_end.into()) {
                 Ok(unreached) => {
-                    let voted = if overrules { BTreeSet::new() } else { newest.voters().all() };
+                    let mut voted = if overrules { BTreeSet::new() } else { newest.voters().all() };
+                    if !preamble::voters_have_leases(&newest.file) {
+                        voted.retain(|id| votes.cast.contains_key(id));
+                    }
                     let voters = unreached.intersection(&voted).count();
                     confirmed.unreached = Unreached { voters, others: unreached.len() - voters };
                 }
@@ -286,10 +294,14 @@ impl<'a> Proposal<'a> {
         sources.sort_by_key(|(vote, _)| (Reverse(vote.held), vote.relay.index));
         let shown = |(vote, url): &(Vote, String)| self.fetch(url).filter(|it| it.version >= vote.held);
         let Some(newest) = sources.into_iter().find_map(shown) else { return (votes, None) };
-        // The fleet may have relays that the operator's file lacks.
+        // The fleet may have relays that the operator's file lacks, or has moved.
         let mut more = Urls { listed: newest.listing.admin.clone(), named: Vec::new() };
-        more.listed.retain(|relay, _| !self.urls.listed.contains_key(relay));
-        votes.cast.extend(more.ask(&ballot, self.timeout()).cast);
+        let drafted = &self.urls.listed;
+        more.listed
+            .retain(|id, url| drafted.get(id).is_none_or(|it| it != url && !votes.cast.contains_key(id)));
+        let cast = more.ask(&ballot, self.timeout()).cast;
+        more.listed.retain(|id, _| !drafted.contains_key(id) || cast.contains_key(id));
+        votes.cast.extend(cast);
         self.urls.listed.extend(more.listed);
         (votes, Some(newest))
     }

@@ -23,10 +23,15 @@ const RETRY: Duration = Duration::from_millis(500);
 pub(crate) async fn run(node: Arc<Node>) {
     let (spread, mut stored_promise) = (&node.spread, Version::default());
     let mut place = node.settings().config.directory.clone();
+    let mut was_there = false;
     loop {
         let former = std::mem::replace(&mut place, node.settings().config.directory.clone());
-        if former != place {
-            // A reload has moved it, and the next start will read only what is there.
+        let is_gone = spread.state().stored != Version::default() && {
+            let is_there = on_disk(&node, |config| Ok(config.directory.exists())).await.unwrap_or(true);
+            std::mem::replace(&mut was_there, is_there) && !is_there
+        };
+        if former != place || is_gone {
+            // A reload has moved it, or it was deleted, and the next start will read only what is there.
             stored_promise = Version::default();
             spread.state().forget_disk();
         }
@@ -35,14 +40,16 @@ pub(crate) async fn run(node: Arc<Node>) {
             (state.replica.promised().clone(), state.valid.clone(), state.stored)
         };
         let outcome = if version != stored {
-            write(&node, move |config| disk::write(config, &String::from_utf8_lossy(&file))).await.map(|()| {
-                let mut state = spread.state();
-                state.stored = version;
-                state.note_kept();
-            })
+            on_disk(&node, move |config| disk::write(config, &String::from_utf8_lossy(&file))).await.map(
+                |()| {
+                    let mut state = spread.state();
+                    (state.stored, was_there) = (version, true);
+                    state.note_kept();
+                },
+            )
         } else if promised.version > stored && promised.version != stored_promise {
             let version = promised.version;
-            write(&node, move |config| disk::write_promise(config, &promised)).await.map(|()| {
+            on_disk(&node, move |config| disk::write_promise(config, &promised)).await.map(|()| {
                 stored_promise = version;
                 spread.state().replica.set_stored_promise(version);
             })
@@ -58,17 +65,17 @@ pub(crate) async fn run(node: Arc<Node>) {
     }
 }
 
-async fn write(
+async fn on_disk<T: Send + 'static>(
     node: &Node,
-    work: impl FnOnce(&Config) -> Result<(), Problem> + Send + 'static,
-) -> Result<(), Problem> {
+    work: impl FnOnce(&Config) -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
     let settings = node.settings();
-    let mut writing = pin!(off_thread(move || work(&settings.config)));
-    if let Ok(outcome) = timeout(SLOW, &mut writing).await {
+    let mut working = pin!(off_thread(move || work(&settings.config)));
+    if let Ok(outcome) = timeout(SLOW, &mut working).await {
         return outcome;
     }
     report(node, "the disk does not answer");
-    writing.await
+    working.await
 }
 
 fn report(node: &Node, why: &str) {

@@ -1,0 +1,15 @@
+# A relay that got only small datagrams kept its lease, and missed a denial
+
+Status: mended
+
+**Found by** a tester.
+
+**How it showed.** Only datagrams of up to 100 bytes passed between one relay and the rest, and its admin port was out of reach. `deny` said that it starts no calls, and it admitted the user.
+
+**Cause.** A site counted as within reach if a trunk to it worked. Probes passed, but neither the directory nor the LSAs that name it did.
+
+**Fix.** Every site, a relay's own too, counts only while its LSAs arrive (`relay/src/spread.rs`). One whose relays are heard is allowed a second more, for a change of leader. That also bounds the time in which a link that is cut with a full queue is noticed, whatever its trunks say.
+
+**Cost.** A command waits 5 s for relays that it does not reach, where it waited 4 s. A site that sends no LSA for 5 s has no votes towards a lease.
+
+**Tests.** `a_relay_that_gets_only_small_datagrams_keeps_no_lease_without_a_change` and the two after it (relay), and `upkeep/denial_behind_small_datagrams.py` among [the findings' cases](../tests/outside/findings/README.md).
