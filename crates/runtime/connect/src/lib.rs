@@ -8,6 +8,7 @@ mod outlet;
 mod output;
 mod printer;
 mod tcp;
+mod unread;
 mod watcher;
 
 use std::io;

@@ -1,5 +1,6 @@
 //! Standard output, and the test of whether the app has what was written to it.
 
+use std::ffi::CStr;
 use std::fs::{File, Metadata};
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -7,12 +8,14 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::time::{Duration, Instant};
 
-use nix::fcntl::{FcntlArg, fcntl};
+use nix::fcntl::{FcntlArg, OFlag, fcntl, open};
 use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{SockType, getsockopt, sockopt};
+use nix::sys::stat::Mode;
 
 use crate::tcp;
+use crate::unread::Countdown;
 
 /// The kernel tells nobody when a pipe becomes empty, so that is polled, at intervals that grow between these two.
 const LOOK_EVERY: (Duration, Duration) = (Duration::from_micros(20), Duration::from_millis(10));
@@ -31,7 +34,7 @@ enum Kind {
     Device,
 }
 
-/// Where lines go. Only [`Output::new`] and [`Output::take_back`] allocate, so a forked process may use the rest.
+/// Where lines go. Only [`Output::new`] and [`Output::link`] allocate, so a forked process may use the rest.
 pub struct Output {
     pub file: File,
     kind: Kind,
@@ -118,12 +121,13 @@ impl Output {
         if fcntl(&self.file, FcntlArg::F_GETPIPE_SZ).is_ok_and(|size| size < len) {
             fcntl(&self.file, FcntlArg::F_SETPIPE_SZ(len)).ok();
         }
-        if self.kind == Kind::File { Ok(()) } else { self.hand_over(|| true) }
+        if self.kind == Kind::File { Ok(()) } else { self.hand_over(None, || true) }
     }
 
     /// Returns once the app has all that was written: a file is synced, or the reader has read it. It fails if that
-    /// can no longer happen, or is no longer wanted.
-    pub fn hand_over(&self, is_wanted: impl Fn() -> bool) -> io::Result<()> {
+    /// can no longer happen, or is no longer wanted. With a `countdown`, it need not wait for what others write later.
+    pub fn hand_over(&self, countdown: Option<&Countdown>, is_wanted: impl Fn() -> bool) -> io::Result<()> {
+        let is_read = |queued: libc::c_int| countdown.map_or(queued == 0, |it| it.has_run_out(queued as u32));
         let (began, broken) = (Instant::now(), PollFlags::POLLERR | PollFlags::POLLHUP);
         loop {
             // A socket's queue is also emptied by a reset, so that is looked for afterwards. A pipe keeps its bytes.
@@ -132,10 +136,10 @@ impl Output {
                 Kind::File => return self.file.sync_data(),
                 Kind::Pipe => {
                     let has_no_reader = self.shows(broken);
-                    let is_empty = self.queued(libc::FIONREAD) == 0;
+                    let is_empty = is_read(self.queued(libc::FIONREAD));
                     (is_empty, has_no_reader && !is_empty)
                 }
-                Kind::Socket(reset) => (self.queued(libc::TIOCOUTQ) == 0, self.shows(reset)),
+                Kind::Socket(reset) => (is_read(self.queued(libc::TIOCOUTQ)), self.shows(reset)),
                 Kind::Blind => (self.queued(libc::TIOCOUTQ) == 0, self.shows(broken)),
                 Kind::Tcp(ours, theirs, device) => {
                     let has_left = self.queued(libc::TIOCOUTQ) == 0 || tcp::has_arrived(ours, theirs, device);
@@ -170,18 +174,34 @@ impl Output {
         turn
     }
 
-    /// Takes what is left of `line` out of a pipe that has no reader. A named one would keep that for its next reader, who is
-    /// also given it again. What others have written stays.
-    pub fn take_back(&self, line: &[u8]) -> io::Result<()> {
-        if self.kind != Kind::Pipe || !self.shows(PollFlags::POLLERR) {
-            return Ok(());
-        }
-        let pipe = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(self.link())?;
-        let mut left = Vec::new();
-        (&pipe).take(self.queued(libc::FIONREAD) as u64).read_to_end(&mut left)?;
-        let lines = left.split_inclusive(|&byte| byte == b'\n').enumerate();
-        let others = lines.filter(|&(place, it)| it != line && !(place == 0 && line.ends_with(it)));
-        self.write(&others.flat_map(|(_, it)| it).copied().collect::<Vec<_>>())
+    /// Copies all that is in a pipe which has no reader into `room`.
+    pub fn peek<'a>(&self, room: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        let (pipe, room) = self.open_abandoned(room)?;
+        let (mut copy, inlet) = io::pipe()?;
+        fcntl(&inlet, FcntlArg::F_SETPIPE_SZ(fcntl(&pipe, FcntlArg::F_GETPIPE_SZ)?))?;
+        // SAFETY: both descriptors are open. If it fails or copies less, so does the read.
+        unsafe { libc::tee(pipe.as_raw_fd(), inlet.as_raw_fd(), room.len(), libc::SPLICE_F_NONBLOCK) };
+        drop(inlet);
+        copy.read_exact(room)?;
+        Ok(room)
+    }
+
+    /// Moves it there. The pipe can be written to for as long as the file that is returned is open.
+    pub fn drain<'a>(&self, room: &'a mut [u8]) -> io::Result<(File, &'a [u8])> {
+        let (mut pipe, room) = self.open_abandoned(room)?;
+        let len = pipe.read(room)?;
+        Ok((pipe, &room[..len]))
+    }
+
+    /// Opens the other end of a pipe that has no reader, and cuts `room` to the length of its contents.
+    fn open_abandoned<'a>(&self, room: &'a mut [u8]) -> io::Result<(File, &'a mut [u8])> {
+        let is_abandoned = self.kind == Kind::Pipe && self.shows(PollFlags::POLLERR);
+        let room = room.get_mut(..self.queued(libc::FIONREAD) as usize).filter(|_| is_abandoned);
+        let (room, mut link) = (room.ok_or(io::ErrorKind::Unsupported)?, [0; 32]);
+        write!(&mut link[..], "/proc/self/fd/{}", self.file.as_raw_fd())?;
+        let link = CStr::from_bytes_until_nul(&link).or(Err(io::ErrorKind::InvalidFilename))?;
+        let flags = OFlag::O_RDONLY | OFlag::O_NONBLOCK | OFlag::O_CLOEXEC;
+        Ok((open(link, flags, Mode::empty())?.into(), room))
     }
 
     fn shows(&self, flags: PollFlags) -> bool {

@@ -22,6 +22,7 @@ use nix::sys::mman::{MapFlags, ProtFlags, mmap};
 use sdk::{Call, Error, MessageStreamId};
 
 use crate::output::Output;
+use crate::unread::Unread;
 use crate::watcher::Watcher;
 
 /// Looks at what the last incarnation's watcher says, and the pause between them. It may have been killed too.
@@ -64,11 +65,14 @@ impl Progress {
     }
 
     /// Waits until the app has the line that `incarnation` wrote, and records that.
-    fn hand_over(&self, out: &Output, incarnation: u64) -> io::Result<()> {
-        let handed = out.hand_over(|| self.pending.load(SeqCst) == incarnation);
+    fn hand_over(&self, out: &Output, unread: &mut Unread, incarnation: u64) -> io::Result<()> {
+        let handed = out.hand_over(Some(&unread.countdown), || self.pending.load(SeqCst) == incarnation);
+        let handed = handed.or_else(|error| unread.was_read_from(out).then_some(()).ok_or(error));
         // The system reports a failed write to only one sync, so the watcher must not try again.
         let outcome = if handed.is_ok() { 0 } else { FAILED };
-        self.pending.compare_exchange(incarnation, outcome, SeqCst, SeqCst).ok();
+        if self.pending.compare_exchange(incarnation, outcome, SeqCst, SeqCst).is_ok() && handed.is_err() {
+            unread.take_back(out).ok();
+        }
         handed
     }
 
@@ -118,6 +122,7 @@ pub struct Printer {
     out: Output,
     /// Without a state file it is only in memory.
     progress: &'static Progress,
+    unread: &'static mut Unread,
     incarnation: u64,
     /// A message that the last incarnation began to print but did not save in the state file, with its fingerprint. The
     /// call will deliver it again, and it must not be printed twice.
@@ -131,20 +136,24 @@ impl Printer {
     /// Lines will go to `out`. If the `call` was joined with a `state` file, this opens the file beside that.
     pub fn open(state: Option<&Path>, call: &Call, out: impl AsFd) -> Result<Self, Error> {
         let out = Output::new(out.as_fd()).map_err(Error::System)?;
+        let unread = Unread::new().map_err(Error::System)?;
         let Some(state) = state else {
             // SAFETY: any bits make a `Progress`.
-            return Ok(Self::after(out, Box::leak(Box::new(unsafe { std::mem::zeroed() })), |_| None));
+            return Ok(Self::after(out, unread, Box::leak(Box::new(unsafe { std::mem::zeroed() })), |_| {
+                None
+            }));
         };
         let path = fs::canonicalize(state).as_deref().unwrap_or(state).with_added_extension("printed");
         let progress = map(&path).map_err(|error| Error::State { path, what: error.to_string() })?;
         let received = |origin| call.resumed_from().map(|saved| saved.received_in(origin));
-        Self::after(out, progress, received).watched().map_err(Error::System)
+        Self::after(out, unread, progress, received).watched().map_err(Error::System)
     }
 
     /// Resumes from `progress`.
     /// `received` gives the state file's position in a message stream, if there was a state file.
     fn after(
         out: Output,
+        unread: &'static mut Unread,
         progress: &'static Progress,
         received: impl FnOnce(MessageStreamId) -> Option<u64>,
     ) -> Self {
@@ -176,17 +185,18 @@ impl Printer {
         let mut incarnation = [0; 8];
         aws_lc_rs::rand::fill(&mut incarnation).expect("the system has a source of randomness");
         let incarnation = u64::from_le_bytes(incarnation).clamp(1, FAILED - 1);
-        Self { out, progress, incarnation, repeat, is_cut, watcher: None }
+        Self { out, progress, unread, incarnation, repeat, is_cut, watcher: None }
     }
 
     fn watched(mut self) -> io::Result<Self> {
         let (out, progress, incarnation) = (&self.out, self.progress, self.incarnation);
+        let unread = &mut *self.unread;
         let finish = || {
             if progress.is_written() && progress.pending.load(SeqCst) == incarnation {
-                progress.hand_over(out, incarnation).ok();
+                progress.hand_over(out, unread, incarnation).ok();
             }
         };
-        // SAFETY: it only uses atomics, and methods of `Output` that make system calls.
+        // SAFETY: it only uses atomics, and methods of `Output` and `Unread` that do not allocate.
         self.watcher = Some(unsafe { Watcher::start(out.file.as_raw_fd(), finish) }?);
         Ok(self)
     }
@@ -238,12 +248,13 @@ impl Printer {
             return Ok(());
         }
         self.write_recorded(label, line)?;
-        self.progress.hand_over(&self.out, self.incarnation).inspect_err(|_| _ = self.out.take_back(line))
+        self.progress.hand_over(&self.out, self.unread, self.incarnation)
     }
 
     fn write_recorded(&mut self, label: Label, line: &[u8]) -> io::Result<()> {
         let (progress, len, size) = (self.progress, line.len() as u64, self.out.size());
         progress.len.store(0, SeqCst);
+        self.unread.begin(line);
         let path = size.and_then(|_| fs::read_link(self.out.link()).ok()).unwrap_or_default();
         let path = path.as_os_str().as_bytes().iter().chain([&0]);
         progress.path.iter().zip(path).for_each(|(field, &byte)| field.store(byte, SeqCst));
@@ -261,7 +272,9 @@ impl Printer {
         }
         // `sendfile` does not support every kind of output. The rest is written normally, which reports any real
         // failure.
-        self.send(line).ok();
+        if self.send(line).is_err() || !progress.is_written() {
+            self.unread.writes.store(0, SeqCst);
+        }
         self.out.write(&line[progress.printed.load(SeqCst) as usize..])?;
         progress.printed.store(len, SeqCst);
         Ok(())
@@ -274,6 +287,7 @@ impl Printer {
         let (out, printed, len) = (&self.out.file, &self.progress.printed, line.len());
         while printed.load(SeqCst) < len as u64 {
             self.out.wait_until_writable();
+            self.unread.writes.fetch_add(1, SeqCst);
             // SAFETY: both descriptors are open, and `printed` is 64 bits that only this thread changes.
             let sent = unsafe {
                 libc::sendfile64(out.as_raw_fd(), source.as_raw_fd(), printed.as_ptr().cast(), len)
@@ -314,7 +328,12 @@ mod tests {
     }
 
     fn incarnation(folder: &Path, out: impl AsFd, received: Option<u64>) -> Printer {
-        Printer::after(Output::new(out.as_fd()).unwrap(), map(&folder.join("printed")).unwrap(), |_| received)
+        Printer::after(
+            Output::new(out.as_fd()).unwrap(),
+            Unread::new().unwrap(),
+            map(&folder.join("printed")).unwrap(),
+            |_| received,
+        )
     }
 
     /// A pipe, and what is read from it until it closes.
@@ -465,7 +484,8 @@ mod tests {
         let (reader, shell) = (open(), File::create(&path).unwrap());
         let mut other = &shell;
         let progress = map(&folder.path().join("printed")).unwrap();
-        let mut printer = Printer::after(Output::new(shell.as_fd()).unwrap(), progress, |_| None);
+        let mut printer =
+            Printer::after(Output::new(shell.as_fd()).unwrap(), Unread::new().unwrap(), progress, |_| None);
         std::thread::scope(|scope| {
             scope.spawn(move || {
                 while !progress.is_written() {
@@ -479,5 +499,69 @@ mod tests {
         let mut left = String::new();
         open().read_to_string(&mut left).unwrap_err();
         assert_eq!(left, "another's\n");
+    }
+
+    /// Whether the line that was written last comes to count as read.
+    fn is_handed_over(Printer { out, progress, unread, incarnation, .. }: &mut Printer) -> bool {
+        progress.hand_over(out, unread, *incarnation).is_ok() && progress.is_with_the_app()
+    }
+
+    /// Nobody looks at the pipe until its reader is dead.
+    #[test]
+    fn a_line_among_those_of_others_counts_as_read_from_its_last_byte_on() {
+        for (before, read) in
+            ["", "first\n", "no end"].into_iter().flat_map(|it| (0..14).map(move |n| (it, n)))
+        {
+            let (folder, (mut reader, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+            let mut printer = incarnation(folder.path(), &writer, None);
+            writer.write_all(before.as_bytes()).unwrap();
+            printer.write_recorded(label(7, 1), b"{one}\n").unwrap();
+            writer.write_all(b"{another}\n").unwrap();
+            reader.read_exact(&mut vec![0; read]).unwrap();
+            drop(reader);
+            assert_eq!(is_handed_over(&mut printer), read >= before.len() + 6, "{before:?}, {read}");
+        }
+    }
+
+    /// It does what the watcher does, and has no more to go by.
+    #[test]
+    fn the_rest_of_a_line_is_taken_back_after_a_kill_too() {
+        let (folder, (mut reader, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+        let mut printer = incarnation(folder.path(), &writer, None);
+        printer.write_recorded(label(7, 1), b"{one}\n").unwrap();
+        writer.write_all(b"another's\n").unwrap();
+        reader.read_exact(&mut [0; 2]).unwrap();
+        drop(reader);
+        assert!(!is_handed_over(&mut printer));
+        assert_eq!(printer.out.peek(&mut [0; 32]).unwrap(), b"another's\n");
+    }
+
+    #[test]
+    #[should_panic(expected = "a line that was read does not come again")]
+    fn known_issue_a_write_to_a_socket_hides_that_a_line_was_read() {
+        let (folder, (mut reader, mut writer)) = (tempfile::tempdir().unwrap(), UnixStream::pair().unwrap());
+        let mut printer = incarnation(folder.path(), &writer, None);
+        printer.write_recorded(label(7, 1), b"one\n").unwrap();
+        reader.read_exact(&mut [0; 4]).unwrap();
+        writer.write_all(b"another's\n").unwrap();
+        drop(reader);
+        assert!(is_handed_over(&mut printer), "a line that was read does not come again");
+    }
+
+    #[test]
+    fn a_line_in_a_socket_counts_as_read_though_a_later_one_is_not() {
+        for read in [0, 3, 4] {
+            let (folder, (mut reader, mut writer)) =
+                (tempfile::tempdir().unwrap(), UnixStream::pair().unwrap());
+            let mut printer = incarnation(folder.path(), &writer, None);
+            printer.write_recorded(label(7, 1), b"one\n").unwrap();
+            let look = || printer.out.hand_over(Some(&printer.unread.countdown), || false).unwrap_err();
+            look();
+            writer.write_all(b"another's\n").unwrap();
+            look();
+            reader.read_exact(&mut vec![0; read]).unwrap();
+            let reader = (read == 4).then_some(reader);
+            assert_eq!(is_handed_over(&mut printer), reader.is_some());
+        }
     }
 }
