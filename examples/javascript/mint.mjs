@@ -6,7 +6,7 @@
 // and the ICE key, for browsers, from `ice.key`, both beside the issuer's.
 
 import { createHash, createHmac, createPrivateKey, createPublicKey, randomBytes, sign, verify } from "node:crypto";
-import { readFileSync, writeFileSync } from "node:fs";
+import { chmodSync, readFileSync, statSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { SignJWT } from "jose";
 import { parse } from "smol-toml";
@@ -165,4 +165,8 @@ const [seed, iceKey, publisher] = [keyFile, ...["ice.key", "publisher.pub"].map(
 const issuer = createPrivateKey({ key: Buffer.concat([PKCS8_ED25519, seed]), format: "der", type: "pkcs8" });
 const directory = await new Directory(urls.split(","), publisher).refresh();
 const credentials = await mint(directory, issuer, iceKey, [siteA, siteB], Number(videoKbps));
-[fileA, fileB].forEach((output, party) => writeFileSync(output, JSON.stringify(credentials[party], null, 2), { mode: 0o600 }));
+[fileA, fileB].forEach((output, party) => {
+  // A file that is there keeps its mode. That of a device, such as /dev/stdout, is not ours to change.
+  if (statSync(output, { throwIfNoEntry: false })?.isFile()) chmodSync(output, 0o600);
+  writeFileSync(output, JSON.stringify(credentials[party], null, 2), { mode: 0o600 });
+});

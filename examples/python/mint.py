@@ -206,4 +206,7 @@ if __name__ == "__main__":
     directory, issuer = Directory(urls.split(","), publisher).refresh(), Ed25519PrivateKey.from_private_bytes(seed)
     for output, credential in zip(outputs, mint(directory, issuer, ice_key, (site_a, site_b), video_kbps)):
         Path(output).touch(mode=0o600)
+        # A file that was there keeps its mode. That of a device, such as /dev/stdout, is not ours to change.
+        if Path(output).is_file():
+            Path(output).chmod(0o600)
         Path(output).write_text(json.dumps(credential, indent=2))

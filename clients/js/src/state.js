@@ -49,6 +49,8 @@ const fresh = () => ({
   /** @type {import("./credential.js").Edge[] | undefined} The relays that edges have told of, beside the credential's. */
   edges: undefined,
   wasAdmitted: false,
+  /** The call was lost, and has not been admitted since. So a load needs an edge's word on its token, as the first did. */
+  wasLost: false,
   wasLetIn: false,
   /** @type {{sent: number, hasHungUp: boolean} | null} What had been said in time, if no edge has let a load in since. Nothing later has left. */
   inTime: null,
@@ -122,6 +124,19 @@ export class State {
   update(changes) {
     [this.saved, this.#isWritten] = [{ ...this.saved, ...changes }, false];
     this.flush();
+  }
+
+  /** Whether a message with this `text` could be saved. Only a try shows that. @param {string} text */
+  hasRoomFor(text) {
+    const { spare } = this.saved;
+    try {
+      // The rest stands for the message's other fields.
+      this.save({ spare: spare + text + SPARE + SPARE });
+    } catch {
+      return false;
+    }
+    this.update({ spare });
+    return true;
   }
 
   /** Takes the storage over, if it has not. @param {Partial<Saved>} changes */

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
+import { Kind } from "../src/control/format.js";
 import { join } from "../src/index.js";
 import { Seal, utf8 } from "../src/seal.js";
 import { World, settle, stepClock } from "./world.mjs";
@@ -387,6 +388,86 @@ test("a message whose listener throws waits for another, and has no receipt", as
   await world.runUntil(() => sender.call.counts.acked === 1);
   assert.deepEqual(receiver.bodies, ["not JSON"]);
 });
+
+for (const cause of ["window", "storage"]) {
+  test(`a listener whose answer found the ${cause} full is called again once that has room`, async () => {
+    const [world, a, b] = empty({ cell: null });
+    let quota = Infinity;
+    const storage = new (class extends Map {
+      set(key, text) {
+        if (text.length > quota) throw new Error("the storage is full");
+        return super.set(key, text);
+      }
+    })();
+    const [sender, receiver, calls] = [new Tab(a), new Tab(b, undefined, storage), []];
+    await world.run(1000);
+    sender.deafen(), receiver.deafen();
+    receiver.call.on("message", ({ body }) => (calls.push(body), receiver.call.send(body.repeat(900))));
+    if (cause === "storage") quota = 300 + Math.max(...[...storage.values()].map(({ length }) => length));
+    else while (!receiver.call.isFull) receiver.call.send("-".repeat(9000));
+    [..."xy"].forEach((text) => sender.call.send(text));
+    await world.run(5000);
+    assert.deepEqual([calls, sender.call.counts.acked], [["x"], 0]);
+    (quota = Infinity), sender.listen();
+    await world.runUntil(() => sender.bodies.at(-1)?.[0] === "y");
+    assert.deepEqual([calls, sender.bodies.map((it) => it[0]).filter((it) => it !== "-")], [[..."xxy"], [..."xy"]]);
+  });
+}
+
+test("but not if it had sent something, which would then come twice", async () => {
+  const [world, a, b] = empty({ cell: null });
+  const [sender, receiver] = [new Tab(a), new Tab(b)];
+  let calls = 0;
+  receiver.deafen();
+  receiver.call.on("message", () => {
+    for (calls++; ; ) receiver.call.send("-".repeat(9000));
+  });
+  sender.call.send("x");
+  await world.runUntil(() => calls > 0 && receiver.call.counts.acked === receiver.call.counts.sent);
+  await world.run(1000);
+  assert.equal(calls, 1);
+});
+
+test("with one file, new tabs know that the call has ended, and who hung up", async () => {
+  const [world, a, b] = empty({ one_file: true });
+  let tabs = [new Tab(a), new Tab(b)];
+  await world.run(1000);
+  tabs[0].call.hangUp();
+  await world.runUntil(() => tabs.every(({ ended }) => ended?.isSettled));
+  for (const [page, reason] of [[b, "peer-hung-up"], [a, "hung-up"]]) {
+    const tab = new Tab(page);
+    await world.runUntil(() => tab.ended);
+    assert.equal(tab.ended.reason, reason);
+  }
+});
+
+test("a goodbye that an earlier version said as it lost the call is a hang-up, for new tabs too", async () => {
+  const [world, a] = empty();
+  const pending = [{ from: "000000001a", number: 1, kind: Kind.GOODBYE, text: "" }];
+  const old = new Map([["meshline/2/test/a", JSON.stringify({ wasAdmitted: true, hasHungUp: true, ending: "lost", pending })]]);
+  for (const storage of [old, undefined]) {
+    const tab = new Tab(a, undefined, storage);
+    await world.runUntil(() => tab.ended);
+    assert.equal(tab.ended.reason, "hung-up");
+  }
+});
+
+for (const [edges, status, bodies] of [["have forgotten", EXPIRED, []], ["know", ADMITTED, ["late"]]]) {
+  test(`a page that has lost its call is reloaded after its expiry, and edges ${edges} its call`, async () => {
+    const [world, a, b] = empty();
+    const [first, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+    await world.run(2000);
+    [a.control.handle, first.page] = [() => {}, { send() {} }];
+    other.call.send("mail");
+    await world.runUntil(() => first.ended && other.ended);
+    a.claims = { exp: 0 };
+    const again = new Tab(b, ADMITTED, other.storage);
+    const late = new Tab(a, status, first.storage);
+    late.call.send("late");
+    await world.run(20_000);
+    assert.deepEqual([late.refusal, late.bodies, again.bodies, again.ended], [bodies.length ? undefined : "expired", ["mail"], bodies, undefined]);
+  });
+}
 
 test("a page that comes back too late learns who hung up, and finishes what it said in time", async () => {
   const [world, a, b] = empty();

@@ -1,6 +1,7 @@
 // Keeps a party's last receipt in a mailbox of one file, as a summary. Old storage then does not send its message again.
 //
 // A denied page can send no note, so its summary also says that, and a page looks there while the other is away.
+// It also says why the call has ended, or a new tab would ring for a party that has gone.
 //
 // The file may be down for good, or go back. So nothing is stored there that must last, and no wait for it is long.
 
@@ -9,6 +10,7 @@ import { decode, encode, isAfter, latest } from "./format.js";
 import { OVERDUE_MS, POLL_MS } from "./log.js";
 
 /** @typedef {import("./format.js").Cursor} Cursor */
+/** @typedef {import("../call.js").Ending} Ending */
 
 /** After this long without progress nothing waits for the file, until it is back. */
 const PATIENCE_MS = 2000;
@@ -18,6 +20,8 @@ export class Receipts {
   isDenied = false;
   /** The file says so. */
   #isFinal = false;
+  /** @type {Ending | undefined} Why it says that the call has ended. */
+  #ending;
   #poll = { dueAt: 0, attempt: 0 };
   /** The file has the receipts of the app's messages up to this one. */
   #kept = 0;
@@ -25,7 +29,7 @@ export class Receipts {
   #reported;
   /** @type {{number: number, lastSafe: Cursor | null}} The last summary that was read or stored. */
   #known = { number: 0, lastSafe: null };
-  /** @type {{number: number, lastSafe: Cursor | null, safe: number, isFinal: boolean, claim: number, body: Promise<string>} | undefined} */
+  /** @type {{number: number, lastSafe: Cursor | null, safe: number, isFinal: boolean, ending?: Ending, claim: number, body: Promise<string>} | undefined} */
   #record;
   #hasRead = false;
   #waitsSince = Infinity;
@@ -37,7 +41,7 @@ export class Receipts {
   /**
    * @param {import("../state.js").State} state
    * @param {import("../seal.js").Seal} seal
-   * @param {Pick<import("./log.js").Hooks, "send" | "wereSafe" | "denied">} hooks
+   * @param {Pick<import("./log.js").Hooks, "send" | "wereSafe" | "denied"> & {hasHungUp: (ending: Ending) => void}} hooks
    */
   constructor(state, seal, hooks) {
     this.#state = state;
@@ -61,6 +65,11 @@ export class Receipts {
     return this.isDenied && !this.#isFinal && !this.#isDown;
   }
 
+  /** Whether a new tab of this party has yet to be given a way to learn that the call has ended. */
+  get owesEnding() {
+    return Boolean(this.#state.saved.ending) && !this.#ending && !this.#isDown;
+  }
+
   /** @param {number} now @param {boolean} isAway Whether the other page is. */
   tick(now, isAway) {
     if (isAway && now >= this.#poll.dueAt) {
@@ -70,7 +79,9 @@ export class Receipts {
     const { lastSafe, safe } = this.#state.saved;
     const isRead = this.#reported === this.#known.number;
     const isFinal = this.isDenied;
-    if (isRead && !isAfter(lastSafe, this.#known.lastSafe) && isFinal === this.#isFinal) return void (this.#kept = safe);
+    const ending = this.#ending ?? this.#state.saved.ending ?? undefined;
+    const isSame = isFinal === this.#isFinal && ending === this.#ending;
+    if (isRead && !isAfter(lastSafe, this.#known.lastSafe) && isSame) return void (this.#kept = safe);
     this.#waitsSince = Math.min(this.#waitsSince, now);
     if (now < this.#request.dueAt) return;
     const attempt = this.#request.attempt++ % 256;
@@ -79,7 +90,7 @@ export class Receipts {
     if (!isRead) return this.#hooks.send({ type: "recall", attempt, copy: 0, number: this.#reported });
     const number = this.#known.number + 1;
     const [claim] = crypto.getRandomValues(new Uint32Array(1));
-    const news = { lastSafe: latest(lastSafe, this.#known.lastSafe), isFinal };
+    const news = { lastSafe: latest(lastSafe, this.#known.lastSafe), isFinal, ending };
     this.#record ??= { number, ...news, safe, claim, body: this.#seal.close(number, encode(news)) };
     const put = { type: "put", attempt, state: this.#record.claim, number, is_summary: true };
     this.#record.body.then((body) => this.#hooks.send({ ...put, body }));
@@ -96,11 +107,13 @@ export class Receipts {
     } else if (type === "recalled" && summary && this.#reported !== this.#known.number) {
       const plain = await this.#seal.openOwn(summary.number, summary.body);
       if (!plain) return;
-      const { lastSafe } = decode(plain)[0];
+      const { lastSafe, ending } = decode(plain)[0];
+      this.#ending = ending;
       this.#note(summary.number, lastSafe);
       if (lastSafe) this.#hooks.wereSafe(lastSafe, lastSafe);
+      if (ending) this.#hooks.hasHungUp(ending);
     } else if (type === "carried" && record && stampOf(await record.body) === stamp) {
-      [this.#kept, this.#isFinal] = [record.safe, record.isFinal];
+      [this.#kept, this.#isFinal, this.#ending] = [record.safe, record.isFinal, record.ending];
       this.#note(record.number, record.lastSafe);
     } else if (type === "rejected" && record && is_taken) {
       // Another incarnation has stored one, or the file has gone back.

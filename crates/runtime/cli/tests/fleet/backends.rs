@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use daemon::publish;
@@ -33,8 +34,11 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
     assert!(!mint(&forgeries).output().unwrap().status.success());
     succeed(&mut mint(&[fleet.url("london/0")]));
     assert_eq!(Conversation::start(fleet.credentials()).finish().lost, 0);
+    let file = fleet.folder.path().join("a.json");
+    std::fs::set_permissions(&file, PermissionsExt::from_mode(0o644)).unwrap();
     // The newest that is genuine wins, and a relay that is down does no harm.
     succeed(&mut mint(&[serve(signed), fleet.url("london/0"), format!("http://{}", ipv4())]));
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 
     let (theirs, directory) = (fleet.credentials(), fleet.listing().directory);
     let claims = |token: &str| directory.verify(token.as_bytes()).unwrap();
