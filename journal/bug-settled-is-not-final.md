@@ -22,7 +22,12 @@ It removed a flag from the checkpoint, and another change put a field in that pl
 
 **What is left.** Without a cell, nothing shows a party that has lost its state, or has a copy from before its goodbye, that it has ever hung up. No fix is possible.
 With a cell, one history in some 250,000 showed another way. An earlier incarnation of the receiver still ran, and gave a receipt after its replacement had ended settled unheard. The message was delivered, to that earlier one.
-A sender could refuse a receipt that its check finds to be from a replaced incarnation. That is untried.
+
+**The fourth fix** is for that. Once a sender has read a goodbye in the record, it reports no acknowledgement whose receipt is only from an earlier incarnation. The record, or a note of its writer, has to cover it too.
+So a message that an earlier incarnation did have in time can end as `unacknowledged`, if its sender hears of both only after the goodbye.
+
+It rests on the check, which is made as a message is sent. A message that passes that, and is then kept from both the receiver and the cell until the replacement has ended, is still acknowledged by the earlier incarnation's receipt.
+Only a read after each receipt would show that, and every acknowledgement would wait for it. That was not built.
 
 **Tests.** `a_party_that_joins_again_after_a_settled_end_…`, `a_copy_of_the_state_from_before_…`, `last_words_are_acknowledged_…` and `and_though_it_has_hung_up_too_…` (the caller's stories), and `recovery/ending.py after-settled` among [the findings' cases](../tests/outside/findings/README.md).
-The random histories no longer excuse such an acknowledgement where there is a sound cell. Expected to fail: `known_issue_without_a_cell_or_its_state_it_acknowledges_more` and `known_issue_a_replaced_receiver_acknowledges_…`.
+The random histories no longer excuse such an acknowledgement where there is a sound cell. `a_replaced_receiver_acknowledges_no_message_…` is among them. Expected to fail: `known_issue_without_a_cell_or_its_state_it_acknowledges_more` and `known_issue_a_replaced_receiver_acknowledges_…`.

@@ -13,13 +13,9 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 
 **Pages and backends**
 - A page on an uplink of 64 kbit/s still floods it, and nothing is acknowledged (seen).
-- Storage of `072be367` that has ended as `lost`, with a goodbye, would put `lost` into the record for new tabs.
-- A page whose call was admitted gets only an `error` for an expired token. So after its call was lost it can still store new messages, for a day.
-- A listener whose `send` throws once, for `isFull` or a full storage, holds up later messages until another listens, though the cause has passed.
-- With one file, a new tab was not told of a hang-up whose goodbye an earlier tab had (seen in 7 calls of 81).
+- A page whose call was admitted, and that is closed before it is `lost`, gets only an `error` for an expired token at its next load, and can still store messages. To refuse it would end a live call whenever two edges that do not know of that answer first.
 - Ended calls leave about 350 characters each in `localStorage`.
 - In Firefox, a second edge that was killed 0.5 s after the first gave a gap of 1.5 s (seen once).
-- Neither example backend tightens the mode of a credential file that exists.
 
 **Stores**
 - `must_hide` in a gate never lapses.
@@ -68,6 +64,5 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 
 **The judges**
 - The outside check demands `settled` only in a world without faults, and names none of the promises from P137 on. Its `readers` and `power` excuse more repeats than the documents do.
-- In the library's histories, one loss of disks turns off the judges of repeats and of succession for the whole history, and a life that has paused is never again held to its state.
 - The pages' histories always have a cell, and never two live tabs.
 - The simulator's judge excuses a call's drop, however late, if the last fault to hit it was one of several. It judges neither `settled` nor `delivered`.

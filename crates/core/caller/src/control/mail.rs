@@ -454,7 +454,13 @@ impl Control {
             self.incoming.adopt(&Progress { cursor: theirs.delivered, earlier: Vec::new() }, events);
             self.incoming.recall(&theirs.passed);
             let is_late = theirs.goodbye.is_some_and(|it| it.is_late);
-            self.handle_receipt(now, theirs.received.cursor, &theirs.received.earlier, is_late, events);
+            self.handle_receipt(
+                now,
+                (theirs.stream, theirs.received.cursor),
+                &theirs.received.earlier,
+                is_late,
+                events,
+            );
             self.findings.their_goodbye = theirs.goodbye.map(|it| it.refusal).or(self.findings.their_goodbye);
             if self.is_peer_unproven {
                 self.peer_origin.get_or_insert(*theirs.replaced.first().unwrap_or(&theirs.origin));
@@ -653,6 +659,13 @@ impl Control {
             return u64::MAX;
         }
         self.own_record().map_or(0, |record| self.own_seq(record.delivered))
+    }
+
+    /// Whether the furthest receipt is only from an incarnation that was replaced by one which has hung up. That one may
+    /// have ended settled before the message came, so the app is told of no more acknowledgements until it gives one too.
+    pub(super) fn may_be_after_the_end(&self) -> bool {
+        let is_untold = self.own_seq(self.outgoing.receipt) > self.outgoing.told();
+        is_untold && self.findings.closed_stream > self.receipted_in && self.needs_checks()
     }
 
     fn own_goodbye(&self, stream: Slot) -> Option<Goodbye> {

@@ -49,6 +49,9 @@ struct Life {
     ran_until: Instant,
     state: State,
     has_resumed: bool,
+    /// The incarnation whose state it resumed from, and the messages that this state had been handed.
+    parent: Option<usize>,
+    had: Vec<Id>,
     /// Its messages by number, including those of the state that it resumed from.
     sent: Vec<Id>,
     events: Vec<(Instant, Event)>,
@@ -76,6 +79,18 @@ impl Life {
         self.events.iter().filter_map(read).collect()
     }
 
+    /// The messages that its state had been handed, after so many `events`.
+    fn had_after(&self, events: usize) -> Vec<Id> {
+        let count =
+            self.events.iter().take(events).filter(|it| matches!(it.1, Event::Control { .. })).count();
+        self.had.iter().copied().chain(self.got().into_iter().take(count).map(|it| it.1)).collect()
+    }
+
+    /// When it first had a message or an acknowledgement.
+    fn at_work(&self) -> Option<Instant> {
+        self.acked().into_iter().chain(self.got()).map(|it| it.0).min()
+    }
+
     fn is_stale(&self) -> bool {
         self.events.iter().any(|it| it.1 == Event::ControlFailed(ControlError::StaleState))
     }
@@ -96,8 +111,8 @@ struct History {
     /// Each party's running incarnation, and one that is paused.
     running: [usize; 2],
     paused: [Option<(usize, App)>; 2],
-    /// Every state that each party has had on its disk, and whose it was.
-    backups: [Vec<(usize, Checkpoint)>; 2],
+    /// Every state that each party has had on its disk, whose it was, and how many events that incarnation had had.
+    backups: [Vec<((usize, usize), Checkpoint)>; 2],
     /// A copy of the store, and when it was taken.
     store_backup: (Store, Instant),
     /// Each time that the store went back: to when, and from when.
@@ -189,7 +204,9 @@ impl History {
         let is_first = self.lives.len() < 2;
         let backups = &self.backups[party];
         let disk = match state {
-            State::Kept => self.world.apps[party].disk.clone().map(|disk| (self.running[party], disk)),
+            State::Kept => {
+                self.world.apps[party].disk.clone().map(|disk| ((self.running[party], usize::MAX), disk))
+            }
             State::Old if !backups.is_empty() => {
                 Some(backups[self.random.random_range(0..backups.len())].clone())
             }
@@ -197,7 +214,10 @@ impl History {
         };
         let state = if disk.is_none() && !is_first { State::Missing } else { state };
         self.is_forgetful[party] |= state != State::Kept;
-        let sent = disk.as_ref().map(|(life, disk)| self.lives[*life].sent[..disk.sent() as usize].to_vec());
+        let sent =
+            disk.as_ref().map(|((life, _), disk)| self.lives[*life].sent[..disk.sent() as usize].to_vec());
+        let parent = disk.as_ref().map(|it| it.0.0);
+        let had = disk.as_ref().map_or(Vec::new(), |&((life, events), _)| self.lives[life].had_after(events));
         let has_resumed = disk.is_some();
         let app = &mut self.world.apps[party];
         (app.talks, app.durable) = (false, disk.is_some() || self.random.random_bool(0.7));
@@ -214,7 +234,17 @@ impl History {
             "{party} starts life {}: {state:?}, durable {durable}, {sent:?}",
             self.lives.len()
         ));
-        self.lives.push(Life { party, born, ran_until: born, state, has_resumed, sent, events: Vec::new() });
+        self.lives.push(Life {
+            party,
+            born,
+            ran_until: born,
+            state,
+            has_resumed,
+            parent,
+            had,
+            sent,
+            events: Vec::new(),
+        });
     }
 
     fn run(&mut self, millis: u64) {
@@ -228,11 +258,12 @@ impl History {
             if app.caller.is_some() {
                 self.lives[life].ran_until = *now;
             }
-            self.backups[party].extend(app.disk.clone().map(|disk| (life, disk)));
             for (at, event) in app.events.iter().filter(|_| self.is_loud) {
                 println!("{:>8}     life {life}: {:.90}", at.0 / 1_000, format!("{event:?}"));
             }
             self.lives[life].events.append(&mut app.events);
+            self.backups[party]
+                .extend(app.disk.clone().map(|disk| ((life, self.lives[life].events.len()), disk)));
         }
         for (life, app) in lives.into_iter().zip(replaced.drain(..)) {
             self.paused[self.lives[life].party] = Some((life, app));
@@ -480,6 +511,12 @@ impl History {
         !matches!(self.stores, Stores::Absent | Stores::OneCopy) && self.losses.is_empty()
     }
 
+    /// Whether there is a cell that lost nothing between these times.
+    fn is_sound_during(&self, from: Instant, to: Instant) -> bool {
+        let has_lost = self.losses.iter().any(|it| (from..=to).contains(&it.1));
+        !matches!(self.stores, Stores::Absent | Stores::OneCopy) && !has_lost
+    }
+
     /// Whether the cell has lost anything that was written after `time`.
     fn has_lost_since(&self, time: Instant) -> bool {
         self.stores == Stores::Doomed && self.losses.iter().any(|&(_, from)| time <= from)
@@ -504,6 +541,7 @@ impl History {
             self.is_forgetful[party] || is_unproven || !is_told_old,
             "party {party} kept its state, and was told otherwise"
         );
+        self.judge_states(party);
         let mut acked = BTreeMap::new();
         for (at, id) in of(1 - party).flat_map(Life::acked) {
             acked.entry(id).and_modify(|first| *first = at.min(*first)).or_insert(at);
@@ -522,7 +560,8 @@ impl History {
                     "message {id} came twice in a life"
                 );
                 let was_stored = acked.get(&id).is_some_and(|&acked_at| acked_at < first_at);
-                let is_safe = self.has_sound_cell();
+                assert!(!life.had.contains(&id), "message {id} came twice to one state");
+                let is_safe = self.is_sound_during(all[first_place].1.born, at);
                 let mut ends =
                     of(party).filter(|it| it.got().contains(&(first_at, id))).filter_map(Life::settled_at);
                 let is_recorded = (was_stored || is_safe)
@@ -533,9 +572,7 @@ impl History {
                 assert!(!(was_known && is_safe), "message {id} came again long after its receipt");
             }
         }
-        if self.has_sound_cell() {
-            self.judge_repeats(party, &got, |place| all[place].1);
-        }
+        self.judge_repeats(party, &got, |place| all[place].1);
 
         for life in of(party) {
             self.judge_skips(life, &got);
@@ -546,7 +583,10 @@ impl History {
             let lacking: Vec<_> = acked
                 .keys()
                 .filter(|id| !has_by(id, settled))
-                .filter(|id| self.has_sound_cell() || !self.is_by_receipt(id, &acked, &got))
+                .filter(|id| {
+                    self.is_sound_during(Instant::default(), acked[id])
+                        || !self.is_by_receipt(id, &acked, &got)
+                })
                 .collect();
             assert!(lacking.is_empty(), "party {party} ended settled without the acknowledged {lacking:?}");
         }
@@ -561,11 +601,29 @@ impl History {
         self.judge_losses(party, &acked, &got);
         acked.retain(|id, _| got.contains_key(id));
         self.judge_order(&acked, &got);
-        if self.has_sound_cell() {
-            self.judge_succession(1 - party, &acked);
-            self.judge_carried(1 - party, &acked, &got);
-        }
+        self.judge_succession(1 - party, &acked);
+        self.judge_carried(1 - party, &acked, &got);
         acked.len()
+    }
+
+    /// Whatever a party did before, a state that has been at work, and was then always kept and used alone, is not called old.
+    fn judge_states(&self, party: usize) {
+        for (last, life) in self.lives.iter().enumerate().filter(|(_, it)| it.party == party && it.is_stale())
+        {
+            let kept = |&it: &usize| self.lives[it].parent.filter(|_| self.lives[it].state == State::Kept);
+            let line: Vec<_> = std::iter::successors(Some(last), kept).collect();
+            let first = &self.lives[line[line.len() - 1]];
+            let mut others =
+                self.lives.iter().enumerate().filter(|(at, it)| it.party == party && !line.contains(at));
+            let is_alone = !first.has_resumed
+                && others.all(|(_, it)| it.ran_until <= first.born || it.born > life.ran_until);
+            let has_worked = first.at_work().is_some();
+            let is_sound = self.is_sound_during(first.born, life.ran_until);
+            assert!(
+                !(is_alone && has_worked && is_sound),
+                "life {last} had the latest state, and was told otherwise"
+            );
+        }
     }
 
     /// An acknowledged message fails to come only if no copy of it was left, and then its receiver is told.
@@ -590,7 +648,8 @@ impl History {
         }
     }
 
-    /// Of the messages that one incarnation was the first to get, another gets at most one again.
+    /// Of the messages that one incarnation was the first to get, another gets at most one again, unless the cell has lost
+    /// something since the first began.
     fn judge_repeats<'a>(
         &self,
         party: usize,
@@ -598,7 +657,9 @@ impl History {
         receiver_at: impl Fn(usize) -> &'a Life,
     ) {
         let of = |party| self.lives.iter().filter(move |life| life.party == party);
-        let is_repeat = |&(at, id): &(Instant, Id)| got[&id].1 < at;
+        let is_repeat = |&(at, id): &(Instant, Id)| {
+            got[&id].1 < at && self.is_sound_during(receiver_at(got[&id].0).born, at)
+        };
         for life in of(party) {
             let mut again = BTreeMap::new();
             for (_, id) in life.got().into_iter().filter(is_repeat) {
@@ -665,19 +726,26 @@ impl History {
                 let mut holders =
                     self.lives.iter().filter(|it| it.party == party && it.sent.contains(earlier));
                 let ran_beside = holders.any(|it| it.born < acked[later] && it.ran_until > between);
-                assert!(later < earlier || ran_beside, "message {earlier} was carried over behind {later}");
+                let is_owed = self.is_sound_during(
+                    self.lives[self.sent[*earlier as usize].0].born,
+                    got[earlier].1.max(acked[earlier]),
+                );
+                assert!(
+                    later < earlier || ran_beside || !is_owed,
+                    "message {earlier} was carried over behind {later}"
+                );
             }
         }
     }
 
     /// Once a later incarnation is at work, nothing more that an earlier one sends is acknowledged.
     fn judge_succession(&self, party: usize, acked: &BTreeMap<Id, Instant>) {
-        let at_work = |life: &Life| life.acked().into_iter().chain(life.got()).map(|it| it.0).min();
-        for id in acked.keys() {
+        for (id, &acked_at) in acked {
             let (life, sent_at) = self.sent[*id as usize];
-            let Some(since) = at_work(&self.lives[life]) else { continue };
+            let is_owed = self.is_sound_during(self.lives[life].born, acked_at);
+            let Some(since) = self.lives[life].at_work().filter(|_| is_owed) else { continue };
             let mut later = self.lives.iter().filter(|it| it.party == party && it.born > since);
-            let is_superseded = later.any(|it| at_work(it).is_some_and(|at| at < sent_at));
+            let is_superseded = later.any(|it| it.at_work().is_some_and(|at| at < sent_at));
             assert!(!is_superseded, "message {id} of a superseded incarnation was acknowledged");
         }
     }
@@ -745,9 +813,49 @@ fn nor_is_it_if_tokens_expire_and_parties_are_denied_at_any_moment() {
 
 /// The receipt is from a receiver that was replaced, and has yet to learn of it.
 #[test]
-#[should_panic(expected = "ended settled without the acknowledged")]
-fn known_issue_a_replaced_receiver_acknowledges_a_message_after_its_party_has_ended_settled() {
+fn a_replaced_receiver_acknowledges_no_message_after_its_party_has_ended_settled() {
     play_with_expiries(99_037_183, false);
+    [false, true].into_iter().for_each(|resumes| play_with_a_replaced_receiver(false, resumes));
+}
+
+#[test]
+#[should_panic(expected = "ended settled without the acknowledged")]
+fn known_issue_a_replaced_receiver_acknowledges_a_message_that_was_checked_and_then_held_up() {
+    play_with_a_replaced_receiver(true, false);
+}
+
+/// B joins again, hangs up and ends, unheard by A and by its earlier incarnation. That is then given a message.
+fn play_with_a_replaced_receiver(is_sent_before: bool, resumes: bool) {
+    let mut history = History::with_stores(1, true, true, Vec::new(), Some(Stores::Replicated));
+    history.world.weather = Weather { delay: ms(20), jitter: ms(0), loss: 0.0, duplication: 0.0 };
+    (history.world.options.always_store, history.world.apps[A].durable) = (false, true);
+    history.start(A, State::Kept);
+    history.run(3_000);
+    history.world.apps[A].lacks_peer = true;
+    if is_sent_before {
+        history.send(A);
+    }
+    history.run(150);
+    (history.world.apps[A].lacks_store, history.world.apps[B].lacks_store) = (true, true);
+    history.world.apps[B].offline = true;
+    history.pause_or_wake(B);
+    history.world.apps[B].lacks_peer = true;
+    history.run(100);
+    history.hang_up(B);
+    history.run(700);
+    assert!(history.lives[history.running[B]].settled_at().is_some());
+    history.world.apps[A].lacks_peer = false;
+    history.paused[B].as_mut().unwrap().1.offline = false;
+    if !is_sent_before {
+        history.send(A);
+    }
+    history.run(3_000);
+    assert!(history.lives.iter().any(|life| !life.got().is_empty()));
+    if resumes {
+        history.start(A, State::Kept);
+    }
+    history.finish();
+    history.judge(B);
 }
 
 fn play_with_expiries(seed: u64, is_loud: bool) -> usize {
