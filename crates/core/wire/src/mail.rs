@@ -108,6 +108,26 @@ pub struct Records {
     pub theirs: Option<Record>,
     /// If that party has one: the first number from the fetch's `from` on that it has ever stored, or 0.
     pub next: u64,
+    /// Where the answer's first fragment is from, if its number is below [`FIRST_NUMBER`] and it has several copies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<Source>,
+}
+
+/// Names the copy of a fragment that a fetch has read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Source {
+    /// Tells the node from the others of its cell, through any proxy.
+    pub node: u32,
+    /// The [`MessageFragment::digest`] of what it holds.
+    pub digest: u32,
+}
+
+impl Source {
+    /// The source of an answer of `node` that begins with `first`, if one is to be named.
+    pub fn of(node: u32, first: &Reply) -> Option<Self> {
+        let Reply::MessageFragment(first) = first else { return None };
+        (first.number < FIRST_NUMBER).then(|| Self { node, digest: first.digest() })
+    }
 }
 
 /// One numbered piece of a party's control messages.
@@ -123,6 +143,11 @@ impl MessageFragment {
     /// The fragment's last four bytes. They tell it from an earlier incarnation's fragment with the same number.
     pub fn stamp(&self) -> u32 {
         self.body.last_chunk().copied().map_or(0, u32::from_le_bytes)
+    }
+
+    /// Tells a damaged body from a sound one. It is FNV-1a, which any change of one byte changes.
+    pub fn digest(&self) -> u32 {
+        self.body.iter().fold(0x811C_9DC5, |hash, &byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
     }
 
     /// The answer when it has been stored.

@@ -151,6 +151,7 @@ impl Ledger {
             found,
             assurance: Assurance::Replicated,
             records: Records {
+                source: None,
                 own: own.record.clone(),
                 theirs: self.record.clone(),
                 next: self.record.as_ref().and(self.next(from)).unwrap_or(0),
@@ -262,7 +263,7 @@ mod tests {
 
         let answer = account.ledger.answer(11, Vec::new(), &Ledger::default());
         let theirs = Some(Record { version: 2, body: "second".into() });
-        let expected = Records { own: None, theirs, next: 20 };
+        let expected = Records { own: None, theirs, next: 20, source: None };
         assert!(matches!(&answer[..], [Reply::Fetched { records, .. }] if *records == expected));
     }
 

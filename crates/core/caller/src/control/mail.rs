@@ -10,6 +10,7 @@ use wire::mail::{self, Assurance, Records, Rejection, Reply};
 use wire::{Instant, Span};
 
 use super::continuity::Versions;
+use super::copies::Copies;
 use super::former;
 use super::fragment::{Cursor, MessageId};
 use super::incoming::Progress;
@@ -56,6 +57,7 @@ pub struct Findings {
     pub has_former: bool,
     /// How often a wanted fragment of the range that is being read did not open: a web page's, say, in a call of the same name.
     strange: u8,
+    copies: Copies,
     /// Until then, no more of those are counted. The second is for a party in a hurry.
     same_copy_until: [Instant; 2],
     /// It has held mail with such numbers, whether or not this incarnation has been given any.
@@ -98,7 +100,7 @@ impl Findings {
 
     /// Whether the mail in the range that is being read is taken for another call's. Two copies of it could be damaged.
     fn has_only_strange(&self) -> bool {
-        self.strange > 2 && !self.has_former
+        self.strange > 2 && !self.has_former && !self.copies.may_be_one()
     }
 
     /// Whether it is sure to hold nothing more that was, or ever will be, acknowledged.
@@ -149,6 +151,9 @@ impl Control {
                 if records.theirs.is_none() && (found || expired) {
                     // The store leaves it out if there is no record.
                     records.next = from;
+                }
+                if from == slot::stored(self.incoming.wanted()) {
+                    self.findings.copies.handle_source(records.source);
                 }
                 self.handle_assurance(assurance, events);
                 self.outgoing.put_through = self.outgoing.put_through.max(own_highest);
@@ -253,6 +258,9 @@ impl Control {
             }
         }
         let Some((at, fragment)) = envelopes.open(envelope.clone()) else {
+            if number == wanted && number < mail::FIRST_NUMBER {
+                self.findings.copies.handle_unreadable(&envelope);
+            }
             self.findings.has_unreadable |= envelopes.is_authentic(envelope);
             // Another call's mail is not damaged.
             let is_ours = number >= mail::FIRST_NUMBER || self.findings.has_former;
@@ -262,7 +270,7 @@ impl Control {
         self.review.handle_fragment(at, &fragment, &self.incoming, events);
         let stream = slot::stream_of(at);
         if number == slot::stored(self.incoming.wanted()) {
-            self.findings.given = at;
+            (self.findings.given, self.findings.copies) = (at, Copies::default());
         }
         self.findings.streams.insert(slot::stored(stream), stream);
         if self.findings.streams.len() > STREAMS_KEPT {
@@ -544,8 +552,8 @@ impl Control {
         }
         let is_former = former::contains(wanted);
         // No incarnation can send the former version's fragments again, so those that can't be had are not waited for.
-        let is_useless =
-            self.findings.has_only_strange() || self.collecting.is_damaged() || self.incoming.is_barred();
+        let is_damaged = self.collecting.is_damaged() && !self.findings.copies.may_be_one();
+        let is_useless = self.findings.has_only_strange() || is_damaged || self.incoming.is_barred();
         let is_gone = is_former && (snapshot.expired || is_useless);
         let mut is_dry = is_exhausted || is_about_wanted && (next != wanted || is_gone);
         let last_range = former::range_of(snapshot.highest);
@@ -570,7 +578,7 @@ impl Control {
         }
         if self.incoming.stream() != reading {
             // Another call's mail can lie before this one's.
-            self.findings.strange = 0;
+            (self.findings.strange, self.findings.copies) = Default::default();
         }
         self.findings.is_dry |= is_dry;
         self.findings.is_drained |= is_dry && snapshot.is_closed;

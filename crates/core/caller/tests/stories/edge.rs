@@ -64,6 +64,8 @@ pub struct Store {
     pub lacks_reserve: bool,
     /// Its proxies take a first record only as the successor of version 0, whatever mail is there.
     pub has_earlier_proxies: bool,
+    /// Its proxies, or the edges, are of a version whose answers do not say which node they are from.
+    pub names_no_copy: bool,
     pub requests: usize,
     pub puts: usize,
 }
@@ -127,18 +129,21 @@ impl Store {
                 let [own, theirs] = [party, party.other()]
                     .map(|it| self.records[it as usize].clone().map(|(record, _)| record));
                 let next = theirs.as_ref().and(fragments.range(from..).next()).map_or(0, |(&at, _)| at);
-                let (assurance, records) = (self.assurance, Records { own, theirs, next });
-                let end = Reply::Fetched { from, highest, expired, own_highest, found, assurance, records };
-                let found = fragments
-                    .range(from..)
-                    .filter(|(_, body)| !body.is_empty() && !self.drops_fragments)
-                    .take(8);
+                let kept = fragments.range(from..).filter(|(_, body)| !body.is_empty()).take(8);
                 let fragment = |(&number, body): (_, &Vec<u8>)| {
                     let mut body = body.clone();
                     body[0] ^= u8::from(self.damaged.contains(&(copy % 3, number % STREAM_SLOTS)));
                     Reply::MessageFragment(MessageFragment { number, body })
                 };
-                found.map(fragment).chain([end]).collect()
+                let kept: Vec<_> = kept.map(fragment).collect();
+                let is_named = self.assurance != Assurance::OneCopy && !self.names_no_copy;
+                let source = kept
+                    .first()
+                    .filter(|_| is_named)
+                    .and_then(|it| wire::mail::Source::of((copy % 3).into(), it));
+                let (assurance, records) = (self.assurance, Records { own, theirs, next, source });
+                let end = Reply::Fetched { from, highest, expired, own_highest, found, assurance, records };
+                kept.into_iter().filter(|_| !self.drops_fragments).chain([end]).collect()
             }
         };
         self.assurance.qualify(replies)

@@ -664,6 +664,8 @@ fn nor_is_it_passed_over_if_answers_are_lost_or_late() {
 /// Party A has left `count` messages, and one more after its upgrade. One copy of the last of the former is damaged.
 fn with_one_damaged_copy(count: u64, seed: u64) -> World {
     let mut world = World::new(1, true, seed);
+    // Unless a test says otherwise, only the times of the answers tell copies apart.
+    world.store.names_no_copy = true;
     (1..=count).for_each(|number| store(&mut world, A, 0, message(number)));
     world.store.damaged.push((0, count));
     world.join(A);
@@ -703,12 +705,22 @@ fn nor_for_all_three() {
     is_read_from_a_slow_mailbox(2);
 }
 
-/// An answer does not name its copy, so one that comes again and again, while the sound ones are lost or late, looks like all three.
+#[test]
+fn one_damaged_copy_whose_answers_are_many_seconds_apart_is_not_taken_for_three() {
+    [1, 2].into_iter().for_each(|count| is_read_though_answers_are_many_seconds_apart(count, false));
+}
+
+/// Their answers name no copy, so one that comes again and again, while the sound ones are lost or late, looks like all three.
 #[test]
 #[should_panic(expected = "an acknowledged message is delivered")]
-fn known_issue_one_damaged_copy_whose_answers_are_many_seconds_apart_is_taken_for_three() {
+fn known_issue_through_earlier_relays_one_damaged_copy_is_taken_for_three() {
+    is_read_though_answers_are_many_seconds_apart(1, true);
+}
+
+fn is_read_though_answers_are_many_seconds_apart(count: u8, names_no_copy: bool) {
     for seed in 0..100 {
-        let mut world = with_one_damaged_copy(1, seed);
+        let mut world = with_one_damaged_copy(count.into(), seed);
+        world.store.names_no_copy = names_no_copy;
         let fair = world.weather;
         world.weather = Weather { jitter: ms(20_000), duplication: 0.5, ..fair };
         world.join(B);
@@ -717,7 +729,7 @@ fn known_issue_one_damaged_copy_whose_answers_are_many_seconds_apart_is_taken_fo
         world.run(ms(30_000));
         assert_eq!(
             world.apps[B].messages().concat(),
-            [1, 2],
+            Vec::from_iter(1..=count + 1),
             "an acknowledged message is delivered: seed {seed}"
         );
     }

@@ -201,7 +201,20 @@ fn what_is_damaged_on_the_nearest_disk_is_read_from_another() {
     let ask = |(call, from), copy| {
         ask_all(&proxy, [(sender(call).other(), Request::Fetch { from, copy })]).concat()
     };
+    let source = |wanted, copy| match ask(wanted, copy).pop() {
+        Some(Reply::Fetched { records, .. }) => records.source,
+        _ => None,
+    };
+    wait_until("answers to name the damaged copy and a sound one", || {
+        source(in_body, 0)
+            .zip(source(in_body, 1))
+            .is_some_and(|(a, b)| a.node != b.node && a.digest != b.digest)
+    });
     for ((call, number), copy) in [(in_body, 1), (in_key, 0), (in_ledger, 0)] {
+        let mut replies = ask((call, number), copy);
+        if let Some(Reply::Fetched { records, .. }) = replies.last_mut() {
+            assert_eq!(records.source.take().map(|it| it.digest), Some(fragment(call, number).digest()));
+        }
         let end = Reply::Fetched {
             from: number,
             highest: number,
@@ -211,7 +224,7 @@ fn what_is_damaged_on_the_nearest_disk_is_read_from_another() {
             assurance: Default::default(),
             records: Default::default(),
         };
-        assert_eq!(ask((call, number), copy), [Reply::MessageFragment(fragment(call, number)), end]);
+        assert_eq!(replies, [Reply::MessageFragment(fragment(call, number)), end]);
     }
 }
 

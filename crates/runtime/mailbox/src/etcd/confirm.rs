@@ -18,6 +18,8 @@ use crate::job::REQUEST_TIMEOUT;
 pub struct Reading<const N: usize> {
     pub items: Vec<[Ranged; N]>,
     pub position: Position,
+    /// The ID of the node that has answered.
+    pub member: u64,
 }
 
 impl<const N: usize> From<Transacted> for Reading<N> {
@@ -27,7 +29,7 @@ impl<const N: usize> From<Transacted> for Reading<N> {
         let position = last.first_chunk().map(|it| Position::new(&answer.header, it)).unwrap_or_default();
         let mut ranges = ranges.into_iter();
         let items = std::iter::from_fn(|| ranges.by_ref().take(N).collect::<Vec<_>>().try_into().ok());
-        Self { items: items.collect(), position }
+        Self { items: items.collect(), position, member: answer.header.member }
     }
 }
 

@@ -421,6 +421,9 @@ impl Proxy {
             for ((job, ours), theirs) in jobs.iter_mut().zip(&mut left).zip(&second.items) {
                 if let Some(found) = ours.take_if(|ours| agree(wanted(job).1, ours, theirs)) {
                     let replies = answer(&nodes.chosen, wanted(job), found, second_opinion).await;
+                    // A proxy that knows only one node has no other copy to offer.
+                    let node = (first.member != second.member).then_some(first.member as u32);
+                    let replies = replies.map(|replies| name_source(node, replies));
                     outcome = replies.map(|replies| self.finish(job, since, replies)).and(outcome);
                 }
             }
@@ -434,6 +437,14 @@ impl Proxy {
         }
         finish(job, self.memory, since, replies);
     }
+}
+
+/// Says in the answer to a fetch which `node` its fragments are from.
+fn name_source(node: Option<u32>, mut replies: Vec<Reply>) -> Vec<Reply> {
+    if let (Some(node), [first, .., Reply::Fetched { records, .. }]) = (node, &mut replies[..]) {
+        records.source = wire::mail::Source::of(node, first);
+    }
+    replies
 }
 
 /// What a transaction writes where its condition fails. The nodes' revisions then stay level even if they disagree, so
