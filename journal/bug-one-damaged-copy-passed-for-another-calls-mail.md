@@ -19,8 +19,11 @@ A party that has hung up, and knows of no later stream, keeps the shorter wait.
 
 **Cost.** Under a name that another call has used, the first message waits 11 s.
 
-**What is left.** An answer does not name its copy, so three that are later still are counted, unless a sound copy has come first. The mail is passed over, and the receiver ends unsettled.
-The table counts the stories of 100 that lost a message, before and after the 500 ms began to grow, and before the last two changes. Each had one damaged copy, and 10% loss and this jitter for 5 s.
+**Then answers came to name their copy** (`copies.rs`). The end of an answer has the node's ID and a digest of its first fragment, and mail is passed over only once two nodes are known to hold bytes that did not open.
+The copy that was asked for would not do, since each proxy counts from its own nearest. Three nodes can't be asked for, since one may be down.
+
+**What is left.** Edges and proxies of earlier versions drop that name. Through them, three late answers of one copy are still counted, unless a sound copy has come first. The mail is passed over, and the receiver ends unsettled. So is mail of which two copies are damaged, with such answers.
+The table counts the stories of 100 that lost a message, before and after the 500 ms began to grow, and before the later changes. Each had one damaged copy, and 10% loss and this jitter for 5 s.
 
 | jitter each way | packets repeated | first fragment damaged | second damaged |
 |---|---|---|---|
@@ -28,7 +31,5 @@ The table counts the stories of 100 that lost a message, before and after the 50
 | 1 s | none | 41, then 3 | 6, then 0 |
 | 2 s | half | 83, then 29 | 50, then 3 |
 
-A full fix needs answers that name their copy, which changes the protocol. The copy that was asked for would not do, since each proxy counts from its own nearest, among the nodes that are up. That was not built. Edges and proxies of earlier versions would drop the name, so this rule would have to stay beside it.
-
 **Tests.** `one_damaged_copy_does_not_make_the_former_versions_mail_another_calls`, `one_damaged_copy_that_arrives_twice_is_not_taken_for_two`, `one_damaged_copy_in_a_slow_mailbox_is_not_taken_for_two` `nor_for_all_three`, `one_damaged_copy_that_comes_again_seconds_later_…` and `two_damaged_copies_…`, in `crates/core/caller/tests/stories/versions.rs`.
-What is left is expected to fail there: `known_issue_one_damaged_copy_whose_answers_are_many_seconds_apart_is_taken_for_three`.
+`one_damaged_copy_whose_answers_are_many_seconds_apart_…` there has named answers, and `what_is_damaged_on_the_nearest_disk_…` (store) shows that a cell gives them. Expected to fail: `known_issue_through_earlier_relays_one_damaged_copy_is_taken_for_three`.

@@ -6,7 +6,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 **Messages**
 - On a machine with over ten times the work that it had cores for, a record blamed a last mile for a gap of 0.24 s at a paused edge (`upkeep/each_fault.py pause`). That held with cores to spare.
 - An expired run without state may wait without end, while a live one renews its record for mail that it can't take.
-- A packet that is already too old for `meshline_send_media_aged` gets `OK`, and no summary counts it (seen).
+- A packet that is already too old for `meshline_send_media_aged` gets `OK`, and no summary counts it (seen). `OK` promises no arrival, and a new status or field would break C programs that exist.
 - `Joined` is never renewed, so a party that rings beyond `exp` should not outlive a change of the fleet secret.
 - With a state file, `meshline_next_event(call, 0, …)` waits for a sync, so an app of one thread stalls its media.
 - Two messages were once missing between `connect` and a C program. That program's short `write` is the likely cause. It did not repeat in 300 calls.
