@@ -10,6 +10,9 @@ Status: partly mended
 
 **Fix.** If the party accounts for fewer packets than its edge sent it, the edge's figures count too.
 
-**What is left.** Harm that only the earlier process saw is forgotten: on its own downlink, or while it changed edge. Its counts would have to be in its state or its ticket. That is untried.
+Harm that only the earlier process saw, on its own downlink or while it changed edge, was still forgotten. Now the party's counts are in its state, and the next process goes on from them. The state is saved with each ticket, and as soon as the counts show unusable media.
 
-**Tests.** `a_cut_is_not_forgotten_when_its_party_restarts`. Expected to fail, among [the findings' cases](../tests/outside/findings/README.md): `relays/blame_after_a_restart.py forgot`.
+**What is left.** A party that joins again without state has lost those counts. Its edge had them, but the next learns of the past only from a ticket, which that party has lost too.
+
+**Tests.** `a_cut_is_not_forgotten_when_its_party_restarts` and `harm_that_only_a_party_saw_is_not_forgotten_when_it_restarts`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/blame_after_a_restart.py forgot`.
+`known_issue_a_party_that_joins_again_without_state_has_forgotten_its_harm` is expected to fail.

@@ -44,12 +44,24 @@ pub struct LegReport {
     pub(crate) at_party: Option<Reception>,
     /// Another keeper logs and counts the call.
     pub(crate) is_spare: bool,
+    /// When the other party or its edge was last heard, in seconds since 1970, or 0.
+    #[serde(default)]
+    pub(crate) peer_heard: u64,
+    /// Both WebRTC parties fell silent together, and the edge has been in touch with both their sites since. So the call
+    /// is over, even if the other edge never says so.
+    #[serde(default)]
+    pub(crate) is_deserted: bool,
 }
 
 impl LegReport {
     /// The call.
     pub fn call(&self) -> CallId {
         self.leg.call
+    }
+
+    /// Whether another keeper logs and counts the call.
+    pub fn is_spare(&self) -> bool {
+        self.is_spare
     }
 
     /// When its party left, in seconds since 1970.
@@ -133,7 +145,10 @@ impl Reports {
     pub fn is_complete(&self) -> bool {
         let [Some(a), Some(b)] = &self.parties else { return false };
         let went_on = |one: &LegReport, other: &LegReport| {
-            one.ending == Ending::Vanished && other.peer_epoch.is_some_and(|later| one.epoch.is_before(later))
+            // Two incarnations have no order, so only the time shows which was the later.
+            let is_back = |it: Epoch| it.incarnation != one.epoch.incarnation && other.peer_heard > one.ended;
+            one.ending == Ending::Vanished
+                && other.peer_epoch.is_some_and(|later| one.epoch.is_before(later) || is_back(later))
         };
         !went_on(a, b) && !went_on(b, a)
     }
@@ -146,8 +161,11 @@ impl Reports {
             return false;
         }
         let reports = || self.parties.iter().flatten();
-        let is_first = reports().next().is_some_and(|it| !it.is_spare);
-        let is_over = self.is_complete() || reports().any(|it| it.ending != Ending::Vanished);
+        // A half that can be counted alone has reached the first keeper, whatever the other edge could reach.
+        let is_first = reports().min_by_key(|it| !it.is_deserted).is_some_and(|it| !it.is_spare);
+        let is_over = self.is_complete()
+            || self.half().is_some_and(|it| it.is_deserted)
+            || reports().any(|it| it.ending != Ending::Vanished);
         is_over && !std::mem::replace(&mut self.is_counted, true) && is_first
     }
 
@@ -236,6 +254,9 @@ impl PartyRecord {
         } else if other.is_some_and(|it| it.ending == Ending::Vanished) {
             at_far_edge.iter_mut().chain([&mut at_edge]).for_each(|it| it.audio.note_gap(silence));
         }
+        let blame = blame(own, at_far_edge.unwrap_or_default(), at_edge);
+        // Without the sender's half, only a failure tells the overlay's harm from that of the sender's last mile.
+        let is_guess = other.is_none() && !history.is_hit && silence < STALL && blame == Some(Blame::Overlay);
         Self {
             party: own.leg.party,
             ending: own.ending,
@@ -244,7 +265,7 @@ impl PartyRecord {
             at_far_edge,
             at_edge,
             at_party: own.at_party,
-            blame: blame(own, at_far_edge.unwrap_or_default(), at_edge),
+            blame: if is_guess { Some(Blame::Unknown) } else { blame },
         }
     }
 }
@@ -284,6 +305,8 @@ pub enum Blame {
     Overlay,
     /// This party's own network or device.
     LastMile(Party),
+    /// The overlay or the sender's last mile. The sender's edge has not reported.
+    Unknown,
 }
 
 /// An edge and a path that a party had.
@@ -321,7 +344,11 @@ mod tests {
 
     /// Gives `keeper` the report of a party that vanished after so many moves, and says whether it counts the call.
     fn counts(keeper: &mut Reports, party: Party, moves: u32, is_spare: bool) -> bool {
-        let report = LegReport {
+        keeper.add(report(party, moves, is_spare)) && keeper.is_complete() && keeper.take_count()
+    }
+
+    fn report(party: Party, moves: u32, is_spare: bool) -> LegReport {
+        LegReport {
             leg: Leg { call: CallId(1), party },
             epoch: Epoch { incarnation: 1, moves },
             peer_epoch: None,
@@ -330,8 +357,23 @@ mod tests {
             history: History::default(),
             at_party: None,
             is_spare,
-        };
-        keeper.add(report) && keeper.is_complete() && keeper.take_count()
+            peer_heard: 0,
+            is_deserted: false,
+        }
+    }
+
+    /// Party A's edge was cut off from the first keeper, and took the spare for that.
+    #[test]
+    fn a_spare_leaves_a_deserted_call_to_the_first_keeper() {
+        let counted = [false, true].map(|is_spare| {
+            let mut keeper = Reports::default();
+            keeper.add(LegReport { is_deserted: true, ..report(Party::B, 0, is_spare) });
+            if is_spare {
+                keeper.add(report(Party::A, 0, false));
+            }
+            keeper.take_count()
+        });
+        assert_eq!(counted, [true, false]);
     }
 
     #[test]

@@ -179,6 +179,12 @@ impl Sample {
 pub struct Meter(Option<Box<[StreamMeter; 2]>>);
 
 impl Meter {
+    /// A meter that goes on from the totals of an `earlier` one.
+    pub fn after(earlier: Reception) -> Self {
+        let stream = |tally| StreamMeter { tally, ..StreamMeter::default() };
+        Self((earlier != Reception::default()).then(|| [earlier.audio, earlier.video].map(stream).into()))
+    }
+
     /// Notes an arrival. Returns whether it counted, which a duplicate or a late packet does not.
     pub fn note(&mut self, now: Instant, sample: Sample) -> bool {
         now - sample.sent_at <= LIFETIME && self.stream(sample.kind).note(now, sample)

@@ -27,6 +27,7 @@ pub(crate) struct Totals {
     hit_usable: u64,
     bad_overlay: u64,
     bad_last_mile: u64,
+    bad_unknown: u64,
 }
 
 #[derive(Default)]
@@ -114,6 +115,7 @@ impl Records {
             None => &mut totals.usable,
             Some(Blame::Overlay) => &mut totals.bad_overlay,
             Some(Blame::LastMile(_)) => &mut totals.bad_last_mile,
+            Some(Blame::Unknown) => &mut totals.bad_unknown,
         } += 1;
         Some(record)
     }

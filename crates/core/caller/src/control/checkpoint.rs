@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use wire::access::{Refusal, Ticket};
+use wire::reception::Packed;
 use wire::{Credential, Leg};
 
 use super::continuity::Versions;
@@ -52,6 +53,9 @@ pub struct Checkpoint {
     /// How far the lineage has seen its mailbox come.
     #[serde(default)]
     pub(crate) seen: Versions,
+    /// What media the lineage has received, for the call's record.
+    #[serde(default)]
+    pub(crate) reception: Packed,
 }
 
 /// A checkpoint of another format does not decode.
@@ -105,6 +109,7 @@ impl Checkpoint {
             is_answer: false,
             reserved: false,
             seen: Versions::default(),
+            reception: Packed::default(),
         }
     }
 

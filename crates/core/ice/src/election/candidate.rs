@@ -24,6 +24,9 @@ const BID_LIFETIME: Span = Span::from_secs(1);
 /// However soon the party answers, an edge at another site has two more pings to answer.
 const SHORTEST_SUSPICION: Span = Span(PING_INTERVAL.0 * 2);
 
+/// What is left of the promised second when an edge at another site has been missed, less the way to the other party.
+const TIME_TO_SPARE: Span = Span::from_millis(550);
+
 /// A former edge keeps carrying the party's media for an RTT plus this long, by when the party has moved.
 const LINGER: Span = Span::from_millis(300);
 
@@ -199,6 +202,9 @@ impl Session {
         if self.election.is_edge || !is_able || !(is_silent || self.is_unanswered(shared)) {
             return self.election.suspicion = None;
         }
+        if is_silent && self.election.suspicion.is_none() {
+            self.attract_early(now, shared);
+        }
         match self.election.suspicion.get_or_insert(Suspicion { since: now, confirmed: None }).confirmed {
             Some(confirmed) if now >= confirmed => {
                 self.take_over(now, shared);
@@ -212,6 +218,20 @@ impl Session {
                 }
                 self.election.set(Timer::Turn, Some(now + PING_INTERVAL));
             }
+        }
+    }
+
+    /// A far party that repeats packets is not heard for a while at its next edge, and so has no time for a suspicion.
+    /// Its first successor attracts it at once, with one packet. That is lost if it is this relay's own path that has failed.
+    fn attract_early(&mut self, now: Instant, shared: &mut Shared) {
+        let lead = self.election.lead.as_ref().filter(|lead| lead.ticket().is_some());
+        let Some(unheard) = lead.map(|lead| lead.repeats_within).filter(|&it| it > Span::ZERO) else {
+            return;
+        };
+        let is_pressed = unheard + self.paths.round_trip(now).unwrap_or_default() * 2 >= TIME_TO_SPARE;
+        let is_first = matches!(self.watch(shared), Some((_, 0)));
+        if let Some(path) = self.paths.best(now).filter(|it| is_pressed && is_first && !it.is_given_up(now)) {
+            shared.outbox.push(path.address, &NUDGE);
         }
     }
 

@@ -37,7 +37,7 @@ pub(super) struct Contact {
     /// `peer` came from a ticket or a rendezvous point, and not from the other edge itself.
     is_hearsay: bool,
     /// When leg state last came from the other edge itself.
-    last_word: Instant,
+    pub last_word: Instant,
     owes_answer: bool,
     /// The other party is a WebRTC client whose edge has forgotten it, and it has not been admitted since.
     is_peer_gone: bool,

@@ -3,9 +3,12 @@
 //! It travels in the ticket, so it outlives any edge, less what happened after that edge's last ticket. When the party
 //! leaves, its edge sends the history to the relays that keep the record.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
+use wire::access::Isolation;
 use wire::reception::{Meter, PACKET_MS, Packed, Reception};
-use wire::{Address, Path, RelayId, STALL, SiteId, Span, mix};
+use wire::{Address, Instant, Path, RelayId, STALL, SiteId, Span, mix};
 
 use super::route_state::RouteState;
 use super::{CallLeg, Context};
@@ -21,6 +24,12 @@ const SITE_TAKEOVER: Span = Span::from_millis(300);
 
 /// A caller whose ticket is this old has missed two renewals.
 const OUT_OF_TOUCH: Span = Span::from_secs(25);
+
+/// Two parties that fall silent within this time have left together.
+const TOGETHER: Span = Span::from_secs(2);
+
+/// A leg that was not reviewed for this long has been through a pause of its relay.
+const PAUSED: Span = Span::from_millis(2_500);
 
 /// How many sites keep a record: one more than can go dark in a single failure.
 const KEEPERS: usize = 2;
@@ -69,6 +78,8 @@ pub(super) struct Recorder {
     pub at_party: Option<Reception>,
     /// Whether the leg was hit, and whether its media was unusable, when it was last reviewed.
     reviewed: [bool; 3],
+    /// When its edge was last found to be in touch with both parties' sites, and since when it has been.
+    in_touch: Option<Range<Instant>>,
 }
 
 impl Recorder {
@@ -209,10 +220,33 @@ impl CallLeg {
     }
 
     /// Gives the caller a new ticket as soon as there is trouble to remember, and not at its next refresh.
-    pub fn review_history(&mut self, cx: &Context) {
+    pub fn review_history(&mut self, cx: &mut Context) {
+        self.time_in_touch(cx);
         let (from_party, for_party, is_hit) = self.measure(cx);
         let trouble = [is_hit, from_party.harm() >= 1.0, for_party.harm() >= 1.0];
         self.has_news |= std::mem::replace(&mut self.recorder.reviewed, trouble) != trouble;
+    }
+
+    /// For how long the edge of a WebRTC party has run, and has reached both parties' sites. It would have heard if its
+    /// party had moved in that time.
+    fn time_in_touch(&mut self, cx: &mut Context) -> Span {
+        let far = self.contact.peer.map(|peer| peer.location.edge.site);
+        let is_in_touch = cx.webrtc.legs.contains_key(&self.id)
+            && cx.edge_state.isolation == Isolation::None
+            && self.pass.homes.into_iter().chain(far).all(|it| cx.view.signal_paths().cost_to(it).is_some());
+        let before = self.recorder.in_touch.take().filter(|it| is_in_touch && cx.now < it.end + PAUSED);
+        let since = before.map_or(cx.now, |it| it.start);
+        self.recorder.in_touch = is_in_touch.then_some(since..cx.now);
+        cx.now - since
+    }
+
+    /// Reports a WebRTC party that has been silent for so `long`, since this relay will not be there to give it up.
+    pub fn report_if_silent(&mut self, cx: &mut Context, long: Span) {
+        let is_open = cx.ports.get(&self.pass.leg).is_some_and(|port| port.meter.is_some());
+        let silence = cx.webrtc.agent.silence(cx.now, self.pass.leg).filter(|&it| it >= long && is_open);
+        if silence.is_some_and(|silence| self.time_in_touch(cx) > silence) {
+            self.close_history(cx, Ending::Vanished);
+        }
     }
 
     /// Stops measuring. Unless the party has only moved, sends its history to the keepers.
@@ -228,6 +262,14 @@ impl CallLeg {
         if ending == Ending::Moved {
             return;
         }
+        let port = cx.ports.get(&self.pass.leg).filter(|port| port.packets > 0);
+        let peer_idle = port.map(|port| cx.now - port.last_packet);
+        let unheard = peer_idle.into_iter().fold(cx.now - self.contact.last_word, Span::min);
+        let (in_touch, given_up) =
+            (self.time_in_touch(cx), ice::FORGOTTEN - TOGETHER..ice::FORGOTTEN + TOGETHER);
+        let is_deserted = [self.recorder.from_party.idle(cx.now), peer_idle]
+            .into_iter()
+            .all(|idle| idle.is_some_and(|idle| given_up.contains(&idle) && in_touch > idle));
         let report = LegReport {
             leg: self.pass.leg,
             epoch: self.epoch,
@@ -237,6 +279,8 @@ impl CallLeg {
             history,
             at_party: self.recorder.at_party,
             is_spare: false,
+            peer_heard: cx.unix_time().saturating_sub(u64::from(as_ms(unheard)) / 1_000),
+            is_deserted,
         };
         let keeper = Address::Role(keeper_role(self.pass.leg.call));
         for (rank, site) in self.keeper_sites(cx).into_iter().enumerate() {

@@ -368,6 +368,13 @@ impl Edge {
         self.edge_state.is_draining = true;
     }
 
+    /// Sends the keepers the halves of the WebRTC parties that have been silent for so `long`.
+    pub fn report_silent_parties(&mut self, now: Instant, parts: &mut Parts, long: Span) {
+        for call_leg in self.clients.iter_mut().flatten().filter_map(|client| client.call_leg.as_mut()) {
+            call_leg.report_if_silent(&mut Context::new(now, parts, &mut self.edge_state), long);
+        }
+    }
+
     /// The number of callers whose edge this relay is.
     pub fn caller_count(&self) -> u64 {
         self.clients.iter().flatten().filter(|client| client.call_leg.is_some()).count() as u64

@@ -170,6 +170,40 @@ fn a_packet_that_its_sender_repeats_at_its_next_edge_is_sent_once() {
     assert!(outcomes.as_flattened().iter().all(|&(sent, copies)| sent > 70 && copies == 0), "{outcomes:?}");
 }
 
+/// The sender is 90 ms from every relay, and repeats each packet after 350 ms. Its site's only relay dies, or is cut off.
+#[test]
+fn a_far_sender_that_repeats_packets_is_heard_within_a_second_and_never_twice() {
+    for (phase, is_killed) in [(0, true), (5, true), (10, true), (0, false)] {
+        let mut world = World::new(directory(&[1; 3], 100.0));
+        let [a, b] = world.mint_ice(VideoRate::NONE, [1, 0]).map(|it| world.browse(&it));
+        let relays = Vec::from_iter(world.directory.relays().map(address));
+        world.slow_paths.extend(relays.iter().flat_map(|&it| [([a, it], ms(90)), ([it, a], ms(90))]));
+        [a, b].into_iter().for_each(|party| world.browser(party).is_judged = false);
+        world.run(Span::from_secs(9));
+        let (edge, mut copied) = (address(edge_of(&mut world, a)), VecDeque::new());
+        let (mut heard, mut gap) = (world.now, Span::ZERO);
+        world.tap = Some(Vec::new());
+        for step in 0..800 {
+            match step == 200 + phase {
+                true if is_killed => world.kill(edge),
+                true => relays.iter().for_each(|&other| world.sever(edge, other, true)),
+                false => {}
+            }
+            let before = world.tap.as_ref().unwrap().len();
+            world.run(ms(5));
+            let media = || world.tap.as_ref().unwrap()[before..].iter().filter(|it| is_rtp(&it.2));
+            heard = if media().any(|it| it.1 == b) { world.now } else { heard };
+            gap = gap.max(world.now - heard);
+            copied.push_back(Vec::from_iter(media().filter(|it| it.0 == a).map(|it| it.2.clone())));
+            let to = world.browser(a).client.edge().unwrap();
+            let due = (step >= 70).then(|| copied.pop_front()).flatten();
+            due.into_iter().flatten().for_each(|it| world.inject(a, to, &it));
+        }
+        assert_eq!(sent_to(&mut world, &[b]).1, 0);
+        assert!(!is_killed || gap < ms(950), "{gap:?}");
+    }
+}
+
 /// The sender had never repeated a packet before its edge died.
 #[test]
 fn a_first_repeat_that_a_newer_packet_has_overtaken_is_not_passed_on_by_the_next_edge() {

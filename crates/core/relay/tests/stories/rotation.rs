@@ -488,3 +488,43 @@ fn known_issue_a_party_with_a_voucher_is_slow_to_reach_an_earlier_relay() {
         "it is greeted without a voucher, and not after {tenths}00 ms"
     );
 }
+
+#[test]
+fn a_webrtc_call_outlives_its_home_site_and_its_fleet_secret_and_a_restart_of_every_relay() {
+    let mut world = three_sites(100.0);
+    let (_, parties) = call(&mut world, VideoRate::NONE);
+    let (home, mut next) = (wire::SiteId(1), (*world.directory).clone());
+    let gone = Vec::from_iter(next.relays_at(home));
+    gone.into_iter().for_each(|relay| world.kill(address(relay)));
+    world.run(Span::from_secs(3));
+    next.sites.remove(&home);
+    next.sites.values_mut().for_each(|site| site.neighbours.retain(|&it| it != home));
+    world.reload(next);
+    set_secrets(&mut world, &[NEXT_KEY, attack::FLEET_SECRET]);
+    world.run(Span::from_secs(60));
+    set_secrets(&mut world, &[NEXT_KEY]);
+    for _ in 0..2 {
+        restart_each(&mut world, |relay| relay.set_fleet_secrets(vec![NEXT_KEY]));
+    }
+    let before = parties.map(|it| world.browser(it).heard[0]);
+    world.run(Span::from_secs(1));
+    assert!((0..2).all(|it| world.browser(parties[it]).heard[0] > before[it] + 40), "the call is lost");
+}
+
+/// Its candidates held its ticket, so no relay can tell it from a party that comes too late.
+#[test]
+#[should_panic(expected = "an admitted call goes on")]
+fn known_issue_a_webrtc_call_that_has_outlasted_its_credential_dies_with_all_its_candidates() {
+    for age_s in [5, 65] {
+        let mut world = three_sites(100.0);
+        let (_, [a, _]) = call(&mut world, VideoRate::NONE);
+        world.run(Span::from_secs(age_s));
+        relays(&world).into_iter().for_each(|relay| world.start(relay));
+        world.run(Span::from_secs(15));
+        let before = world.browser(a).heard[0];
+        world.run(Span::from_secs(1));
+        let is_heard = world.browser(a).heard[0] > before;
+        assert!(is_heard || age_s > 60, "the control has failed");
+        assert!(is_heard, "an admitted call goes on");
+    }
+}

@@ -6,7 +6,8 @@ import { count, percent } from "../metrics.js";
 import { section, tiles, title } from "./parts.js";
 
 const name = (party) => `party ${party.toUpperCase()}`;
-const culprit = (blame) => (blame === "overlay" ? "the overlay" : `${name(blame["last-mile"])}'s last mile`);
+const CULPRITS = { overlay: "the overlay", unknown: "the overlay or a last mile" };
+const culprit = (blame) => CULPRITS[blame] ?? `${name(blame["last-mile"])}'s last mile`;
 const received = (party) => party.at_party ?? party.at_edge;
 
 export function recordPanel(record) {
