@@ -49,10 +49,8 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - Above 25 Mbit/s a replayed packet can be over 1,024 numbers behind while it is in time. Above 5 Mbit/s, `MAX_INCOMPLETE` may lose what a replay brings.
 
 **WebRTC and TURN**
-- A standby that never saw a denied user's check, but had been told her address, might take her for a silent successor.
 - A party that was given a port which had just been freed lost its call for 13 s or more (seen).
-- A WebRTC call that has outlasted its credential probably dies in a restart of the whole fleet.
-- `ask_for_password` and `Vouched::claims` ask nobody if the party's home is no longer listed. One try held, for a reason that is not known.
+- `Vouched::claims` asks nobody if the party's home is no longer listed. One try held, perhaps by its voucher.
 - ICE's unused pairs each hold a TURN audio reservation for 60 s. That may be why one call on a link of 3 Mbit/s had little video.
 - The watchdog does not watch the threads `turn-streams`, `tunnel` and `web`, or the acceptors.
 

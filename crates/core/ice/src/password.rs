@@ -24,12 +24,15 @@ impl Agent {
             Some(slot) => !self.sessions[slot].is_announced,
             None => now < self.started + JUST_STARTED,
         };
-        if may_lack_it
-            && shared.directory.sites.contains_key(&home)
-            && self.asking.take(now, QUESTION_BYTES, ASKING_RATE, Span::from_secs(1))
-        {
-            let others = shared.directory.edges_for(home, leg.call).filter(|&relay| relay != shared.me);
-            for relay in others.collect::<Vec<_>>() {
+        // A party whose home is no longer listed may have a candidate at any site, so that question costs more.
+        let cost = if shared.directory.sites.contains_key(&home) {
+            1
+        } else {
+            shared.directory.sites.len().div_ceil(4)
+        };
+        if may_lack_it && self.asking.take(now, QUESTION_BYTES * cost, ASKING_RATE, Span::from_secs(1)) {
+            let me = shared.me;
+            for relay in shared.directory.ice_candidates(home, leg.call).into_iter().filter(|&it| it != me) {
                 shared.tell(relay, Message::UnknownPassword { leg, ufrag: claims.ufrag() });
             }
         }

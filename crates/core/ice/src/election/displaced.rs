@@ -56,6 +56,9 @@ impl Session {
     /// The candidates, and the relays of their sites that may have been displaced.
     fn possible_candidates(&self, shared: &Shared) -> Vec<RelayId> {
         let (directory, home, call) = (&shared.directory, self.claims.homes[0], self.leg().call);
+        if !directory.sites.contains_key(&home) {
+            return self.candidates(shared);
+        }
         let relays = directory.edge_sites(home, call).flat_map(|site| directory.relays_at(site));
         relays.filter(|&relay| directory.is_near(home, call, relay)).collect()
     }

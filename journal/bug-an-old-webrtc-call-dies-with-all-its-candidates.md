@@ -1,0 +1,13 @@
+# A WebRTC call that has outlasted its credential dies if all its candidates restart at once
+
+Status: no fix is possible while relays keep no calls on disk.
+
+**Found by** a tester, from the code.
+
+**How it shows.** In a story, every relay restarts at the same moment. A call of a few seconds is admitted again. One whose credentials have expired is never heard again.
+
+**Why.** A stock client carries no ticket, so its candidates hold it. With all of them gone, its check is the same as that of a party that comes too late, which must get no answer. A rolling restart keeps the ticket.
+
+**What to do.** Mint credentials that last as long as a call may.
+
+**Test.** `known_issue_a_webrtc_call_that_has_outlasted_its_credential_dies_with_all_its_candidates` (relay stories) is expected to fail.
