@@ -1,6 +1,6 @@
 """As `two_versions.py mixed-last-write --before`: the last write is only on a store of $BEFORE, whose etcd can't start for a while. The store that does not hide its log
 is about 100 ms further away (DELAY). Case blip: while that one is the guest, its gate's port resets connections for 0.25 s, up to TIMES times. --control: it is left alone.
-The cases restart (of that store) and pause (of the hiding one) have not shown it. Run it only under clients/js/test/isolated: it uses nft."""
+The cases restart (of that store) and pause (of the hiding one) have not shown it. Case forget restarts the hiding one. Run it only under clients/js/test/isolated: it uses nft."""
 from rig import *
 from hidden_and_paused import far
 def lapse(how):
@@ -25,6 +25,7 @@ def lapse(how):
                 f.logs(third, 'role="guest"', f.mark(third), 4); delays[third][0] = float(os.environ.get("DELAY", .1)) * random.uniform(.7, 1.3)
                 if CONTROL: time.sleep(1.5)
                 elif how == "restart": f.kill(third); f.start(third)
+                elif how == "forget": f.kill(hider[-1]); time.sleep(1); f.start(hider[-1]); time.sleep(1)
                 elif how == "blip":
                     nft = lambda text: subprocess.run(["nft", text], check=True)
                     nft(f"table ip off {{ chain c {{ type filter hook input priority 0; ip daddr {f.address[third]} tcp dport 2381 reject with tcp reset; }}; }}"); time.sleep(.25); nft("delete table ip off")
@@ -35,4 +36,4 @@ def lapse(how):
         if got != (2, [], True):
             for name in f.stores: say(name, *[it[11:200] for it in f.log(name).splitlines() if re.match(r"\d{4}-.*(WARN|INFO)", it)][-24:], sep="\n    ")
         return got != (2, [], True), f"2 were acknowledged; faults: {times}; stood down: {stood()}; serves: {bool(up)}; messages, errors, settled: {got}"
-main({how: lambda how=how: lapse(how) for how in ("pause", "restart", "blip")})
+main({how: lambda how=how: lapse(how) for how in ("pause", "restart", "blip", "forget")})

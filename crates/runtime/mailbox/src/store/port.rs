@@ -72,7 +72,7 @@ pub async fn ask(address: &str, tls: Option<&TlsConnector>) -> io::Result<(Repor
             }
             None => Box::new(stream),
         });
-        Ok((read_line(&mut gate).await?, gate))
+        Ok((read_line::<Report>(&mut gate).await?.without_disguise(), gate))
     };
     timeout(SLOWEST_REPORT, exchange).await?
 }

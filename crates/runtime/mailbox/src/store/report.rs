@@ -1,6 +1,7 @@
 //! What a gate tells the others about itself.
 
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::node::Start;
 use super::plan::Disk;
@@ -46,9 +47,12 @@ pub struct Report {
     /// Its monotonic clock, as it answers.
     #[serde(default)]
     pub uptime_ms: Option<u64>,
-    /// Until when it may show no log though it has one. The gate may be paused, and its port then answers before it looks again.
+    /// What gates of earlier versions are told while it waits. There is none unless its last look found all three waiting.
     #[serde(skip)]
-    pub hides_log_until: Option<tokio::time::Instant>,
+    pub decision: Option<Decision>,
+    /// The truth, if `history` or the log in `phase` is disguised for those gates. It is set only on the wire.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub undisguised: Option<(u64, Phase)>,
     /// Whether its disk [may be a backup](super::age), and it has not served since.
     #[serde(default)]
     pub is_stale: bool,
@@ -69,6 +73,22 @@ pub enum Phase {
     Inside { invitation: Option<Invitation> },
     /// etcd is stopped, and its disk holds `log`. `visit` is a random number, new each time the node starts to wait.
     Waiting { visit: u64, log: Option<Log> },
+}
+
+/// What a waiting gate has decided to show to gates of earlier versions, beside the two disks that it saw.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Decision {
+    pub disguise: Option<Disguise>,
+    /// When it lapses, if other disks could make it wrong. A paused gate's port answers before that gate looks again.
+    pub until: Option<Instant>,
+}
+
+/// A way to make a gate of an earlier version leave a log out of its plan.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Disguise {
+    NoLog,
+    /// The disk then still counts as one that is no backup.
+    EarlierHistory,
 }
 
 /// The host's permission for one waiting node to start with it.
@@ -102,10 +122,28 @@ pub struct StoreStatus {
 }
 
 impl Report {
-    /// What may be said of it `now`. No cell starts beside a store that is inside.
-    pub fn told_at(self, now: tokio::time::Instant) -> Self {
-        let has_lapsed = self.visit().is_some() && self.hides_log_until.is_some_and(|until| now >= until);
-        if has_lapsed { Self { phase: Phase::Inside { invitation: None }, ..self } } else { self }
+    /// What goes on the wire `now`.
+    ///
+    /// No version hosts until two polls give the same reports. So while there is no decision, no two are alike. Those gates
+    /// still see that this one waits, and so come to the gate themselves.
+    pub fn told_at(mut self, now: Instant) -> Self {
+        let truth = (self.history, self.phase.clone());
+        let Phase::Waiting { log: shown @ Some(_), .. } = &mut self.phase else { return self };
+        match self.decision.filter(|it| it.until.is_none_or(|until| now < until)).map(|it| it.disguise) {
+            None => shown.iter_mut().for_each(|log| _ = log.strangers.insert(rand::random())),
+            Some(None) => return self,
+            Some(Some(Disguise::EarlierHistory)) if self.history > 0 => self.history -= 1,
+            Some(Some(_)) => *shown = None,
+        }
+        Self { undisguised: Some(truth), ..self }
+    }
+
+    /// The report that a gate has [told](Self::told_at) as this one.
+    pub fn without_disguise(mut self) -> Self {
+        if let Some(truth) = self.undisguised.take() {
+            (self.history, self.phase) = truth;
+        }
+        self
     }
 
     /// Its visit, if it is waiting.

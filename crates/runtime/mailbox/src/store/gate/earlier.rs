@@ -5,24 +5,21 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use crate::store::plan::{Disk, candidates};
-use crate::store::report::Report;
-use crate::store::wal::Log;
+use crate::store::plan::{Disk, candidates, must_hide, plan};
+use crate::store::report::{Decision, Disguise, Report};
 
-/// The longest that a log stays hidden without news of the other two. No disk is replaced so soon.
-const LAPSE: Duration = Duration::from_secs(1);
+/// How long a decision stands, from the start of the look that it rests on. That allows for the next look, between continents.
+const LAPSE: Duration = Duration::from_secs(3);
 
-/// What this gate tells the others for that purpose. It changes only while all three wait, which is when they decide.
+/// What this gate tells the others for that purpose. It follows from the three reports alone, so a restart forgets nothing.
 #[derive(Default)]
 pub struct Restraint {
     /// It says that it is unfit too. No version lets a disk stand down if two are.
     pub feigns_unfit: bool,
-    /// It shows no log. The gate of `857a11e` knows of no unfit disks, and stands down only if both others have logs.
-    pub hides_log: bool,
-    /// The last store that was seen to host.
-    host: Option<usize>,
+    /// It hides its log. The gate of `857a11e` knows of no unfit disks, and stands down only beside two logs of its history.
+    hides_log: bool,
 }
 
 impl Restraint {
@@ -30,45 +27,34 @@ impl Restraint {
         self.feigns_unfit || self.hides_log
     }
 
-    /// Stops hiding the log if the last look did not reach the `others`, and returns whether it has. A hidden log passes
-    /// for an empty disk, which is safe only beside the two disks that it was hidden for.
-    pub fn lapses(&mut self, others: Option<&[Report; 2]>) -> bool {
-        others.is_none() && std::mem::take(&mut self.hides_log)
-    }
-
-    /// Until when the log may stay hidden, on the strength of a look that began at `looked`. That allows for it and the next.
-    pub fn hides_until(&self, looked: Instant) -> Option<Instant> {
-        self.hides_log.then(|| looked + 2 * LAPSE)
-    }
-
-    /// What a `look` at the others finds. While the log is hidden, one that is slow finds nothing.
-    pub async fn bound<T>(&self, look: impl Future<Output = Option<T>>) -> Option<T> {
-        if self.hides_log { timeout(LAPSE, look).await.ok()? } else { look.await }
-    }
-
-    /// Takes in the reports of the `others`. `log` is this store's, whatever its `own` report shows.
-    pub fn update(&mut self, own: &Report, log: Option<&Log>, others: &[Report; 2]) {
-        self.host = others.iter().find(|other| other.is_host()).map(|host| host.place).or(self.host);
+    /// Decides by its `own` report and those of the `others`, which it `looked` at, if all three wait.
+    pub fn decide(&mut self, own: &Report, others: &[Report; 2], looked: Instant) -> Option<Decision> {
         if others.iter().any(|other| other.visit().is_none()) {
-            return;
+            return None;
         }
-        let was_hidden = std::mem::take(&mut self.hides_log);
-        self.feigns_unfit = false;
+        *self = Self::default();
+        let mut is_at_risk = false;
         for (earlier, third) in [(&others[0], &others[1]), (&others[1], &others[0])] {
             let disks = [
                 Disk { is_unfit: true, ..earlier.disk() },
                 Disk { is_unfit: false, ..third.disk() },
-                Disk { is_unfit: false, log, ..own.disk() },
+                Disk { is_unfit: false, ..own.disk() },
             ];
             let Some(needed) = candidates(disks)[0].filter(|_| !earlier.can_salvage) else { continue };
+            is_at_risk = true;
             self.feigns_unfit |= earlier.is_unfit;
-            // If both hid their logs, the host would report a loss. So it would if a backup's were the one that is left.
+            // Hiding must neither change the host, nor leave it with no other log: it would report a loss.
+            let logs = candidates([earlier, third, own].map(Report::disk));
+            let is_host = plan(logs, [false; 3], [false; 3], 0).is_ok_and(|plan| plan.host == 0);
             let is_chosen = !third.can_salvage || (own.is_stale, own.place) > (third.is_stale, third.place);
-            self.hides_log |= needed.cluster == 0
-                && self.host == Some(earlier.place)
-                && third.log().is_some()
-                && (was_hidden || is_chosen);
+            self.hides_log |= needed.cluster == 0 && is_host && is_chosen && logs.iter().all(Option::is_some);
         }
+        let disguise = if must_hide([own, &others[0], &others[1]].map(Report::disk), 0) {
+            Some(Disguise::NoLog)
+        } else {
+            self.hides_log.then_some(Disguise::EarlierHistory)
+        };
+        Some(Decision { disguise, until: (is_at_risk || disguise.is_some()).then(|| looked + LAPSE) })
     }
 }
 
@@ -79,13 +65,15 @@ mod tests {
     use crate::store::gate::first_report;
     use crate::store::node::Start;
     use crate::store::report::{Invitation, Phase};
+    use crate::store::wal::Log;
 
     /// A store of this version that waits with a log up to `index`, which knows of no `cluster` if that is 0.
     fn waiting(place: usize, index: u64, cluster: u64) -> Report {
         let member = place as u64 + 1;
         let log = Log { term: 2, index, member, voters: [1, 2, 3].into(), cluster, ..Log::default() };
         let [config, ..] = Config::local("/nowhere".as_ref());
-        Report { phase: Phase::Waiting { visit: 1, log: Some(log) }, ..first_report(&config, place) }
+        let phase = Phase::Waiting { visit: 1, log: Some(log) };
+        Report { phase, place, history: 9, can_salvage: cluster != 0, ..first_report(&config, place) }
     }
 
     fn hosting(report: &Report) -> Report {
@@ -98,7 +86,7 @@ mod tests {
     fn restraint(place: usize, index: u64, states: &[&Report]) -> (bool, bool) {
         let (own, mut restraint) = (waiting(place, index, 7), Restraint::default());
         for &state in states {
-            restraint.update(&own, own.log(), &[state.clone(), waiting(3 - place, index, 7)]);
+            restraint.decide(&own, &[state.clone(), waiting(3 - place, index, 7)], Instant::now());
         }
         (restraint.feigns_unfit, restraint.hides_log)
     }
@@ -114,30 +102,65 @@ mod tests {
         assert_eq!(restraint(1, 49, &[&Report { can_salvage: true, ..unfit }]), (false, false));
     }
 
-    #[tokio::test]
-    async fn a_log_stays_hidden_only_while_both_others_answer() {
-        let mut restraint = Restraint { hides_log: true, ..Restraint::default() };
-        let both = [hosting(&waiting(0, 50, 0)), waiting(1, 49, 7)];
-        let prompt = restraint.bound(async { Some(&both) }).await;
-        assert!(!restraint.lapses(prompt) && restraint.hides_log);
-        let slow = restraint.bound(std::future::pending()).await;
-        assert!(restraint.lapses(slow) && !restraint.hides_log);
+    /// Two polls of the port of `own`, so long `after` a gate that has just started has looked at the `others`.
+    fn polls(own: &Report, others: [&Report; 2], after: Duration) -> [Report; 2] {
+        let looked = Instant::now();
+        let decision = Restraint::default().decide(own, &others.map(Report::clone), looked);
+        [(); 2].map(|()| {
+            let told = Report { decision, ..own.clone() }.told_at(looked + after);
+            serde_json::from_str(&serde_json::to_string(&told).unwrap()).unwrap()
+        })
+    }
+
+    /// The history of the log that an earlier gate finds in such polls, or an error if they give it no ground to host.
+    fn seen([first, second]: [Report; 2]) -> Result<Option<u64>, ()> {
+        assert!(second.visit().is_some(), "the others come to the gate only if one waits");
+        let is_steady = (first.history, first.phase) == (second.history, second.phase.clone());
+        is_steady.then(|| second.log().map(|_| second.history)).ok_or(())
     }
 
     #[test]
-    fn nor_does_the_port_of_a_gate_that_was_paused_go_on_hiding_it() {
-        let (restraint, looked) = (Restraint { hides_log: true, ..Restraint::default() }, Instant::now());
-        let report = Report { hides_log_until: restraint.hides_until(looked), ..waiting(0, 50, 7) };
-        assert!(report.clone().told_at(looked + LAPSE).visit().is_some());
-        assert!(report.told_at(looked + 2 * LAPSE).visit().is_none());
+    fn one_log_is_hidden_from_an_older_gate_that_has_more_though_it_was_never_seen_to_host() {
+        let (older, one, other) = (waiting(0, 50, 0), waiting(1, 49, 7), waiting(2, 49, 7));
+        assert_eq!(seen(polls(&one, [&older, &other], Duration::ZERO)), Ok(Some(9)));
+        assert_eq!(seen(polls(&other, [&older, &one], Duration::ZERO)), Ok(Some(8)));
+        assert_eq!(seen(polls(&waiting(2, 50, 7), [&older, &one], Duration::ZERO)), Ok(Some(9)));
+        let [older, one, other] = [older, one, other].map(|it| Report { history: 0, ..it });
+        assert_eq!(seen(polls(&other, [&older, &one], Duration::ZERO)), Ok(None));
     }
 
     #[test]
-    fn one_log_is_hidden_from_an_older_gate_that_has_hosted_in_vain_and_has_more() {
-        let older = Report { can_salvage: false, ..waiting(0, 50, 0) };
-        let in_vain = [&hosting(&older), &older];
-        assert_eq!([1, 2].map(|place| restraint(place, 49, &in_vain)), [(false, false), (false, true)]);
-        assert_eq!(restraint(2, 50, &in_vain), (false, false));
-        assert_eq!(restraint(2, 49, &[&older]), (false, false));
+    fn no_log_is_hidden_that_would_host_or_is_the_hosts_only_second() {
+        let (older, third, own) = (waiting(0, 50, 0), waiting(1, 49, 7), waiting(2, 49, 7));
+        let log = own.log().map(|log| Log { term: 3, ..log.clone() });
+        let later = Report { phase: Phase::Waiting { visit: 1, log }, ..own.clone() };
+        assert_eq!(seen(polls(&later, [&older, &third], Duration::ZERO)), Ok(Some(9)));
+        for third in [
+            Report { phase: Phase::Waiting { visit: 1, log: None }, ..third.clone() },
+            Report { history: 0, ..third.clone() },
+            Report { is_unfit: true, ..third },
+        ] {
+            assert_eq!(seen(polls(&own, [&older, &third], Duration::ZERO)), Ok(Some(9)));
+        }
+    }
+
+    #[test]
+    fn no_earlier_gate_hosts_unless_this_one_has_lately_seen_all_three_wait() {
+        let (older, third, own) = (waiting(0, 50, 0), waiting(1, 49, 7), waiting(2, 49, 7));
+        assert_eq!(seen(polls(&own, [&hosting(&older), &third], Duration::ZERO)), Err(()));
+        assert_eq!(seen(polls(&own, [&older, &third], LAPSE)), Err(()));
+        let unfit = Report { is_unfit: true, ..own };
+        assert_eq!(seen(polls(&unfit, [&waiting(0, 49, 0), &third], Duration::ZERO)), Ok(None));
+        assert_eq!(seen(polls(&unfit, [&waiting(0, 49, 0), &third], LAPSE)), Err(()));
+    }
+
+    #[test]
+    fn a_gate_of_this_version_sees_through_every_disguise() {
+        let (older, third, fit) = (waiting(0, 50, 0), waiting(1, 49, 7), waiting(2, 49, 7));
+        for own in [Report { is_unfit: true, ..fit.clone() }, fit] {
+            for told in [Duration::ZERO, LAPSE].into_iter().flat_map(|it| polls(&own, [&older, &third], it)) {
+                assert_eq!(told.without_disguise(), own);
+            }
+        }
     }
 }
