@@ -14,6 +14,7 @@
 //! e <store>                   in etcd, a time that it is to return to, if two stores say so
 //! e date                      in etcd, the last such time that a store has disputed, until it has come
 //! e clocks                    in etcd, empty: a proxy asks each store to write its clock
+//! e memory <seconds>          in etcd, when a ledger was last written under that `memory_s`
 //! w                           in etcd, the name of the proxy that wrote last
 //! w <name>                    in etcd, empty: written with each of that proxy's batches
 //! q                           empty; in etcd, written where nodes might else disagree on whether anything was
@@ -98,6 +99,10 @@ pub fn clocks() -> [Vec<u8>; 2] {
     [b"c".into(), b"d".into()]
 }
 
+pub fn memory(memory_s: u64) -> Vec<u8> {
+    [&b"e memory"[..], &memory_s.to_be_bytes()].concat()
+}
+
 pub fn record_copy(sender: Leg) -> Vec<u8> {
     [&[MAIL][..], &sender.call.0.to_be_bytes(), &[sender.party as u8 + 128]].concat()
 }
@@ -148,7 +153,7 @@ pub fn marked(mark: &[u8]) -> &[u8] {
     &mark[1 + size_of::<u64>()..]
 }
 
-/// The number in a fragment's key, or the group in a countdown's.
+/// The number in a fragment's key, the group in a countdown's, or the seconds in a [`memory`].
 pub fn number(key: &[u8]) -> u64 {
     key.last_chunk().copied().map_or(0, u64::from_be_bytes)
 }

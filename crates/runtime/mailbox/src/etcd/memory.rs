@@ -1,11 +1,57 @@
 //! For how long a call's ledgers are sure to have been kept.
 //!
-//! That is the `memory_s` under which they were written, which may have been lower than it is now. So a proxy notes beside its
-//! mark when its own was raised.
+//! That is the `memory_s` under which they were written, which may have been lower than it is now. So the cell keeps when
+//! each value was last used. Earlier versions did not write that, so a proxy also notes beside its mark when its own was raised.
 
 use std::path::Path;
+use std::sync::Mutex;
+use std::time::Duration;
 
-use crate::note;
+use tokio::time::Instant;
+use tonic::Status;
+
+use super::Client;
+use super::proto::{KeyValue, Operation, Put, Range};
+use crate::{keys, note};
+
+/// How long a reading of the cell's [`Uses`] is good. No ledger expires so soon after it was written.
+const FRESH: Duration = Duration::from_secs(1);
+
+/// Each `memory_s` under which a ledger of the cell was written, with the last time that one was.
+#[derive(Clone, Default)]
+pub struct Uses(Vec<(u64, u64)>);
+
+impl Uses {
+    /// What goes with each write of ledgers.
+    pub fn put(memory_s: u64, now: u64) -> Operation {
+        Operation::Put(Put { key: keys::memory(memory_s), value: now.to_be_bytes().into() })
+    }
+
+    /// The least for a call that began at `since`.
+    pub fn of_call(&self, since: u64) -> u64 {
+        let during_call = self.0.iter().filter(|(_, used)| since <= used.saturating_add(super::SKEW_S));
+        during_call.map(|&(memory_s, _)| memory_s).min().unwrap_or(u64::MAX)
+    }
+}
+
+/// The last reading of the cell's [`Uses`], and when it was asked for.
+#[derive(Default)]
+pub struct RecentUses(Mutex<Option<(Instant, Uses)>>);
+
+impl RecentUses {
+    pub async fn get(&self, client: &Client) -> Result<Uses, Status> {
+        let last = self.0.lock().unwrap().clone();
+        if let Some((_, uses)) = last.filter(|(asked, _)| asked.elapsed() < FRESH) {
+            return Ok(uses);
+        }
+        let (asked, all) =
+            (Instant::now(), Range { end: keys::memory(u64::MAX), ..Range::of(keys::memory(0)) });
+        let parse = |it: &KeyValue| (keys::number(&it.key), keys::number(&it.value));
+        let uses = Uses(client.range(all).await?.found.iter().map(parse).collect());
+        *self.0.lock().unwrap() = Some((asked, uses.clone()));
+        Ok(uses)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Memory {

@@ -26,7 +26,7 @@ pub use contact::watch_for_hangs;
 use contact::{Contact, Nodes};
 use expiry::{Group, Groups};
 use history::SKEW_S;
-use memory::Memory;
+use memory::{Memory, RecentUses, Uses};
 use proto::{Compare, KeyValue, Operation, Put, Range, Ranged, Txn};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -44,7 +44,7 @@ use crate::{Limits, keys, unix_time};
 
 /// Worker tasks in one proxy, each with one batch in flight. With 60 ms to commit, they store 8,000 fragments a second.
 pub const WORKERS: usize = 8;
-/// Most requests in a batch. A put takes two operations, and etcd allows 128 in a transaction: 56 puts of one sender make 124.
+/// Most requests in a batch. A put takes two operations, and etcd allows 128 in a transaction: 56 puts of one sender make 125.
 const BATCH: usize = 56;
 /// Most fetches in one transaction: each takes three of its 128 operations, and the cell's position takes three.
 const FETCHES_AT_ONCE: usize = 41;
@@ -69,6 +69,7 @@ pub async fn serve(
         groups: Groups::new(limits),
         watermark: Watermark::load(mark_file.borrow().clone().as_deref()),
         memory: Memory::load(mark_file.borrow().clone().as_deref(), limits.memory_s, unix_time()),
+        uses: RecentUses::default(),
         name: rand::random(),
         limits,
     });
@@ -84,6 +85,7 @@ struct Proxy {
     groups: Groups,
     watermark: Watermark,
     memory: Memory,
+    uses: RecentUses,
     /// What it stamps its writes with.
     name: u64,
     limits: Limits,
@@ -280,7 +282,7 @@ impl Proxy {
         if !before.allows_writes() {
             return self.look(nodes).await.and(Err(Status::aborted("the cell had yet to be compared")));
         }
-        let drafted = drafts.len();
+        let (drafted, uses) = (drafts.len(), self.uses(nodes, jobs).await?);
         let first = self.write(&nodes.chosen, &mut drafts, space, before.stamp).await?;
         let ledgers = drafts.keys().map(|&sender| [Range::of(keys::ledger(sender))]);
         let mut others = Opinions::ask(&nodes.others, ledgers.collect(), before.stamp);
@@ -292,7 +294,12 @@ impl Proxy {
                 let Some(draft) = draft.take_if(|draft| draft.is_in(ledger)) else { continue };
                 for &job in &draft.jobs {
                     let replies = jobs[job].put().map(|put| receipt(put.1, Ok(()))).unwrap_or_default();
-                    self.finish(&mut jobs[job], since, draft.account.ledger.assurance().qualify(replies));
+                    self.finish(
+                        &mut jobs[job],
+                        since,
+                        &uses,
+                        draft.account.ledger.assurance().qualify(replies),
+                    );
                 }
             }
         }
@@ -361,7 +368,8 @@ impl Proxy {
         let steps = drafts.iter().zip(&groups).map(|((&sender, draft), &groups)| draft.txn(sender, groups));
         let countdowns = [0, 1].map(|kind| expiry::wind_up(groups.iter().map(|both| both[kind])));
         // etcd checks its quota only for a transaction with a put at its top level, as the stamp is.
-        let rest = countdowns.into_iter().chain(Stamp::put(self.name)).chain(stamp.look_for(false));
+        let notes = Stamp::put(self.name).into_iter().chain([Uses::put(self.limits.memory_s, steady_time())]);
+        let rest = countdowns.into_iter().chain(notes).chain(stamp.look_for(false));
         let flags =
             [keys::FULL_QUOTA, keys::FULL_FILE_SYSTEMS].into_iter().filter(|_| space == Space::Ordinary);
         let has_space = flags.map(|flag| Compare::unchanged(flag.into(), 0));
@@ -388,6 +396,7 @@ impl Proxy {
     async fn fetch(&self, nodes: &Nodes, jobs: &mut [Job], second_opinion: bool) -> Result<(), Status> {
         let count = jobs.len().min(FETCHES_AT_ONCE);
         let jobs = &mut jobs[..count];
+        let uses = self.uses(nodes, jobs).await?;
         let all_wanted: Vec<_> = jobs.iter().map(wanted).collect();
         let ranges = |fragments: fn(Leg, u64) -> Range| -> Vec<_> {
             let ledger = |leg| Range::of(keys::ledger(leg));
@@ -424,18 +433,24 @@ impl Proxy {
                     // A proxy that knows only one node has no other copy to offer.
                     let node = (first.member != second.member).then_some(first.member as u32);
                     let replies = replies.map(|replies| name_source(node, replies));
-                    outcome = replies.map(|replies| self.finish(job, since, replies)).and(outcome);
+                    outcome = replies.map(|replies| self.finish(job, since, &uses, replies)).and(outcome);
                 }
             }
         }
         outcome
     }
 
-    fn finish(&self, job: &mut Job, since: Option<u64>, replies: Vec<Reply>) {
+    /// The cell's uses of `memory_s`, if any of the `jobs` is of a call that may have outlasted a ledger.
+    async fn uses(&self, nodes: &Nodes, jobs: &mut [Job]) -> Result<Uses, Status> {
+        let is_overdue = jobs.iter().filter_map(|job| job.validity).any(|token| token.overdue_s > 0);
+        if is_overdue { self.uses.get(&nodes.chosen).await } else { Ok(Uses::default()) }
+    }
+
+    fn finish(&self, job: &mut Job, since: Option<u64>, uses: &Uses, replies: Vec<Reply>) {
         if let Some(token) = job.validity.filter(|token| job.put().is_some() && !is_early(token)) {
             self.watermark.vouch(token.since);
         }
-        finish(job, self.memory, since, replies);
+        finish(job, |began| self.memory.of_call(began).min(uses.of_call(began)), since, replies);
     }
 }
 
@@ -520,7 +535,7 @@ fn is_early(token: &Validity) -> bool {
 }
 
 /// Answers `job` from a cell that has lost nothing `since` that time. If the cell can't say yet, a caller gets no answer.
-fn finish(job: &mut Job, memory: Memory, since: Option<u64>, replies: Vec<Reply>) {
+fn finish(job: &mut Job, memory_of_call: impl Fn(u64) -> u64, since: Option<u64>, replies: Vec<Reply>) {
     let is_early = job.put().is_some() && job.validity.as_ref().is_some_and(is_early);
     if is_early {
         static WARNING: Once = Once::new();
@@ -532,7 +547,7 @@ fn finish(job: &mut Job, memory: Memory, since: Option<u64>, replies: Vec<Reply>
     }
     let usual = match job.validity {
         // A ledger of this call may have expired by now, and left no trace. The retention is slack for the edge's clock.
-        Some(token) if token.overdue_s > memory.of_call(token.since) => Assurance::Unknown,
+        Some(token) if token.overdue_s > memory_of_call(token.since) => Assurance::Unknown,
         _ if is_early => Assurance::OneCopy,
         _ => Assurance::Replicated,
     };
@@ -732,6 +747,42 @@ mod tests {
             async || read::<1>(client.clone(), Vec::new(), Stamp::default()).await.ok()?.position.since;
         let brought_back = insist(async || since().await.filter(|&since| since < call + 3_600)).await;
         assert_eq!(brought_back, history::date_of_loss(call));
+    }
+
+    #[tokio::test]
+    async fn a_new_proxy_judges_a_call_by_the_memory_that_its_ledger_was_written_under() {
+        let dir = tempfile::tempdir().unwrap();
+        let stores = store::Config::local(dir.path());
+        let config = Config::etcd(stores[0].nodes.clone().map(|node| node.client).into());
+        let _stores: JoinSet<_> = stores.into_iter().map(store::serve).collect();
+        let open = |memory_s| {
+            Mailbox::open(&Config { limits: Limits { memory_s, ..config.limits }, ..config.clone() }).unwrap()
+        };
+        let (former, raised, leg) = (open(100), open(900), Leg { call: CallId(1), party: Party::A });
+        let put = async |proxy: &Mailbox, number| {
+            let request = Request::put(MessageFragment { number, body: vec![1] });
+            insist(async || proxy.answer(leg, request.clone()).await.pop()).await
+        };
+        // The call begins after the cell has.
+        put(&former, 1).await;
+        put(&raised, 2).await;
+        let began = unix_time();
+        put(&former, 3).await;
+        let told = async |since, overdue_s| {
+            insist(async || {
+                let (sender, replies) = tokio::sync::oneshot::channel();
+                let token = Validity { since, lasts_s: 600, overdue_s };
+                raised.ask(leg.other(), Some(token), Request::fetch(1), |replies| _ = sender.send(replies));
+                match replies.await.ok()?.pop()? {
+                    Reply::Fetched { assurance, .. } => Some(assurance),
+                    other => panic!("{other:?}"),
+                }
+            })
+            .await
+        };
+        assert_eq!(told(began, 100).await, Assurance::Replicated);
+        assert_eq!(told(began, 101).await, Assurance::Unknown);
+        assert_eq!(told(steady_time() + 60, 101).await, Assurance::Replicated);
     }
 
     async fn time_at(client: &Client, key: &[u8]) -> Option<u64> {
