@@ -68,6 +68,13 @@ groups:
         labels: { severity: page }
         annotations: { summary: "No proxy of cell {{ $labels.cell }} is ready" }
 
+      # The cell serves with one store out, but then has none to spare.
+      - alert: MeshlineStoreOut
+        expr: min by (cell) (meshline_mailbox_stores_out) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Stores of cell {{ $labels.cell }} that do not serve: {{ $value }}" }
+
       - alert: MeshlineReloadRejected
         expr: meshline_reload_rejected == 1
         for: 5m

@@ -66,4 +66,7 @@ fn print_relay(name: &str, answer: &Result<Report, Problem>) {
     if let Some(problem) = &report.directory.problem {
         println!("  {problem}");
     }
+    for (cell, count) in report.stores_out.iter().filter(|(_, count)| *count > 0) {
+        println!("  stores of cell {} that do not serve: {count}", cell.0);
+    }
 }

@@ -26,6 +26,7 @@ struct Frontend {
     queues: Vec<mpsc::Sender<Job>>,
     tally: Arc<Tally>,
     watermark: watch::Sender<Option<PathBuf>>,
+    terms: watch::Receiver<etcd::Terms>,
     backend: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
@@ -52,15 +53,16 @@ impl Mailbox {
     pub fn open_remembering(config: &Config, watermark: Option<PathBuf>) -> Result<Self, Error> {
         config.check()?;
         let (watermark, file) = watch::channel(watermark);
+        let (news, terms) = watch::channel(Vec::new());
         match &config.backend {
             Backend::Redb { path } => {
                 let embedded = Embedded::open(path, config.limits);
-                Self::start(1, watermark, |mut queues| embedded.serve(queues.remove(0)))
+                Self::start(1, watermark, terms, |mut queues| embedded.serve(queues.remove(0)))
             }
             Backend::Etcd { endpoints, tls } => {
                 let endpoints = etcd::endpoints(endpoints, tls.as_ref())?;
-                Self::start(etcd::WORKERS, watermark, |queues| {
-                    etcd::serve(endpoints, config.limits, file, queues)
+                Self::start(etcd::WORKERS, watermark, terms, |queues| {
+                    etcd::serve(endpoints, config.limits, file, news, queues)
                 })
             }
         }
@@ -74,6 +76,7 @@ impl Mailbox {
     fn start<F>(
         workers: usize,
         watermark: watch::Sender<Option<PathBuf>>,
+        terms: watch::Receiver<etcd::Terms>,
         serve: impl FnOnce(Vec<mpsc::Receiver<Job>>) -> F,
     ) -> Result<Self, Error>
     where
@@ -90,7 +93,7 @@ impl Mailbox {
         };
         let thread = thread::Builder::new().name("mailbox".into()).spawn(run);
         let backend = Some((stop, thread.map_err(Error::system("start the mailbox's thread"))?));
-        Ok(Self(Arc::new(Frontend { queues, tally: Arc::default(), watermark, backend })))
+        Ok(Self(Arc::new(Frontend { queues, tally: Arc::default(), watermark, terms, backend })))
     }
 
     /// Carries out `asker`'s request, without blocking. `then` is called once, as a rule on the mailbox's
@@ -121,6 +124,11 @@ impl Mailbox {
         let (sender, replies) = oneshot::channel();
         self.ask(asker, None, request, |replies| _ = sender.send(replies));
         replies.await.unwrap_or_default()
+    }
+
+    /// How many of the cell's stores do not serve, as far as this proxy can tell. A file has none.
+    pub fn stores_out(&self) -> usize {
+        self.0.terms.borrow().iter().filter(|term| term.is_none()).count()
     }
 
     /// Counters of the requests so far.

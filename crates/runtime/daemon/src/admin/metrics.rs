@@ -39,6 +39,10 @@ pub(super) fn render(
     let cells =
         mailboxes.iter().map(|(cell, mailbox)| (vec![cell.0.to_string()], counts(&mailbox.counters())));
     page.counters("mailbox", &["cell"], cells);
+    let family = page.family("mailbox_stores_out", "Stores of the cell that do not serve this proxy.", &["cell"]);
+    for &(cell, count) in &report.stores_out {
+        family.with_label_values(&[cell.0.to_string()]).set(count as f64);
+    }
     // Every relay names every cell, so that one whose proxies are all down does not vanish with them.
     let family =
         page.family("mailbox_proxy", "Whether this relay is ready, and a proxy of the cell.", &["cell"]);

@@ -33,6 +33,9 @@ pub struct Report {
     /// Its limits for each cell of which it is a proxy.
     #[serde(default)]
     pub limits: Vec<(wire::CellId, mailbox::Limits)>,
+    /// How many stores of each of those cells do not serve it.
+    #[serde(default)]
+    pub stores_out: Vec<(wire::CellId, usize)>,
 }
 
 /// Which directory a relay has, and how it came by it.

@@ -23,7 +23,7 @@ const PROBE: Duration = Duration::from_millis(500);
 pub const SLOWEST_ANSWER: Duration = Duration::from_millis(800);
 
 /// Each node's Raft term, if it is serving.
-type Terms = Vec<Option<u64>>;
+pub type Terms = Vec<Option<u64>>;
 
 /// A node, and the term in which it was picked.
 type Choice = (usize, u64);
@@ -43,9 +43,11 @@ pub struct Contact {
 
 impl Contact {
     /// Starts to watch `endpoints`, on the current runtime.
-    pub fn new(endpoints: &[Endpoint]) -> Self {
+    /// It publishes their terms as `news`.
+    pub fn new(endpoints: &[Endpoint], news: watch::Sender<Terms>) -> Self {
         let clients: Arc<[Client]> = endpoints.iter().map(Client::new).collect();
-        let (news, terms) = watch::channel(vec![None; clients.len()]);
+        news.send_replace(vec![None; clients.len()]);
+        let terms = news.subscribe();
         for (node, client) in clients.iter().enumerate() {
             tokio::spawn(poll(node, client.clone(), news.clone()));
         }

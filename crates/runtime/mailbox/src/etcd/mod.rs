@@ -22,7 +22,7 @@ use std::time::Duration;
 
 pub use client::{Client, endpoints, url};
 use confirm::{Opinions, Reading, read};
-pub use contact::watch_for_hangs;
+pub use contact::{Terms, watch_for_hangs};
 use contact::{Contact, Nodes};
 use expiry::{Group, Groups};
 use history::SKEW_S;
@@ -61,11 +61,12 @@ pub async fn serve(
     endpoints: Vec<Endpoint>,
     limits: Limits,
     mark_file: watch::Receiver<Option<PathBuf>>,
+    terms: watch::Sender<Terms>,
     queues: Vec<mpsc::Receiver<Job>>,
 ) {
     LazyLock::force(&STARTED);
     let proxy = Arc::new(Proxy {
-        contact: Contact::new(&endpoints),
+        contact: Contact::new(&endpoints, terms),
         groups: Groups::new(limits),
         watermark: Watermark::load(mark_file.borrow().clone().as_deref()),
         memory: Memory::load(mark_file.borrow().clone().as_deref(), limits.memory_s, unix_time()),
