@@ -94,7 +94,8 @@ fn stores_that_do_not_serve_show_in_the_status_and_the_metrics() {
     fleet.configure("london/0", |config| config.mailbox[0].store = mailbox::Config::etcd(endpoints));
     fleet.start();
     eventually("the status says so", || {
-        String::from_utf8_lossy(&fleet.attempt("status").stdout).contains("stores of cell 0 that do not serve: 3")
+        String::from_utf8_lossy(&fleet.attempt("status").stdout)
+            .contains("stores of cell 0 that do not serve: 3")
     });
     let metrics = fetch("GET", &format!("{}/metrics", url(&fleet)));
     assert!(metrics.contains("\nmeshline_mailbox_stores_out{cell=\"0\"} 3\n"));

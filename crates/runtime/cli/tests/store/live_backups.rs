@@ -1,6 +1,7 @@
 //! Backups that were copied file by file from running stores, so that a disk's log and database are of different times.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use super::losses::{ROTTEN, committed_database, flip_its_key_in, quick};
 use super::sound_disks::{file, lengthen_log, log, rig};
@@ -73,6 +74,28 @@ fn one_such_backup_beside_two_sound_disks_is_no_loss() {
     wait_until("the disk to go", || log(&rig, 0).contains("so that is deleted"));
     assert!((0..3).all(|place| !log(&rig, place).contains("disks were lost")));
     assert_eq!(count_lost(&rig.proxy(0, 1), &fragments), 0);
+}
+
+/// Leaves the last write on the first store alone, beside one that lags and an empty disk. Its database claims far more.
+#[test]
+fn a_flipped_index_beside_an_empty_disk_costs_no_mail_and_shows_no_loss() {
+    let mut rig = Rig::serving(quick);
+    let mut fragments: Fragments = [(1, 1)].into();
+    store(&rig.proxy(0, 3), &fragments);
+    let database = committed_database(&rig, 0);
+    rig.crash(1, Disk::Kept);
+    store(&rig.proxy(0, 3), &[(2, 1)].into());
+    fragments.insert((2, 1));
+    [0, 2].into_iter().for_each(|place| rig.crash(place, Disk::Kept));
+    const KEY: &[u8] = b"consistent_index";
+    let bytes = fs::read(&database).unwrap();
+    let database = fs::File::options().write(true).open(database).unwrap();
+    for at in (0..bytes.len()).filter(|&at| bytes[at..].starts_with(KEY)).map(|at| at + KEY.len() + 5) {
+        database.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+    }
+    rig.restart_all([Disk::Kept, Disk::Kept, Disk::Empty]);
+    assert!((0..3).all(|place| !log(&rig, place).contains("disks were lost")));
+    assert_eq!(count_lost(&rig.proxy(1, 3), &fragments), 0);
 }
 
 #[test]

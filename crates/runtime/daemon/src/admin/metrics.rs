@@ -39,7 +39,8 @@ pub(super) fn render(
     let cells =
         mailboxes.iter().map(|(cell, mailbox)| (vec![cell.0.to_string()], counts(&mailbox.counters())));
     page.counters("mailbox", &["cell"], cells);
-    let family = page.family("mailbox_stores_out", "Stores of the cell that do not serve this proxy.", &["cell"]);
+    let family =
+        page.family("mailbox_stores_out", "Stores of the cell that do not serve this proxy.", &["cell"]);
     for &(cell, count) in &report.stores_out {
         family.with_label_values(&[cell.0.to_string()]).set(count as f64);
     }

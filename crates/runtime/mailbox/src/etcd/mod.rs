@@ -22,8 +22,8 @@ use std::time::Duration;
 
 pub use client::{Client, endpoints, url};
 use confirm::{Opinions, Reading, read};
-pub use contact::{Terms, watch_for_hangs};
 use contact::{Contact, Nodes};
+pub use contact::{Terms, watch_for_hangs};
 use expiry::{Group, Groups};
 use history::SKEW_S;
 use memory::{Memory, RecentUses, Uses};

@@ -2,10 +2,14 @@
 //!
 //! The file is a B+tree in the format of bbolt. Its root lists *buckets*, each of which is a tree of its own.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use prost::Message;
+
+use crate::etcd::proto::{KeyValue, Put};
 use crate::keys;
 
 const PAGE_HEADER: usize = 16;
@@ -32,6 +36,20 @@ pub fn applied_index(member_dir: &Path) -> Option<u64> {
         }
     })?;
     applied
+}
+
+/// Its last `count` puts of ledgers and fragments, each as a request has it. It reads all of the file.
+pub fn last_mail(member_dir: &Path, count: usize) -> Option<Vec<Vec<u8>>> {
+    let mut puts = VecDeque::new();
+    Database::open(member_dir)?.walk_bucket(b"key", &mut |_, value| {
+        // A deletion has no value.
+        let is_mail = |it: &KeyValue| it.key.first() == Some(&keys::MAIL) && !it.value.is_empty();
+        if let Some(KeyValue { key, value, .. }) = KeyValue::decode(value).ok().filter(is_mail) {
+            puts.push_back(Put { key, value });
+            puts.drain(..puts.len().saturating_sub(count));
+        }
+    })?;
+    Some(puts.iter().map(Put::encode_to_vec).collect())
 }
 
 /// Whether its pages are shown to be of different times. A running etcd soon reuses those that a slow copy has yet to

@@ -16,16 +16,26 @@ use crate::store::wal::Wal;
 /// A database that claims to be further ahead than this is damaged. That is an hour of a busy cell.
 const FURTHEST_AHEAD: u64 = 4_000_000;
 
-/// Whether the database at `place` only claims to be ahead of its log. Two logs that are no backups have every entry that
-/// was committed between them. If the other two stores are fit, one of them copies the rest of this log, and then hosts.
+/// How far a log must reach into another to be sure of a committed entry there, from which it can be continued.
+const OVERLAP: u64 = 100;
+
+/// Whether the database at `place` only claims to be ahead of its log. Another store then copies the rest of that log, and hosts.
+///
+/// It does if the log has all of its mail. Or else two logs that are no backups have every committed entry between them.
 pub fn is_damaged(all: [&Report; 3], place: usize) -> bool {
-    let is_fit = |other: &Report| other.log().is_some() && !other.is_unfit;
-    let are_others_fit = [1, 2].iter().all(|step| is_fit(all[(place + step) % 3]));
-    let backups = all.iter().filter(|it| it.is_stale).count();
-    all[place]
-        .log()
-        .filter(|log| log.is_overtaken())
-        .is_some_and(|log| log.applied - log.index > FURTHEST_AHEAD || backups <= 1 && are_others_fit)
+    let Some(log) = all[place].log().filter(|log| log.is_overtaken()) else { return false };
+    let others = [1, 2].map(|step| all[(place + step) % 3]);
+    let can_copy = |other: &Report| {
+        let is_kin = other.can_salvage && other.history == all[place].history;
+        other.log().zip(log.has_all_mail_from).is_some_and(|(its, first)| {
+            let is_near = first == 1 || its.index > first + OVERLAP;
+            is_kin && is_near && its.cluster == log.cluster && log.voters.contains(&its.member)
+        })
+    };
+    let are_two_fresh =
+        all.iter().filter(|it| it.is_stale).count() <= 1 && others.iter().all(|it| it.log().is_some());
+    log.applied - log.index > FURTHEST_AHEAD
+        || others.iter().all(|it| !it.is_unfit) && (are_two_fresh || others.into_iter().any(can_copy))
 }
 
 /// Whether a database has applied entries that the `host`'s log lacks. Those were committed, and may have been acknowledged.
@@ -93,6 +103,20 @@ mod tests {
             assert!(!has_applied_more([&sound, &store(50, true), &store(applied, false)], 0));
             assert!(!has_applied_more([&sound, &sound, &store(applied, true)], 0));
         }
+    }
+
+    #[test]
+    fn a_database_with_no_mail_beyond_its_log_gives_way_only_to_a_store_that_can_copy_that() {
+        let waiting =
+            |log| Report { phase: Phase::Waiting { visit: 1, log }, can_salvage: true, ..store(0, false) };
+        let gives_way = |has_all_mail_from, member, index| {
+            let own =
+                Log { index: 900, applied: 999, voters: [1, 2].into(), has_all_mail_from, ..Log::default() };
+            let other = Log { member, index, ..Log::default() };
+            is_damaged([&waiting(Some(own)), &waiting(Some(other)), &waiting(None)], 0)
+        };
+        assert!(gives_way(Some(1), 2, 20) && gives_way(Some(500), 2, 800));
+        assert!(!gives_way(None, 2, 800) && !gives_way(Some(500), 2, 20) && !gives_way(Some(1), 3, 800));
     }
 
     #[test]

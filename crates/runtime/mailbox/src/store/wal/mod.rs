@@ -17,9 +17,10 @@ use format::{Change, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotM
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use super::database::applied_index;
+use super::database::{applied_index, last_mail};
 use super::node::SNAPSHOT_COUNT;
 use super::plan::LAST_INDEX_WITHOUT_FRAGMENTS;
+use crate::keys;
 
 /// The longest log that is copied to an empty disk. A leader keeps 5,000 entries from before its last snapshot, and takes
 /// the next 5,000 later. Beyond that it is sure to send a snapshot, which etcd sends only once.
@@ -29,6 +30,9 @@ const REACH: usize = 10_000;
 
 /// So many empty entries in a row are [padding](Wal::pad). etcd is sure to take a snapshot among them.
 const PADDING: u64 = SNAPSHOT_COUNT + 1;
+
+/// How many of a database's puts are looked for in its log. The very last may be repeats, which the log has from before.
+const LAST_PUTS: usize = 64;
 
 /// The member id of a copied log, until it is given a real one.
 pub const NO_MEMBERSHIP: u64 = 0;
@@ -59,6 +63,9 @@ pub struct Log {
     /// The last index that the database beside it has applied, or 0 if that is not known.
     #[serde(default)]
     pub applied: u64,
+    /// Its first index, if that database [only seems to be ahead](Wal::look_for_last_mail). Only a waiting gate finds that out.
+    #[serde(default)]
+    pub has_all_mail_from: Option<u64>,
     /// Whether it ends in [padding](Wal::pad).
     #[serde(default)]
     pub is_padded: bool,
@@ -186,13 +193,36 @@ impl Wal {
             Some(mark) => self.locate(mark.index).filter(|location| location.mark == mark)?.mark.index + 1,
             None => self.locate(1).filter(|_| self.locations.len() <= REACH)?.mark.index,
         };
-        Some((first..=self.state.commit).map_while(|index| self.locate(index)).map(|location| {
-            let mut file = File::open(&self.files[location.file])?;
-            file.seek(SeekFrom::Start(location.offset))?;
-            let data = next_record(&mut file)?.map(|(record, _)| record.data);
-            data.filter(|data| crc32c::crc32c(data) == location.mark.digest)
-                .ok_or(damaged("an entry has changed"))
-        }))
+        Some((first..=self.state.commit).map_while(|index| self.locate(index)).map(|it| self.entry(it)))
+    }
+
+    fn entry(&self, location: &EntryLocation) -> io::Result<Vec<u8>> {
+        let mut file = File::open(&self.files[location.file])?;
+        file.seek(SeekFrom::Start(location.offset))?;
+        let data = next_record(&mut file)?.map(|(record, _)| record.data);
+        data.filter(|data| crc32c::crc32c(data) == location.mark.digest)
+            .ok_or(damaged("an entry has changed"))
+    }
+
+    /// Notes whether a database that claims to be ahead has only mail that this log has too.
+    ///
+    /// Its index has no checksum, and one flipped bit would pass for entries that were lost. Its mail does not.
+    pub fn look_for_last_mail(&mut self, member_dir: &Path) {
+        if self.log.is_overtaken() && last_mail(member_dir, LAST_PUTS).is_some_and(|it| self.has_all(it)) {
+            self.log.has_all_mail_from = self.locations.front().map(|first| first.mark.index);
+        }
+    }
+
+    /// Whether each of the `puts` is in one of the last [`REACH`] entries.
+    fn has_all(&self, mut puts: Vec<Vec<u8>>) -> bool {
+        let mut entries = self.locations.iter().rev().take(REACH).map_while(|it| self.entry(it).ok());
+        while !puts.is_empty() {
+            let Some(entry) = entries.next() else { return false };
+            // A put starts with the field of its key.
+            let starts = (0..entry.len()).filter(|&at| matches!(entry[at..], [0x0a, _, keys::MAIL, ..]));
+            starts.for_each(|at| puts.retain(|put| !entry[at..].starts_with(put)));
+        }
+        true
     }
 
     /// Takes every entry for committed, as those of the cell's highest log are going to be.
