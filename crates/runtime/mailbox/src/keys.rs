@@ -14,6 +14,7 @@
 //! e <store>                   in etcd, a time that it is to return to, if two stores say so
 //! e date                      in etcd, the last such time that a store has disputed, until it has come
 //! e clocks                    in etcd, empty: a proxy asks each store to write its clock
+//! e step <store>              in etcd, the date of a new history by that store's clock, once that has been stepped
 //! e memory <seconds>          in etcd, when a ledger was last written under that `memory_s`
 //! w                           in etcd, the name of the proxy that wrote last
 //! w <name>                    in etcd, empty: written with each of that proxy's batches
@@ -87,6 +88,11 @@ pub fn clock(place: usize) -> Vec<u8> {
 /// Where it votes for a date that was brought back to be restored.
 pub fn former_date(place: usize) -> Vec<u8> {
     vec![b'e', place as u8]
+}
+
+/// Where it dates a new history again, after its clock was stepped.
+pub fn stepped_date(place: usize) -> Vec<u8> {
+    [&b"e step"[..], &[place as u8]].concat()
 }
 
 /// Says that a call which claims to have begun at `since` may have lost mail.

@@ -70,12 +70,12 @@ def mixed_last_write():
         return got != (2, [], True), f"2 were acknowledged; the cell serves: {bool(up)}; messages, errors, settled: {got}"
 
 def mixed_false_loss():
-    """As `gate.py false-loss`, and the store that then hosts has $LAST. No write is at risk. Control: it has this version."""
+    """As `gate.py false-loss`, and the store that then hosts has $LAST. No write is at risk. With --one-new so has the one with the old disk. Control: it has this version."""
     with Fleet() as f:
         unfit, host, old = f.stores
         f.start_all(); cp(f.data(old), f.folder / "backup"); mail = leave_mail(f); time.sleep(5)
         f.kill(*f.stores); cp(f.folder / "backup", f.data(old))
-        with port_taken(f, unfit): f.start(unfit, old); f.start(host, program=None if CONTROL else os.environ.get("LAST")); time.sleep(10)
+        with port_taken(f, unfit): f.start(unfit); f.start(old, program=os.environ.get("LAST") if "--one-new" in sys.argv else None); f.start(host, program=None if CONTROL else os.environ.get("LAST")); time.sleep(10)
         need(f.serving(None, 90), "the cell did not return"); show(f); got = collect(f, *mail)
         return got != (3, [], True), f"messages, errors, settled: {got}"
 

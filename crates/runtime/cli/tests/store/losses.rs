@@ -391,14 +391,30 @@ fn set_clock(rig: &Rig, place: usize, hours: i64) {
     });
 }
 
-/// The cell is then just like one that was founded an hour ago, by clocks that were right.
 #[test]
-#[should_panic(expected = "a store that has lost mail says so")]
-fn known_issue_slow_clocks_hide_a_loss_if_they_are_set_right_and_restarted_before_a_proxy_comes() {
+fn slow_clocks_hide_no_loss_if_they_are_set_right_and_restarted_before_a_proxy_comes() {
     let mut rig = skewed();
     let lost = lose_with_clocks(&mut rig, Disk::Empty, [-1; 3]);
     (0..3).for_each(|place| set_clock(&rig, place, 0));
+    wait_until("two stores to note their steps", || {
+        let bytes = std::fs::read(rig.cell.config(0).data_dir.join("member/snap/db")).unwrap();
+        let has = |place| bytes.windows(7).any(|it| it[..6] == *b"e step" && it[6] == place);
+        (0..3).filter(|&place| has(place)).count() > 1
+    });
     rig.restart_all([Disk::Kept; 3]);
+    assert_loss_is_told(&rig.proxy(0, 3), lost);
+}
+
+/// The cell is then just like one that was founded an hour ago by clocks that were right, and has been off since.
+#[test]
+#[should_panic(expected = "a store that has lost mail says so")]
+fn known_issue_slow_clocks_hide_a_loss_if_they_are_set_right_during_a_short_outage() {
+    let mut rig = skewed_with(|config| Config { longest_outage_s: 2 * 3_600, ..quick(config) });
+    let lost = lose_with_clocks(&mut rig, Disk::Empty, [-1; 3]);
+    // A disk that has yet to note its time would count as a backup.
+    (0..3).for_each(|place| set_clock(&rig, place, -1));
+    (0..3).for_each(|place| rig.crash(place, Disk::Kept));
+    start_with_clocks(&mut rig, [0; 3]);
     assert_loss_is_told(&rig.proxy(0, 3), lost);
 }
 

@@ -10,7 +10,8 @@
 //! It never goes back before a call that a proxy knows to have been struck, and it returns if two of those clocks are put forward.
 //!
 //! Clocks that are behind date a loss too early. So the stores also count a new history's age, on their monotonic clocks,
-//! and the first proxy to see it works out the date by its own. If nobody counts any more, it goes by how far their clocks are behind.
+//! and the first proxy to see it works out the date by its own. If nobody counts any more, it goes by how far their clocks are behind,
+//! and by how far they have been stepped since.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -126,7 +127,7 @@ pub async fn keep_age(own: Client, dated: Instant) {
 ///
 /// A date that differs from its copy is an error, though two nodes have it: one may be a snapshot of the other.
 /// An age counts only if it is seen to be written again. The gates that kept it may have stopped long ago. The date is then
-/// moved by as much as the stores' clocks are still behind.
+/// moved by as much as the stores' clocks have been stepped since, and are still behind.
 pub async fn check_age(client: &Client, since: u64) -> Result<bool, Status> {
     let (mut first_written, mut question, began) = (None, None, Instant::now());
     let corrected = loop {
@@ -155,7 +156,11 @@ pub async fn check_age(client: &Client, since: u64) -> Result<bool, Status> {
             None => *question.insert(ask_for_clocks(client).await?),
         };
         if began.elapsed() > LOOK * 3 {
-            break lag_of_clocks(client, asked).await?.map(|lag| (since + lag).min(unix_time()).max(since));
+            let stepped = stepped_date(client, history.map_or(0, |it| it.mod_revision)).await?;
+            // A date that has yet to come shows that those clocks were stepped wrong.
+            let stepped = stepped.filter(|date| (since + WRONG_S..=unix_time() + WRONG_S).contains(date));
+            let (date, lag) = (stepped.unwrap_or(since), lag_of_clocks(client, asked).await?);
+            break lag.map(|lag| (date + lag).min(unix_time()).max(date)).or(stepped);
         }
         sleep(LOOK / 5).await;
     };
@@ -168,6 +173,54 @@ pub async fn check_age(client: &Client, since: u64) -> Result<bool, Status> {
     let is_same = Compare::holds(keys::HISTORY.into(), since.to_string().into());
     let change = Operation::Txn(Txn::new(None, [put_time(keys::HISTORY.into(), dated), checked]));
     change_if(client, is_same, change).await.map(|_| false)
+}
+
+/// The latest date that two stores' clocks give the history of this `revision`, now that they have been stepped.
+async fn stepped_date(client: &Client, revision: i64) -> Result<Option<u64>, Status> {
+    let all = client.range(Range { end: keys::stepped_date(3), ..Range::of(keys::stepped_date(0)) }).await?;
+    let mut dates: Vec<_> =
+        all.found.iter().filter(|it| it.mod_revision > revision).filter_map(time_in).collect();
+    dates.sort_unstable();
+    Ok(dates.into_iter().nth_back(1))
+}
+
+/// Follows the steps of a store's clock. Until a proxy has checked a history's date, nothing else would show that it was wrong.
+struct Steps {
+    place: usize,
+    began: Instant,
+    /// The wall clock less the time since then, at the last look.
+    offset: i64,
+    /// The history's revision and its date by the stepped clock, until the cell has that.
+    unwritten: Option<(i64, u64)>,
+}
+
+impl Steps {
+    fn new(place: usize) -> Self {
+        Self { place, began: Instant::now(), offset: unix_time() as i64, unwritten: None }
+    }
+
+    /// A step is forgotten if etcd does not run, since it may have come before the history was dated.
+    async fn note(&mut self, own: &Client) -> Result<(), Status> {
+        let offset = unix_time() as i64 - self.began.elapsed().as_secs() as i64;
+        let (step, key) =
+            (offset - std::mem::replace(&mut self.offset, offset), keys::stepped_date(self.place));
+        let read = async |key| own.range(Range { serializable: true, ..Range::of(key) }).await;
+        if step.unsigned_abs() > WRONG_S
+            && read(keys::HISTORY_AGE.into()).await?.count > 0
+            && let Some(history) = read(keys::HISTORY.into()).await?.found.pop()
+        {
+            let revision = history.mod_revision;
+            let written = read(key.clone()).await?.found.pop().filter(|it| it.mod_revision > revision);
+            let unwritten = self.unwritten.filter(|it| it.0 == revision).map(|it| it.1);
+            let date = unwritten.or(time_in(&written.unwrap_or(history)));
+            self.unwritten = date.map(|date| (revision, date.saturating_add_signed(step)));
+        }
+        if let Some((revision, date)) = self.unwritten {
+            change_if(own, Compare::unchanged(keys::HISTORY.into(), revision), put_time(key, date)).await?;
+            self.unwritten = None;
+        }
+        Ok(())
+    }
 }
 
 /// Has each store write its clock. Returns a time before they do by this clock, and the revision.
@@ -236,9 +289,10 @@ pub async fn decide(client: &Client) -> Result<(), Status> {
 /// For ever, has the store at `place` write its clock into the cell when it finds the date ahead of that clock.
 /// It does so again when it no longer does, which withdraws the dispute, and when a proxy asks. It also keeps the history's copy up to date.
 pub async fn tend(own: Client, place: usize) {
-    let mut disputed = Disputed::default();
+    let (mut disputed, mut steps) = (Disputed::default(), Steps::new(place));
     loop {
         sleep(LOOK).await;
+        _ = timeout(REQUEST_TIMEOUT, steps.note(&own)).await;
         _ = timeout(REQUEST_TIMEOUT, dispute(&own, place, &mut disputed)).await;
     }
 }

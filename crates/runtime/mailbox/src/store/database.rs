@@ -176,6 +176,10 @@ mod tests {
     /// The root that is read from a file with these meta pages: each an offset, a page size and a transaction, which is
     /// also its root.
     fn root(metas: &[(u64, u32, u64)]) -> Option<u64> {
+        Database::open(disk(metas).0.path()).map(|database| database.root)
+    }
+
+    fn disk(metas: &[(u64, u32, u64)]) -> (tempfile::TempDir, File) {
         let member_dir = tempfile::tempdir().unwrap();
         std::fs::create_dir(member_dir.path().join("snap")).unwrap();
         let file = File::create(member_dir.path().join("snap/db")).unwrap();
@@ -185,7 +189,33 @@ mod tests {
             meta.extend(checksum(&meta).to_ne_bytes());
             file.write_all_at(&meta, offset + PAGE_HEADER as u64).unwrap();
         }
-        Database::open(member_dir.path()).map(|database| database.root)
+        (member_dir, file)
+    }
+
+    fn write_leaf(file: &File, number: u64, items: &[(&[u8], &[u8])]) {
+        let mut page = number.to_ne_bytes().to_vec();
+        page.extend([LEAF, items.len() as u16, 0, 0].map(u16::to_ne_bytes).concat());
+        let mut data = Vec::new();
+        for (place, &(key, value)) in items.iter().enumerate() {
+            let ahead = (items.len() - place) * ELEMENT + data.len();
+            page.extend([0, ahead, key.len(), value.len()].map(|it| (it as u32).to_ne_bytes()).concat());
+            data.extend([key, value].concat());
+        }
+        page.extend(data);
+        page.resize(4096, 0);
+        file.write_all_at(&page, number * 4096).unwrap();
+    }
+
+    /// The index was copied before the last leaf had its second revision. A sound database of another log has these very bytes.
+    #[test]
+    #[should_panic(expected = "the tear is seen")]
+    fn known_issue_a_last_leaf_that_is_newer_than_the_index_is_not_seen_as_a_tear() {
+        let (dir, file) = disk(&[(0, 4096, 2)]);
+        write_leaf(&file, 2, &[(b"key", &3u64.to_ne_bytes()), (b"meta", &4u64.to_ne_bytes())]);
+        write_leaf(&file, 4, &[(b"consistent_index", &7u64.to_be_bytes())]);
+        write_leaf(&file, 3, &[(&1u64.to_be_bytes(), b"of entry 7"), (&2u64.to_be_bytes(), b"of entry 8")]);
+        assert_eq!(applied_index(dir.path()), Some(7));
+        assert!(is_torn(dir.path(), false), "the tear is seen");
     }
 
     #[test]

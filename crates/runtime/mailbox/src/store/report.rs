@@ -50,9 +50,9 @@ pub struct Report {
     /// What gates of earlier versions are told while it waits. There is none unless its last look found all three waiting.
     #[serde(skip)]
     pub decision: Option<Decision>,
-    /// The truth, if `history` or the log in `phase` is disguised for those gates. It is set only on the wire.
+    /// The truth, if `history`, `is_stale` or the log in `phase` is disguised for those gates. It is set only on the wire.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub undisguised: Option<(u64, Phase)>,
+    pub undisguised: Option<(u64, bool, Phase)>,
     /// Whether its disk [may be a backup](super::age), and it has not served since.
     #[serde(default)]
     pub is_stale: bool,
@@ -83,12 +83,15 @@ pub struct Decision {
     pub until: Option<Instant>,
 }
 
-/// A way to make a gate of an earlier version leave a log out of its plan.
+/// A way to make a gate of an earlier version come to the right plan.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Disguise {
+    /// It leaves the log out.
     NoLog,
-    /// The disk then still counts as one that is no backup.
+    /// The same, but the disk still counts as one that is no backup.
     EarlierHistory,
+    /// It takes a disk that may be a backup for one that is not.
+    Fresh,
 }
 
 /// The host's permission for one waiting node to start with it.
@@ -127,13 +130,14 @@ impl Report {
     /// No version hosts until two polls give the same reports. So while there is no decision, no two are alike. Those gates
     /// still see that this one waits, and so come to the gate themselves.
     pub fn told_at(mut self, now: Instant) -> Self {
-        let truth = (self.history, self.phase.clone());
+        let truth = (self.history, self.is_stale, self.phase.clone());
         let Phase::Waiting { log: shown @ Some(_), .. } = &mut self.phase else { return self };
         match self.decision.filter(|it| it.until.is_none_or(|until| now < until)).map(|it| it.disguise) {
             None => shown.iter_mut().for_each(|log| _ = log.strangers.insert(rand::random())),
             Some(None) => return self,
             Some(Some(Disguise::EarlierHistory)) if self.history > 0 => self.history -= 1,
-            Some(Some(_)) => *shown = None,
+            Some(Some(Disguise::EarlierHistory | Disguise::NoLog)) => *shown = None,
+            Some(Some(Disguise::Fresh)) => self.is_stale = false,
         }
         Self { undisguised: Some(truth), ..self }
     }
@@ -141,7 +145,7 @@ impl Report {
     /// The report that a gate has [told](Self::told_at) as this one.
     pub fn without_disguise(mut self) -> Self {
         if let Some(truth) = self.undisguised.take() {
-            (self.history, self.phase) = truth;
+            (self.history, self.is_stale, self.phase) = truth;
         }
         self
     }

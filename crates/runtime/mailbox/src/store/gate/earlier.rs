@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::store::plan::{Disk, candidates, must_hide, plan};
+use crate::store::plan::{Disk, candidates, may_hold_fragments, must_hide, plan};
 use crate::store::report::{Decision, Disguise, Report};
 
 /// How long a decision stands, from the start of the look that it rests on. That allows for the next look, between continents.
@@ -51,11 +51,26 @@ impl Restraint {
         }
         let disguise = if must_hide([own, &others[0], &others[1]].map(Report::disk), 0) {
             Some(Disguise::NoLog)
+        } else if self.hides_log {
+            Some(Disguise::EarlierHistory)
         } else {
-            self.hides_log.then_some(Disguise::EarlierHistory)
+            let [one, other] = others;
+            (suspects_in_vain(one, other, own) || suspects_in_vain(other, one, own))
+                .then_some(Disguise::Fresh)
         };
         Some(Decision { disguise, until: (is_at_risk || disguise.is_some()).then(|| looked + LAPSE) })
     }
+}
+
+/// Whether an `earlier` gate would report a loss for the `stale` disk, since it does not count one that has stood down.
+/// Two disks that are no backups have all that was acknowledged, and its log has all of the `unfit` one's.
+fn suspects_in_vain(earlier: &Report, unfit: &Report, stale: &Report) -> bool {
+    let is_covered = earlier.log().zip(unfit.log()).is_some_and(|(its, log)| {
+        may_hold_fragments(log) && [0, log.cluster].contains(&its.cluster) && its.end() >= log.end()
+    });
+    let are_latest = earlier.history == unfit.history && earlier.history >= stale.history;
+    let is_only_backup = stale.is_stale && !earlier.is_stale && !unfit.is_stale;
+    !earlier.can_salvage && unfit.is_unfit && is_covered && are_latest && is_only_backup
 }
 
 #[cfg(test)]
@@ -152,6 +167,20 @@ mod tests {
         let unfit = Report { is_unfit: true, ..own };
         assert_eq!(seen(polls(&unfit, [&waiting(0, 49, 0), &third], Duration::ZERO)), Ok(None));
         assert_eq!(seen(polls(&unfit, [&waiting(0, 49, 0), &third], LAPSE)), Err(()));
+    }
+
+    #[test]
+    fn a_backup_passes_for_none_only_beside_two_disks_that_vouch_for_the_earlier_host() {
+        let host = Report { can_salvage: false, ..waiting(0, 50, 7) };
+        let unfit = |index| Report { is_unfit: true, ..waiting(1, index, 7) };
+        let own = Report { is_stale: true, ..waiting(2, 20, 7) };
+        let told = |host: &Report, unfit: &Report| polls(&own, [host, unfit], Duration::ZERO)[0].clone();
+        assert!(!told(&host, &unfit(50)).is_stale);
+        assert_eq!(told(&host, &unfit(50)).without_disguise(), own);
+        assert!(told(&host, &unfit(51)).is_stale);
+        assert!(told(&host, &Report { is_stale: true, ..unfit(50) }).is_stale);
+        assert!(told(&Report { is_stale: true, ..host.clone() }, &unfit(50)).is_stale);
+        assert!(told(&Report { history: 8, ..host }, &unfit(50)).is_stale);
     }
 
     #[test]
