@@ -10,6 +10,12 @@ Status: partly mended
 
 **Fix.** Any two logs that are no backups have every committed entry, so it is believed only if two might be, or another store is unfit or empty.
 
-**What is left.** If the other two run `857a11e`, and the damaged store has the longest log, the cell stays down, and logs the remedy. They can't copy that log. By the code, a flip beside an empty disk, or beside two that have been off for long, is still believed.
+A flip beside an empty disk, or beside two that had been off for long, was still believed. Nothing in the file vouches for the index: bbolt's checksums cover only its two meta pages, a term spans many entries, and not every entry makes a revision.
+But what matters is whether the database has mail that its log lacks. So the gate looks in the log for the database's last 64 puts of mail. If all are there, and another store can copy the rest of that log, the database is taken to be damaged.
 
-**Tests.** `one_damaged_database_shows_no_loss`. Among [the findings' cases](../tests/outside/findings/README.md): `restores/flip_wins.py` and `restores/flip_beside.py`, whose case `old` is expected to fail.
+**Cost.** A gate reads the whole of a database that claims to be ahead.
+
+**What is left.** If the other two run `072be367` or earlier, and the damaged store has the longest log, the cell stays down until one is upgraded, and logs that. They can't copy that log, and to start without its end could lose the last write.
+By the code, a flip is still believed if no other store can copy the log, or if those puts are over 10,000 entries old and a second disk is bad too. The loss is then reported.
+
+**Tests.** `a_flipped_index_beside_an_empty_disk_costs_no_mail_and_shows_no_loss` (store), and those in `store/gate/padding.rs`. Among [the findings' cases](../tests/outside/findings/README.md): `restores/flip_wins.py` and `restores/flip_beside.py`, whose case `old` is expected to fail.

@@ -24,13 +24,14 @@ So such a founding now counts as a loss, which the disks remember until it is re
 The first proxy takes that from its own clock. If the result is over 5 s later than the stores' date, it replaces that. With clocks that agree, nothing changes.
 At first any store went on with the count, so an outage or a rollback left it too low, and a proxy that was upgraded later invented a loss. Now only the two gates that began the history write it, and a proxy believes it only if it sees it written again.
 If it does not, as after a restart or an hour, it has each store write its clock. It moves the date by as much as the latest of those is behind its own, which is nothing if the clocks are right.
+Clocks that were set right meanwhile hid the loss after all. So until a proxy has checked the date, each running store whose clock is stepped writes the date that it now gives. The proxy takes the latest that two have given, unless that has yet to come.
 
 **Cost.** Four writes a second until a proxy of this version has seen a new history, for an hour at most. If that proxy is ahead, it dates the history too late, as it does a loss that it notices itself. The cell then answers `Unknown` [until a right clock corrects that](bug-a-loss-was-dated-in-the-future.md).
 
 **What is left.** All of it takes a loss that no proxy which saw the cell before notices, and clocks that are behind by more than the outage lasted.
 - Three stores and the first proxy are behind. No clock is left that could tell.
 - Two stores and that proxy are. Every reading is the same as when the third store is ahead, which must not stop acknowledgements.
-- Three stores are, and are set right before a proxy comes, and then restart or wait an hour. The cell is then like one that was dated rightly. The gates could note their clocks with each age, which was not built.
+- Three stores are, and two are set right while they are off, by less than `longest_outage_s`, before a proxy comes. Every disk and clock is then as after a right date and a longer power cut.
 - An error of under 8 s in all three stores' clocks is not corrected.
 
 **A first proxy that is ahead.** Take three stores and a backend that agree, and a proxy that is an hour later. A token says that its call began just after the stores' date.
@@ -38,7 +39,7 @@ Either the proxy is wrong, and the call is new. Or it is right, the stores are b
 So it reports a loss that did not happen, or hides one that did. It reports it, and no fix is possible.
 
 **Tests.** `a_backend_whose_clock_is_ahead_hides_no_loss`, `two_stores_whose_clocks_are_behind_…` and `one_store_whose_clock_is_ahead_…` (store).
-`three_stores_whose_clocks_are_behind_hide_no_loss` too. So does `…_if_they_restart_before_a_proxy_comes`.
+`three_stores_whose_clocks_are_behind_hide_no_loss` too. So do `…_if_they_restart_before_a_proxy_comes` and `slow_clocks_hide_no_loss_if_they_are_set_right_…`.
 `an_age_that_no_gate_keeps_up_moves_no_date` (`etcd/`), and the cases `restores/two_versions.py age-outage` and `age-rollback`.
 
 **Pages.** A page read its own record back, and took that for the store's word. Now only `stored` acknowledges, and a message whose answer was lost is put again.

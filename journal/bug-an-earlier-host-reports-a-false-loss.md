@@ -1,6 +1,6 @@
 # A store of the last version reports a loss that did not happen
 
-Status: open
+Status: partly mended
 
 **Found by** a tester, with random faults on stores of two versions.
 
@@ -9,6 +9,8 @@ Four such rounds were looked at, and each had these faults and such a host.
 
 **Cause.** That version does not count a disk that has stood down, though its log is there and is covered. It is left with one disk that is no backup. [This version counts it](bug-a-damaged-stores-last-write-was-dropped.md), but the host decides.
 
-**Why it stays.** The gates of this version could only keep that disk from standing down. The cell would then stay down for as long as its etcd can't start, though no write is at risk. It ends when the third store is upgraded.
+**Fix.** If the other two disks are no backups, and the host's log has all of the unfit one's, the store with the old disk tells earlier gates that its own is none either (`store/gate/earlier.rs`).
 
-**Test.** Expected to fail: the case `restores/two_versions.py mixed-false-loss`.
+**What is left.** That store must have this version. If only the unfit one has, it could only keep its disk from standing down. The cell would then stay down for as long as its etcd can't start, though no write is at risk. It ends when a second store is upgraded.
+
+**Tests.** `a_backup_passes_for_none_only_beside_two_disks_that_vouch_for_the_earlier_host`, and the case `restores/two_versions.py mixed-false-loss`. With `--one-new` it is expected to fail.

@@ -18,7 +18,6 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - In Firefox, a second edge that was killed 0.5 s after the first gave a gap of 1.5 s (seen once).
 
 **Stores**
-- `must_hide` in a gate never lapses.
 - `vouched` in a proxy's mark never falls, so one excursion far ahead, of a proxy and the backend together, dates every later loss there. That call's token stays good until then, so no earlier date is safe.
 - `embedded.rs` moves a file's `made` back for good, on one clock that is behind. A file acknowledges nothing.
 - A flipped key of a countdown once gave no verdict on which store is damaged, so the third stayed out (seen).
@@ -55,7 +54,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - The watchdog does not watch the threads `turn-streams`, `tunnel` and `web`, or the acceptors.
 
 **The operator's tools**
-- No alert, and no line of `status`, shows a store that is out, or databases that differ.
+- No alert, and no line of `status`, shows databases that differ while all three stores serve.
 - `meshline fleet` of `072be367` drops `authority` from a cell's record, and no later run learns it again (seen).
 - A site's capacity is that of its smallest relay, and can fall by 39% when a fifth joins. Adding relays could then pre-empt admitted calls.
 - `predates_ballots` takes any 404 or 401, as from a proxy in front of a dead relay, for an old relay. `deny` then fails.
