@@ -554,6 +554,29 @@ test("a lost page ends though its app talks on", async () => {
   assert.equal(tab.ended?.reason, "lost");
 });
 
+test("and though the other page comes back, and talks on", async () => {
+  const [world, lost, other, mend] = await lostPage();
+  await world.run(61_000);
+  mend();
+  const again = new Tab(other.page, ADMITTED, other.storage);
+  for (let count = 0; count < 15 && !lost.ended; count++) again.call.send("more"), await world.run(1000);
+  assert.deepEqual([lost.ended?.reason, lost.bodies.length > 0], ["lost", true]);
+});
+
+for (const [isThere, reason] of [[true, undefined], [false, "lost"]]) {
+  test(`a page that has stood still for over a minute is ${reason ?? "not lost"} if the other ${isThere ? "is there" : "has gone"}`, async () => {
+    const [world, a, b] = empty();
+    const [tab, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+    await world.run(1000);
+    a.isAway = b.isAway = true;
+    await world.run(65_000);
+    a.isAway = false;
+    if (isThere) new Tab(b, ADMITTED, other.storage);
+    await world.run(15_000);
+    assert.equal(tab.ended?.reason, reason);
+  });
+}
+
 test("a page that is lost, and then collects a hang-up, ends as that", async () => {
   const [world, lost, other, mend] = await lostPage();
   other.call.hangUp();

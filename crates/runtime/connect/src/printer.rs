@@ -157,7 +157,7 @@ impl Printer {
         progress: &'static Progress,
         received: impl FnOnce(MessageStreamId) -> Option<u64>,
     ) -> Self {
-        // `sendfile` can't append, so a kill may also have come between a plain write and its record.
+        // A file gets a plain write, so a kill may also have come between that and its record.
         let former: Vec<_> =
             progress.path.iter().map(|it| it.load(SeqCst)).take_while(|&it| it != 0).collect();
         for path in [OsStr::from_bytes(&former), out.link().as_ref()] {
@@ -271,8 +271,9 @@ impl Printer {
             field.store(value, SeqCst);
         }
         // `sendfile` does not support every kind of output. The rest is written normally, which reports any real
-        // failure.
-        if self.send(line).is_err() || !progress.is_written() {
+        // failure. Nor is it for a file: unlike `write` it does not lock the offset, so runs that share that would overwrite
+        // each other's lines.
+        if size.is_some() || self.send(line).is_err() || !progress.is_written() {
             self.unread.writes.store(0, SeqCst);
         }
         self.out.write(&line[progress.printed.load(SeqCst) as usize..])?;
@@ -374,6 +375,22 @@ mod tests {
             first.progress.printed.store(0, SeqCst);
             assert_eq!(incarnation(folder.path(), &out, Some(1)).unrecorded(), unrecorded);
         }
+    }
+
+    #[test]
+    fn runs_that_share_a_file_and_its_offset_overwrite_no_line() {
+        const LINES: u64 = 5_000;
+        let out = tempfile::tempfile().unwrap();
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| {
+                    let folder = tempfile::tempdir().unwrap();
+                    let mut printer = incarnation(folder.path(), &out, None);
+                    (1..=LINES).for_each(|seq| printer.write_recorded(label(7, seq), b"line\n").unwrap());
+                });
+            }
+        });
+        assert_eq!(out.metadata().unwrap().len(), 4 * 5 * LINES);
     }
 
     /// As after a failed sync or a power cut. The next incarnation may print to another file.
