@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use wire::access::{Epoch, Refusal, Ticket};
+use wire::access::{Epoch, Reason, Refusal, Ticket};
 use wire::{Instant, Leg, RelayId, Span, VideoRate};
 
 use crate::liveness::Watched;
@@ -155,6 +155,10 @@ impl Lead {
 
     pub(crate) fn is_refused(&self) -> bool {
         matches!(self.admission, Admission::Refused(_))
+    }
+
+    pub(crate) fn is_denied(&self) -> bool {
+        matches!(self.admission, Admission::Refused(Refusal { reason: Reason::Denied, .. }))
     }
 
     pub(crate) fn ticket(&self) -> Option<&Ticket> {

@@ -156,6 +156,7 @@ impl Uplink {
 
     fn follow(&mut self, arrived: Instant, packet: &[u8], is_video: bool, longest: Option<Span>) -> Span {
         let Some((ssrc, sequence, timestamp)) = header(packet) else { return Span::ZERO };
+        self.streams.retain(|it| it.ssrc != ssrc || !it.is_out_of_step(arrived, sequence, timestamp));
         if let Some(stream) = self.streams.iter_mut().find(|it| it.ssrc == ssrc) {
             stream.step(arrived, (sequence, timestamp), is_video, is_telephone(packet), longest);
             return stream.wait;
@@ -192,6 +193,15 @@ fn header(packet: &[u8]) -> Option<(u32, u16, u32)> {
 }
 
 impl Stream {
+    /// Whether it must begin anew, since its packets are ahead by one count and behind by the other, so that none is
+    /// timed. Its numbers may have wrapped while it was elsewhere, or its timestamps have stepped back.
+    fn is_out_of_step(&self, arrived: Instant, sequence: u16, timestamp: u32) -> bool {
+        let step = sequence.wrapping_sub(self.sequence).cast_signed();
+        let ticks = timestamp.wrapping_sub(self.timestamp).cast_signed();
+        let is_mixed = (step > 0 && ticks < 0) || (step < 0 && ticks > 0);
+        is_mixed && self.behind_since.is_none() && arrived >= self.arrived + PAUSE
+    }
+
     fn step(
         &mut self,
         arrived: Instant,
@@ -323,6 +333,22 @@ mod tests {
     #[should_panic(expected = "assertion")]
     fn known_issue_a_step_back_of_a_whole_wrap_costs_a_second() {
         step_back(40_000);
+    }
+
+    /// After ten seconds its numbers or its timestamps jump, and a second later its uplink stalls for a second.
+    #[test]
+    fn a_stream_is_still_timed_after_one_of_its_counts_has_gone_back() {
+        for (numbers, frames) in [(33_600, 33_600), (33_600, 0), (0, -3_000), (0, -100)] {
+            let (mut uplink, mut wait) = (Uplink::default(), Span::ZERO);
+            for n in 0..=550_i32 {
+                let (sequence, frame) = if n < 500 { (n, n) } else { (n + numbers, n + frames) };
+                let counts = [&sequence.to_be_bytes()[2..], &(frame * 960).to_be_bytes()].concat();
+                let packet = [&[0x80, 96][..], &counts, &[0; 4]].concat();
+                let arrived = Instant((n + if n == 550 { 50 } else { 0 }) as u64 * 20_000);
+                wait = uplink.lag(arrived, &packet) + uplink.wait(arrived, &packet, false, None);
+            }
+            assert_eq!(wait, Span::from_secs(1), "{numbers} numbers, {frames} frames");
+        }
     }
 
     fn step_back(packets: u16) {

@@ -315,6 +315,26 @@ async fn a_cell_with_mutual_tls_serves_its_own_and_no_stranger() {
     assert_eq!(stranger.counters().unanswered, 1);
 }
 
+/// A host that loses power closes none of its connections.
+#[tokio::test]
+async fn a_proxy_dials_again_if_a_store_vanishes_during_the_handshake() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut listeners = Vec::new();
+    for _ in 0..3 {
+        listeners.push(tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    }
+    let endpoints = listeners.iter().map(|it| it.local_addr().unwrap().to_string()).collect();
+    let mut config = Config::etcd(endpoints);
+    let Backend::Etcd { tls, .. } = &mut config.backend else { panic!("not a cell") };
+    *tls = Some(certify(dir.path(), "ours", "127.0.0.1".into()));
+    let _proxy = Mailbox::open(&config).unwrap();
+    let mut silent = Vec::new();
+    while silent.len() < 2 {
+        let accepted = tokio::time::timeout(Duration::from_secs(60), listeners[0].accept()).await;
+        silent.push(accepted.expect("it has stopped dialling").unwrap());
+    }
+}
+
 #[tokio::test]
 async fn a_full_cell_says_so_keeps_what_it_has_and_reopens_as_fragments_expire() {
     let dir = tempfile::tempdir().unwrap();

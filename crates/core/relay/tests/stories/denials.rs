@@ -205,6 +205,27 @@ fn a_users_denial_does_not_touch_her_successor() {
     assert!(world.browser(ada).heard[0] - before > 90);
 }
 
+#[test]
+fn a_users_denial_does_not_refuse_the_successor_who_comes_just_after_it() {
+    for home in [0, 2] {
+        let mut world = three_sites(100.0);
+        let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+        let for_bob = attack::with_ice(for_bob);
+        let eve = world.browse(&attack::with_ice(amended(&credential, |it| it.sub = Some("eve".into()))));
+        let bob = world.browse(&for_bob);
+        world.run(Span::from_secs(3));
+        deny(&mut world, Denied { users: [UserId::named("eve")].into(), ..Denied::default() });
+        [eve, bob].into_iter().for_each(|it| world.kill(it));
+        let [elsewhere, _] = world.mint(VideoRate::NONE, [home, 1]);
+        let elsewhere = Credential { call: credential.call.clone(), ..elsewhere };
+        let ada = world.browse(&attack::with_ice(amended(&elsewhere, |it| {
+            (it.call, it.sub) = (credential.call.clone(), Some("ada".into()));
+        })));
+        world.run(Span::from_secs(3));
+        assert!(!world.browser(ada).is_refused, "from site {home}");
+    }
+}
+
 /// Eve has not left, so each relay has last had a check from either of the two.
 #[test]
 fn a_denial_gives_a_leg_to_the_other_user_who_is_checking_for_it() {

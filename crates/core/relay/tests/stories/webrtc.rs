@@ -249,6 +249,28 @@ fn a_call_for_which_there_is_no_capacity_fails_its_checks() {
 }
 
 #[test]
+fn a_party_that_dials_again_and_again_is_admitted_once_there_is_capacity() {
+    for pause_ms in [700, 1_100, 1_900] {
+        let mut world = World::new(directory(&[3, 3], 3.0));
+        let (_, first) = call(&mut world, VideoRate::USUAL);
+        let (credentials, mut parties) = call(&mut world, VideoRate::USUAL);
+        assert!(parties.iter().all(|&party| world.browser(party).is_refused));
+        first.into_iter().for_each(|party| world.kill(party));
+        let until = world.now + Span::from_secs(45);
+        while parties.iter().any(|&party| world.browser(party).heard[0] == 0) {
+            assert!(world.now < until, "still refused, with pauses of {pause_ms} ms");
+            for (party, credential) in parties.iter_mut().zip(&credentials) {
+                if world.browser(*party).is_refused {
+                    world.kill(*party);
+                    *party = world.browse(credential);
+                }
+            }
+            world.run(ms(pause_ms));
+        }
+    }
+}
+
+#[test]
 fn the_reservation_follows_what_is_sent_and_ends_with_the_call() {
     let mut world = three_sites(100.0);
     let (credentials, parties) = call(&mut world, VideoRate(4_000));

@@ -88,8 +88,12 @@ impl Copies {
     }
 }
 
-/// Whether `packet` is one whole record of application data, in DTLS 1.0 or 1.2.
+/// Whether `packet` is one whole record of application data, in DTLS 1.0 or 1.2, or one encrypted record of 1.3.
 fn is_dtls_data(packet: &[u8]) -> bool {
+    // That of 1.3 has one or two bytes of its number, and then its length (RFC 9147, section 4).
+    if let [0x24..=0x27, _, high, low, body @ ..] | [0x2c..=0x2f, _, _, high, low, body @ ..] = packet {
+        return body.len() == usize::from(u16::from_be_bytes([*high, *low]));
+    }
     let Some((&[23, 0xfe, 0xfd | 0xff, .., high, low], body)) = packet.split_first_chunk::<13>() else {
         return false;
     };

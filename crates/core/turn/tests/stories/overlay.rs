@@ -936,13 +936,15 @@ fn a_packet_comes_again_each_time_that_its_receiver_may_have_asked() {
 #[test]
 fn a_copy_of_a_data_channels_packet_is_dropped() {
     let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
-    let record = |number| [&[23, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 0, number, 0, 40][..], &[7; 40]].concat();
     b.collect(&mut world);
-    for number in [1, 1, 2, 1, 3] {
-        a.send_on_channel(&mut world, &record(number));
-        world.run(Span::from_millis(100));
+    // DTLS 1.2, and 1.3.
+    for header in [&[23, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 0][..], &[0x2f, 0]] {
+        for number in [1, 1, 2, 1, 3] {
+            a.send_on_channel(&mut world, &[header, &[number, 0, 40], &[7; 40]].concat());
+            world.run(Span::from_millis(100));
+        }
+        assert_eq!(b.collect(&mut world).len(), 3);
     }
-    assert_eq!(b.collect(&mut world).len(), 3);
 }
 
 #[test]

@@ -21,7 +21,8 @@ pub fn endpoints(addresses: &[String], tls: Option<&Tls>) -> Result<Vec<Endpoint
     if addresses.is_empty() {
         return Err(Error::Setting("list the cell's nodes under `endpoints`".into()));
     }
-    let settings = tls.map(Tls::for_grpc).transpose()?;
+    // The handshake comes after the connect timeout and before the first ping, and a host can vanish during it.
+    let settings = tls.map(Tls::for_grpc).transpose()?.map(|it| it.timeout(SILENCE));
     let prepare = |address: &String| {
         let mut endpoint = Endpoint::from_shared(url(address, tls)).map_err(|error| {
             Error::Setting(format!("write the address `{address}` as host:port ({error})"))
