@@ -1,35 +1,83 @@
 //! Tells a party from another call's, to which a NAT has given its address before any relay has come to doubt that.
 //!
-//! The newcomer sends no check at first. But it sends media only to its own edge, which knows where its audio had got to, or else its video.
+//! The newcomer sends no check at first. Its own edge knows where its audio had got to, or else its video. It may also
+//! follow the other call's media to another of its candidates, to which its edge has named its streams.
 
 use std::net::SocketAddr;
 
+use wire::{Instant, Span};
+
 use crate::Agent;
 use crate::media::rtp_position;
-use crate::session::REBINDING;
+use crate::session::{REBINDING, STOPPED};
 
 /// Bounds the search among sessions that use one SSRC.
 const MOST_SENDERS: usize = 64;
 
-/// The session whose audio has gone on at this one's address, its SSRC and last sequence number at its own, and that address.
+/// Among sessions that use the party's own SSRC, only one that has sent within this time may have taken its address.
+const JUST_SENT: Span = Span::from_secs(2);
+
+/// A party of another call, which seems to send from an address of this one.
 #[derive(Clone, Copy)]
-pub struct Newcomer(usize, (u32, u16), SocketAddr);
+pub struct Newcomer {
+    slot: usize,
+    /// Its SSRC and last sequence number at its own session, and the latest at this address.
+    left_at: Option<Position>,
+    latest: Position,
+    address: SocketAddr,
+}
+
+type Position = (u32, u16);
+
+/// How far apart two positions are, if they are in one stream.
+fn distance(one: Option<Position>, other: Option<Position>) -> Option<u16> {
+    let (one, other) = one.zip(other).filter(|(one, other)| one.0 == other.0)?;
+    Some(one.1.wrapping_sub(other.1).cast_signed().unsigned_abs())
+}
 
 impl Agent {
     /// Whether a `packet` from an address of the session in `slot` is another session's. The address is then in doubt.
-    pub(crate) fn is_newcomers(&mut self, slot: usize, from: SocketAddr, packet: &[u8]) -> bool {
+    pub(crate) fn is_newcomers(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        from: SocketAddr,
+        packet: &[u8],
+    ) -> bool {
         let (owner, position) = (&self.sessions[slot], rtp_position(packet));
-        let newcomer = match owner.newcomer {
-            _ if position.is_some_and(|(ssrc, _)| owner.ssrc() == Some(ssrc)) => None,
+        let known = owner.newcomer.filter(|it| it.address == from);
+        let (step, its_step) =
+            (distance(position, owner.position), distance(position, known.map(|it| it.latest)));
+        let is_near = |step: Option<u16>| step.is_some_and(|step| step <= REBINDING.1);
+        let newcomer = match (known, position) {
+            // With one SSRC for both, the newcomer's numbers may come to where the party's had stopped.
+            _ if is_near(step) && (!is_near(its_step) || now < owner.paths.last_media() + STOPPED) => None,
             // Two apps may use the same numbers. Then the other's audio goes on at its own address too.
-            Some(known) => Some(known)
-                .filter(|it| self.sessions.get(it.0).is_some_and(|other| other.position == Some(it.1))),
-            None => position
-                .filter(|_| !owner.classifier.knows(packet))
-                .and_then(|it| self.continued_by(it, from)),
+            (Some(known), _) => {
+                Some(Newcomer { latest: its_step.and(position).unwrap_or(known.latest), ..known })
+                    .filter(|it| self.sessions.get(it.slot).is_some_and(|other| other.position == it.left_at))
+            }
+            (None, Some(latest)) => {
+                let has_just_sent =
+                    |&other: &usize| now < self.sessions[other].paths.last_media() + JUST_SENT;
+                let other = match step {
+                    Some(_) => self.continued_by(latest).find(has_just_sent),
+                    None if owner.classifier.knows(packet) => None,
+                    None => self.continued_by(latest).next().or_else(|| self.named_for(slot, latest.0)),
+                };
+                other.map(|slot| Newcomer {
+                    slot,
+                    left_at: self.sessions[slot].position,
+                    latest,
+                    address: from,
+                })
+            }
+            (None, None) => None,
         };
-        let is_newcomers = newcomer.is_some_and(|it| self.sessions[it.0].classifier.knows(packet));
-        self.sessions[slot].newcomer = newcomer;
+        let is_newcomers = newcomer.is_some_and(|it| self.sessions[it.slot].classifier.knows(packet));
+        if known.or(newcomer).is_some() {
+            self.sessions[slot].newcomer = newcomer;
+        }
         if is_newcomers {
             self.sessions[slot].paths.note_rival(from);
         }
@@ -38,15 +86,25 @@ impl Agent {
 
     /// Takes a check of the session in `slot`. If the party is still where a newcomer seemed to be, those streams are its own.
     pub(crate) fn review_newcomer(&mut self, slot: usize, from: SocketAddr) {
-        let newcomer = self.sessions[slot].newcomer.take().filter(|it| it.2 == from);
-        let streams = newcomer.and_then(|it| self.sessions.get(it.0)).map(|other| other.classifier.streams());
+        let newcomer = self.sessions[slot].newcomer.take_if(|it| it.address == from);
+        let streams =
+            newcomer.and_then(|it| self.sessions.get(it.slot)).map(|other| other.classifier.streams());
         self.sessions[slot].classifier.learn(&streams.unwrap_or_default());
     }
 
-    fn continued_by(&self, (ssrc, sequence): (u32, u16), from: SocketAddr) -> Option<Newcomer> {
-        self.sessions.sending(ssrc).take(MOST_SENDERS).find_map(|other| {
-            let last = self.sessions[other].position?;
-            (1..=REBINDING.1).contains(&sequence.wrapping_sub(last.1)).then_some(Newcomer(other, last, from))
+    /// The sessions whose stream had got to just before this position.
+    fn continued_by(&self, (ssrc, sequence): Position) -> impl Iterator<Item = usize> {
+        let is_next = move |last: Position| (1..=REBINDING.1).contains(&sequence.wrapping_sub(last.1));
+        let senders = self.sessions.sending(ssrc).take(MOST_SENDERS);
+        senders.filter(move |&other| self.sessions[other].position.is_some_and(is_next))
+    }
+
+    /// The session whose edge has named this `ssrc`. An app may use the same SSRCs in all its calls, so that in `slot`
+    /// must have shown streams of its own, and share none.
+    fn named_for(&self, slot: usize, ssrc: u32) -> Option<usize> {
+        let own = self.sessions[slot].classifier.streams();
+        self.sessions.named(ssrc).take(MOST_SENDERS).find(|&other| {
+            !own.is_empty() && self.sessions[other].classifier.streams().iter().all(|it| !own.contains(it))
         })
     }
 }

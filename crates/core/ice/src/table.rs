@@ -19,6 +19,8 @@ pub struct Table {
     /// Whose check last came from an address, which it may not have validated yet.
     by_check: FxHashMap<SocketAddr, usize>,
     by_ssrc: BTreeSet<(u32, usize)>,
+    /// All the streams that each session knew when it last heard from its edge.
+    by_name: BTreeSet<(u32, usize)>,
     alarms: BinaryHeap<Reverse<(Instant, usize)>>,
 }
 
@@ -46,6 +48,26 @@ impl Table {
         self.by_ssrc.extend(new.map(|new| (new, slot)));
     }
 
+    /// The sessions whose edges have named this `ssrc`.
+    pub fn named(&self, ssrc: u32) -> impl Iterator<Item = usize> {
+        self.by_name.range((ssrc, 0)..=(ssrc, usize::MAX)).map(|&(_, slot)| slot)
+    }
+
+    /// Indexes the streams of the session of `leg`, after its edge may have named some.
+    pub fn note_names(&mut self, leg: Leg) {
+        if let Some(slot) = self.of(leg) {
+            self.set_names(slot, self[slot].classifier.streams());
+        }
+    }
+
+    fn set_names(&mut self, slot: usize, streams: Vec<u32>) {
+        for old in std::mem::take(&mut self[slot].named_streams) {
+            self.by_name.remove(&(old, slot));
+        }
+        self.by_name.extend(streams.iter().map(|&ssrc| (ssrc, slot)));
+        self[slot].named_streams = streams;
+    }
+
     pub fn get(&self, slot: usize) -> Option<&Session> {
         self.slots.get(slot)?.as_deref()
     }
@@ -70,6 +92,7 @@ impl Table {
     }
 
     pub fn remove(&mut self, slot: usize) -> Box<Session> {
+        self.set_names(slot, Vec::new());
         let session = self.slots[slot].take().expect("the slot is in use");
         self.by_leg.remove(&session.leg());
         session.paths.addresses().for_each(|address| self.unbind(slot, address));

@@ -51,6 +51,9 @@ pub struct LegReport {
     /// is over, even if the other edge never says so.
     #[serde(default)]
     pub(crate) is_deserted: bool,
+    /// It is a TURN call's, whose name the next call between the same two allocations has too.
+    #[serde(default)]
+    pub(crate) is_turn: bool,
 }
 
 impl LegReport {
@@ -109,6 +112,16 @@ impl Reports {
             *known = Some(report);
         }
         is_news
+    }
+
+    /// Whether a `report` is of a later call with the same name.
+    pub fn is_followed_by(&self, report: &LegReport) -> bool {
+        let is_over = |known: &LegReport| {
+            known.ended <= report.history.began
+                && known.epoch != report.epoch
+                && Some(known.epoch) != report.peer_epoch
+        };
+        report.is_turn && self.all().any(is_over)
     }
 
     /// The report, if there is only one.
@@ -359,6 +372,7 @@ mod tests {
             is_spare,
             peer_heard: 0,
             is_deserted: false,
+            is_turn: false,
         }
     }
 

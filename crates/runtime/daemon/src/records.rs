@@ -41,9 +41,16 @@ pub(crate) struct Records {
 }
 
 impl Records {
-    /// Keeps a report. Returns the record to log, if this completes it.
+    /// Keeps a report. Returns the record to log, if this completes it, or shows that an earlier call of that name is over.
     pub fn add(&mut self, now: Instant, report: LegReport, directory: &Directory) -> Option<CallRecord> {
         let call = report.call();
+        if self.calls.get(&call).is_some_and(|earlier| earlier.is_followed_by(&report)) {
+            let overdue = self.count(call, directory);
+            self.calls.remove(&call);
+            self.order.retain(|&it| it != call);
+            self.waiting.retain(|&(_, it)| it != call);
+            return self.add(now, report, directory).or(overdue);
+        }
         if !self.calls.contains_key(&call) {
             if self.order.len() == KEPT {
                 let oldest = self.order.pop_front()?;

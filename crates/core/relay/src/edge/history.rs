@@ -31,6 +31,9 @@ const TOGETHER: Span = Span::from_secs(2);
 /// A leg that was not reviewed for this long has been through a pause of its relay.
 const PAUSED: Span = Span::from_millis(2_500);
 
+/// A TURN server that has sent no note for this long is dead, or cut off.
+const NOTES_MISSED: Span = Span::from_secs(3);
+
 /// How many sites keep a record: one more than can go dark in a single failure.
 const KEEPERS: usize = 2;
 
@@ -249,6 +252,15 @@ impl CallLeg {
         }
     }
 
+    /// For how long a TURN call has had nothing from its far server, if that broke off its media. That server sends a
+    /// note each second, whatever its client does.
+    fn far_servers_silence(&self, cx: &Context) -> Option<Span> {
+        let goes_on = self.contact.peer.is_some_and(|peer| peer.is_admitted());
+        let port = cx.ports.get(&self.pass.leg).filter(|port| port.is_embedded && goes_on)?;
+        let (silence, idle) = (cx.now - port.last_packet, port.meter.as_ref()?.meter.idle(cx.now)?);
+        (silence >= NOTES_MISSED && idle < silence + TOGETHER).then_some(silence)
+    }
+
     /// Stops measuring. Unless the party has only moved, sends its history to the keepers.
     pub fn close_history(&mut self, cx: &mut Context, ending: Ending) {
         let mut history = self.history(cx);
@@ -258,6 +270,10 @@ impl CallLeg {
         history.for_party.0.final_silence_ms =
             as_ms(port.and_then(|it| it.meter.idle(cx.now)).unwrap_or(missed).min(missed));
         history.from_party.0.final_silence_ms = self.recorder.from_party.idle(cx.now).map_or(u32::MAX, as_ms);
+        if let Some(silence) = self.far_servers_silence(cx) {
+            history.for_party.0.audio.note_gap(silence);
+            history.is_hit = true;
+        }
         cx.ports.get_mut(&self.pass.leg).into_iter().for_each(|port| port.meter = None);
         if ending == Ending::Moved {
             return;
@@ -281,6 +297,7 @@ impl CallLeg {
             is_spare: false,
             peer_heard: cx.unix_time().saturating_sub(u64::from(as_ms(unheard)) / 1_000),
             is_deserted,
+            is_turn: cx.out.embedded.sessions.contains_key(&self.id),
         };
         let keeper = Address::Role(keeper_role(self.pass.leg.call));
         for (rank, site) in self.keeper_sites(cx).into_iter().enumerate() {

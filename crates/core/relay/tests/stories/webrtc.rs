@@ -1290,3 +1290,62 @@ fn known_issue_it_gets_none_if_the_other_party_has_just_changed_edge() {
     world.run(Span::from_secs(4));
     assert!(world.browser(back).is_refused, "it is refused");
 }
+
+/// The newcomer follows the media that still comes to its new port, and so sends to a relay that is not its own edge.
+#[test]
+fn a_newcomer_that_follows_another_calls_media_does_not_pass_for_its_party() {
+    let mut world = three_sites(100.0);
+    let (_, [party, other]) = call(&mut world, VideoRate::NONE);
+    let edge = edge_of(&mut world, party);
+    let newcomer = loop {
+        let (_, [newcomer, _]) = call(&mut world, VideoRate::NONE);
+        if edge_of(&mut world, newcomer) != edge {
+            break newcomer;
+        }
+    };
+    world.run(Span::from_secs(10));
+    let mut packet = next_audio(&mut world, newcomer);
+    world.browser(other).is_judged = false;
+    [party, newcomer].into_iter().for_each(|it| world.kill(it));
+    let first = u16::from_be_bytes([packet[2] ^ 0x40, packet[3]]);
+    for tick in 5..150_u16 {
+        world.tap = Some(Vec::new());
+        packet[2..4].copy_from_slice(&first.wrapping_add(tick).to_be_bytes());
+        world.inject(party, address(edge), &packet);
+        world.run(ms(20));
+        for (from, to, datagram) in world.tap.take().unwrap() {
+            assert!(to != other || datagram != packet, "the newcomer is heard in another call");
+            assert!(to != party || datagram[0] >> 6 != 2 || tick < 45, "it is sent another call");
+            if to == party && datagram[..2] == [0, 1] {
+                world.inject(party, from, &[&[1, 0x11, 0, 0], &datagram[4..20]].concat());
+            }
+        }
+    }
+}
+
+/// Two calls use one SSRC, each with its own numbers, and a NAT gives one sender the other's port.
+#[test]
+fn two_calls_with_one_ssrc_are_told_apart_by_their_numbers() {
+    let mut world = World::new(directory(&[1, 1], 100.0));
+    let [[party, other], [newcomer, its_other]] = [(); 2].map(|()| call(&mut world, VideoRate::NONE).1);
+    let edge = address(edge_of(&mut world, party));
+    [party, newcomer].into_iter().for_each(|it| world.kill(it));
+    [other, its_other].into_iter().for_each(|it| world.browser(it).is_judged = false);
+    let packet =
+        |n: u16| [&[0x80, 111][..], &n.to_be_bytes(), &(u32::from(n) * 960).to_be_bytes(), &[7; 32]].concat();
+    for tick in 0..50 {
+        world.inject(party, edge, &packet(tick + 150));
+        world.inject(newcomer, edge, &packet(tick));
+        world.run(ms(20));
+    }
+    let sent = sent_to(&mut world, other, |world| {
+        for (tick, from_newcomer) in (50..300).enumerate() {
+            world.inject(party, edge, &packet(from_newcomer));
+            if tick == 0 {
+                world.inject(party, edge, &packet(200));
+            }
+            world.run(ms(20));
+        }
+    });
+    assert_eq!(Vec::from_iter(sent.into_iter().filter(|it| it.ends_with(&[7; 32]))), [packet(200)]);
+}

@@ -1289,3 +1289,23 @@ fn known_issue_a_burst_holds_up_every_echo_for_two_seconds() {
     assert_eq!(before, 50);
     assert!(late == [0; 3], "a packet was delivered late: {late:?}");
 }
+
+#[test]
+fn a_call_that_a_long_cut_ends_is_blamed_on_the_overlay_and_the_next_has_its_own_record() {
+    let (mut world, mut call) = far_call(100.0);
+    call.talk(&mut world, &[AUDIO], 3);
+    world.cut.extend([[LONDON.site, NEW_YORK.site], [PARIS.site, NEW_YORK.site]]);
+    call.talk(&mut world, &[AUDIO], 12);
+    world.cut.clear();
+    call.talk(&mut world, &[AUDIO], 15);
+    world.run(Span::from_secs(65));
+    let (name, mut calls) = (world.reports[0].call(), vec![relay::Reports::default()]);
+    for report in world.reports.drain(..) {
+        calls.extend(calls.last().unwrap().is_followed_by(&report).then(Default::default));
+        calls.last_mut().unwrap().add(report);
+    }
+    let directory = &world.hosts[&LONDON].settings.directory;
+    let records = Vec::from_iter(calls.iter().map(|it| it.record(name, directory)));
+    let verdicts = Vec::from_iter(records.iter().map(|it| (it.parties.len(), it.blame)));
+    assert_eq!(verdicts, [(2, Some(relay::Blame::Overlay)), (2, None)]);
+}

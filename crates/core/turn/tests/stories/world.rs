@@ -84,6 +84,8 @@ pub struct World {
     pub inboxes: BTreeMap<SocketAddr, Vec<(Instant, Vec<u8>)>>,
     /// What was sent to addresses outside the fleet: from, to and what.
     pub outside: Vec<(SocketAddr, SocketAddr, Vec<u8>)>,
+    /// The reports of ended calls that relays were given to keep.
+    pub reports: Vec<relay::LegReport>,
     in_flight: BTreeMap<(Instant, u64), (SocketAddr, SocketAddr, Vec<u8>)>,
     serial: u64,
 }
@@ -155,6 +157,7 @@ impl World {
             cut: BTreeSet::new(),
             inboxes: BTreeMap::new(),
             outside: Vec::new(),
+            reports: Vec::new(),
             in_flight: BTreeMap::new(),
             serial: 0,
         }
@@ -204,7 +207,11 @@ impl World {
         server.advance(now, wires);
         wires.to_edge.drain(..).for_each(|envelope| relay.handle_embedded(now, envelope));
         relay.advance(now, &mut relayed);
-        while relay.poll_event().is_some() {}
+        while let Some(event) = relay.poll_event() {
+            if let relay::Event::LegEnded(report) = event {
+                self.reports.push(*report);
+            }
+        }
         relay.drain_embedded().for_each(|it| server.handle_edge(now, it.leg, it.message, wires));
         for (client, message) in wires.to_clients.drain(..) {
             self.inboxes.entry(client.address).or_default().push((now, message));
