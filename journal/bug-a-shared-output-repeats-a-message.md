@@ -10,6 +10,7 @@ Status: partly mended
 
 **Fix** (`unread.rs`). A line in a pipe or a Unix socket is read once the queue has fallen by as much as it held when the line was written. If a pipe's reader dies first, what it left is copied, and shows whether any of the line is there.
 That is asked only of a line that went in one write, since another program could have cut any other in two. The watcher shares the count and the line, so it does the same, and takes the line back.
+One app in 8 still had a repeat on a socket, probably since the other run printed just as the line was read. So the watcher takes that turn again as soon as it is free.
 
 **What is left.** A socket's queue can't be looked into, and is emptied when its reader dies. So if another program writes within the same 10 ms in which the line is read, or the reader dies within them, the line comes again unless that program's is read too.
 Nothing then tells it from a line that was not read. A TCP socket's line always waits for an empty queue: the kernel gives that length without a lock, and a false fall would lose a message.

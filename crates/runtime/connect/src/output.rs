@@ -174,6 +174,14 @@ impl Output {
         turn
     }
 
+    /// Takes a turn that has ended with a kill again, if it is free, until this process ends. The less that other runs write
+    /// behind the line, the less can hide that it was read.
+    pub fn resume_turn(&self) {
+        if matches!(self.kind, Kind::Socket(_)) {
+            fcntl(&self.file, FcntlArg::F_SETLK(&whole_lock(libc::F_WRLCK))).ok();
+        }
+    }
+
     /// Copies all that is in a pipe which has no reader into `room`.
     pub fn peek<'a>(&self, room: &'a mut [u8]) -> io::Result<&'a [u8]> {
         let (pipe, room) = self.open_abandoned(room)?;

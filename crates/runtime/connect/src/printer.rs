@@ -66,7 +66,11 @@ impl Progress {
 
     /// Waits until the app has the line that `incarnation` wrote, and records that.
     fn hand_over(&self, out: &Output, unread: &mut Unread, incarnation: u64) -> io::Result<()> {
-        let handed = out.hand_over(Some(&unread.countdown), || self.pending.load(SeqCst) == incarnation);
+        let handed = out.hand_over(Some(&unread.countdown), || {
+            // This changes nothing but in the watcher.
+            out.resume_turn();
+            self.pending.load(SeqCst) == incarnation
+        });
         let handed = handed.or_else(|error| unread.was_read_from(out).then_some(()).ok_or(error));
         // The system reports a failed write to only one sync, so the watcher must not try again.
         let outcome = if handed.is_ok() { 0 } else { FAILED };
