@@ -229,6 +229,10 @@ impl Audio {
         };
         let step = sequence.wrapping_sub(last_sequence).cast_signed();
         if step <= 0 {
+            // Its numbers may have wrapped while it went another way.
+            if timestamp.wrapping_sub(last_timestamp).cast_signed() > 0 && arrived > last_arrived + PATIENCE {
+                *self = Self { newest: Some((ssrc, sequence, timestamp, arrived)), rate, ..Self::default() };
+            }
             return;
         }
         // All the packets of a telephone's key have the timestamp of its first (RFC 4733), and audio may go on

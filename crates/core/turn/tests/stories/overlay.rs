@@ -738,6 +738,23 @@ fn timestamps_that_go_back_neither_hide_a_queue_nor_cost_a_packet() {
     assert_eq!(counts, [[350, 0, 50]; 3]);
 }
 
+/// The client has used another pair for eleven minutes. Soon after it is back, its queue grows.
+#[test]
+fn numbers_that_have_wrapped_elsewhere_do_not_hide_a_queue() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    let mut sent = 0_u32..;
+    for (run, (count, interval)) in (0..).zip([(50, 20), (150, 20), (30, 40), (15, 20)]) {
+        for n in sent.by_ref().take(count).map(|n| n + if run > 0 { 33_600 } else { 0 }) {
+            world.run(Span::from_millis(interval));
+            let parts = [&[0x80, 111][..], &n.to_be_bytes()[2..], &(n * 960).to_be_bytes(), &[1; 60], &[run]];
+            a.send_on_channel(&mut world, &parts.concat());
+        }
+    }
+    world.run(Span::from_millis(100));
+    let heard = b.collect(&mut world);
+    assert_eq!([1, 3].map(|run| heard.iter().filter(|it| it.payload.last() == Some(&run)).count()), [150, 0]);
+}
+
 /// No audio comes between the keys, and their timestamps are a multiple of 960 apart, like those of Opus.
 #[test]
 fn every_key_of_a_number_that_is_dialled_evenly_is_heard() {

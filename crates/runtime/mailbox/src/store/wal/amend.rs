@@ -79,6 +79,7 @@ impl Wal {
     /// As [`Wal::read`], but the log first forgets its last snapshots if their files are missing or the database is from
     /// before them, and it still has every entry since an earlier one. A backup that took `snap` before `wal` can be so.
     pub fn read_and_mend(member_dir: &Path) -> io::Result<Option<Self>> {
+        finish_rewrite(member_dir)?;
         let Some(wal) = Self::read_records(member_dir)? else { return Ok(None) };
         let Log { applied, member, .. } = wal.log;
         let is_there =
@@ -101,8 +102,7 @@ impl Wal {
         wal.rewrite(member, 0).map(|()| true)
     }
 
-    /// Rewrites the log as that of `member`. The member's id is in each file's header and so affects every checksum. A
-    /// crash between the renames leaves no log, so the node must not be a voter at this point.
+    /// Rewrites the log as that of `member`. The member's id is in each file's header and so affects every checksum.
     pub fn assign_member(self, member: u64) -> io::Result<()> {
         self.rewrite(member, u64::MAX)
     }
@@ -146,6 +146,17 @@ impl Wal {
         }
         file.sync_all()
     }
+}
+
+/// Makes the second rename of [`Wal::rewrite`], if a crash came between the two. The disk would pass for an empty one.
+fn finish_rewrite(member_dir: &Path) -> io::Result<()> {
+    let [log, new, old] = ["wal", "wal.new", "wal.old"].map(|name| member_dir.join(name));
+    if log.try_exists()? || !new.exists() || !old.exists() {
+        return Ok(());
+    }
+    fs::rename(new, log)?;
+    sync(member_dir)?;
+    fs::remove_dir_all(old)
 }
 
 fn sync(folder: &Path) -> io::Result<()> {

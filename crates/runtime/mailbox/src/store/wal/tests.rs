@@ -145,6 +145,16 @@ fn nothing_is_lent_to_a_log_with_another_history() {
 }
 
 #[test]
+fn a_log_outlives_a_crash_between_the_renames_of_its_rewriting() {
+    let (disk, rewritten) = (disk(vec![write(2, 6)], 0), disk(vec![write(2, 6)], 0));
+    read(&rewritten).assign_member(5).unwrap();
+    fs::rename(disk.path().join("wal"), disk.path().join("wal.old")).unwrap();
+    fs::rename(rewritten.path().join("wal"), disk.path().join("wal.new")).unwrap();
+    let Log { index, member, .. } = Wal::read_and_mend(disk.path()).unwrap().expect("a log").log;
+    assert_eq!((index, member), (6, 5));
+}
+
+#[test]
 fn a_log_of_two_files_is_still_linked_under_its_new_name() {
     let disk = disk(vec![], 0);
     let mut checksum = read(&disk).checksum;
