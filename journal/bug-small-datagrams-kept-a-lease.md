@@ -1,6 +1,6 @@
 # A relay that got only small datagrams kept its lease, and missed a denial
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 
@@ -10,6 +10,8 @@ Status: mended
 
 **Fix.** Every site, a relay's own too, counts only while its LSAs arrive (`relay/src/spread.rs`). One whose relays are heard is allowed a second more, for a change of leader. That also bounds the time in which a link that is cut with a full queue is noticed, whatever its trunks say.
 
+**What is left.** A tester found that this rule cost the relays of a split site their leases, for up to half of the time: each LSA goes to just one of its leaders. So a relay that has lost a sibling counts the sites that it hears, as it used to. With both faults at once it can still miss a denial.
+
 **Cost.** A command waits 5 s for relays that it does not reach, where it waited 4 s. A site that sends no LSA for 5 s has no votes towards a lease.
 
-**Tests.** `a_relay_that_gets_only_small_datagrams_keeps_no_lease_without_a_change` and the two after it (relay), and `upkeep/denial_behind_small_datagrams.py` among [the findings' cases](../tests/outside/findings/README.md).
+**Tests.** `a_relay_that_gets_only_small_datagrams_keeps_no_lease_without_a_change` and the four after it (relay), of which `known_issue_it_keeps_one_if_a_sibling_is_down_too` is expected to fail. `upkeep/split_site_loses_leases.py` and `upkeep/denial_behind_small_datagrams.py` among [the findings' cases](../tests/outside/findings/README.md).

@@ -89,7 +89,13 @@ impl Relay {
     pub fn voters_out_of_reach(&mut self, voters: &BTreeSet<RelayId>) -> BTreeSet<RelayId> {
         let (me, silent) = (self.parts.view.me, BTreeSet::from_iter(self.silent_neighbours()));
         let heard = &BTreeSet::from_iter(self.neighbours().into_iter().chain([me])) - &silent;
-        let speaking = self.sites_with_a_recent_lsa(&heard.iter().map(|it| it.site).collect());
+        let heard_sites = heard.iter().map(|it| it.site).collect();
+        let mut speaking = self.sites_with_a_recent_lsa(&heard_sites);
+        // Its site may be split, and then each of the leaders there gets only some of the LSAs.
+        let neighbours = &self.parts.neighbours;
+        if neighbours.siblings.iter().any(|&it| neighbours.health(it) == Health::Down) {
+            speaking.extend(heard_sites);
+        }
         let reached = self.sites_within_reach(&speaking);
         let is_lost =
             |it: &RelayId| *it != me && !(reached.contains(&it.site) && speaking.contains(&it.site));

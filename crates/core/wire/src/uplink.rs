@@ -199,7 +199,10 @@ impl Stream {
         let step = sequence.wrapping_sub(self.sequence).cast_signed();
         let ticks = timestamp.wrapping_sub(self.timestamp).cast_signed();
         let is_mixed = (step > 0 && ticks < 0) || (step < 0 && ticks > 0);
-        is_mixed && self.behind_since.is_none() && arrived >= self.arrived + PAUSE
+        // Video that is not sent in the order of its frames is so too, but not by as much.
+        let is_far =
+            Span(u64::from(ticks.unsigned_abs()) * 1_000 / self.rate().unwrap_or(OPUS_KHZ)) >= RESTART;
+        is_mixed && is_far && self.behind_since.is_none() && arrived >= self.arrived + PAUSE
     }
 
     fn step(
@@ -348,6 +351,22 @@ mod tests {
                 wait = uplink.lag(arrived, &packet) + uplink.wait(arrived, &packet, false, None);
             }
             assert_eq!(wait, Span::from_secs(1), "{numbers} numbers, {frames} frames");
+        }
+    }
+
+    #[test]
+    fn slow_video_that_is_not_in_the_order_of_its_frames_has_not_waited() {
+        let mut uplink = Uplink::default();
+        for n in 0..50_u16 {
+            let frame = u32::from(n) + [3, 0, 0][usize::from(n % 3)];
+            let packet =
+                [&[0x80, 96][..], &n.to_be_bytes(), &(frame * 18_000).to_be_bytes(), &[0; 4]].concat();
+            let longest = Span::from_millis(u64::from(n) * 200);
+            assert_eq!(
+                uplink.wait(Instant(longest.0), &packet, true, Some(longest)),
+                Span::ZERO,
+                "frame {n}"
+            );
         }
     }
 

@@ -649,6 +649,36 @@ fn a_relay_that_gets_only_small_datagrams_keeps_no_lease_without_a_change() {
     assert!(kept.is_empty(), "it starts calls without a confirmed directory: {kept:?}");
 }
 
+#[test]
+#[should_panic(expected = "it starts calls")]
+fn known_issue_it_keeps_one_if_a_sibling_is_down_too() {
+    let (mut fleet, me, mut leases) = (voting_fleet(&[2, 2, 2]), relay(0, 0), BTreeMap::new());
+    run_leases(&mut fleet, Span::from_secs(2), &mut leases);
+    for (&id, replica) in fleet.honest.iter_mut().filter(|it| *it.0 != me) {
+        fleet.world.narrow_paths.extend([[id, me], [me, id]].map(|it| (it.map(address), 100)));
+        replica.hold(version(3));
+    }
+    fleet.world.sever(address(me), address(relay(0, 1)), true);
+    run_leases(&mut fleet, Span::from_secs(8), &mut leases);
+    assert!(leases[&me] <= fleet.world.now, "it starts calls");
+}
+
+#[test]
+fn relays_that_lose_their_siblings_still_reach_the_other_sites() {
+    for cuts in [&[(0, 1)][..], &[(0, 1), (0, 2), (1, 2)]] {
+        let mut world = World::new(directory(&[3, 3, 3], 100.0));
+        let voters = std::collections::BTreeSet::from_iter(world.directory.relays());
+        cuts.iter().for_each(|&(a, b)| world.sever(address(relay(0, a)), address(relay(0, b)), true));
+        for look in 0..240 {
+            world.run(ms(250));
+            for me in (0..3).map(|index| relay(0, index)) {
+                let lost = world.relay(me).voters_out_of_reach(&voters);
+                assert!(lost.len() <= 4, "with {cuts:?} cut, at {look}, {me:?} has lost {lost:?}");
+            }
+        }
+    }
+}
+
 /// Most voters are at the far site, whose next leader must take over its link state.
 #[test]
 fn no_site_seems_out_of_reach_while_it_changes_its_leader() {
