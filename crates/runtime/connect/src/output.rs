@@ -5,7 +5,7 @@ use std::fs::{File, Metadata};
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::time::{Duration, Instant};
 
 use nix::fcntl::{FcntlArg, OFlag, fcntl, open};
@@ -139,7 +139,13 @@ impl Output {
                     let is_empty = is_read(self.queued(libc::FIONREAD));
                     (is_empty, has_no_reader && !is_empty)
                 }
-                Kind::Socket(reset) => (is_read(self.queued(libc::TIOCOUTQ)), self.shows(reset)),
+                Kind::Socket(reset) => {
+                    // A write that is under way at a reset clears the error, as a read does.
+                    let queued = self.queued(libc::TIOCOUTQ);
+                    let half = getsockopt(&self.file, sockopt::SndBuf).unwrap_or(0) / 2;
+                    let is_shared = countdown.is_some_and(|it| it.shows_a_writer(queued as u32, half as u32));
+                    (is_read(queued), self.shows(if is_shared { broken } else { reset }))
+                }
                 Kind::Blind => (self.queued(libc::TIOCOUTQ) == 0, self.shows(broken)),
                 Kind::Tcp(ours, theirs, device) => {
                     let has_left = self.queued(libc::TIOCOUTQ) == 0 || tcp::has_arrived(ours, theirs, device);
@@ -205,11 +211,22 @@ impl Output {
     fn open_abandoned<'a>(&self, room: &'a mut [u8]) -> io::Result<(File, &'a mut [u8])> {
         let is_abandoned = self.kind == Kind::Pipe && self.shows(PollFlags::POLLERR);
         let room = room.get_mut(..self.queued(libc::FIONREAD) as usize).filter(|_| is_abandoned);
-        let (room, mut link) = (room.ok_or(io::ErrorKind::Unsupported)?, [0; 32]);
+        let room = room.ok_or(io::ErrorKind::Unsupported)?;
+        Ok((self.open_to_read()?, room))
+    }
+
+    /// Copies what a file holds from `place` on into `room`, as far as it fits.
+    pub fn read_back<'a>(&self, place: u64, room: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        let len = self.open_to_read()?.read_at(room, place)?;
+        Ok(&room[..len])
+    }
+
+    fn open_to_read(&self) -> io::Result<File> {
+        let mut link = [0; 32];
         write!(&mut link[..], "/proc/self/fd/{}", self.file.as_raw_fd())?;
         let link = CStr::from_bytes_until_nul(&link).or(Err(io::ErrorKind::InvalidFilename))?;
         let flags = OFlag::O_RDONLY | OFlag::O_NONBLOCK | OFlag::O_CLOEXEC;
-        Ok((open(link, flags, Mode::empty())?.into(), room))
+        Ok(open(link, flags, Mode::empty())?.into())
     }
 
     fn shows(&self, flags: PollFlags) -> bool {

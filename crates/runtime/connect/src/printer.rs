@@ -2,7 +2,7 @@
 //!
 //! Writing a line and then recording it are two system calls. But `sendfile` reports its progress by writing to the
 //! caller's memory before it returns, and that memory can be a mapped file, which outlives the process. A [`Watcher`]
-//! records whether a line that was left in a pipe is then read.
+//! records whether a line that was left in a pipe is then read, and whether one that a file got by a plain write is there.
 
 use std::ffi::OsStr;
 use std::fs::{self, File, OpenOptions};
@@ -34,6 +34,9 @@ const CUT_SHORT: &[u8] = b" (cut short)\n";
 /// In [`Progress::pending`]: handing the line over has failed, and no watcher may say otherwise.
 const FAILED: u64 = u64::MAX;
 
+/// In [`Progress::pending`]: a kill kept the line from being recorded, but the watcher has found it in its file.
+const FOUND: u64 = FAILED - 1;
+
 /// Progress of the last message's line, memory-mapped from the file `STATE.printed`.
 #[repr(C)]
 struct Progress {
@@ -61,7 +64,29 @@ impl Progress {
     }
 
     fn is_with_the_app(&self) -> bool {
-        self.is_written() && self.pending.load(SeqCst) == 0
+        match self.pending.load(SeqCst) {
+            FOUND => self.is_for_a_file(),
+            pending => pending == 0 && self.is_written(),
+        }
+    }
+
+    fn is_for_a_file(&self) -> bool {
+        self.len.load(SeqCst) > 0 && self.place.load(SeqCst) > 0
+    }
+
+    /// The watcher's work, once `incarnation` has died. It changes only `pending`, since the next may already be printing.
+    fn settle(&self, out: &Output, unread: &mut Unread, incarnation: u64) {
+        if self.pending.load(SeqCst) != incarnation {
+            return;
+        }
+        if self.is_written() {
+            self.hand_over(out, unread, incarnation).ok();
+        } else if self.is_for_a_file() {
+            let place = self.place.load(SeqCst).saturating_sub(1);
+            let is_found = unread.is_in(out, place) && out.file.sync_data().is_ok();
+            let outcome = if is_found { FOUND } else { FAILED };
+            self.pending.compare_exchange(incarnation, outcome, SeqCst, SeqCst).ok();
+        }
     }
 
     /// Waits until the app has the line that `incarnation` wrote, and records that.
@@ -81,7 +106,10 @@ impl Progress {
     }
 
     fn wait_for_watcher(&self) {
-        let is_awaited = |_: &u32| self.is_written() && !matches!(self.pending.load(SeqCst), 0 | FAILED);
+        let is_awaited = |_: &u32| {
+            (self.is_written() || self.is_for_a_file())
+                && !matches!(self.pending.load(SeqCst), 0 | FOUND | FAILED)
+        };
         (0..WATCHER_TRIES.0).take_while(is_awaited).for_each(|_| std::thread::sleep(WATCHER_TRIES.1));
     }
 
@@ -188,18 +216,14 @@ impl Printer {
         let repeat = is_unrecorded.then_some((Label { origin, seq }, fingerprint));
         let mut incarnation = [0; 8];
         aws_lc_rs::rand::fill(&mut incarnation).expect("the system has a source of randomness");
-        let incarnation = u64::from_le_bytes(incarnation).clamp(1, FAILED - 1);
+        let incarnation = u64::from_le_bytes(incarnation).clamp(1, FOUND - 1);
         Self { out, progress, unread, incarnation, repeat, is_cut, watcher: None }
     }
 
     fn watched(mut self) -> io::Result<Self> {
         let (out, progress, incarnation) = (&self.out, self.progress, self.incarnation);
         let unread = &mut *self.unread;
-        let finish = || {
-            if progress.is_written() && progress.pending.load(SeqCst) == incarnation {
-                progress.hand_over(out, unread, incarnation).ok();
-            }
-        };
+        let finish = || progress.settle(out, unread, incarnation);
         // SAFETY: it only uses atomics, and methods of `Output` and `Unread` that do not allocate.
         self.watcher = Some(unsafe { Watcher::start(out.file.as_raw_fd(), finish) }?);
         Ok(self)
@@ -379,6 +403,37 @@ mod tests {
             first.progress.printed.store(0, SeqCst);
             assert_eq!(incarnation(folder.path(), &out, Some(1)).unrecorded(), unrecorded);
         }
+    }
+
+    /// The file is gone by the time of the next incarnation.
+    #[test]
+    fn the_watcher_records_a_line_that_a_kill_left_unrecorded_in_a_file() {
+        for (kept, unrecorded) in
+            [("same\n", Some(2)), ("other\nsame\n", Some(2)), ("same", None), ("", None)]
+        {
+            let folder = tempfile::tempdir().unwrap();
+            let (out, path) = (appended(folder.path()), folder.path().join("out"));
+            let mut first = incarnation(folder.path(), &out, None);
+            first.deliver_once(label(7, 1), b"same\n").unwrap();
+            first.write_recorded(label(7, 2), b"same\n").unwrap();
+            first.progress.printed.store(0, SeqCst);
+            fs::write(&path, format!("same\n{kept}")).unwrap();
+            first.progress.settle(&first.out, first.unread, first.incarnation);
+            out.set_len(0).unwrap();
+            assert_eq!(incarnation(folder.path(), &out, Some(1)).unrecorded(), unrecorded, "{kept:?}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a line that was written does not come again")]
+    fn known_issue_a_file_that_is_emptied_before_the_watcher_looks_hides_a_line() {
+        let (folder, out) = (tempfile::tempdir().unwrap(), tempfile::tempfile().unwrap());
+        let mut first = incarnation(folder.path(), &out, None);
+        first.write_recorded(label(7, 1), b"one\n").unwrap();
+        first.progress.printed.store(0, SeqCst);
+        out.set_len(0).unwrap();
+        first.progress.settle(&first.out, first.unread, first.incarnation);
+        assert!(first.progress.is_with_the_app(), "a line that was written does not come again");
     }
 
     #[test]
@@ -567,6 +622,36 @@ mod tests {
         writer.write_all(b"another's\n").unwrap();
         drop(reader);
         assert!(is_handed_over(&mut printer), "a line that was read does not come again");
+    }
+
+    /// Another writer fills the socket and takes its error, as a blocked one does. `looks` says whether the queue is looked
+    /// at before and after it is filled.
+    fn counts_as_read_after_a_hidden_reset(looks: [bool; 2]) -> bool {
+        let (folder, (reader, mut writer)) = (tempfile::tempdir().unwrap(), UnixStream::pair().unwrap());
+        let mut printer = incarnation(folder.path(), &writer, None);
+        printer.write_recorded(label(7, 1), b"one\n").unwrap();
+        let look = || printer.out.hand_over(Some(&printer.unread.countdown), || false).unwrap_err();
+        looks[0].then(look);
+        writer.set_nonblocking(true).unwrap();
+        while writer.write(b"another's\n").is_ok() {}
+        looks[1].then(look);
+        drop(reader);
+        // A process that another test has forked may hold the reader for a moment.
+        while writer.take_error().unwrap().is_none() {
+            std::thread::yield_now();
+        }
+        is_handed_over(&mut printer)
+    }
+
+    #[test]
+    fn an_unread_line_does_not_count_as_read_though_another_writer_takes_the_reset() {
+        assert_eq!([[true, true], [false, true]].map(counts_as_read_after_a_hidden_reset), [false; 2]);
+    }
+
+    #[test]
+    #[should_panic(expected = "an unread line comes again")]
+    fn known_issue_a_writer_that_was_never_seen_hides_a_reset() {
+        assert!(!counts_as_read_after_a_hidden_reset([true, false]), "an unread line comes again");
     }
 
     #[test]

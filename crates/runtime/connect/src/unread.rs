@@ -3,7 +3,7 @@
 //! Other programs may write to the same output, so a line can have been read though the queue is not empty.
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use nix::sys::mman::{MapFlags, ProtFlags, mmap_anonymous};
 
@@ -12,17 +12,28 @@ use crate::output::Output;
 /// Bounds how much of a queue lies before the end of a line: what it held once that was written, less each fall since.
 /// A write can hide a fall, so the bound may be too high, but never too low.
 #[derive(Default)]
-pub struct Countdown(AtomicU64);
+pub struct Countdown {
+    word: AtomicU64,
+    is_shared: AtomicBool,
+}
 
 impl Countdown {
     /// Notes that the queue holds `queued`, and returns whether the line has left it.
     pub fn has_run_out(&self, queued: u32) -> bool {
         // The bound and the last length are one word, so that a kill can't part them. It is zero before the first look.
-        let word = self.0.load(SeqCst);
+        let word = self.word.load(SeqCst);
         let (bound, last) = if word == 0 { (queued, queued) } else { ((word >> 32) as u32, word as u32) };
         let bound = bound.saturating_sub(last.saturating_sub(queued));
-        self.0.store(u64::from(bound) << 32 | u64::from(queued), SeqCst);
+        self.word.store(u64::from(bound) << 32 | u64::from(queued), SeqCst);
         bound == 0
+    }
+
+    /// Whether another program has been seen to write since the line: the queue has grown, or held `much` from the first.
+    /// Call it before [`Self::has_run_out`].
+    pub fn shows_a_writer(&self, queued: u32, much: u32) -> bool {
+        let word = self.word.load(SeqCst);
+        let is_shown = queued > if word == 0 { much } else { word as u32 };
+        self.is_shared.fetch_or(is_shown, SeqCst) || is_shown
     }
 }
 
@@ -59,6 +70,13 @@ impl Unread {
         let line = &self.text[..self.len];
         let is_whole = self.writes.load(SeqCst) == 1 && line.ends_with(b"\n");
         is_whole && out.peek(&mut self.queue).is_ok_and(|left| rest_of(line, left).is_none())
+    }
+
+    /// Whether `out` is a file that has the line at `place`, or behind what others wrote there.
+    pub fn is_in(&mut self, out: &Output, place: u64) -> bool {
+        let line = &self.text[..self.len];
+        let has_line = |rest: &[u8]| rest.split_inclusive(|&it| it == b'\n').any(|it| it == line);
+        out.read_back(place, &mut self.queue).is_ok_and(has_line)
     }
 
     /// Takes what is left of the line out of a pipe that has no reader. A named one would keep that for its next reader, who

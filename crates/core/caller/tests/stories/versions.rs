@@ -662,10 +662,10 @@ fn nor_is_it_passed_over_if_answers_are_lost_or_late() {
 }
 
 /// Party A has left `count` messages, and one more after its upgrade. One copy of the last of the former is damaged.
-fn with_one_damaged_copy(count: u64, seed: u64) -> World {
+fn with_one_damaged_copy(count: u64, seed: u64, names_no_copy: bool) -> World {
     let mut world = World::new(1, true, seed);
-    // Unless a test says otherwise, only the times of the answers tell copies apart.
-    world.store.names_no_copy = true;
+    // Without names, only the times of the answers tell copies apart.
+    world.store.names_no_copy = names_no_copy;
     (1..=count).for_each(|number| store(&mut world, A, 0, message(number)));
     world.store.damaged.push((0, count));
     world.join(A);
@@ -688,8 +688,8 @@ fn collect_in(mut world: World, weather: Weather) -> Vec<u8> {
 
 /// That copy is asked for again before the first answer has come.
 fn is_read_from_a_slow_mailbox(count: u8) {
-    for millis in (100..2_500).step_by(100) {
-        let world = with_one_damaged_copy(count.into(), 1);
+    for (millis, names_no_copy) in (100..2_500).step_by(100).flat_map(|it| [(it, true), (it, false)]) {
+        let world = with_one_damaged_copy(count.into(), 1, names_no_copy);
         let weather = Weather { delay: ms(millis), ..world.weather };
         assert_eq!(collect_in(world, weather), Vec::from_iter(1..=count + 1), "{millis} ms each way");
     }
@@ -719,8 +719,7 @@ fn known_issue_through_earlier_relays_one_damaged_copy_is_taken_for_three() {
 
 fn is_read_though_answers_are_many_seconds_apart(count: u8, names_no_copy: bool) {
     for seed in 0..100 {
-        let mut world = with_one_damaged_copy(count.into(), seed);
-        world.store.names_no_copy = names_no_copy;
+        let mut world = with_one_damaged_copy(count.into(), seed, names_no_copy);
         let fair = world.weather;
         world.weather = Weather { jitter: ms(20_000), duplication: 0.5, ..fair };
         world.join(B);
@@ -737,8 +736,8 @@ fn is_read_though_answers_are_many_seconds_apart(count: u8, names_no_copy: bool)
 
 #[test]
 fn one_damaged_copy_that_comes_again_seconds_later_is_not_taken_for_two() {
-    for seed in 0..100 {
-        let world = with_one_damaged_copy(1, seed);
+    for (seed, names_no_copy) in (0..100).flat_map(|it| [(it, true), (it, false)]) {
+        let world = with_one_damaged_copy(1, seed, names_no_copy);
         let weather = Weather { jitter: ms(2_000), duplication: 0.5, ..world.weather };
         assert_eq!(collect_in(world, weather), [1, 2], "an acknowledged message is delivered: seed {seed}");
     }
@@ -767,7 +766,9 @@ fn known_issue_an_upgraded_sender_waits_for_the_upgrade_of_its_cells_proxies() {
 
 #[test]
 fn two_damaged_copies_do_not_make_the_former_versions_mail_another_calls() {
-    let mut world = with_one_damaged_copy(1, 1);
-    world.store.damaged.push((1, 1));
-    assert_eq!(collect(&mut world).concat(), [1, 2]);
+    for names_no_copy in [true, false] {
+        let mut world = with_one_damaged_copy(1, 1, names_no_copy);
+        world.store.damaged.push((1, 1));
+        assert_eq!(collect(&mut world).concat(), [1, 2]);
+    }
 }
