@@ -10,6 +10,6 @@ Status: open
 
 **Still to try.** A relay could note its admitted legs on disk as it stops. That would not help after a crash, and has not been built.
 
-**What to do.** Mint credentials that last as long as a call may.
+**What to do.** Mint credentials that last as long as a call may. Pages that use the package [carry a voucher](bug-an-old-call-of-pages-died-with-the-fleet.md).
 
-**Test.** `known_issue_a_webrtc_call_that_has_outlasted_its_credential_dies_with_all_its_candidates` (relay stories) is expected to fail.
+**Test.** `known_issue_a_webrtc_call_that_has_outlasted_its_credential_dies_with_all_its_candidates` (relay stories) is expected to fail. So is `stock/restart_after_expiry.py` among [the findings' cases](../tests/outside/findings/README.md).

@@ -42,10 +42,16 @@ export class Failover {
   isBlind = false;
   /** When the edge last said that it hears the party. */
   heardAt = -Infinity;
+  /** Once its ICE has failed, Firefox sends nothing on a connection, though a restart connects it again. */
+  isSpoilt = false;
   #peer;
   #credential;
   #negotiation;
   #restartedAt = -Infinity;
+  /** @type {number | undefined} The local port of the selected pair. Each restart has new ones. */
+  #port;
+  /** When that was first seen. */
+  #selectedAt = -Infinity;
   #renewedAt = 0;
   #renewals = 0;
   /** ICE has been restarted in this silence, which may only mean that the other party has stopped sending. */
@@ -60,6 +66,9 @@ export class Failover {
     this.#peer = peer;
     this.#credential = credential;
     this.#negotiation = negotiation;
+    peer.addEventListener("iceconnectionstatechange", () => {
+      this.isSpoilt ||= IS_FIREFOX && peer.iceConnectionState === "failed";
+    });
   }
 
   /**
@@ -96,6 +105,7 @@ export class Failover {
    */
   review(arrivals, stats, standbys, waitedMs) {
     this.edge = this.#edgeOf(selectedCandidate(stats, "remoteCandidateId")) ?? this.edge;
+    if (IS_FIREFOX) this.#noteProgress(arrivals, stats);
 
     // A silence that is older than the connection is no fault of its edge.
     const hasCarried = stats.some((it) => it.type === "inbound-rtp" && it.packetsReceived > 0);
@@ -133,6 +143,8 @@ export class Failover {
   rejoin(edge) {
     const { connectionState, iceConnectionState } = this.#peer;
     const isWaiting = connectionState === "connecting" && iceConnectionState === "connected";
+    // Until the statistics have named its own, that may be this one.
+    if (!this.edge) return;
     if (IS_FIREFOX && isWaiting && !this.#isRestarting && !this.#negotiation.isOffering) this.restart([edge]);
   }
 
@@ -145,6 +157,17 @@ export class Failover {
 
   get #isRestarting() {
     return performance.now() - this.#restartedAt < RESTART_MS;
+  }
+
+  /**
+   * A restart is over once audio has come by a new pair. The next failure then need not wait for it.
+   * @param {import("./arrivals.js").Arrivals} arrivals
+   * @param {any[]} stats
+   */
+  #noteProgress({ hasBegun, silenceMs }, stats) {
+    const [port = this.#port, now] = [selectedCandidate(stats, "localCandidateId")?.port, performance.now()];
+    if (port !== this.#port) [this.#port, this.#selectedAt] = [port, now];
+    if (hasBegun && this.#restartedAt < this.#selectedAt && this.#selectedAt < now - silenceMs) this.#restartedAt = -Infinity;
   }
 
   /** @param {any} candidate Its statistics. */

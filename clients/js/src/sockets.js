@@ -43,8 +43,8 @@ export class Sockets {
   /** @type {Edge[]} */
   #wanted = [];
   #credential;
-  /** An edge's proof that this load came before its token expired. It is not saved, since a later load has not. */
-  #joined = "";
+  /** Edges' proofs that this load came before its token expired, and that its call is admitted. A later load must earn its own. */
+  #proofs = new URLSearchParams();
   #hooks;
 
   /** @param {import("./credential.js").Credential} credential @param {Hooks} hooks */
@@ -108,7 +108,7 @@ export class Sockets {
   /** @param {Edge} edge */
   #dial(edge) {
     const url = /** @type {string} */ (edge.web);
-    const query = this.#joined && `${url.includes("?") ? "&" : "?"}joined=${encodeURIComponent(this.#joined)}`;
+    const query = `${this.#proofs}` && `${url.includes("?") ? "&" : "?"}${this.#proofs}`;
     const [socket, now] = [new WebSocket(url + query), performance.now()];
     const link = { socket, began: now, asked: now, isAwaited: true, hasAnswered: false };
     this.#links.set(edge, link);
@@ -121,7 +121,7 @@ export class Sockets {
       Object.assign(link, { isAwaited: false, hasAnswered: true });
       this.#failures.delete(edge);
       const message = JSON.parse(data);
-      this.#joined = message.joined ?? this.#joined;
+      for (const name of ["joined", "admitted"]) if (message[name]) this.#proofs.set(name, message[name]);
       this.#hooks.message(edge, message);
     };
     socket.onclose = ({ code }) => this.#fail(edge, code);

@@ -5,6 +5,7 @@
 // Tabs may share a storage, and one that wakes may see it as it was before. So each load writes under a key of its own,
 // and the party's key only names the load that owns the state.
 
+import { covers } from "./control/format.js";
 import { inherit } from "./control/former.js";
 
 /** @typedef {Pick<Storage, "getItem" | "setItem"> & Partial<Pick<Storage, "removeItem">>} StateStorage */
@@ -141,8 +142,9 @@ export class State {
 
   /** Takes the storage over, if it has not. @param {Partial<Saved>} changes */
   enter(changes) {
+    const handled = this.isHeld && this.#handledMeanwhile;
     this.isHeld = false;
-    this.update(changes);
+    this.update({ ...handled, ...changes });
   }
 
   /**
@@ -163,6 +165,17 @@ export class State {
       // It is still full, or is no longer this incarnation's.
     }
     return this.#isWritten;
+  }
+
+  /** What has been handled here, together with what other tabs have since this load read the storage. */
+  get #handledMeanwhile() {
+    const { owner, ...head } = this.#read(this.#key);
+    /** @type {Saved} */
+    const stored = { ...fresh(), ...head, ...(owner && this.#read(this.#keyOf(owner))) };
+    const further = this.saved.cursors.filter((own) => !stored.cursors.some((it) => covers(it, own)));
+    const others = stored.cursors.filter(([from]) => !further.some(([it]) => it === from));
+    const most = (/** @type {"received" | "former"} */ field) => Math.max(this.saved[field], stored[field]);
+    return { cursors: [...others, ...further], received: most("received"), former: most("former") };
   }
 
   /** Moves the state to this load's key. If that does not fit, it stays where it is. @param {string} former @param {boolean} isThere */

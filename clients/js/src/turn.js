@@ -71,7 +71,9 @@ export function failOverTurn(peer, { signal, play, late } = {}) {
       const others = servers.filter((server) => server !== inUse);
       spare?.review(hasStopped, others);
 
-      const isBroken = ["disconnected", "failed"].includes(peer.iceConnectionState);
+      // Firefox stays `connected` after a restart that has reached no server.
+      const isStranded = hasStopped && peer.iceGatheringState === "complete" && !stats.some((it) => it.type === "local-candidate");
+      const isBroken = isStranded || ["disconnected", "failed"].includes(peer.iceConnectionState);
       hasTried &&= hasStopped;
       const isSilent = hasStopped && !hasTried && !isServerHeard(stats);
       if (!(isBroken || isSilent) || performance.now() - movedAt < RETRY_MS) return;

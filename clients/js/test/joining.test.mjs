@@ -211,6 +211,22 @@ for (const hasMail of [false, true]) {
   });
 }
 
+test("two tabs that are opened together with an expired token are not handed the same message", async () => {
+  const [world, b, , storage] = await withMail();
+  b.claims = { exp: 1 };
+  const first = new Tab(b, EXPIRED, storage);
+  await world.run(20);
+  const other = Object.assign(world.copy({ ...b, storage: new Map() }), { claims: b.claims });
+  const second = new Tab(other, EXPIRED, storage);
+  // The first is closed before the mailbox has heard of the message, and the second is slower.
+  first.call.on("message", () => (first.page = { send() {} }));
+  other.isAway = true;
+  await world.runUntil(() => first.bodies.length);
+  [b.isAway, other.isAway] = [true, false];
+  await world.run(90_000);
+  assert.deepEqual([first.bodies, second.bodies, second.refusal, second.call.counts.received], [["ring"], [], "expired", 1]);
+});
+
 test("a page that was let in collects with an expired token, though it has stored nothing", async () => {
   const [world, a, b] = empty();
   world.isStoreDown = true;
@@ -514,6 +530,16 @@ async function ringingTooLong() {
 test("a page that came in time rings on after its token has expired, though it loses its socket", async () => {
   const [, ringing] = await ringingTooLong();
   assert.deepEqual([ringing.refusal, ringing.sockets.size > 0], [undefined, true]);
+});
+
+test("an admitted page shows its latest voucher to relays that have forgotten its call", async () => {
+  const [world, a, b] = empty();
+  const [tab] = [new Tab(a), new Tab(b, ADMITTED)];
+  for (const admitted of ["old", "latest"]) (tab.status = () => ({ is_admitted: true, admitted })), await world.run(2000);
+  tab.status = (_, { query }) => ({ is_expired: query !== "admitted=latest" });
+  [...tab.sockets].forEach((socket) => socket.onclose({ code: 1006 }));
+  await world.run(10_000);
+  assert.deepEqual([tab.events, tab.sockets.size > 0], [[], true]);
 });
 
 test("known_issue_a_page_that_rings_beyond_its_expiry_is_refused_if_it_is_reloaded", async () => {

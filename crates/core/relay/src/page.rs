@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use ice::Admission;
-use wire::access::Ticket;
+use wire::access::{Ticket, Voucher};
 use wire::{Claims, Instant, Leg, RelayId, SiteId, mail};
 
 use crate::signal::Signal;
@@ -75,12 +75,19 @@ impl Relay {
         self.parts.webrtc.agent.let_wait(now, leg, until);
     }
 
-    /// Notes the good `token` that a page has shown. If its call is admitted, the relay will vouch for it.
-    pub fn note_page_token(&mut self, now: Instant, leg: Leg, token: &[u8]) {
-        let lead = self.parts.webrtc.agent.lead(leg);
-        if lead.is_some_and(|lead| matches!(lead.admission, Admission::Admitted(..))) {
+    /// Notes the good `token` that a page has shown. If its call is admitted, the relay will vouch for it. It also
+    /// gives the page a voucher to keep, since all the relays that know of the call may restart together.
+    pub fn note_page_token(&mut self, now: Instant, leg: Leg, token: &[u8]) -> Option<Voucher> {
+        let lead = self.parts.webrtc.agent.lead(leg)?;
+        matches!(lead.admission, Admission::Admitted(..)).then(|| {
             self.edge.note_page(now, leg, token);
-        }
+            self.edge.page_voucher(now, token)
+        })
+    }
+
+    /// Whether a relay of this fleet gave that `voucher` for a page's `token`, no longer ago than a ticket lasts.
+    pub fn honours_page_voucher(&self, now: Instant, token: &[u8], voucher: Voucher) -> bool {
+        self.edge.honours_page_voucher(now, token, voucher)
     }
 
     /// Whether a page's `token`, which has expired or lost its issuer, is in an admitted call. If that is not known here, the

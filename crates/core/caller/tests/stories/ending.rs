@@ -1,6 +1,8 @@
 //! Hanging up, and giving up.
 
 use meshline_caller::{EndReason, Event, SendError};
+use wire::Span;
+use wire::access::{Reason, Refusal};
 
 use crate::world::{A, B, World, ms};
 
@@ -243,7 +245,19 @@ fn a_party_learns_of_the_others_denial_though_its_last_messages_wait_their_turn(
     world.deny(B);
     world.run(ms(10_000));
     assert_eq!(world.apps[A].messages().len(), 5);
-    assert_eq!(world.apps[A].ended().map(|it| (it.reason, it.settled)), Some((EndReason::PeerHungUp, true)));
+    assert_eq!(world.apps[A].ended().map(|it| (it.reason, it.settled)), Some((EndReason::Refused, true)));
+}
+
+#[test]
+fn a_denial_is_not_reported_as_the_other_partys_hang_up() {
+    let (mut world, denial) = (with_state(), Refusal { reason: Reason::Denied, retry_after: Span::ZERO });
+    world.deny(B);
+    for _ in 0..2 {
+        world.run(ms(10_000));
+        assert_eq!(reasons(&world), [Some(EndReason::Refused); 2]);
+        assert!(world.apps[A].saw(&Event::Refused(denial)));
+        world.join(A);
+    }
 }
 
 /// Both parties keep their state, and have been talking.
@@ -294,7 +308,7 @@ fn a_denial_just_after_a_hang_up_ends_the_call_for_both() {
     world.deny(A);
     world.run(ms(20_000));
     let ends = [A, B].map(|party| world.apps[party].ended().map(|it| (it.reason, it.settled)));
-    assert_eq!(ends, [Some((EndReason::Refused, true)), Some((EndReason::PeerHungUp, true))]);
+    assert_eq!(ends, [Some((EndReason::Refused, true)); 2]);
 }
 
 #[test]

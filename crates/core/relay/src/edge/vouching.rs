@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
-use wire::access::{Down, Ticket};
+use wire::access::{Down, Ticket, Voucher};
 use wire::{Claims, Directory, Instant, Leg, RelayId, SiteId, Span};
 
 use super::leg_state::Stage;
@@ -155,6 +155,11 @@ impl ClientSession {
     }
 }
 
+/// What a page's voucher is for. It excuses only an expiry, so it must not pass for a caller's.
+fn page_digest(token: &[u8]) -> TokenDigest {
+    TokenDigest::of(&[b"page ", token].concat())
+}
+
 /// The relays that the caller of `leg` may turn to, given its `homes`.
 fn other_edges(
     directory: &Directory,
@@ -210,6 +215,15 @@ impl Edge {
 
     pub fn proves_joining(&self, page: &wire::Claims, proof: &wire::access::Ticket) -> bool {
         self.edge_state.seal.proves_joining(proof, page.leg(), page.exp)
+    }
+
+    /// Says that the `token` of a page is in an admitted call.
+    pub fn page_voucher(&self, now: Instant, token: &[u8]) -> Voucher {
+        self.edge_state.seal.vouch(page_digest(token), self.edge_state.wall_clock.unix_time(now))
+    }
+
+    pub fn honours_page_voucher(&self, now: Instant, token: &[u8], voucher: Voucher) -> bool {
+        self.edge_state.seal.honours(voucher, page_digest(token), self.edge_state.wall_clock.unix_time(now))
     }
 
     /// Tells the token of a page to a `candidate` that has offered to be its next edge.

@@ -192,6 +192,25 @@ fn the_token_of_a_page_outlives_the_only_relay_that_it_was_shown_to() {
     }
 }
 
+#[test]
+fn the_voucher_of_an_admitted_page_outlives_all_relays_for_as_long_as_a_ticket() {
+    let mut world = three_sites(100.0);
+    let ([page, other], _) = call(&mut world, VideoRate::NONE);
+    let [unused, _] = world.mint_ice(VideoRate::NONE, [1, 0]);
+    let [voucher, none] = [&page, &unused].map(|it| {
+        let (leg, now) = (wire::Claims::peek(&it.token).unwrap().leg(), world.now);
+        world.relay(it.edges[0].id).note_page_token(now, leg, it.token.as_bytes())
+    });
+    assert_eq!(none, None);
+    relays(&world).into_iter().for_each(|relay| world.start(relay));
+    let mut is_honoured = |token: &str, after_s| {
+        let now = world.now + Span::from_secs(after_s);
+        world.relay(page.edges[1].id).honours_page_voucher(now, token.as_bytes(), voucher.unwrap())
+    };
+    assert!(is_honoured(&page.token, 290));
+    assert!(!is_honoured(&page.token, 310) && !is_honoured(&other.token, 0));
+}
+
 fn step_clocks(world: &mut World, to: u64) {
     let now = world.now;
     relays(world).into_iter().for_each(|relay| world.relay(relay).set_wall_clock(now, to));

@@ -3,17 +3,28 @@
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use relay::{ForPage, PageRoute, PageStatus};
 use serde::{Deserialize, Serialize};
-use wire::access::{Reason, Ticket};
+use wire::access::{Reason, Ticket, Voucher};
 use wire::mail::{Assurance, MAX_FRAGMENT, MessageFragment, Record, Rejection, Reply};
 use wire::{EdgeHint, RelayId};
 
-/// Begins a parameter of a socket's URL. A relay of an earlier version ignores it there.
-const JOINED: &str = "joined=";
+/// What lets a page in after its token has expired. A status gives it, and the URL of a later socket has it as parameters of
+/// the same names. A relay of an earlier version ignores them there.
+#[derive(Default)]
+pub(super) struct Proofs {
+    pub joined: Option<Ticket>,
+    pub admitted: Option<Voucher>,
+}
 
-/// The proof of joining in the `query` of a socket's URL.
-pub(super) fn proof_in(query: &str) -> Option<Ticket> {
-    let text = query.split('&').find_map(|it| it.strip_prefix(JOINED))?;
-    BASE64_URL_SAFE_NO_PAD.decode(text).ok().map(Ticket)
+impl Proofs {
+    /// Those in the `query` of a socket's URL.
+    pub fn of(query: &str) -> Self {
+        let find = |name| {
+            let text = query.split('&').find_map(|it| it.strip_prefix(name))?;
+            BASE64_URL_SAFE_NO_PAD.decode(text).ok()
+        };
+        let admitted = find("admitted=").and_then(|it| it.try_into().ok());
+        Self { joined: find("joined=").map(Ticket), admitted: admitted.map(Voucher) }
+    }
 }
 
 /// A message from a page. Any may be lost in the overlay, so a page retransmits until it is answered.
@@ -51,9 +62,12 @@ pub(super) enum Down {
         is_cut_off: bool,
         refusal: Option<Refusal>,
         route: Option<PageRoute>,
-        /// Proof that the page came in time, in the first status of a socket. The URL of a later one has it as [`JOINED`].
+        /// Proof that the page came in time, in the first status of a socket. See [`Proofs`].
         #[serde(skip_serializing_if = "Option::is_none")]
         joined: Option<String>,
+        /// Dated proof that its call is admitted, in each status while it is.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        admitted: Option<String>,
         /// The relays that a new credential would name, and its own does not. Each socket is told of a change once.
         #[serde(skip_serializing_if = "Vec::is_empty")]
         new_edges: Vec<EdgeHint>,
@@ -124,13 +138,24 @@ impl Down {
     pub fn status(
         PageStatus { is_admitted, is_heard, is_cut_off, refusal, route }: PageStatus,
         is_expired: bool,
-        joined: Option<Ticket>,
+        Proofs { joined, admitted }: Proofs,
         new_edges: Vec<EdgeHint>,
     ) -> Self {
         let refusal = refusal
             .map(|it| Refusal { reason: it.reason, retry_after_ms: it.retry_after.as_millis_f64() as u64 });
         let joined = joined.map(|it| BASE64_URL_SAFE_NO_PAD.encode(it.0));
-        Self::Status { is_admitted, is_heard, is_expired, is_cut_off, refusal, route, joined, new_edges }
+        let admitted = admitted.map(|it| BASE64_URL_SAFE_NO_PAD.encode(it.0));
+        Self::Status {
+            is_admitted,
+            is_heard,
+            is_expired,
+            is_cut_off,
+            refusal,
+            route,
+            joined,
+            admitted,
+            new_edges,
+        }
     }
 }
 

@@ -1,0 +1,107 @@
+// What a page does in Firefox, which must move itself. The connections are fakes, and time is virtual.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+Object.defineProperty(globalThis, "navigator", { value: { userAgent: "Firefox/153.0" } });
+const { Arrivals } = await import("../src/arrivals.js");
+const { Failover } = await import("../src/failover.js");
+const { failOverTurn, join } = await import("../src/index.js");
+
+let now = 0;
+performance.now = () => now;
+
+/** It never opens. */
+globalThis.WebSocket = class {
+  static OPEN = 1;
+};
+
+const edges = [1, 2, 3].map((index) => ({ name: `london/${index}`, id: { site: 0, index }, address: `192.0.2.${index}:7000`, web: "ws:" }));
+const token = `.${btoa(JSON.stringify({ pages: true }))}.`;
+const credential = { call: "test", party: "a", secret: "00".repeat(32), token, edges, ice: { ufrag: "u", pwd: "p", candidates: [] } };
+
+class Connection extends EventTarget {
+  signalingState = "stable";
+  getConfiguration = () => ({});
+  getSenders = () => [];
+  getTransceivers = () => [{}];
+  addTrack() {}
+  addTransceiver() {}
+  getStats = () => new Promise(() => {});
+  close = () => (this.signalingState = "closed");
+
+  become(state) {
+    this.iceConnectionState = this.connectionState = state;
+    this.dispatchEvent(new Event("iceconnectionstatechange"));
+  }
+}
+
+test("a connection whose ICE has failed is replaced once it has a path again, and no other is", (t) => {
+  const connections = [];
+  const newConnection = () => connections[connections.push(new Connection()) - 1];
+  t.after(() => connections.forEach((it) => it.close()));
+  const timers = t.mock.method(globalThis, "setInterval", () => {});
+  join(credential, newConnection(), { newConnection, storage: { getItem() {}, setItem() {} } });
+  const [tick] = timers.mock.calls[0].arguments;
+  const countAfter = (...states) => (states.forEach((state) => connections.at(-1).become(state)), tick(), connections.length);
+  assert.equal(countAfter("connected", "disconnected", "checking", "connected"), 1);
+  assert.equal(countAfter("failed", "checking"), 1);
+  assert.equal(countAfter("connected"), 2);
+  assert.equal(countAfter("connected"), 2);
+});
+
+/** A `Failover`, its restarts, and what gives it a reading of a pair from a local `port` on which audio last came `silenceMs` ago. */
+function watched() {
+  const [peer, restarts] = [new Connection(), []];
+  const failover = new Failover(peer, credential, { restartAlone: (it) => restarts.push(it) });
+  const read = (port, silenceMs) => {
+    now += 60;
+    const stats = [
+      { type: "candidate-pair", selected: true, localCandidateId: "own", remoteCandidateId: "edge" },
+      { id: "own", port },
+      { id: "edge", address: "192.0.2.1", port: 7000 },
+      { type: "inbound-rtp", kind: "audio", packetsReceived: now, timestamp: now, lastPacketReceivedTimestamp: now - silenceMs },
+    ];
+    failover.review(new Arrivals().read(peer, stats.reverse()), stats, edges, 0);
+  };
+  return { peer, failover, restarts, read };
+}
+
+test("an edge can be left as soon as audio has come by the pair of the last restart, and not before", () => {
+  const { failover, read } = watched();
+  read(1, 0);
+  failover.restart();
+  for (const [port, silenceMs] of [[1, 0], [1, 0], [2, 60], [2, 120]]) {
+    read(port, silenceMs);
+    assert.equal(failover.leave(edges), false);
+  }
+  read(2, 0);
+  assert.deepEqual([failover.leave(edges), failover.leave(edges)], [true, false]);
+});
+
+test("a page does not restart for a route that comes before it knows its edge", () => {
+  const { peer, failover, restarts, read } = watched();
+  Object.assign(peer, { connectionState: "connecting", iceConnectionState: "connected" });
+  failover.rejoin(edges[0]);
+  assert.equal(restarts.length, 0);
+  read(1, 0);
+  failover.rejoin(edges[1]);
+  assert.equal(restarts.length, 1);
+});
+
+test("a TURN call restarts again while its last restart has reached no server, and not for a silence alone", async (t) => {
+  t.mock.method(console, "error", () => {});
+  for (const [candidates, expected] of [[[], 3], [[{ type: "local-candidate", id: "own" }], 1]]) {
+    let [polls, restarts] = [0, 0];
+    const peer = Object.assign(new Connection(), { iceGatheringState: "complete", setConfiguration() {}, restartIce: () => restarts++ });
+    await new Promise((resolve) => {
+      peer.getStats = async () => {
+        if (++polls > 3) peer.close(), resolve();
+        const audio = { type: "inbound-rtp", kind: "audio", packetsReceived: 1, timestamp: (now += 4000), lastPacketReceivedTimestamp: 0 };
+        return [audio, ...candidates];
+      };
+      failOverTurn(peer);
+    });
+    assert.equal(restarts, expected);
+  }
+});
