@@ -44,7 +44,7 @@ impl Args {
             open_admin: self.open_admin,
             turn: self.turn,
             state: self.state.clone(),
-            asks_proxies: true,
+            asks_relays: true,
             atlas: well_known_cities().collect(),
         }
     }

@@ -1,13 +1,16 @@
 //! What `status`, `route`, `trace` and `dashboard` share: finding a fleet, and showing a path.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use daemon::Problem;
-use daemon::admin::Console;
+use daemon::admin::{Client, Console, Report};
+use daemon::{Listing, Problem};
 use relay::{Hop, LinkStatus};
-use wire::SiteId;
+use wire::{RelayId, SiteId};
 
 use crate::arguments::USUAL_DIRECTORY;
+
+type Reports = BTreeMap<RelayId, Result<Report, Problem>>;
 
 #[derive(clap::Args)]
 pub struct Whereabouts {
@@ -30,6 +33,12 @@ impl Whereabouts {
     pub fn console(&self) -> Result<Console, Problem> {
         Console::open(&self.directory(), self.token_file.as_deref())
     }
+
+    /// That of the fleet whose directory is this `file`, with the relays at these `tunnels`.
+    pub fn console_of(&self, file: String, tunnels: &[String]) -> Result<Console, Problem> {
+        let secret = Console::secret(&self.directory(), self.token_file.as_deref())?;
+        Ok(Console::through(tunnels, Listing::parse(self.directory(), file)?, secret))
+    }
 }
 
 /// A fleet to report on.
@@ -45,6 +54,24 @@ pub struct Fleet {
 impl Fleet {
     pub fn console(&self) -> Result<Console, Problem> {
         self.whereabouts.console()
+    }
+
+    /// The reports of the relays at the sites with these `names`, or of all. If the file lacks relays, the `console` is
+    /// given the fleet's directory. Also says whether it is known to lack none.
+    pub fn reports(&self, console: &mut Console, names: &[String]) -> Result<(Reports, bool), Problem> {
+        let (path, reports) =
+            (self.whereabouts.directory(), console.ask_all(&sites(console, names)?, Client::status));
+        match console.catch_up(&path, &reports) {
+            Ok(false) => Ok((reports, true)),
+            Ok(true) => {
+                eprintln!("{} is behind, so this goes by the fleet's directory.", path.display());
+                Ok((console.ask_all(&sites(console, names)?, Client::status), true))
+            }
+            Err(problem) => {
+                eprintln!("{}", problem.in_full());
+                Ok((reports, false))
+            }
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! `meshline status`
 
 use daemon::Problem;
-use daemon::admin::{Client, Report};
+use daemon::admin::Report;
 use serde_json::json;
 
 use crate::operator::{Fleet, sites};
@@ -17,9 +17,9 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let console = self.fleet.console()?;
-        let sites = sites(&console, &self.sites)?;
-        let (mut answers, directory) = (console.ask_all(&sites, Client::status), &console.listing.directory);
+        let mut console = self.fleet.console()?;
+        let (mut answers, is_whole) = self.fleet.reports(&mut console, &self.sites)?;
+        let (sites, directory) = (sites(&console, &self.sites)?, &console.listing.directory);
         let unlisted =
             || Err(Problem::new("its admin API is not listed", "give it an `admin` URL in the directory"));
         let relays = directory.relays().filter(|id| sites.is_empty() || sites.contains(&id.site));
@@ -41,14 +41,15 @@ impl Args {
                 "{:<20} {:<9} {:>9} {:>9} {:>8} {:>8} {:>8} {:>8}",
                 "RELAY", "STATE", "DIRECTORY", "UP (s)", "CALLERS", "STANDBYS", "TRUNKS", "MBIT/S"
             );
-            answers.iter().for_each(|(name, answer)| print_relay(name, answer));
+            let all: Vec<_> = answers.iter().flat_map(|(_, answer)| answer).collect();
+            answers.iter().for_each(|(name, answer)| print_relay(name, answer, &all));
             println!("{ready} of {} relays are ready", answers.len());
         }
-        Ok(Exit::passed(ready > 0 && ready == answers.len()))
+        Ok(Exit::passed(is_whole && ready > 0 && ready == answers.len()))
     }
 }
 
-fn print_relay(name: &str, answer: &Result<Report, Problem>) {
+fn print_relay(name: &str, answer: &Result<Report, Problem>, all: &[&Report]) {
     let report @ Report { status, reloads, .. } = match answer {
         Ok(report) => report,
         Err(problem) => return println!("{name:<20} {:<9} {}", "unknown", problem.in_full()),
@@ -65,6 +66,9 @@ fn print_relay(name: &str, answer: &Result<Report, Problem>) {
     }
     if let Some(problem) = &report.directory.problem {
         println!("  {problem}");
+    }
+    for file in report.secrets.unshared(all) {
+        println!("  its {file} is not one that most relays have");
     }
     for (cell, count) in report.stores_out.iter().filter(|(_, count)| *count > 0) {
         println!("  stores of cell {} that do not serve: {count}", cell.0);

@@ -18,7 +18,8 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let console = self.fleet.console()?;
+        let mut console = self.fleet.console()?;
+        self.fleet.reports(&mut console, &self.site)?;
         let sites = sites(&console, &self.site)?;
         let mut legs = Vec::new();
         for answer in console.ask_all(&sites, |relay| relay.call(&self.call)).into_values() {

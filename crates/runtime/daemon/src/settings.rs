@@ -1,7 +1,8 @@
 //! A configuration together with every file that it names, checked against each other.
 
 use std::collections::BTreeSet;
-use std::net::Ipv6Addr;
+use std::fs;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -198,6 +199,34 @@ impl Settings {
             let remedy = "add a token_file (`meshline keygen --kind shared`), or listen on 127.0.0.1";
             return Err(document.problem("admin.listen", "anyone could use the admin API here", remedy));
         }
+        self.check_ports(document)
+    }
+
+    /// Checks that no two of the relay's own sockets need the same port.
+    fn check_ports(&self, document: &Document) -> Result<(), Problem> {
+        let Config { listen, spare_ports, admin, tcp, turn, .. } = &self.config;
+        let at = |port| SocketAddr::new(listen.ip(), port);
+        let lanes = (0..self.member().lanes).map(|lane| ("listen", at(listen.port() + u16::from(lane))));
+        let spares = spare_ports
+            .iter()
+            .flatten()
+            .take(wire::SourcePort::SPARES.into())
+            .map(|&port| ("spare_ports", at(port)));
+        let turns = turn.iter().map(|it| ("turn.listen", it.listen));
+        let streams = tcp.iter().flat_map(|it| &it.listen).map(|&it| ("tcp.listen", it));
+        let more = turn.iter().flat_map(|it| &it.also_listen).map(|&it| ("turn.also_listen", it));
+        let udp = Vec::from_iter(lanes.chain(spares).chain(turns.clone()));
+        let tcp = Vec::from_iter(
+            [("admin.listen", admin.listen)].into_iter().chain(streams).chain(turns).chain(more),
+        );
+        for sockets in [udp, tcp] {
+            for (place, &(key, address)) in sockets.iter().enumerate() {
+                if let Some((other, _)) = sockets[..place].iter().find(|it| clash(it.1, address)) {
+                    let what = format!("`{other}` has port {} already", address.port());
+                    return Err(document.problem(key, what, "give each its own port; [::] serves IPv4 too"));
+                }
+            }
+        }
         Ok(())
     }
 
@@ -247,6 +276,15 @@ impl Settings {
     }
 }
 
+/// Whether two sockets of one protocol can't be bound together.
+fn clash(a: SocketAddr, b: SocketAddr) -> bool {
+    let is_dual_stack = || fs::read("/proc/sys/net/ipv6/bindv6only").is_ok_and(|it| it.starts_with(b"0"));
+    let covers = |a: SocketAddr, b: SocketAddr| {
+        a.ip().is_unspecified() && (a.is_ipv4() == b.is_ipv4() || a.is_ipv6() && is_dual_stack())
+    };
+    a.port() == b.port() && a.port() != 0 && (a == b || covers(a, b) || covers(b, a))
+}
+
 /// A node that is listed alone, or twice, would confirm its own answers.
 fn lets_one_node_decide(endpoints: &[String]) -> bool {
     endpoints.len() == 1 || BTreeSet::from_iter(endpoints).len() < endpoints.len()
@@ -276,8 +314,6 @@ fn find(document: &Document, config: &Config, listing: &Listing) -> Result<Relay
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use super::*;
     use crate::fleet;
 
@@ -304,6 +340,8 @@ mod tests {
             ("\"relay.key\"", "\"lost.key\"", "cannot read"),
             ("[\"fleet.key\"]", "[]", "there is no fleet secret"),
             ("127.0.0.1:9400", "0.0.0.0:9400", "anyone could use the admin API"),
+            ("log = ", "spare_ports = [7400]\nlog = ", "`listen` has port 7400 already"),
+            ("log = ", "tcp.listen = [\"0.0.0.0:9400\"]\nlog = ", "`admin.listen` has port 9400 already"),
             ("log = ", "logs = ", "unknown field `logs`"),
         ];
         for (right, wrong, expected) in mistakes {

@@ -54,11 +54,11 @@ struct Seen {
 impl Seen {
     const SILENT: &str = "silent";
 
-    fn of(report @ Report { status, reloads, .. }: &Report) -> Self {
+    fn of(report @ Report { status, reloads, directory, .. }: &Report) -> Self {
         Self {
             name: status.name.clone(),
             state: report.state(),
-            problem: reloads.problem.clone(),
+            problem: reloads.problem.clone().or(directory.problem.clone().filter(|_| !directory.is_waiting)),
             leader: status.leader,
             callers: status.callers,
             standbys: status.standbys,

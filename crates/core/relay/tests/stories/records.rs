@@ -37,6 +37,22 @@ fn a_silence_until_the_end_is_blamed_on_a_sender_that_died() {
 }
 
 #[test]
+fn a_denial_is_not_blamed_on_its_users_last_mile() {
+    let mut world = World::new(directory(&[2, 2], 100.0));
+    let [for_eve, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+    let for_eve = crate::denials::amended(&for_eve, |claims| claims.sub = Some("eve".into()));
+    let [_, bob] = [for_eve, for_bob].map(|it| world.join(&it, VideoRate::NONE));
+    world.run(Span::from_secs(5));
+    let mut next = (*world.directory).clone();
+    next.denied.users.insert(wire::UserId::named("eve"));
+    world.reload(next);
+    world.run(Span::from_secs(6));
+    hang_up(&mut world, bob);
+    let record = record(world);
+    assert_eq!((record.blame, record.parties.len()), (None, 2));
+}
+
+#[test]
 fn a_silence_until_the_end_is_blamed_on_the_overlay_if_it_began_there() {
     let (mut world, _, [a, b]) = call(&[2, 2], [0, 1]);
     let [london, paris] =

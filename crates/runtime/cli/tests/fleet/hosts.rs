@@ -620,3 +620,31 @@ fn a_check_refuses_an_empty_authority_and_a_node_that_is_listed_three_times() {
     });
     assert_eq!([check("london/0"), check("london/1")], [false; 2]);
 }
+
+#[test]
+fn a_setting_that_is_taken_off_its_line_is_not_made_again() {
+    let fleet = plan(THREE, "");
+    let theirs = file(&fleet);
+    edit_hosts(&fleet, |hosts| hosts.replace("paris", "paris lanes=4 mbps=200"));
+    fleet.run("fleet hosts");
+    edit_hosts(&fleet, |_| THREE.into());
+    fs::write(fleet.shared("directory.toml"), theirs.replace("\nmbps = 1000.0", "\nmbps = 300.0")).unwrap();
+    let wanted = fleet.listing();
+    fleet.run("fleet hosts");
+    assert_eq!(fleet.listing(), wanted);
+}
+
+#[test]
+fn a_cell_whose_lines_are_taken_out_does_not_stay_in_the_draft_unnoticed() {
+    let (fleet, stores) = (plan(THREE, ""), STORES.replace("store=0", "store=1"));
+    let theirs = file(&fleet);
+    edit_hosts(&fleet, |hosts| format!("{hosts}{stores}192.0.2.4 london\n192.0.2.5 london\n"));
+    fleet.run("fleet hosts");
+    edit_hosts(&fleet, |hosts| hosts.replace(&stores, ""));
+    let (has_run, said) = run(&fleet, "");
+    assert!(!has_run && said.contains("cell 1 has no lines"), "{said}");
+
+    fs::write(fleet.shared("directory.toml"), theirs).unwrap();
+    fleet.run("fleet hosts");
+    assert!(fleet.listing().directory.retiring.is_empty() && cells_of(&fleet, "london/2").is_empty());
+}

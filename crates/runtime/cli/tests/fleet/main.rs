@@ -15,6 +15,7 @@ mod joining;
 mod listeners;
 mod load;
 mod networks;
+mod old_folders;
 mod operators;
 mod pages;
 mod procedures;

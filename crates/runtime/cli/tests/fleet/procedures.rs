@@ -220,3 +220,46 @@ fn systemd_never_gives_up_on_a_relay_or_a_store() {
         assert!(unit.split("[Service]").next().unwrap().contains("\nStartLimitIntervalSec=0\n"));
     }
 }
+
+#[test]
+fn new_lanes_are_not_published_for_several_running_relays() {
+    let fleet = start(&["london", "paris", "rome"]);
+    fleet.run("fleet hosts --lanes 2");
+    let said = fleet.attempt("publish");
+    assert!(!said.status.success() && String::from_utf8_lossy(&said.stderr).contains("lanes"), "{said:?}");
+    assert_eq!(fleet.report("london/0").directory_serial, 1);
+    fleet.run("fleet hosts --lanes 1");
+    fleet.run("publish");
+}
+
+#[test]
+fn a_line_that_is_put_back_after_a_join_undoes_its_removal() {
+    for is_running in [true, false] {
+        let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+        fleet.leave_home();
+        if is_running {
+            fleet.start();
+        }
+        let all = fs::read_to_string(fleet.folder.path().join("hosts")).unwrap();
+        let line = all.lines().last().unwrap();
+        edit_hosts(&fleet, |hosts| hosts.replace(line, ""));
+        fleet.run("fleet hosts");
+        let registrar = Registrar::with(&fleet, "");
+        assert_eq!(
+            fleet.attempt(&format!("{} --out new {} london", registrar.1, ipv4())).stdout,
+            b"london/1\n"
+        );
+        edit_hosts(&fleet, |hosts| hosts + line);
+        fleet.run("fleet hosts");
+        assert_eq!(fleet.names(), ["london/0", "london/1", "paris/0"]);
+    }
+}
+
+#[test]
+fn a_directory_is_waited_for_through_a_tunnel() {
+    let fleet = start(&["london"]);
+    let (url, mut listing) = (fleet.url("london/0"), fleet.listing());
+    listing.admin.clear();
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    assert!(fleet.run(&format!("publish --wait --to {url}")).contains("in force at 1 of 1"));
+}

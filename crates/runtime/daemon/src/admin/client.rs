@@ -52,6 +52,14 @@ impl Client {
         self.read(self.get("/v1/status").call())
     }
 
+    /// The same, or `None` if it refuses the token.
+    pub(super) fn status_if_authorised(&self) -> Result<Option<Report>, Problem> {
+        match self.get("/v1/status").call() {
+            Ok(response) if response.status() == StatusCode::UNAUTHORIZED => Ok(None),
+            outcome => self.read(outcome).map(Some),
+        }
+    }
+
     /// The relay's view of the links out of the site named `from`, or of all links.
     pub fn links(&self, from: Option<&str>) -> Result<Vec<Hop>, Problem> {
         self.read(self.get("/v1/links").query_pairs(from.map(|from| ("from", from))).call())

@@ -1,18 +1,26 @@
 //! Queries the admin APIs of a whole fleet, at the URLs in its directory.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::path::Path;
 use std::sync::Mutex;
 use std::thread;
+use std::time::Duration;
 
+use directory::{Head, Signed};
 use relay::CallRecord;
-use wire::{RelayId, Secret, SiteId};
+use wire::{PublicKey, RelayId, Secret, SiteId};
 
-use super::{Client, token_of};
+use super::{Client, Report, token_of};
+use crate::document::Document;
 use crate::{Listing, Problem, secrets};
 
 /// Most concurrent requests. At 300 ms each, 8,400 relays take 20 s.
 const AT_ONCE: usize = 128;
+
+/// How many relays are asked for a newer directory, and how long each has to send it.
+const SOURCES: usize = 3;
+const FILE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// An operator's view of a fleet.
 pub struct Console {
@@ -30,9 +38,66 @@ impl Console {
             let remedy = "give its relays `admin` URLs, as `meshline fleet --open-admin` does";
             return Err(Problem::new(format!("{} lists no admin API", directory.display()), remedy));
         }
+        Ok(Self { listing, secret: Self::secret(directory, token_file)? })
+    }
+
+    pub(super) fn of(listing: Listing, secret: Option<Secret>) -> Self {
+        Self { listing, secret }
+    }
+
+    /// Opens the fleet of a `listing` that has just been confirmed. Relays whose API it does not list are sought at `tunnels`.
+    pub fn through(tunnels: &[String], mut listing: Listing, secret: Option<Secret>) -> Self {
+        for url in tunnels {
+            let report = Client::new(url, None).status().ok();
+            if let Some(relay) = report.and_then(|it| listing.directory.relay_named(&it.status.name)) {
+                listing.admin.entry(relay).or_insert(url.clone());
+            }
+        }
+        Self { listing, secret }
+    }
+
+    /// The admin secret in `token_file`, or else in `admin.key` beside the `directory`, if that is there.
+    pub fn secret(directory: &Path, token_file: Option<&Path>) -> Result<Option<Secret>, Problem> {
         let usual = directory.with_file_name("admin.key");
-        let secret = token_file.or(usual.exists().then_some(&usual)).map(secrets::read).transpose()?;
-        Ok(Self { listing, secret })
+        token_file.or(usual.exists().then_some(&usual)).map(secrets::read).transpose()
+    }
+
+    /// If the `reports` show a directory that is newer than the file at `path` and has other relays, goes by that one, and
+    /// says so. Tokens are sent to its URLs, so the key in `publisher.pub` must have signed it.
+    pub fn catch_up(
+        &mut self,
+        path: &Path,
+        reports: &BTreeMap<RelayId, Result<Report, Problem>>,
+    ) -> Result<bool, Problem> {
+        let own = Head::split(&Document::read(path)?.text).0.map(|it| it.version).unwrap_or_default();
+        let serials = reports.iter().filter_map(|(&id, it)| Some((it.as_ref().ok()?.directory_serial, id)));
+        let mut ahead: Vec<_> = serials.filter(|&(serial, _)| serial > own.serial).collect();
+        ahead.sort();
+        let key = fs::read_to_string(path.with_file_name("publisher.pub")).ok();
+        let key = key.and_then(|text| PublicKey::try_from(text.trim().to_owned()).ok());
+        for &(serial, relay) in ahead.iter().rev().take(SOURCES) {
+            let fetch = |it: Client| it.with_timeout(FILE_TIMEOUT).directory(own).ok().flatten();
+            let Some(file) = self.client(relay).and_then(fetch) else { continue };
+            let is_signed = Signed::open(&file, key.as_slice()).is_ok_and(|it| it.version().serial >= serial);
+            let Ok(newer) = Listing::parse(path, file) else { continue };
+            if newer.admin == self.listing.admin
+                && newer.directory.relays().eq(self.listing.directory.relays())
+            {
+                return Ok(false);
+            }
+            if is_signed {
+                self.listing = newer;
+                return Ok(true);
+            }
+        }
+        ahead.last().map_or(Ok(false), |(serial, _)| {
+            let what =
+                format!("{} is behind the fleet's directory {serial}, and may lack relays", path.display());
+            Err(Problem::new(
+                what,
+                "fetch a relay's /v1/directory, or put the present publisher.pub beside it",
+            ))
+        })
     }
 
     /// The password of the fleet's dashboard, if it has an admin secret. It opens no relay.

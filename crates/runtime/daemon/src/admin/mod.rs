@@ -3,6 +3,7 @@
 mod census;
 mod client;
 mod console;
+pub(crate) mod fingerprints;
 mod guard;
 mod listener;
 mod metrics;

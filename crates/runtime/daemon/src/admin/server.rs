@@ -15,6 +15,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use wire::{CallId, SiteId};
 
+use super::fingerprints::Fingerprints;
 use super::guard::{check_host, guard};
 use super::{Bulletin, Report, RouteReport, census, metrics, publication, report, voting};
 use crate::node::Node;
@@ -106,6 +107,7 @@ async fn status(State(node): Shared) -> Answer<Json<Report>> {
         directory: node.spread.report(&node.settings()),
         limits: node.settings().config.mailbox.iter().map(|it| (it.cell, it.store.limits)).collect(),
         stores_out: node.services.mailboxes.iter().map(|(&cell, it)| (cell, it.stores_out())).collect(),
+        secrets: Fingerprints::of(&node.settings()),
     }))
 }
 

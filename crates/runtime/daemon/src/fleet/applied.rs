@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::SystemTime;
 
-use directory::{Head, Version};
+use directory::Version;
 use mailbox::Limits;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Directory, PublicKey, RelayId};
@@ -47,6 +47,9 @@ pub(super) struct Applied {
     /// The name of the changes that are yet to be published.
     #[serde(default)]
     pub draft: Option<String>,
+    /// That name, after a join that was not confirmed. A file with it has the removals, and perhaps not the join.
+    #[serde(default)]
+    draft_before_join: Option<String>,
     /// The directory before each run whose removals are yet to be published, so that a line can be put back.
     #[serde(default)]
     pub before_removals: Vec<String>,
@@ -92,6 +95,9 @@ pub(super) struct Word {
     pub said: String,
     /// What the directory had before, until that change is published.
     was: Option<String>,
+    /// Whether the line itself said so, and not an option.
+    #[serde(default)]
+    pub is_on_line: bool,
 }
 
 /// The list and the directory have each changed the same setting.
@@ -99,7 +105,7 @@ pub(super) struct Conflict;
 
 impl Word {
     pub fn new(said: String) -> Self {
-        Self { said, was: None }
+        Self { said, was: None, is_on_line: false }
     }
 
     /// Notes what is `wanted` now, and says whether that must replace what the directory has `now`.
@@ -285,13 +291,24 @@ impl Applied {
             || !self.new_limits.is_empty();
         let changes =
             serde_json::to_string(&(version.in_full(), lines, link, &self.options, &self.new_limits));
-        self.head = Some(version.in_full());
+        (self.head, self.draft_before_join) = (Some(version.in_full()), None);
         self.draft = has_changes.then(|| preamble::short_hash(&changes.expect("it is plain data")));
+    }
+
+    /// Notes a join in `out`, which may have given the operator's file a new head. Unless it `is_confirmed`, that file may not
+    /// have taken it.
+    pub fn note_join(&mut self, is_confirmed: bool, out: &Path) -> Result<(), Problem> {
+        self.head = Self::stored(out)?.and_then(|it| it.head);
+        if !is_confirmed && self.draft.is_some() {
+            self.draft_before_join = self.draft.take();
+        }
+        Ok(())
     }
 
     /// Forgets how to undo the removals, unless the operator's `file` with this `record` is still the draft that has them.
     pub fn check_draft(&mut self, file: &Edition, record: &Record) {
-        let has_them = record.options.as_ref().is_some_and(|it| it.has_draft(&self.draft));
+        let name = self.draft.clone().or(self.draft_before_join.clone());
+        let has_them = record.options.as_ref().is_some_and(|it| it.has_draft(&name));
         if !has_them || self.head != Some(file.version.in_full()) {
             self.before_removals.clear();
         }
@@ -342,16 +359,24 @@ impl Applied {
     }
 }
 
+/// Notes that the file at `path` has the head of a confirmed `directory`, if that has none of its removals. A denial or a join
+/// gives it one.
+pub(crate) fn note_head(path: &Path, version: Version, directory: &Directory) -> Result<(), Problem> {
+    let out = document::folder_of(path);
+    let Some(applied) = Applied::stored(out)?.filter(|it| !it.before_removals.is_empty()) else {
+        return Ok(());
+    };
+    if applied.lines.iter().any(|it| it.unpublished == Some(Step::Removal) && it.find(directory).is_none()) {
+        return Ok(());
+    }
+    Applied { head: Some(version.in_full()), ..applied }.write(out)
+}
+
 /// Notes that the fleet has confirmed this `file`, which was published from the directory at `path`.
 pub fn note_published(path: &Path, file: &str) -> Result<(), Problem> {
     let out = document::folder_of(path);
     let Some(mut applied) = Applied::stored(out)? else { return Ok(()) };
     let (directory, record) = (Listing::parse(path, file.into())?.directory, Record::read(file)?);
-    // A denial gives the draft a new head, and publishes none of its removals.
-    let mut removals = applied.lines.iter().filter(|it| it.unpublished == Some(Step::Removal));
-    if removals.all(|it| it.find(&directory).is_some()) {
-        applied.head = Head::split(file).0.map(|it| it.version.in_full());
-    }
     applied.remember_removals(file);
     applied.forget_undone(&directory, &record);
     applied.settle(&directory, &record);

@@ -16,7 +16,7 @@ use super::{Placed, make_folder};
 use crate::admin::{Client, Console};
 use crate::config::DIRECTORY_FILE;
 use crate::document::Document;
-use crate::{Config, Problem};
+use crate::{Config, Problem, publish};
 
 /// etcd's usual client port. The next two ports are for its peers and for the start-up gate.
 const CLIENT_PORT: u16 = 2379;
@@ -178,6 +178,32 @@ pub(super) fn found<'a>(
     }
     add_proxies_where_short(directory, new_relays, record);
     Ok(cells)
+}
+
+/// A note for each of the `directory`'s cells that takes new calls, and has no line among the `stores`. One that is yet to be
+/// published is refused, since its stores may never run.
+pub(super) fn without_lines(
+    stores: &[Host],
+    directory: &Directory,
+    (record, applied): (&Record, &Applied),
+    out: &Path,
+) -> Result<Vec<String>, Problem> {
+    let is_draft =
+        || !publish::provisional(&out.join(DIRECTORY_FILE)).is_ok_and(|it| it.version().serial > 0);
+    let note = |id: &CellId| match applied.new_cells.contains(id) && is_draft() {
+        true => Err(Problem::new(
+            format!("cell {} has no lines, and the next `meshline publish` would add it", id.0),
+            "put them back; or drop the cell, by fetching a relay's /v1/directory, or by taking it out of directory.toml \
+             with any `retiring` that it caused",
+        )),
+        false => Ok(format!(
+            "Cell {} has no lines, and STILL takes new calls: list its stores, or retire it.",
+            id.0
+        )),
+    };
+    let in_use =
+        record.cell.keys().filter(|id| directory.cells.contains_key(id) && !directory.retiring.contains(id));
+    in_use.filter(|&&id| stores.iter().all(|it| it.store != Some(id))).map(note).collect()
 }
 
 /// Makes `new_relays` proxies of the cells at their sites that have too few.

@@ -141,11 +141,18 @@ impl Merge<'_> {
             step => step.is_none(),
         };
         match (id, line) {
-            (Some(id), line) => {
+            (Some(id), mut line) => {
+                let is_silent = |word: &str| host.words().all(|it| it.0 != word);
+                // What was taken off the line is left to the directory, though it was never published.
+                if let Some(Line { words, .. }) = &mut line {
+                    words
+                        .retain(|word, it| !(it.is_on_line && is_silent(word) && it.unpublished().is_some()));
+                }
                 let directory = &mut self.listing.directory;
                 let host = self.given.spelled_out(host, line.as_ref(), self.defaults[0]);
                 let key = directory.member(id).expect("it was found").exchange_key;
-                let line = update(directory, id, &host, line).map_err(here)?;
+                let mut line = update(directory, id, &host, line).map_err(here)?;
+                line.words.iter_mut().for_each(|(word, it)| it.is_on_line &= !is_silent(word));
                 if line.key != key {
                     self.record
                         .check_key(line.key, &Directory::new(BTreeMap::new(), Rate::ZERO))
@@ -291,6 +298,7 @@ pub(super) fn update(
         if verdict.map_err(conflict)? {
             host.set(word, directory.sites.get_mut(&id.site).expect("it is listed"), id.index);
         }
+        words.entry(word.into()).and_modify(|it| it.is_on_line = true);
     }
     Ok(Line {
         words,

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Directory, PublicKey, Rate, SiteId};
 
 use super::{Options, folder};
-use crate::publish::preamble;
+use crate::admin::fingerprints;
+use crate::publish::{Edition, preamble};
 use crate::{Config, Listing, Problem, secrets};
 
 pub(super) const MAKE_A_NEW_KEY: &str = "delete the host's relay.key, and let it join with a new one";
@@ -197,6 +198,11 @@ impl Defaults {
             let what = format!("{} is missing, and new relays need it", path.display());
             Err(Problem::new(what, "put a copy back: it must be the one that the fleet has"))
         })
+    }
+
+    /// Checks that the running `fleet` has not rotated them.
+    pub fn check_rotation(&self, fleet: &Edition, out: &Path) -> Result<(), Problem> {
+        fingerprints::check_folder(fleet, out, self.secrets().chain(["fleet.key"]))
     }
 }
 

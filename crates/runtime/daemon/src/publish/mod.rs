@@ -137,6 +137,12 @@ pub fn sign(path: &Path, serial: Option<u64>) -> Result<Signed, Problem> {
     Ok(signed)
 }
 
+/// The `text` as a fleet's first directory, to be written at `path`.
+pub(crate) fn first(path: &Path, text: &str) -> Result<Signed, Problem> {
+    Listing::parse(path, text.into())?;
+    Ok(Signed::new(text, 1, &publisher(path)?))
+}
+
 /// Signs the directory at `path` in place, as one that overrules all others. No relay is asked, so it is in force only where
 /// it is copied to.
 pub fn sign_to_overrule(path: &Path, serial: u64) -> Result<Version, Problem> {

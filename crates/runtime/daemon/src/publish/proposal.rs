@@ -131,6 +131,7 @@ impl<'a> Proposal<'a> {
         let next = base.amended(self.change, fleet)?.succeeding(&newest);
         if !overrules {
             keeps_cells(&newest.listing.directory, &next.listing.directory)?;
+            keeps_trunks(&newest.listing.directory, &next.listing.directory, &votes)?;
         }
         let voters = self.next_voters(&newest, &old_voters, &next, &votes);
         // A relay that is no longer listed has neither trunks nor a URL, so its vote must not be needed by then.
@@ -239,6 +240,8 @@ impl<'a> Proposal<'a> {
         if takes_head {
             self.update_file(fleet, |file| preamble::rebase(&file, &confirmed.file))?;
             unconfirmed::clear(self.path);
+            // If this fails, a line that is put back gets a new relay, which is printed.
+            crate::fleet::note_head(self.path, version, &next.listing.directory).ok();
         }
         if self.change.amendment.is_none() {
             confirmed.changes = self.changes(newest, next);
@@ -592,6 +595,19 @@ fn keeps_cells(old: &wire::Directory, next: &wire::Directory) -> Result<(), Prob
         Some(cell) => Err(Problem::new(
             format!("cell {} is in use, and its messages would be out of reach", cell.0),
             "first publish it with `retiring = true`, and wait until its calls have ended, and its tokens and their mail have expired",
+        )),
+    }
+}
+
+/// Refuses new lanes for several running relays. Each has no trunks until it restarts, and can't get ready without the others.
+fn keeps_trunks(old: &Directory, next: &Directory, votes: &Votes) -> Result<(), Problem> {
+    match crate::fleet::changed_lanes(old, next).filter(|id| votes.cast.contains_key(id)).count() {
+        0 | 1 => Ok(()),
+        count => Err(Problem::new(
+            format!(
+                "nothing was published: {count} running relays would get other lanes, and lose all their trunks"
+            ),
+            "set the lanes back, by `meshline fleet` as they were changed, and change one relay at a time as docs/lanes.md says",
         )),
     }
 }

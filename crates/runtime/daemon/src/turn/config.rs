@@ -47,7 +47,7 @@ fn default_drain_s() -> u64 {
 /// The shared secrets and the certificate, as read from their files.
 #[derive(Clone)]
 pub struct Keys {
-    pub(super) shared_secrets: Vec<String>,
+    pub(crate) shared_secrets: Vec<String>,
     pub(super) tls: Option<Arc<ServerConfig>>,
 }
 

@@ -97,6 +97,10 @@ impl Entry<'_> {
         let defaults = before.under(self.given);
         let defaults = Defaults { state: self.state.map(Into::into).or(defaults.state), ..defaults };
         defaults.make_secrets(&before, self.out).and_then(|()| defaults.check_secrets(self.out))?;
+        // The relays are asked only before the first amendment.
+        if self.given.asks_relays && self.outcome.borrow().is_none() {
+            before.check_rotation(fleet, self.out)?;
+        }
         Ok((record, defaults))
     }
 
