@@ -31,6 +31,7 @@ export class Former {
   #fragments = new Map();
   #fetch = { dueAt: 0, attempt: 0 };
   #misses = 0;
+  #isDelivering = false;
   #state;
   #seal;
   #hooks;
@@ -73,7 +74,18 @@ export class Former {
     }
   }
 
+  /** It may be called from within a listener, as that of `Inbox` may. */
   deliver() {
+    if (this.#isDelivering) return;
+    this.#isDelivering = true;
+    try {
+      this.#deliverAll();
+    } finally {
+      this.#isDelivering = false;
+    }
+  }
+
+  #deliverAll() {
     for (let pieces; (pieces = this.#whole); ) {
       const [first, kind] = [this.#cursor + 1, pieces[pieces.length - 1][0]];
       const last = first + pieces.length - 1;

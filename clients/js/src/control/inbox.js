@@ -40,6 +40,7 @@ export class Inbox {
   hasEnded = false;
   /** @type {Cursor | undefined} The last of the app's messages that this incarnation has handed over. */
   last;
+  #isDelivering = false;
   #state;
   #deliver;
   #isRemembered;
@@ -93,7 +94,18 @@ export class Inbox {
     if (collected > this.#state.saved.collected) this.#state.update({ collected, hasPeerClosed });
   }
 
+  /** Firefox runs promises' callbacks while a listener shows a dialog. So this, or any other method, may be called from within one. */
   deliver() {
+    if (this.#isDelivering) return;
+    this.#isDelivering = true;
+    try {
+      this.#deliverAll();
+    } finally {
+      this.#isDelivering = false;
+    }
+  }
+
+  #deliverAll() {
     for (let batch; (batch = this.logged[0]); this.logged.shift()) {
       if (batch.number <= this.#state.saved.collected) continue;
       if (batch.number > this.checked) break;
@@ -108,7 +120,7 @@ export class Inbox {
     if (this.passed > 0 && this.logged.length === 0 && !this.#state.saved.hasPassedEnd) this.#state.update({ hasPassedEnd: true });
     for (let next; (next = this.direct[0]) && next.after <= this.reached && this.#hand(next, true); ) {
       this.receipt = [next.from, next.number];
-      this.direct.shift();
+      if (this.direct[0] === next) this.direct.shift();
     }
   }
 
@@ -141,6 +153,7 @@ export class Inbox {
   /** @param {Cursor} cursor */
   #advance(cursor, received = this.#state.saved.received, more = {}) {
     const others = this.#state.saved.cursors.filter(([from]) => from !== cursor[0]);
-    this.#state.update({ cursors: [...others, cursor].slice(-MOST_CURSORS), received, ...more });
+    const furthest = this.#state.saved.cursors.find((it) => covers(it, cursor)) ?? cursor;
+    this.#state.update({ cursors: [...others, furthest].slice(-MOST_CURSORS), received, ...more });
   }
 }
