@@ -1,6 +1,6 @@
 # A WebRTC refusal renewed itself for ever between the candidates
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 
@@ -10,4 +10,9 @@ Status: mended
 
 **Fix.** Only the relay that decided passes a refusal on. A denial ends at a check of another user whom it does not bar, and a candidate takes one only for the incarnation that it knows.
 
-**Tests.** `a_party_that_dials_again_and_again_is_admitted_once_there_is_capacity`, `a_users_denial_does_not_refuse_the_successor_who_comes_just_after_it`, and `stock/refusal.py`.
+**A second tester** found that the candidates' refusals then ended at different times, so that a party connected with few of them. A refusal now says how much of it is left.
+And a successor who came within a second of the denial was still refused, or was cut off 4 s later, when the relay closed the denied user's session and with it hers. Her checks now wait until that user's leg has been ended, and the closing spares a later session.
+
+**What is left.** A party gives up each candidate that answers 403. It can so lack some if it dials just as a refusal ends, or if one was paused across the denial. A refusal that named its dial would end that, which has not been tried. Relays of earlier versions still renew refusals.
+
+**Tests.** Expected to fail: `stock/heir.py` with `PAUSE`. Its other case, `stock/redial.py`, `the_end_of_a_denied_users_session_does_not_end_her_successors`, `a_party_that_dials_again_and_again_is_admitted_once_there_is_capacity`, `a_users_denial_does_not_refuse_the_successor_who_comes_just_after_it`, and `stock/refusal.py`.

@@ -4,6 +4,7 @@ Testers noted these and had no time to show them. Each comes from reading the co
 One that is shown on real processes gets [a case](../tests/outside/findings/README.md) and an entry of its own.
 
 **Messages**
+- A party that resumes alone, with a stale ticket and an expired token, ends `lost` and not `expired` (seen once).
 - On a machine with over ten times the work that it had cores for, a record blamed a last mile for a gap of 0.24 s at a paused edge (`upkeep/each_fault.py pause`). That held with cores to spare.
 - An expired run without state may wait without end, while a live one renews its record for mail that it can't take.
 - A packet that is already too old for `meshline_send_media_aged` gets `OK`, and no summary counts it (seen). `OK` promises no arrival, and a new status or field would break C programs that exist.
@@ -18,6 +19,9 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - In Firefox, a second edge that was killed 0.5 s after the first gave a gap of 1.5 s (seen once).
 
 **Stores**
+- A store says `serving` up to 250 ms before it renews `held`. Killed in between, beside a witness that had failed, it once reported a loss that did not happen (seen).
+- A leader whose link dropped large packets once stalled all mail for 30 s (seen).
+- If the empty disk is the guest, and the host's disk is lost before their election, the copy and a lagging third log may show no loss.
 - `vouched` in a proxy's mark never falls, so one excursion far ahead, of a proxy and the backend together, dates every later loss there. That call's token stays good until then, so no earlier date is safe.
 - `embedded.rs` moves a file's `made` back for good, on one clock that is behind. A file acknowledges nothing.
 - A flipped key of a countdown once gave no verdict on which store is damaged, so the third stayed out (seen).
@@ -48,12 +52,15 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - Above 25 Mbit/s a replayed packet can be over 1,024 numbers behind while it is in time. Above 5 Mbit/s, `MAX_INCOMPLETE` may lose what a replay brings.
 
 **WebRTC and TURN**
+- Two calls that start from one socket within a round trip may both validate it. A second edge that is refused may end an admitted call.
 - A party that was given a port which had just been freed lost its call for 13 s or more (seen).
 - `Vouched::claims` asks nobody if the party's home is no longer listed. One try held, perhaps by its voucher.
 - ICE's unused pairs each hold a TURN audio reservation for 60 s. That may be why one call on a link of 3 Mbit/s had little video.
 - The watchdog does not watch the threads `turn-streams`, `tunnel` and `web`, or the acceptors.
 
 **The operator's tools**
+- A relay's stored directory that is truncated is not written again, and counts as on disk (seen once). `deny` fails if a draft moves every admin URL (seen once).
+- An authority's file with a byte-order mark fails `--check` (seen). Denials count as `stranded`, which could page an operator.
 - No alert, and no line of `status`, shows databases that differ while all three stores serve.
 - `meshline fleet` of `072be367` drops `authority` from a cell's record, and no later run learns it again (seen).
 - A site's capacity is that of its smallest relay, and can fall by 39% when a fifth joins. Adding relays could then pre-empt admitted calls.

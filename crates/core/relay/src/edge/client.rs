@@ -224,7 +224,10 @@ impl ClientSession {
             cx.edge_state.parting.remove(&self.pass.leg);
         }
         if let Some(leg) = cx.webrtc.legs.remove(&self.id) {
-            cx.webrtc.agent.close(leg);
+            // The leg of a user who was denied may have another's session by now.
+            if !cx.ports.get(&leg).is_some_and(|port| port.is_webrtc) {
+                cx.webrtc.agent.close(leg);
+            }
             cx.neighbours.endpoint.release(self.id);
         } else if cx.out.embedded.sessions.remove(&self.id).is_some() {
             cx.neighbours.endpoint.release(self.id);

@@ -226,6 +226,28 @@ fn a_users_denial_does_not_refuse_the_successor_who_comes_just_after_it() {
     }
 }
 
+/// Relays end Eve's leg within a second of her denial, and keep her session for four more.
+#[test]
+fn the_end_of_a_denied_users_session_does_not_end_her_successors() {
+    for wait_ms in [0, 300, 600, 1_100] {
+        let mut world = three_sites(100.0);
+        let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+        let of = |user: &str| attack::with_ice(amended(&credential, |it| it.sub = Some(user.into())));
+        let (eve, bob) = (world.browse(&of("eve")), world.browse(&attack::with_ice(for_bob)));
+        world.browser(bob).is_judged = false;
+        world.run(Span::from_secs(3));
+        world.kill(eve);
+        let denied = Denied { users: [UserId::named("eve")].into(), ..Denied::default() };
+        world.reload(Directory { denied, ..(*world.directory).clone() });
+        world.run(ms(wait_ms));
+        let ada = world.browse(&of("ada"));
+        world.run(Span::from_secs(8));
+        let before = world.browser(ada).heard[0];
+        world.run(Span::from_secs(2));
+        assert!(!world.browser(ada).is_refused && world.browser(ada).heard[0] > before + 90, "{wait_ms}");
+    }
+}
+
 /// Eve has not left, so each relay has last had a check from either of the two.
 #[test]
 fn a_denial_gives_a_leg_to_the_other_user_who_is_checking_for_it() {

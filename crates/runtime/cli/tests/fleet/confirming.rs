@@ -358,6 +358,7 @@ fn a_denial_reaches_relays_that_the_operators_file_has_yet_to_move() {
     for relay in ["paris/0", "rome/0"] {
         crate::amending::edit(&fleet, &fleet.url(relay), &format!("http://{}:9400", ipv4().ip()));
     }
+    assert!(!fleet.attempt("publish").status.success(), "the old hosts have voted for the new ones");
     fleet.run("deny --user eve");
     eventually("it is in force", || denies(london.directory(Default::default()).unwrap().unwrap(), "eve"));
 }

@@ -297,11 +297,11 @@ impl<'a> Proposal<'a> {
         sources.sort_by_key(|(vote, _)| (Reverse(vote.held), vote.relay.index));
         let shown = |(vote, url): &(Vote, String)| self.fetch(url).filter(|it| it.version >= vote.held);
         let Some(newest) = sources.into_iter().find_map(shown) else { return (votes, None) };
-        // The fleet may have relays that the operator's file lacks, or has moved.
+        // The fleet may have relays that the operator's file lacks, or has moved. Only an amendment leaves those where they are.
         let mut more = Urls { listed: newest.listing.admin.clone(), named: Vec::new() };
         let drafted = &self.urls.listed;
-        more.listed
-            .retain(|id, url| drafted.get(id).is_none_or(|it| it != url && !votes.cast.contains_key(id)));
+        let stays = |id: &RelayId| self.change.amendment.is_some() && !votes.cast.contains_key(id);
+        more.listed.retain(|id, url| drafted.get(id).is_none_or(|it| it != url && stays(id)));
         let cast = more.ask(&ballot, self.timeout()).cast;
         more.listed.retain(|id, _| !drafted.contains_key(id) || cast.contains_key(id));
         votes.cast.extend(cast);
