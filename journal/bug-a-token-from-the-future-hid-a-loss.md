@@ -24,14 +24,15 @@ So such a founding now counts as a loss, which the disks remember until it is re
 The first proxy takes that from its own clock. If the result is over 5 s later than the stores' date, it replaces that. With clocks that agree, nothing changes.
 At first any store went on with the count, so an outage or a rollback left it too low, and a proxy that was upgraded later invented a loss. Now only the two gates that began the history write it, and a proxy believes it only if it sees it written again.
 If it does not, as after a restart or an hour, it has each store write its clock. It moves the date by as much as the latest of those is behind its own, which is nothing if the clocks are right.
-Clocks that were set right meanwhile hid the loss after all. So until a proxy has checked the date, each running store whose clock is stepped writes the date that it now gives. The proxy takes the latest that two have given, unless that has yet to come.
+Clocks that were set right meanwhile hid the loss after all. So until a proxy has checked the date, each of the two gates that began the history writes the date that its clock gives after a step. The proxy takes the earlier of the two, unless that has yet to come.
 
 **Cost.** Four writes a second until a proxy of this version has seen a new history, for an hour at most. If that proxy is ahead, it dates the history too late, as it does a loss that it notices itself. The cell then answers `Unknown` [until a right clock corrects that](bug-a-loss-was-dated-in-the-future.md).
 
 **What is left.** All of it takes a loss that no proxy which saw the cell before notices, and clocks that are behind by more than the outage lasted.
 - Three stores and the first proxy are behind. No clock is left that could tell.
 - Two stores and that proxy are. Every reading is the same as when the third store is ahead, which must not stop acknowledgements.
-- Three stores are, and two are set right while they are off, by less than `longest_outage_s`, before a proxy comes. Every disk and clock is then as after a right date and a longer power cut.
+- Three stores are, and are set right before a proxy comes, but not while both of those gates still run. If all were off, by less than `longest_outage_s`, every disk and clock is as after a right date and a longer power cut.
+  A tester showed that a rolling reboot is enough. There, a gate that starts could take over the age from one that still keeps it up, which was not tried.
 - An error of under 8 s in all three stores' clocks is not corrected.
 
 **A first proxy that is ahead.** Take three stores and a backend that agree, and a proxy that is an hour later. A token says that its call began just after the stores' date.
@@ -45,4 +46,4 @@ So it reports a loss that did not happen, or hides one that did. It reports it, 
 **Pages.** A page read its own record back, and took that for the store's word. Now only `stored` acknowledges, and a message whose answer was lost is put again.
 Test: "a record that the store only carries…" in `clients/js/test/control.test.mjs`.
 
-**Expected to fail:** `known_issue_slow_clocks_hide_a_loss_if_they_are_set_right_…` and `known_issue_a_first_proxy_whose_clock_is_ahead_…` (store).
+**Expected to fail:** `known_issue_slow_clocks_hide_a_loss_if_they_are_set_right_…` and `known_issue_a_first_proxy_whose_clock_is_ahead_…` (store), and the case `restores/steps.py rolling`.

@@ -10,7 +10,7 @@ Status: mended, as far as is possible
 
 **Fix.** Each proxy notes in `cell-N.memory` when its own was raised, and from what. A call from before goes by that. A second tester showed that two raises then reported a false loss, so older calls go by the least that it has ever been.
 
-A proxy knows only its own past, so one that was new, or had lost that file, still vouched by its present value. Now each write of ledgers also puts the time under the key `e memory` with the writer's value, and a call goes by the least that was used since it began.
+A proxy knows only its own past, so one that was new, or had lost that file, still vouched by its present value. Now each write of ledgers also keeps the start of the latest call under the key `e memory` with the writer's value, and a call goes by the least that it or a later one has used.
 
 **Cost.** One small put more in each batch, and one read a second at a proxy that serves calls whose tokens have expired.
 

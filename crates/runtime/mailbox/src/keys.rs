@@ -15,7 +15,7 @@
 //! e date                      in etcd, the last such time that a store has disputed, until it has come
 //! e clocks                    in etcd, empty: a proxy asks each store to write its clock
 //! e step <store>              in etcd, the date of a new history by that store's clock, once that has been stepped
-//! e memory <seconds>          in etcd, when a ledger was last written under that `memory_s`
+//! e memory <seconds>          in etcd, when the latest call began that had a ledger written under that `memory_s`
 //! w                           in etcd, the name of the proxy that wrote last
 //! w <name>                    in etcd, empty: written with each of that proxy's batches
 //! q                           empty; in etcd, written where nodes might else disagree on whether anything was

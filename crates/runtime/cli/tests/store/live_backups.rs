@@ -76,9 +76,8 @@ fn one_such_backup_beside_two_sound_disks_is_no_loss() {
     assert_eq!(count_lost(&rig.proxy(0, 1), &fragments), 0);
 }
 
-/// Leaves the last write on the first store alone, beside one that lags and an empty disk. Its database claims far more.
-#[test]
-fn a_flipped_index_beside_an_empty_disk_costs_no_mail_and_shows_no_loss() {
+/// Leaves the last write on the first store and the third, and stops all. The first one's database claims far more.
+fn flip_the_index_beside_a_store_that_lags() -> (Rig, Fragments) {
     let mut rig = Rig::serving(quick);
     let mut fragments: Fragments = [(1, 1)].into();
     store(&rig.proxy(0, 3), &fragments);
@@ -93,8 +92,33 @@ fn a_flipped_index_beside_an_empty_disk_costs_no_mail_and_shows_no_loss() {
     for at in (0..bytes.len()).filter(|&at| bytes[at..].starts_with(KEY)).map(|at| at + KEY.len() + 5) {
         database.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
     }
+    (rig, fragments)
+}
+
+#[test]
+fn a_flipped_index_beside_an_empty_disk_costs_no_mail_and_shows_no_loss() {
+    let (mut rig, fragments) = flip_the_index_beside_a_store_that_lags();
     rig.restart_all([Disk::Kept, Disk::Kept, Disk::Empty]);
     assert!((0..3).all(|place| !log(&rig, place).contains("disks were lost")));
+    assert_eq!(count_lost(&rig.proxy(1, 3), &fragments), 0);
+}
+
+#[test]
+fn the_log_of_a_store_with_a_flipped_index_is_asked_for_again() {
+    let (mut rig, fragments) = flip_the_index_beside_a_store_that_lags();
+    let visits = |rig: &Rig, place| log(rig, place).matches("waiting at the gate").count();
+    let before = [0, 1].map(|place| visits(&rig, place));
+    rig.start(0);
+    wait_until("the first store to read its log", || visits(&rig, 0) > before[0]);
+    // It can't lend the log while this is taken for its first file, and it watches only the last.
+    let obstacle = file(&rig, 0, "member/wal").join("0.wal");
+    fs::create_dir(&obstacle).unwrap();
+    rig.crash(2, Disk::Empty);
+    (1..3).for_each(|place| rig.start(place));
+    wait_until("the second store to ask for it", || visits(&rig, 1) > before[1] + 1);
+    assert!(!log(&rig, 1).contains("copied what the log lacked"));
+    fs::remove_dir(obstacle).unwrap();
+    rig.settle();
     assert_eq!(count_lost(&rig.proxy(1, 3), &fragments), 0);
 }
 

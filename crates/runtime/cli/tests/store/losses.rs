@@ -405,6 +405,24 @@ fn slow_clocks_hide_no_loss_if_they_are_set_right_and_restarted_before_a_proxy_c
     assert_loss_is_told(&rig.proxy(0, 3), lost);
 }
 
+#[test]
+fn clocks_that_were_slow_only_after_a_restart_invent_no_loss_when_they_are_set_right() {
+    const SLOW_S: i64 = 9;
+    let mut rig = skewed();
+    start_with_clocks(&mut rig, [0; 3]);
+    let call = token();
+    wait_until("a slow clock to pass the founding", || token().since > call.since + SLOW_S as u64);
+    for place in 0..3 {
+        rig.crash(place, Disk::Kept);
+        let file = rig.cell.config(place).data_dir.with_extension("clock");
+        std::fs::write(file, (-SLOW_S * i64::from(place < 2)).to_ne_bytes()).unwrap();
+        rig.start(place);
+        rig.settle();
+    }
+    (0..2).for_each(|place| set_clock(&rig, place, 0));
+    assert_eq!(collect(&rig.proxy(0, 3), 1, call).1, Assurance::Replicated);
+}
+
 /// The cell is then just like one that was founded an hour ago by clocks that were right, and has been off since.
 #[test]
 #[should_panic(expected = "a store that has lost mail says so")]

@@ -11,7 +11,7 @@
 //!
 //! Clocks that are behind date a loss too early. So the stores also count a new history's age, on their monotonic clocks,
 //! and the first proxy to see it works out the date by its own. If nobody counts any more, it goes by how far their clocks are behind,
-//! and by how far they have been stepped since.
+//! and by how far the two that began the history have been stepped since.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -184,42 +184,22 @@ async fn stepped_date(client: &Client, revision: i64) -> Result<Option<u64>, Sta
     Ok(dates.into_iter().nth_back(1))
 }
 
-/// Follows the steps of a store's clock. Until a proxy has checked a history's date, nothing else would show that it was wrong.
-struct Steps {
-    place: usize,
-    began: Instant,
-    /// The wall clock less the time since then, at the last look.
-    offset: i64,
-    /// The history's revision and its date by the stepped clock, until the cell has that.
-    unwritten: Option<(i64, u64)>,
-}
-
-impl Steps {
-    fn new(place: usize) -> Self {
-        Self { place, began: Instant::now(), offset: unix_time() as i64, unwritten: None }
-    }
-
-    /// A step is forgotten if etcd does not run, since it may have come before the history was dated.
-    async fn note(&mut self, own: &Client) -> Result<(), Status> {
-        let offset = unix_time() as i64 - self.began.elapsed().as_secs() as i64;
-        let (step, key) =
-            (offset - std::mem::replace(&mut self.offset, offset), keys::stepped_date(self.place));
-        let read = async |key| own.range(Range { serializable: true, ..Range::of(key) }).await;
-        if step.unsigned_abs() > WRONG_S
-            && read(keys::HISTORY_AGE.into()).await?.count > 0
-            && let Some(history) = read(keys::HISTORY.into()).await?.found.pop()
-        {
-            let revision = history.mod_revision;
-            let written = read(key.clone()).await?.found.pop().filter(|it| it.mod_revision > revision);
-            let unwritten = self.unwritten.filter(|it| it.0 == revision).map(|it| it.1);
-            let date = unwritten.or(time_in(&written.unwrap_or(history)));
-            self.unwritten = date.map(|date| (revision, date.saturating_add_signed(step)));
+/// Follows the steps of the clock by which the store at `place` has just dated a history to `since`. Until a proxy has
+/// checked that date, nothing else would show that it was wrong. The steps of a store that started later show nothing.
+pub async fn follow_steps(own: Client, place: usize, since: u64) {
+    let (began, mut written) = (Instant::now(), since);
+    let beginning = || unix_time().saturating_sub(began.elapsed().as_secs());
+    let first = beginning();
+    loop {
+        sleep(LOOK).await;
+        let date = (since + beginning()).saturating_sub(first);
+        if date.abs_diff(written) > WRONG_S {
+            let is_same = Compare::holds(keys::HISTORY.into(), since.to_string().into());
+            let change = change_if(&own, is_same, put_time(keys::stepped_date(place), date));
+            if let Ok(Ok(_)) = timeout(REQUEST_TIMEOUT, change).await {
+                written = date;
+            }
         }
-        if let Some((revision, date)) = self.unwritten {
-            change_if(own, Compare::unchanged(keys::HISTORY.into(), revision), put_time(key, date)).await?;
-            self.unwritten = None;
-        }
-        Ok(())
     }
 }
 
@@ -289,10 +269,9 @@ pub async fn decide(client: &Client) -> Result<(), Status> {
 /// For ever, has the store at `place` write its clock into the cell when it finds the date ahead of that clock.
 /// It does so again when it no longer does, which withdraws the dispute, and when a proxy asks. It also keeps the history's copy up to date.
 pub async fn tend(own: Client, place: usize) {
-    let (mut disputed, mut steps) = (Disputed::default(), Steps::new(place));
+    let mut disputed = Disputed::default();
     loop {
         sleep(LOOK).await;
-        _ = timeout(REQUEST_TIMEOUT, steps.note(&own)).await;
         _ = timeout(REQUEST_TIMEOUT, dispute(&own, place, &mut disputed)).await;
     }
 }

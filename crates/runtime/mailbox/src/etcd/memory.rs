@@ -1,7 +1,7 @@
 //! For how long a call's ledgers are sure to have been kept.
 //!
-//! That is the `memory_s` under which they were written, which may have been lower than it is now. So the cell keeps when
-//! each value was last used. Earlier versions did not write that, so a proxy also notes beside its mark when its own was raised.
+//! That is the `memory_s` under which they were written, which may have been lower than it is now. So the cell keeps the
+//! latest call of each value. Earlier versions did not write that, so a proxy also notes beside its mark when its own was raised.
 
 use std::path::Path;
 use std::sync::Mutex;
@@ -11,20 +11,22 @@ use tokio::time::Instant;
 use tonic::Status;
 
 use super::Client;
-use super::proto::{KeyValue, Operation, Put, Range};
+use super::proto::{Compare, KeyValue, Operation, Put, Range, Txn};
 use crate::{keys, note};
 
 /// How long a reading of the cell's [`Uses`] is good. No ledger expires so soon after it was written.
 const FRESH: Duration = Duration::from_secs(1);
 
-/// Each `memory_s` under which a ledger of the cell was written, with the last time that one was.
+/// Each `memory_s` under which a ledger of the cell was written, with the start of the latest call that had one.
 #[derive(Clone, Default)]
 pub struct Uses(Vec<(u64, u64)>);
 
 impl Uses {
-    /// What goes with each write of ledgers.
-    pub fn put(memory_s: u64, now: u64) -> Operation {
-        Operation::Put(Put { key: keys::memory(memory_s), value: now.to_be_bytes().into() })
+    /// What goes with each write of ledgers, of calls that began no later than `since`.
+    pub fn put(memory_s: u64, since: u64) -> Operation {
+        let (key, value) = (keys::memory(memory_s), since.to_be_bytes().to_vec());
+        let has_later = Compare::exceeds(key.clone(), value.clone());
+        Operation::Txn(Txn::new(Some(has_later), []).or_else([Operation::Put(Put { key, value })]))
     }
 
     /// The least for a call that began at `since`.

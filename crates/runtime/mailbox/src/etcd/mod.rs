@@ -100,6 +100,8 @@ struct Draft {
     fragments: BTreeMap<u64, Vec<u8>>,
     /// The longest lifetime of its jobs' tokens.
     token_s: u64,
+    /// When its call began, at the latest.
+    since: u64,
     /// The jobs that wait for this write, by their index in the batch.
     jobs: Vec<usize>,
 }
@@ -349,6 +351,9 @@ impl Proxy {
             } else {
                 draft.fragments.insert(fragment.number, fragment.body.clone());
                 draft.token_s = draft.token_s.max(job.token_s());
+                let token = job.validity.filter(|token| !is_early(token));
+                draft.since =
+                    draft.since.max(token.map_or(history::date_of_loss(unix_time()), |it| it.since));
                 draft.jobs.push(place);
             }
         }
@@ -368,8 +373,9 @@ impl Proxy {
             drafts.values().map(|draft| self.groups.take(draft.token_s, draft.fragments.len())).collect();
         let steps = drafts.iter().zip(&groups).map(|((&sender, draft), &groups)| draft.txn(sender, groups));
         let countdowns = [0, 1].map(|kind| expiry::wind_up(groups.iter().map(|both| both[kind])));
+        let since = drafts.values().map(|draft| draft.since).max().unwrap_or(0);
         // etcd checks its quota only for a transaction with a put at its top level, as the stamp is.
-        let notes = Stamp::put(self.name).into_iter().chain([Uses::put(self.limits.memory_s, steady_time())]);
+        let notes = Stamp::put(self.name).into_iter().chain([Uses::put(self.limits.memory_s, since)]);
         let rest = countdowns.into_iter().chain(notes).chain(stamp.look_for(false));
         let flags =
             [keys::FULL_QUOTA, keys::FULL_FILE_SYSTEMS].into_iter().filter(|_| space == Space::Ordinary);
@@ -566,6 +572,7 @@ impl Draft {
             revision,
             fragments: BTreeMap::new(),
             token_s: 0,
+            since: 0,
             jobs: Vec::new(),
         })
     }
@@ -784,6 +791,27 @@ mod tests {
         assert_eq!(told(began, 100).await, Assurance::Replicated);
         assert_eq!(told(began, 101).await, Assurance::Unknown);
         assert_eq!(told(steady_time() + 60, 101).await, Assurance::Replicated);
+    }
+
+    #[tokio::test]
+    async fn the_cell_keeps_the_start_of_the_latest_call_under_a_memory_whatever_the_proxys_clock() {
+        let dir = tempfile::tempdir().unwrap();
+        let (_stores, client, proxy) = cell(&dir);
+        for (call, since, latest) in [(1, 2_000, 2_000), (2, 1_000, 2_000), (3, 3_000, 3_000)] {
+            insist(async || {
+                let (sender, replies) = tokio::sync::oneshot::channel();
+                let (leg, token) = (
+                    Leg { call: CallId(call), party: Party::A },
+                    Validity { since, lasts_s: 600, overdue_s: 0 },
+                );
+                let request = Request::put(MessageFragment { number: 1, body: vec![1] });
+                proxy.ask(leg, Some(token), request, |replies| _ = sender.send(replies));
+                replies.await.ok()?.pop()
+            })
+            .await;
+            let uses = insist(async || RecentUses::default().get(&client).await.ok()).await;
+            assert!(uses.of_call(latest) < u64::MAX && uses.of_call(latest + SKEW_S + 1) == u64::MAX);
+        }
     }
 
     async fn time_at(client: &Client, key: &[u8]) -> Option<u64> {

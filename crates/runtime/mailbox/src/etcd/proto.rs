@@ -112,6 +112,12 @@ impl Compare {
         Self { target: VALUE, key, value: Some(value), ..Self::default() }
     }
 
+    /// Holds if `key` has a value that sorts after this one.
+    pub fn exceeds(key: Vec<u8>, value: Vec<u8>) -> Self {
+        const GREATER: i32 = 1;
+        Self { relation: GREATER, ..Self::holds(key, value) }
+    }
+
     /// Holds if there is no key from `key` until `end`.
     pub fn is_empty([key, end]: [Vec<u8>; 2]) -> Self {
         Self { end, ..Self::unchanged(key, 0) }

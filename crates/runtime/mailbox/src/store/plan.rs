@@ -56,14 +56,17 @@ pub fn candidates(mut disks: [Disk<'_>; 3]) -> [Option<&Log>; 3] {
 
     // If etcd starts from neither of two disks, the cause is likely not in them.
     let unfit: Vec<_> = (0..3).filter(|&place| disks[place].is_unfit).collect();
-    if let [place] = unfit[..]
-        && let Some(log) = logs[place]
-    {
+    for &place in &unfit {
+        // That of a database which only claims to be ahead is.
+        let Some(log) = logs[place].filter(|log| unfit.len() == 1 || log.has_all_mail_from.is_some()) else {
+            continue;
+        };
         // Its last entry may have been acknowledged, and another log may only seem to be the second disk that has it.
         let can_stand_in = |other: &Log| {
             other.voters.contains(&other.member) && other.term >= log.term && other.index >= log.index
         };
-        if others(place).iter().any(|&other| logs[other].is_some_and(can_stand_in)) {
+        if others(place).iter().any(|&other| !disks[other].is_unfit && logs[other].is_some_and(can_stand_in))
+        {
             logs[place] = None;
         }
     }
@@ -248,6 +251,14 @@ mod tests {
         let [ours, foreign] = [7, 8].map(|cluster| Log { cluster, ..log(1, (2, 50), &[1, 2, 3], &[]) });
         assert_eq!(counted([&foreign, &ours, &ours].map(Some), [9, 5, 5], &[]), [false, true, true]);
         assert_eq!(counted([Some(&ours); 3], [9, 5, 5], &[]), [true, false, false]);
+    }
+
+    #[test]
+    fn a_flipped_index_stands_down_for_a_fit_disk_though_the_third_is_unfit() {
+        let [level, behind] = [50, 49].map(|index| log(2, (2, index), &[1, 2, 3], &[]));
+        let flipped = Log { member: 1, applied: 999, has_all_mail_from: Some(1), ..level.clone() };
+        assert_eq!(counted([&flipped, &level, &level].map(Some), [1; 3], &[0, 1]), [false, true, true]);
+        assert_eq!(counted([&flipped, &level, &behind].map(Some), [1; 3], &[0, 1]), [true; 3]);
     }
 
     #[test]

@@ -51,7 +51,7 @@ impl StartupGate {
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
             if !has_history && status.as_ref().is_some_and(NodeStatus::is_serving) {
-                has_history = rejoin::step(self.record_history()).await.is_ok();
+                has_history = rejoin::step(self.record_history(start)).await.is_ok();
             }
             if has_history && self.report.borrow().is_loss_untold {
                 self.let_proxies_in().await?;
@@ -95,7 +95,7 @@ impl StartupGate {
     }
 
     /// Has the cell record its loss, or else its founding, if it has yet to.
-    async fn record_history(&mut self) -> Result<(), Status> {
+    async fn record_history(&mut self, start: Start) -> Result<(), Status> {
         let (own, is_loss) = (&self.clients[self.place], self.report.borrow().is_loss_untold);
         if is_loss {
             janitor::disarm(own).await?;
@@ -103,6 +103,10 @@ impl StartupGate {
         }
         if is_loss || history::found(own, self.next_history, self.invited).await? {
             self.ageing = JoinSet::from_iter([history::keep_age(own.clone(), self.invited)]);
+        }
+        if is_loss || matches!(start, Start::Found(_)) {
+            self.stepping =
+                JoinSet::from_iter([history::follow_steps(own.clone(), self.place, self.next_history)]);
         }
         self.config.label_data(history::date(own).await?);
         Ok(())

@@ -26,7 +26,7 @@ pub fn is_damaged(all: [&Report; 3], place: usize) -> bool {
     let Some(log) = all[place].log().filter(|log| log.is_overtaken()) else { return false };
     let others = [1, 2].map(|step| all[(place + step) % 3]);
     let can_copy = |other: &Report| {
-        let is_kin = other.can_salvage && other.history == all[place].history;
+        let is_kin = other.can_salvage && !other.is_unfit && other.history == all[place].history;
         other.log().zip(log.has_all_mail_from).is_some_and(|(its, first)| {
             let is_near = first == 1 || its.index > first + OVERLAP;
             is_kin && is_near && its.cluster == log.cluster && log.voters.contains(&its.member)
@@ -35,7 +35,8 @@ pub fn is_damaged(all: [&Report; 3], place: usize) -> bool {
     let are_two_fresh =
         all.iter().filter(|it| it.is_stale).count() <= 1 && others.iter().all(|it| it.log().is_some());
     log.applied - log.index > FURTHEST_AHEAD
-        || others.iter().all(|it| !it.is_unfit) && (are_two_fresh || others.into_iter().any(can_copy))
+        || are_two_fresh && others.iter().all(|it| !it.is_unfit)
+        || others.into_iter().any(can_copy)
 }
 
 /// Whether a database has applied entries that the `host`'s log lacks. Those were committed, and may have been acknowledged.
@@ -113,7 +114,10 @@ mod tests {
             let own =
                 Log { index: 900, applied: 999, voters: [1, 2].into(), has_all_mail_from, ..Log::default() };
             let other = Log { member, index, ..Log::default() };
-            is_damaged([&waiting(Some(own)), &waiting(Some(other)), &waiting(None)], 0)
+            let (own, other) = (waiting(Some(own)), waiting(Some(other)));
+            let beside = |is_unfit| is_damaged([&own, &other, &Report { is_unfit, ..waiting(None) }], 0);
+            assert_eq!(beside(true), beside(false));
+            beside(false)
         };
         assert!(gives_way(Some(1), 2, 20) && gives_way(Some(500), 2, 800));
         assert!(!gives_way(None, 2, 800) && !gives_way(Some(500), 2, 20) && !gives_way(Some(1), 3, 800));
