@@ -164,6 +164,8 @@ mod tests {
         let (older, third, own) = (waiting(0, 50, 0), waiting(1, 49, 7), waiting(2, 49, 7));
         assert_eq!(seen(polls(&own, [&hosting(&older), &third], Duration::ZERO)), Err(()));
         assert_eq!(seen(polls(&own, [&older, &third], LAPSE)), Err(()));
+        assert_eq!(seen(polls(&own, [&older, &third], LAPSE - Duration::from_millis(1))), Ok(Some(8)));
+        assert_eq!(restraint(2, 49, &[&older]), (false, true));
         let unfit = Report { is_unfit: true, ..own };
         assert_eq!(seen(polls(&unfit, [&waiting(0, 49, 0), &third], Duration::ZERO)), Ok(None));
         assert_eq!(seen(polls(&unfit, [&waiting(0, 49, 0), &third], LAPSE)), Err(()));
