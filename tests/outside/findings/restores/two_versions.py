@@ -80,7 +80,7 @@ def mixed_false_loss():
         return got != (3, [], True), f"messages, errors, settled: {got}"
 
 def full_upgrade():
-    """An old cell is beyond etcd's own quota (`quota_mib` was lowered), and hands out its mail. Its stores are restarted with the new program. Control: with the old."""
+    """An old cell is beyond etcd's own quota (`quota_mib` was lowered). Its stores are restarted with the new program. Control: with the old."""
     expires = "--expires" in sys.argv
     with Fleet(limits={"retention_s": 70} if expires else {}) as f:
         f.start(*f.address, program=OLD); need(f.serving(), "no start"); time.sleep(2.1); mail = leave_mail(f)
