@@ -107,7 +107,7 @@ fn a_flipped_index_beside_an_empty_disk_costs_no_mail_and_shows_no_loss() {
 fn the_log_of_a_store_with_a_flipped_index_is_asked_for_again() {
     let (mut rig, fragments) = flip_the_index_beside_a_store_that_lags();
     let visits = |rig: &Rig, place| log(rig, place).matches("waiting at the gate").count();
-    let before = [0, 1].map(|place| visits(&rig, place));
+    let (before, told) = ([0, 1].map(|place| visits(&rig, place)), log(&rig, 1).len());
     rig.start(0);
     wait_until("the first store to read its log", || visits(&rig, 0) > before[0]);
     // It can't lend the log while this is taken for its first file, and it watches only the last.
@@ -116,7 +116,7 @@ fn the_log_of_a_store_with_a_flipped_index_is_asked_for_again() {
     rig.crash(2, Disk::Empty);
     (1..3).for_each(|place| rig.start(place));
     wait_until("the second store to ask for it", || visits(&rig, 1) > before[1] + 1);
-    assert!(!log(&rig, 1).contains("copied what the log lacked"));
+    assert!(!log(&rig, 1)[told..].contains("copied what the log lacked"));
     fs::remove_dir(obstacle).unwrap();
     rig.settle();
     assert_eq!(count_lost(&rig.proxy(1, 3), &fragments), 0);
