@@ -22,6 +22,9 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - A store says `serving` up to 250 ms before it renews `held`. Killed in between, beside a witness that had failed, it once reported a loss that did not happen (seen).
 - A leader whose link dropped large packets once stalled all mail for 30 s (seen).
 - If the empty disk is the guest, and the host's disk is lost before their election, the copy and a lagging third log may show no loss.
+- A disk with a flipped index that was set aside seems never to be deleted. After four on one store, a fifth kept it out for lack of room (seen).
+- A proxy reads the keys `e memory…` from one node, with no second opinion.
+- To the two gates that began a history, a suspended machine looks like a step of their clocks.
 - `vouched` in a proxy's mark never falls, so one excursion far ahead, of a proxy and the backend together, dates every later loss there. That call's token stays good until then, so no earlier date is safe.
 - `embedded.rs` moves a file's `made` back for good, on one clock that is behind. A file acknowledges nothing.
 - A flipped key of a countdown once gave no verdict on which store is damaged, so the third stayed out (seen).
