@@ -154,30 +154,36 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 **Open**
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
+- [A cell that is far beyond its quota hands out no mail](bug-a-cell-far-beyond-its-quota-hands-out-no-mail.md)
+- [A drain logs a WebRTC call whose parties are both away for a moment](bug-a-drain-logs-calls-that-go-on.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
-- [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
+- [Adding a site makes relays that have just started unready](bug-a-new-site-makes-young-relays-unready.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
-- [A shared output, or a named pipe, can repeat the last message](bug-a-shared-output-repeats-a-message.md)
+- [A receiver that is run again after its end can hide an acknowledgement](bug-a-second-run-hides-an-acknowledgement.md)
 - [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
-- [A store of the last version reports a loss that did not happen](bug-an-earlier-host-reports-a-false-loss.md)
+- [A leader that can send only probes stops new calls wherever its site's votes are needed](bug-a-starved-leader-stops-new-calls.md)
+- [After a new publisher's key, a relay without seeds that loses its state does not start](bug-an-empty-relay-after-a-new-publisher.md)
+- [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)
-- [Ledgers held more than the running calls, 40 s after a link had flapped](bug-ledgers-hold-too-much-after-flaps.md)
 - [More than the excess leaves a congested link](bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](bug-news-too-slow-for-video.md)
-- [One repeated packet makes a later failover last over a second](bug-one-repeat-slows-a-later-failover.md)
+- [One slow disk stops the mail of a cell whose other two stores are healthy](bug-one-slow-disk-stops-a-cell.md)
 - [A failover's replayed audio holds up the video of other calls](bug-replayed-audio-held-up-video.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
+- [Two pages whose listeners answer can stop each other's messages](bug-two-pages-that-answer-stop-each-other.md)
 - [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
+- [After a loss of disks, two incarnations can't be put in order](bug-what-a-loss-of-disks-leaves-in-doubt.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 - [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
 - [Two pinned worlds broke when notes and records grew](bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](bug-worlds-that-more-signals-flipped.md)
 
 **Partly mended**
+- [Another writer hid that `connect`'s reader had died with a line unread](bug-a-blocked-writer-hid-a-readers-death.md)
 - [A browser stayed away from home although its video had stopped](bug-a-browser-stayed-away-without-video.md)
 - [A call that had to give way after a failure lost its audio too](bug-a-call-that-gave-way-was-silent.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
@@ -188,22 +194,26 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
 - [One flipped bit overruled two sound logs, beside a store that had been off for long](bug-a-flipped-bit-overruled-two-sound-logs.md)
 - [A full mailbox hides a hang-up](bug-a-full-mailbox-hides-a-hang-up.md)
-- [A gate went on hiding its log, and acknowledged mail was lost with only one disk gone](bug-a-hidden-log-passed-for-an-empty-disk.md)
+- [A host was given secrets that had been rotated](bug-a-join-gave-out-rotated-secrets.md)
+- [A kill during a write to a file repeated a message](bug-a-kill-in-a-write-repeated-a-message.md)
 - [A live backup makes sound stores report a loss](bug-a-live-backup-passes-for-a-restore.md)
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
 - [One long message on a thin uplink stops audio, and may never arrive](bug-a-long-message-stops-audio.md)
 - [After a link grew longer, its gateways held up media that would have been in time](bug-a-longer-link-held-up-fresh-media.md)
 - [A relay that was losing packets admitted calls](bug-a-lossy-relay-admitted-calls.md)
 - [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
+- [Two WebRTC calls were crossed when a NAT gave one party the other's port](bug-a-newcomer-followed-another-calls-media.md)
 - [A page with old storage sent its messages again to a new tab](bug-a-page-resent-to-a-new-tab.md)
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
 - [With one file, the other page was not told of a denial](bug-a-page-was-not-told-of-a-denial.md)
 - [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
 - [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
 - [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
+- [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
 - [A party's restart wiped a cut from its call's record](bug-a-restart-wiped-a-cut-from-the-record.md)
 - [A WebRTC party that came back to its call was admitted to a full link](bug-a-returning-party-had-no-grant.md)
 - [After any second offer, Chromium has no standby](bug-a-second-offer-costs-chromium-its-standby.md)
+- [A shared output, or a named pipe, could repeat the last message](bug-a-shared-output-repeats-a-message.md)
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
 - [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
 - [A stream whose timestamps stepped far back was silent for a second](bug-a-step-back-silenced-a-stream.md)
@@ -212,6 +222,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
 - [A stream that goes on in another call is taken for a newcomer's](bug-a-transferred-stream-is-taken-for-a-newcomers.md)
 - [A TURN client's address was sent its call after another client had it](bug-a-turn-address-was-sent-anothers-call.md)
+- [A TURN call in Firefox does not outlive an outage of 30 s](bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
+- [A WebRTC refusal renewed itself for ever between the candidates](bug-a-webrtc-refusal-renewed-itself.md)
+- [A store of the last version reports a loss that did not happen](bug-an-earlier-host-reports-a-false-loss.md)
 - [One word of an expired token ended a call for both pages](bug-an-expired-token-ended-a-pages-call.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
@@ -237,7 +250,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
 - [Messages between two versions of the library are acknowledged and lost](bug-parties-of-two-versions.md)
 - [Pinned worlds broke promises while their tests passed](bug-pinned-worlds-break-promises.md)
-- [Raising `memory_s` hid a loss](bug-raising-the-memory-hid-a-loss.md)
 - [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
 - [A rolling restart loses call records, and a party that joins again shortens one](bug-records-are-lost-or-shortened.md)
 - [Records blamed the overlay for a party that was offline](bug-records-blamed-the-overlay-for-an-absence.md)
@@ -247,6 +259,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A TURN client fell silent when its ICE agent stopped answering](bug-silent-once-ice-stopped-answering.md)
 - [A link that is slow and lossy is taken for a narrow one](bug-slow-and-lossy-taken-for-narrow.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
+- [A relay that got only small datagrams kept its lease, and missed a denial](bug-small-datagrams-kept-a-lease.md)
 - [A site's last small relay degraded its own calls](bug-the-last-small-relay.md)
 - [A call of two sites stays silent if the party that is to move can not](bug-the-party-that-was-to-move-could-not.md)
 - [The tickets of a call that had hung up took its bandwidth back](bug-tickets-outlive-a-hang-up.md)
@@ -291,6 +304,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [After a long power cut, stored messages were skipped](bug-a-cell-in-doubt-skipped-stored-mail.md)
 - [A new cell could be founded at the addresses of one in use](bug-a-cell-was-founded-on-another.md)
 - [The runbook took a cell out while its mail was still due](bug-a-cell-was-retired-before-its-mail.md)
+- [A cell whose lines had been taken out was published](bug-a-cell-without-lines-was-published.md)
 - [At a fallback site, a change of rate cuts a call's video for good](bug-a-change-of-rate-away-from-home-loses-the-video.md)
 - [A claim on the way home could keep its own call out](bug-a-claim-kept-its-own-call-out.md)
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
@@ -300,28 +314,37 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A comment was taken for the directory's record](bug-a-comment-was-taken-for-the-record.md)
 - [A confirmed denial was lost, or undone by another operator](bug-a-confirmed-denial-was-lost.md)
 - [A copy of a damaged store stays, and the sound store freezes](bug-a-copy-of-a-damaged-store-stays.md)
+- [A crash amid the rewriting of a log made its disk pass for an empty one](bug-a-crash-amid-a-logs-rewriting-emptied-its-disk.md)
 - [A relay in a crash loop let its minority keep their lease](bug-a-crash-loop-kept-a-minoritys-lease.md)
+- [The example backends left a credential file readable by others](bug-a-credential-file-kept-its-mode.md)
 - [An edge that was cut off holds the bandwidth of calls that have moved or ended](bug-a-cut-off-edge-keeps-its-reservations.md)
 - [A site that is cut off keeps a party whose other party is at a site with one link](bug-a-cut-off-hub-kept-its-party.md)
 - [`route` and the dashboard show a dead link as up, if the relay that they ask is cut off](bug-a-cut-off-relay-shows-dead-links-as-up.md)
 - [New calls at a site that has lost the other relays are refused for `capacity`](bug-a-cut-off-site-refuses-for-capacity.md)
+- [A TURN call that outlived a long cut was logged as short and usable](bug-a-cut-turn-call-was-logged-as-usable.md)
 - [A damaged mailbox file crashed its relay at every start](bug-a-damaged-file-crashed-its-relay.md)
 - [A key that was damaged under a running store hid a ledger](bug-a-damaged-key-under-a-running-store.md)
 - [A damaged lease on the leader expired mail on all three nodes](bug-a-damaged-lease.md)
 - [A damaged ledger is not replaced if its store sent a snapshot](bug-a-damaged-ledgers-store-sends-a-snapshot.md)
 - [One flipped bit in a stamp's key freezes a store, unseen](bug-a-damaged-stamp-freezes-a-store.md)
 - [A store whose etcd could not start took the last write with it](bug-a-damaged-stores-last-write-was-dropped.md)
+- [A relay voted that a deleted directory was on its disk](bug-a-deleted-directory-passed-for-stored.md)
 - [A denial just after a hang-up was told to neither party](bug-a-denial-after-a-hang-up-was-not-told.md)
 - [Denying a user who has left locks her successor out of the call](bug-a-denial-locks-out-a-successor.md)
 - [`deny` published edits that were not ready](bug-a-denial-published-edits.md)
+- [A denial was blamed on its user's last mile](bug-a-denial-was-blamed-on-a-last-mile.md)
+- [The library reported the other party's denial as its hang-up](bug-a-denial-was-reported-as-a-hang-up.md)
 - [A message was acknowledged for a denied page that had left](bug-a-denied-page-whose-last-record-was-missed.md)
 - [A denied party attached again and again](bug-a-denied-party-attached-for-ever.md)
 - [A denied user stayed in her call as her successor](bug-a-denied-user-passed-for-her-successor.md)
 - [A denied WebRTC user stayed in her call, at a standby that had only heard of her address](bug-a-denied-user-stayed-at-a-standby.md)
+- [A dialog that was open for a minute ended a healthy call](bug-a-dialog-ended-a-call.md)
+- [In Firefox, a listener's dialog repeated one message and lost the next](bug-a-dialog-lost-a-message.md)
 - [A disk from before a restore was deleted with the last copy of its mail](bug-a-disk-from-before-a-restore-was-deleted.md)
 - [A disk of another store kept a cell down, and nothing said why](bug-a-disk-of-another-store-kept-a-cell-down.md)
 - [A disk of unknown age passed for a fresh one](bug-a-disk-of-unknown-age-passed-for-fresh.md)
 - [A diverged file passed once it had lost its `# replaces` line](bug-a-diverged-file-passed-without-its-line.md)
+- [A denial failed beside a draft that moved relays](bug-a-draft-hid-relays-from-a-denial.md)
 - [A relay that drains its TURN allocations is called ready](bug-a-draining-turn-relay-is-called-ready.md)
 - [After a failed run, a new cell "was retired"](bug-a-failed-run-retired-a-new-cell.md)
 - [A `--serial` that failed overruled later changes](bug-a-failed-serial-overruled-later-changes.md)
@@ -335,6 +358,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A party that had joined without a record was taken for one that never had](bug-a-first-join-was-taken-for-no-join.md)
 - [A link that flaps stops new calls on its site's other links](bug-a-flapping-link-stops-new-calls.md)
 - [One flipped bit in one database made the cell report a loss](bug-a-flipped-index-passed-for-a-loss.md)
+- [A flipped index overruled a sound disk, while the third store could not start](bug-a-flipped-index-won-beside-an-unfit-store.md)
 - [A folder that was dated in the future passed for a backup](bug-a-folder-from-the-future-passed-for-a-backup.md)
 - [A former state file was given up too early](bug-a-former-state-was-given-up-too-early.md)
 - [A witness that could not be written hid a restore](bug-a-frozen-witness-hid-a-restore.md)
@@ -351,6 +375,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page's hang-up overtook the messages before it](bug-a-hang-up-overtook-a-pages-messages.md)
 - [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
 - [A TURN client that had never met its peer reached the port's next owner](bug-a-hello-reached-a-ports-next-owner.md)
+- [A gate went on hiding its log, and acknowledged mail was lost with only one disk gone](bug-a-hidden-log-passed-for-an-empty-disk.md)
 - [A host was given another host's configuration](bug-a-host-got-anothers-configuration.md)
 - [A host stood down though its sound disk had the only copy](bug-a-host-stood-down-with-the-only-copy.md)
 - [One follower's hung disk stopped the whole cell](bug-a-hung-follower-stopped-its-cell.md)
@@ -372,19 +397,23 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A leader that loses only a link's gateways stops the far site's new calls](bug-a-leader-without-its-gateways-ends-leases.md)
 - [A relay that was cut off just after its start had a lease without end](bug-a-lease-without-end.md)
 - [A promise that was left over stopped every denial in a slow fleet](bug-a-leftover-promise-stopped-every-denial.md)
+- [A line that was put back after a join removed its relay](bug-a-line-put-back-after-a-join.md)
 - [A line that was put back was told to delete its key](bug-a-line-that-was-put-back-was-told-to-delete-its-key.md)
+- [A listener whose answer found no room held up a page's messages](bug-a-listener-without-room-held-up-messages.md)
 - [A short stall of a site's only relay cost a call its video](bug-a-lone-relays-stall-cost-video.md)
 - [Two who recorded a loss at once could leave the earlier time](bug-a-loss-could-be-backdated.md)
 - [A loss that was dated in the future spoiled every call until then](bug-a-loss-was-dated-in-the-future.md)
 - [Without its issuer, a call that was lost could not come back](bug-a-lost-call-was-taken-for-a-hang-up.md)
 - [A device that was left behind hung up the call](bug-a-lost-device-hung-up-the-call.md)
 - [A page that had been offline hung up a call that went on elsewhere](bug-a-lost-page-hung-up-a-live-call.md)
+- [A lost page never ended while the other sent messages](bug-a-lost-page-never-ended.md)
 - [A page that was lost gave a dropped message's number to a later one](bug-a-lost-page-reused-numbers.md)
 - [A proxy's mark froze when a reload moved `directory`](bug-a-mark-froze-when-its-directory-moved.md)
 - [A message inside a torn record could pass for the state](bug-a-message-passed-for-a-record.md)
 - [With `failOverTurn`, a short mute costs a call its video on a busy link](bug-a-mute-costs-a-turn-call-its-video.md)
 - [Video stays at the minimum for as long as its sender is muted](bug-a-mute-holds-the-circuit-breaker.md)
 - [A named pipe repeated a message after its reader's death](bug-a-named-pipe-repeated-a-message.md)
+- [A new cell got the address that a store's name once had](bug-a-new-cell-got-a-names-old-address.md)
 - [A cell that was never published was taken for retired](bug-a-new-cell-was-taken-for-retired.md)
 - [A WebRTC party that came back with a credential for more video never got it](bug-a-new-credential-got-no-more-video.md)
 - [A WebRTC party's media is delivered up to 2 s late when its uplink stalls or slows](bug-a-new-edge-takes-a-queue-for-fresh.md)
@@ -418,6 +447,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A pause in a handshake left a trunk that was never found dead](bug-a-pause-in-a-handshake-left-a-dead-trunk.md)
 - [A proxy got the limits of an old folder, and mail expired early](bug-a-proxy-got-an-old-folders-limits.md)
 - [A relay that was added again was a proxy without a mailbox](bug-a-proxy-that-was-added-again-had-no-mailbox.md)
+- [A proxy's wrong clock misdated the last use of a `memory_s`](bug-a-proxys-clock-misdated-the-memory.md)
 - [Rolling a proxy back made acknowledged mail undeliverable](bug-a-proxys-rollback-dropped-records.md)
 - [A quick loss was dated before a token that was 2 s ahead](bug-a-quick-loss-was-dated-too-early.md)
 - [A receipt was given before the app had the message](bug-a-receipt-before-the-app-had-the-message.md)
@@ -448,12 +478,14 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [An edge that returned made sound calls give way](bug-a-returning-edge-revoked-sound-calls.md)
 - [A relay that returned with an old directory served denied users](bug-a-returning-relay-served-denied-users.md)
 - [A rollback, or a crash during an upgrade, overbooks a full link](bug-a-rollback-overbooked-a-link.md)
+- [A rolling restart ended a WebRTC call whose home site had been removed](bug-a-rolling-restart-ended-a-call-without-a-home.md)
 - [A WebRTC party could not be denied by the user of its second credential](bug-a-second-credential-could-not-be-denied.md)
 - [A second directory cut a removed relay's grace short](bug-a-second-directory-cut-a-removals-grace-short.md)
 - [More than one message came again when the sender was replaced too](bug-a-second-repeat-when-both-restart.md)
 - [A sender that was there could not make up for what had expired](bug-a-sender-discarded-what-was-stored.md)
 - [After a hang-up, a sender gave up while receipts were coming](bug-a-sender-gave-up-amid-receipts.md)
 - [A setting that did not fit, or a hung disk, stopped denials](bug-a-setting-or-a-disk-stopped-denials.md)
+- [A setting that was taken off its line was made again](bug-a-setting-taken-off-its-line-came-back.md)
 - [A page ended settled without recording its last message](bug-a-settled-page-repeated-a-message.md)
 - [On a Unix socket that is also an input, `connect` can repeat a message](bug-a-shared-socket-hides-its-readers-death.md)
 - [A short power cut of young stores was reported as a loss](bug-a-short-power-cut-passed-for-a-restore.md)
@@ -461,6 +493,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A leader that does not answer is never routed round](bug-a-silent-leader-is-not-routed-round.md)
 - [A silent G.711 sender made its call unusable in the record](bug-a-silent-telephone-was-a-gap.md)
 - [Running relays that are paused or cut off miss denials](bug-a-site-that-is-cut-off-misses-denials.md)
+- [A site that was put back lost its place as a neighbour](bug-a-site-that-was-put-back-lost-neighbours.md)
 - [The id of a removed site was used again at once](bug-a-sites-id-was-used-again.md)
 - [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
 - [A slow stand-in and the returned leader both lead, and overbook a link](bug-a-slow-stand-in-overbooked-a-link.md)
@@ -487,7 +520,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [After one page had stopped its first transceiver, the other could not negotiate](bug-a-stopped-transceiver-ended-negotiation.md)
 - [A store that got a snapshot refuses all writes, and its proxies stay with it](bug-a-store-refuses-writes-after-a-snapshot.md)
 - [A store that had lost mail said that there was none](bug-a-store-that-lost-mail-said-nothing.md)
+- [A store that vanished during a TLS handshake was lost to its proxies for good](bug-a-store-that-vanished-in-a-handshake-was-lost-to-its-proxies.md)
 - [A stranger made a TURN server refuse all allocations](bug-a-stranger-cost-a-turn-server-its-lease.md)
+- [A stream whose numbers or timestamps seemed to have gone back was no longer timed](bug-a-stream-that-seemed-to-go-back-was-no-longer-timed.md)
 - [A stuck lane or TURN worker left its relay half alive](bug-a-stuck-thread-goes-unnoticed.md)
 - [A successor sent a departed party's media to the address's next owner](bug-a-successor-took-an-echo-for-the-party.md)
 - [A tab that woke overwrote a later tab's storage](bug-a-tab-that-woke-overwrote-the-storage.md)
@@ -526,6 +561,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The echo of another sender let a second message come again](bug-an-echo-from-another-sender.md)
 - [A caller whose edge and standby are cut off together hears nothing](bug-an-edge-and-its-standby-are-cut-off-together.md)
 - [A cell went on answering `DiskFull` after its mail had expired](bug-an-emptied-cell-stayed-full.md)
+- [A proxy with an empty certificate authority passed `--check`, and started](bug-an-empty-authority-passed-the-check.md)
 - [One empty packet from a caller crashed a relay](bug-an-empty-packet-crashes-a-relay.md)
 - [An etcd that could not start for a while kept its cell down for good](bug-an-etcd-that-could-not-start-filled-the-room-aside.md)
 - [A goodbye that had expired passed for a lost message](bug-an-expired-goodbye-passed-for-a-message.md)
@@ -537,6 +573,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [An increase is refused because the other direction is full](bug-an-increase-is-refused-for-the-other-direction.md)
 - [A removal that was interrupted could not be run again](bug-an-interrupted-removal-stopped-the-fleet.md)
 - [An editor's old buffer undid a colleague's denial](bug-an-old-buffer-undid-a-denial.md)
+- [A call of pages that had outlasted its token did not survive a restart of the whole fleet](bug-an-old-call-of-pages-died-with-the-fleet.md)
 - [An old folder undid a colleague's change of a cell's limits](bug-an-old-folder-lowered-a-cells-limits.md)
 - [`publish --serial` dropped denials that the relays showed](bug-an-overruling-dropped-denials.md)
 - [A change that was not confirmed could not be undone](bug-an-unconfirmed-change-could-not-be-undone.md)
@@ -562,6 +599,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [`connect` called lines delivered that its reader had not read](bug-connect-called-unread-lines-delivered.md)
 - [`meshline connect` hung when its errors went to a closed pipe](bug-connect-hangs-on-a-closed-pipe.md)
 - [As a container's first process, `connect --state` ignored SIGTERM](bug-connect-ignored-sigterm-as-process-1.md)
+- [TURN passed on the copies of a data channel in DTLS 1.3](bug-copies-of-dtls-1-3-passed-turn.md)
 - [Offers that crossed left two pages without their new tracks](bug-crossed-offers-lose-a-track.md)
 - [A leader that had been cut off spread false link state](bug-cut-off-leader-spreads-false-link-state.md)
 - [A relay that had lost the other relays took WebRTC parties from edges that worked](bug-cut-off-relay-takes-webrtc-parties.md)
@@ -574,13 +612,16 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [One user's false signatures shut out all new WebRTC calls](bug-false-signatures-shut-out-webrtc-calls.md)
 - [After Firefox had restarted ICE, a Chromium page could add no track](bug-firefox-changed-its-dtls-role.md)
 - [Firefox could stop watching its call for good](bug-firefox-stops-watching.md)
+- [Firefox stayed with a dead edge for up to 2 s after any restart of ICE](bug-firefox-waited-for-a-restart-that-was-over.md)
 - [Firefox never connected again after the other page's reload](bug-firefox-waits-at-the-wrong-edge.md)
+- [A page in Firefox that had been offline for 9 s was never heard again](bug-firefox-was-unheard-after-an-outage.md)
 - [Firefox stayed with a dead edge while the other party sent no audio](bug-firefox-without-audio.md)
 - [`meshline fleet` makes a change again that was undone in the directory](bug-fleet-makes-an-undone-change-again.md)
 - [A WebRTC party's former edges carried its media as if it were reserved](bug-former-edges-carried-unreserved-media.md)
 - [Former mail behind much of another call's was lost](bug-former-mail-behind-another-calls-was-lost.md)
 - [Four procedures did not work as they were written](bug-four-procedures-did-not-work.md)
 - [Four remedies for a cell that stays down did nothing as they were written](bug-four-remedies-did-nothing.md)
+- [Four small faults of the commands](bug-four-small-faults-of-the-commands.md)
 - [A cell on full file systems gave no error, and no mail](bug-full-file-systems-gave-no-error.md)
 - [Publishing relays before they were started could cut a link](bug-gateways-listed-before-they-run.md)
 - [A call that had given way got its rank back at its next edge](bug-giving-way-was-forgotten.md)
@@ -593,6 +634,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The simulator's judge excuses more than the promises allow](bug-judge-excuses-too-much.md)
 - [The judge blamed relays for a last mile's loss, and for a long first path](bug-judge-false-verdicts.md)
 - [The runbook could not change lanes in a fleet of two](bug-lanes-could-not-change-in-a-fleet-of-two.md)
+- [New lanes for every relay took the fleet down](bug-lanes-for-all-took-the-fleet-down.md)
 - [The messages before a hang-up were given up after a short silence](bug-last-words-were-given-up.md)
 - [Packets were late after a right clock was stepped, or with a wrong position](bug-late-after-a-clock-was-stepped.md)
 - [A paused or starved relay sent stock clients late packets](bug-late-after-a-relays-pause.md)
@@ -600,7 +642,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A packet from a WebRTC party that is away was delivered late](bug-late-from-a-party-that-is-away.md)
 - [A fleet that started together on tight processors did not come up](bug-late-hosts-measured-each-other.md)
 - [A TURN client's queued packets were late once its media had moved to another pair](bug-late-on-a-turn-clients-second-pair.md)
+- [A page's later loads did not know how its call had ended](bug-later-loads-did-not-know-how-a-call-ended.md)
 - [Later writes hid a restore from the proxies that remembered the cell](bug-later-writes-hid-a-restore.md)
+- [Ledgers held more than the running calls, 40 s after a link had flapped](bug-ledgers-hold-too-much-after-flaps.md)
 - [The library was acknowledged for messages that a page can't read](bug-library-calls-a-page.md)
 - [Link state fed on itself, and a short pause left a half-idle fleet collapsed](bug-link-state-storm.md)
 - [Messages that a cell had lost were called delivered](bug-lost-messages-were-called-delivered.md)
@@ -618,11 +662,14 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [`connect` hung up if its input was non-blocking, and exited if its output was](bug-non-blocking-input-hung-up.md)
 - [Two parties' notes answered each other without end](bug-notes-answered-each-other.md)
 - [One call's notes could get a link's new calls refused](bug-notes-filled-a-link.md)
+- [No alert, and no line of `status`, showed a store that was out](bug-nothing-showed-a-store-that-was-out.md)
 - [An app that resumed from old state sent its messages twice](bug-old-state-understates-what-was-sent.md)
 - [A sender with old state used its numbers again](bug-old-state-used-numbers-again.md)
 - [One credential disturbed others' calls over TCP](bug-one-credential-evicts-tcp-calls.md)
 - [One damaged database lost a later write, or kept the cell down](bug-one-damaged-database.md)
 - [One relay with an odd directory cost its whole site's votes](bug-one-relay-cost-its-sites-votes.md)
+- [One repeated packet makes a later failover last over a second](bug-one-repeat-slows-a-later-failover.md)
+- [One reset connection kept a cell down after a flipped index](bug-one-reset-kept-a-cell-down.md)
 - [One token could hold up other calls' mail](bug-one-token-held-up-the-mailbox.md)
 - [One token stopped a mailbox for everybody](bug-one-token-stops-a-mailbox.md)
 - [A relay with an old disk never caught up while a lower-numbered one was silent](bug-only-the-first-silent-neighbour-was-offered.md)
@@ -642,10 +689,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page that was party A, and had no track, never connected](bug-party-a-without-a-track.md)
 - [When a site's private network failed, its calls went silent and its mail was cut off](bug-private-network-fails.md)
 - [Proxies were certified by an authority that was not their cell's](bug-proxies-got-another-authoritys-certificates.md)
+- [`publish` counted the old hosts of relays that it moved](bug-publish-counted-the-old-hosts-of-moved-relays.md)
 - [`publish --to` was refused by a relay whose directory was never confirmed](bug-publish-to-was-refused.md)
 - [`quality` and `over_rate` give untrue figures](bug-quality-and-over-rate-are-untrue.md)
 - [`quality` reported no loss for an outage](bug-quality-hid-an-outage.md)
 - [`quality` left out packets that grew late inside the library](bug-quality-left-out-late-packets.md)
+- [Raising `memory_s` hid a loss](bug-raising-the-memory-hid-a-loss.md)
 - [A relay that started no calls passed `/readyz`, and counted no refusal](bug-ready-without-a-lease.md)
 - [A relay that had lost the other relays kept its callers, in silence](bug-relay-cut-off-from-relays.md)
 - [Relays that had never run kept a voter from restarting](bug-relays-that-never-ran-kept-a-voter-from-restarting.md)
@@ -658,6 +707,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Requests that came together were all refused](bug-requests-together-all-refused.md)
 - [When runs shared their output, `resumed` was lost in a cut line, or held up media](bug-resumed-was-lost-in-a-cut-line.md)
 - [Rotating keys, and then restarting relays, ended calls](bug-rotating-keys-and-restarting-ended-calls.md)
+- [Runs of `connect` overwrote each other's messages in a file](bug-runs-overwrote-each-other-in-a-file.md)
+- [Setting two stores' clocks right invented a loss](bug-setting-clocks-right-invented-a-loss.md)
 - [Calls went silent some minutes after their link's route had grown longer](bug-silent-after-a-longer-route.md)
 - [Callers with slow last miles turned to a site from which they were not heard](bug-silent-at-a-fallback-site.md)
 - [The test rigs did not notice a machine that spins](bug-spins-went-unnoticed.md)
@@ -678,6 +729,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The simulator's short tokens hid worlds that degrade an admitted call](bug-the-simulators-tokens-are-short.md)
 - [The spare connection went on sending a microphone that was muted](bug-the-spare-sent-a-muted-microphone.md)
 - [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)
+- [`status` and `trace` left out relays that the file lacked](bug-the-status-left-out-new-relays.md)
 - [The guide's steps for browsers stopped each relay](bug-the-steps-for-browsers-stopped-each-relay.md)
 - [Three checks from outside had been loosened](bug-three-checks-had-been-loosened.md)
 - [`connect` counted packets that it dropped, printed after `ended`, and took port 0](bug-three-small-untruths-of-connect.md)
@@ -694,6 +746,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A party that joins again and its earlier process fight over the call](bug-two-incarnations-fight-over-the-media.md)
 - [Two incarnations with one tag wrote the same stream](bug-two-incarnations-with-one-tag.md)
 - [Two lanes set and lifted one limit without end](bug-two-lanes-argue-over-a-limit.md)
+- [Two tabs that were opened together after expiry were handed the same message](bug-two-late-tabs-had-the-same-message.md)
 - [In a site of more than four relays, two leaders admit calls to a full link](bug-two-leaders-of-a-large-site-overbook.md)
 - [Two incarnations of a party both lived on](bug-two-live-incarnations.md)
 - [Two publishers could still lose a change](bug-two-publishers-can-still-lose-a-change.md)
