@@ -504,6 +504,25 @@ fn two_sites_that_are_put_back_keep_the_link_between_them() {
 }
 
 #[test]
+fn two_sites_that_are_put_back_in_the_order_in_which_they_left_are_linked_as_before() {
+    let hosts = format!("{THREE}192.0.2.4 rome\n192.0.2.5 oslo\n192.0.2.6 madrid\n");
+    let fleet = plan(&hosts, "");
+    let link = "\n[[link]]\nbetween = [\"paris\", \"rome\"]\nmbps = 7.0\n";
+    fs::write(fleet.shared("directory.toml"), file(&fleet) + link).unwrap();
+    let was = fleet.listing().directory;
+    for absent in [&["paris"][..], &["paris", "rome"], &["rome"], &[]] {
+        let stays = |line: &&str| !absent.iter().any(|it| line.contains(it));
+        edit_hosts(&fleet, |_| hosts.split_inclusive('\n').filter(stays).collect());
+        fleet.run("fleet hosts");
+    }
+    let now = fleet.listing().directory;
+    assert_eq!(now.links, was.links);
+    for (id, site) in was.sites {
+        assert!(site.neighbours.iter().all(|it| now.sites[&id].neighbours.contains(it)), "{}", site.name);
+    }
+}
+
+#[test]
 fn a_run_that_can_not_note_a_change_does_not_make_it() {
     let fleet = plan(THREE, "");
     let theirs = file(&fleet);

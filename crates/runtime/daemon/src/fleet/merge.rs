@@ -90,10 +90,16 @@ impl Merge<'_> {
         let earlier = earlier.iter().filter_map(|it| Listing::parse("directory", it.clone()).ok());
         let earlier: Vec<_> = earlier.map(|it| it.directory).collect();
         for id in returned {
-            let last = earlier.iter().rfind(|it| it.site_named(directory.site_name(id)) == Some(id));
-            if let Some(old) = last {
-                restore_links(directory, id, old);
-                restore_neighbours(directory, id, old);
+            // For each other site, the last directory that had both has the say.
+            let mut unseen: BTreeSet<_> = directory.sites.keys().copied().collect();
+            for old in earlier.iter().rev() {
+                let has = |it: &SiteId| old.site_named(directory.site_name(*it)) == Some(*it);
+                if has(&id) {
+                    let sites: BTreeSet<_> = unseen.iter().copied().filter(has).chain([id]).collect();
+                    unseen.retain(|it| !sites.contains(it));
+                    restore_links(directory, id, &sites, old);
+                    restore_neighbours(directory, id, &sites, old);
+                }
             }
         }
     }
@@ -330,12 +336,12 @@ fn restore(listing: &mut Listing, id: RelayId, old: &Listing) -> Option<()> {
 pub(super) fn restore_site(directory: &mut Directory, id: SiteId, old: &Directory) {
     let Some(site) = old.sites.get(&id).filter(|_| !directory.sites.contains_key(&id)) else { return };
     directory.sites.insert(id, Site { relays: BTreeMap::new(), ..site.clone() });
-    restore_links(directory, id, old);
+    let sites = directory.sites.keys().copied().collect();
+    restore_links(directory, id, &sites, old);
 }
 
-/// Gives it what the `old` one says of the links between that site and those that it has.
-fn restore_links(directory: &mut Directory, id: SiteId, old: &Directory) {
-    let sites: BTreeSet<_> = directory.sites.keys().copied().collect();
+/// Gives it what the `old` one says of the links between that site and the other `sites`.
+fn restore_links(directory: &mut Directory, id: SiteId, sites: &BTreeSet<SiteId>, old: &Directory) {
     let returns = |&(a, b): &_| (a == id || b == id) && sites.contains(&a) && sites.contains(&b);
     directory.links.extend(old.links.clone().into_iter().filter(|it| returns(&it.0)));
     directory.prices.extend(old.prices.clone().into_iter().filter(|it| returns(&it.0)));
@@ -349,11 +355,8 @@ fn restore_links(directory: &mut Directory, id: SiteId, old: &Directory) {
     }
 }
 
-/// Puts the site `id` back on the lists of neighbours that had it in the `old` directory, and them on its own.
-fn restore_neighbours(directory: &mut Directory, id: SiteId, old: &Directory) {
-    let is_same =
-        |it: &SiteId| directory.sites.contains_key(it) && directory.site_name(*it) == old.site_name(*it);
-    let sites: BTreeSet<_> = old.sites.keys().copied().filter(is_same).collect();
+/// Puts the site `id` back on the lists of those `sites` that had it as a neighbour in the `old` directory, and them on its own.
+fn restore_neighbours(directory: &mut Directory, id: SiteId, sites: &BTreeSet<SiteId>, old: &Directory) {
     for (&here, site) in directory.sites.iter_mut().filter(|it| sites.contains(it.0)) {
         let (was, list) = (&old.sites[&here].neighbours, &mut site.neighbours);
         for (place, &far) in was.iter().enumerate() {
