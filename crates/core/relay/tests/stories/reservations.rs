@@ -145,6 +145,29 @@ fn a_caller_that_is_refused_away_from_home_and_lingers_leaves_no_bandwidth_held(
     assert!(has_empty_ledgers(&world));
 }
 
+/// The link has room for one stream of video each way. Only the direction from the caller's home is ever taken.
+#[test]
+fn a_call_that_begins_away_from_home_needs_room_on_the_link_from_there() {
+    for taken in [VideoRate::NONE, VideoRate::USUAL] {
+        let mut world = World::new(directory(&[1, 1], 3.0));
+        let [a, b] = world.mint(VideoRate::USUAL, [1, 0]);
+        let first = [(a, taken), (b, VideoRate::NONE)].map(|(credential, video)| {
+            world.join_with(&credential, video, caller::Options { video: Some(video), ..Default::default() })
+        });
+        world.run(Span::from_secs(3));
+        assert!(first.iter().all(|&party| world.phone(party).placement.is_some()));
+        let second = world.mint(VideoRate::USUAL, [1, 0]).map(|mut credential| {
+            credential.edges.retain(|edge| edge.id.site == SiteId(0));
+            world.join(&credential, VideoRate::USUAL)
+        });
+        world.run(Span::from_secs(8));
+        for party in second {
+            let phone = world.phone(party);
+            assert_eq!((phone.is_refused, phone.placement.is_none()), (taken.is_some(), taken.is_some()));
+        }
+    }
+}
+
 #[test]
 fn calls_are_admitted_promptly_while_a_leader_dies_and_while_it_returns() {
     let mut world = three_sites(100.0);
