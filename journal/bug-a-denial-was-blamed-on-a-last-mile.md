@@ -1,6 +1,6 @@
-# A denial was blamed on its user's last mile
+# A denial is blamed on its user's last mile
 
-Status: mended
+Status: open
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** The edge reported the leg as `vanished`, so the silence until the other party ended counted as a gap.
 
-**Fix.** It reports `left`, which keepers of earlier versions know too. That alone moved the blame to the other party, which counts the silence until it gives up. So the record leaves out a party's final silence if the sender had left, and its edge had that silence too. A shorter gap on its last mile then shows only as loss.
+**What was tried.** The edge reported `left`, and the record left out the other party's final silence. A tester found that a later user of that leg was then in no record, that a call was logged while it went on, and that a real gap was wiped. That was worse, and was undone. A half would need a flag of its own for a denial.
 
-**Tests.** `a_denial_is_not_blamed_on_its_users_last_mile`; the cases `ops.py denied-record`.
+**Tests.** Expected to fail: `known_issue_a_denial_is_blamed_on_its_users_last_mile`, and `ops.py denied-record`. `stock/successor_record.py` shows what the attempt broke.

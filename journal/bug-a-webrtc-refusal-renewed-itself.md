@@ -12,6 +12,7 @@ Status: partly mended
 
 **A second tester** found that the candidates' refusals then ended at different times, so that a party connected with few of them. A refusal now says how much of it is left.
 And a successor who came within a second of the denial was still refused, or was cut off 4 s later, when the relay closed the denied user's session and with it hers. Her checks now wait until that user's leg has been ended, and the closing spares a later session.
+A third found that they then waited for good after a denial that was undone within a second. A session now forgets that with its denial (`a_denial_that_is_undone_at_once_does_not_keep_a_later_user_from_the_leg`, `stock/undone.py`).
 
 **What is left.** A party gives up each candidate that answers 403. It can so lack some if it dials just as a refusal ends, or if one was paused across the denial. A refusal that named its dial would end that, which has not been tried. Relays of earlier versions still renew refusals.
 

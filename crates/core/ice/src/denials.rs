@@ -50,6 +50,13 @@ impl Agent {
         }
         self.barred.insert(leg, barred);
     }
+
+    /// A denial may be undone before the relay has ended the session in `slot`, which then goes on.
+    pub(crate) fn review_denial(&mut self, slot: usize, denied: &Denied) {
+        let Some(session) = self.sessions.get_mut(slot) else { return };
+        session.is_denied &= self.barred.0.contains_key(&session.leg())
+            || session.claims.user.is_some_and(|it| denied.users.contains(&it));
+    }
 }
 
 /// The users of a party's credentials, each with its latest expiry. It is empty until a second credential comes, or the

@@ -54,7 +54,7 @@ pub struct ReplyTo {
 pub enum Ending {
     /// One of the parties hung up.
     HungUp,
-    /// The caller closed its session, or its token became void.
+    /// The caller closed its session.
     Left,
     /// It went to another edge, or to a new session with this one.
     Moved,

@@ -261,20 +261,13 @@ impl PartyRecord {
             at_far_edge.iter_mut().for_each(|it| it.audio.note_gap(gap));
         }
         // What the party missed at the end is no gap at its edge if the sender had paused, or had left.
-        let (silence, mut at_party) = (at_edge.final_silence(), own.at_party);
+        let silence = at_edge.final_silence();
         if silence > other.map_or(Span::ZERO, |other| other.idle_at(own.ended)) {
             at_edge.audio.note_gap(silence);
         } else if other.is_some_and(|it| it.ending == Ending::Vanished) {
             at_far_edge.iter_mut().chain([&mut at_edge]).for_each(|it| it.audio.note_gap(silence));
-        } else if let Some(heard) =
-            at_party.as_mut().filter(|_| other.is_some_and(|it| it.ending == Ending::Left))
-        {
-            // Nor is it one at the party, which is not told when the sender has been denied.
-            if (STALL..silence + STALL).contains(&Span::from_millis(heard.audio.worst_gap_ms.into())) {
-                heard.audio.worst_gap_ms = heard.audio.worst_gap_ms.min(at_edge.audio.worst_gap_ms);
-            }
         }
-        let blame = blame(own, at_far_edge.unwrap_or_default(), at_edge, at_party);
+        let blame = blame(own, at_far_edge.unwrap_or_default(), at_edge);
         // Without the sender's half, only a failure tells the overlay's harm from that of the sender's last mile.
         let is_guess = other.is_none() && !history.is_hit && silence < STALL && blame == Some(Blame::Overlay);
         Self {
@@ -284,7 +277,7 @@ impl PartyRecord {
             moves: history.move_count,
             at_far_edge,
             at_edge,
-            at_party,
+            at_party: own.at_party,
             blame: if is_guess { Some(Blame::Unknown) } else { blame },
         }
     }
@@ -299,16 +292,11 @@ fn packets(reception: Reception) -> u64 {
 }
 
 /// The stretch of the way that added the most harm, if what the `receiver` got was unusable.
-fn blame(
-    receiver: &LegReport,
-    at_far_edge: Reception,
-    at_edge: Reception,
-    at_party: Option<Reception>,
-) -> Option<Blame> {
+fn blame(receiver: &LegReport, at_far_edge: Reception, at_edge: Reception) -> Option<Blame> {
     let (party, history) = (receiver.leg.party, &receiver.history);
-    let mut in_all = at_party.unwrap_or(history.for_party.0).harm();
+    let mut in_all = receiver.at_party.unwrap_or(history.for_party.0).harm();
     // A party that has restarted knows nothing of what it missed before.
-    if at_party.is_some_and(|it| packets(it) + UNDER_WAY < packets(history.for_party.0)) {
+    if receiver.at_party.is_some_and(|it| packets(it) + UNDER_WAY < packets(history.for_party.0)) {
         in_all = in_all.max(history.for_party.0.harm());
     }
     // No edge sees the silence between a failed edge and its successor, so the last mile is not blamed for that.

@@ -200,8 +200,9 @@ impl Stream {
         let ticks = timestamp.wrapping_sub(self.timestamp).cast_signed();
         let is_mixed = (step > 0 && ticks < 0) || (step < 0 && ticks > 0);
         // Video that is not sent in the order of its frames is so too, but not by as much.
-        let is_far =
-            Span(u64::from(ticks.unsigned_abs()) * 1_000 / self.rate().unwrap_or(OPUS_KHZ)) >= RESTART;
+        let khz = self.rate().unwrap_or(VIDEO_KHZ);
+        let far = if khz < VIDEO_KHZ { RESTART } else { OLDEST_RESENT };
+        let is_far = Span(u64::from(ticks.unsigned_abs()) * 1_000 / khz) >= far;
         is_mixed && is_far && self.behind_since.is_none() && arrived >= self.arrived + PAUSE
     }
 
@@ -358,7 +359,7 @@ mod tests {
     fn slow_video_that_is_not_in_the_order_of_its_frames_has_not_waited() {
         let mut uplink = Uplink::default();
         for n in 0..50_u16 {
-            let frame = u32::from(n) + [3, 0, 0][usize::from(n % 3)];
+            let frame = u32::from(n) + if n % 8 == 0 { 8 } else { 0 };
             let packet =
                 [&[0x80, 96][..], &n.to_be_bytes(), &(frame * 18_000).to_be_bytes(), &[0; 4]].concat();
             let longest = Span::from_millis(u64::from(n) * 200);

@@ -4,7 +4,7 @@ stall: the uplink stalls for 1.5 s and catches up. KIND=b: video with B-frames. 
 slow: no fault. Video alone, at FPS frames a second, with B-frames. Control: none."""
 from rig import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
-KIND = E("KIND", "b")
+KIND, G = E("KIND", "b"), E("GROUP", 3)
 def ice_turn(p):
     handle = p.handle
     def h(data, at):
@@ -20,7 +20,7 @@ def source(p, fps, phase):
     def tick():
         n = next(count)
         if not p.is_ready(): return
-        if KIND == "b": [send(p, 96, (n if CONTROL else n + (2, -1, -1)[n % 3]) * 90000 // fps, 1000) for _ in "12"]
+        if KIND == "b": [send(p, 96, (n if CONTROL else n + (G - 1 if n % G == 0 else -1)) * 90000 // fps, 1000) for _ in "12"]
         else:
             if n % 10 in (2, 3, 4, 5) and not CONTROL: send(p, 101, n // 10 * 9600, 10)
             send(p, 111, n * 960, 60)

@@ -440,15 +440,11 @@ impl ClientSession {
     }
 
     fn detach(&mut self, cx: &mut Context, ending: Ending) {
-        if let Some(call_leg) = self.call_leg.as_mut().filter(|_| ending != Ending::Vanished) {
-            call_leg.hand_over(cx);
-        }
-        self.end_leg(cx, ending);
-    }
-
-    fn end_leg(&mut self, cx: &mut Context, ending: Ending) {
         if let Some(mut call_leg) = self.call_leg.take() {
             self.overheard = call_leg.contact.peer.map(Box::new);
+            if ending != Ending::Vanished {
+                call_leg.hand_over(cx);
+            }
             call_leg.end(cx, ending);
             call_leg.brief_successor(cx);
         }
@@ -517,8 +513,7 @@ impl ClientSession {
         if self.call_leg.is_some() {
             self.refuse(cx, reason);
         }
-        // The silence that follows is no fault of its last mile.
-        self.end_leg(cx, Ending::Left);
+        self.detach(cx, Ending::Vanished);
         self.close_port(cx);
         self.is_evicted = true;
         true

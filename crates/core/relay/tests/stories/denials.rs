@@ -248,6 +248,22 @@ fn the_end_of_a_denied_users_session_does_not_end_her_successors() {
     }
 }
 
+#[test]
+fn a_denial_that_is_undone_at_once_does_not_keep_a_later_user_from_the_leg() {
+    let mut world = three_sites(100.0);
+    let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+    let of = |user: &str| attack::with_ice(amended(&credential, |it| it.sub = Some(user.into())));
+    let (eve, _) = (world.browse(&of("eve")), world.browse(&attack::with_ice(for_bob)));
+    world.run(Span::from_secs(3));
+    let denied = Denied { users: [UserId::named("eve")].into(), ..Denied::default() };
+    world.reload(Directory { denied, ..(*world.directory).clone() });
+    deny(&mut world, Denied::default());
+    world.kill(eve);
+    let ada = world.browse(&of("ada"));
+    world.run(Span::from_secs(5));
+    assert!(world.browser(ada).heard[0] > 100);
+}
+
 /// Eve has not left, so each relay has last had a check from either of the two.
 #[test]
 fn a_denial_gives_a_leg_to_the_other_user_who_is_checking_for_it() {

@@ -48,6 +48,9 @@ fn a_cell_on_full_file_systems_says_so_hands_out_its_mail_and_recovers() {
 #[test]
 fn a_file_that_was_first_made_on_a_full_file_system_works_once_there_is_space() {
     let rig = on_small_disks();
+    // A file's name goes before its space is free. This keeps the reserve's from coming free after the last filling.
+    wait_until("the store to take its reserve", || inside(&rig, 0, "reserve").exists());
+    let _reserve = File::open(inside(&rig, 0, "reserve")).unwrap();
     let mut filler = File::create(inside(&rig, 0, "filler")).unwrap();
     let mut fill = || _ = std::io::copy(&mut std::io::repeat(1), &mut filler);
     fill();
