@@ -8,8 +8,8 @@ Status: partly mended
 
 **Cause.** The commands checked only that the secrets' files existed.
 
-**Fix.** A relay's status has fingerprints of its shared secrets. `join` and `fleet` ask up to 32 voters, and refuse a secret that most of those who say lack, or an `admin.key` that most refuse. `status` shows a relay whose secret most others lack.
+**Fix.** A relay's status has fingerprints of its shared secrets. `join` and `fleet` ask up to 32 voters, and refuse a secret that most of those who say lack, or an `admin.key` that most refuse. `status` shows a relay with a secret that most others lack, even beside one that they have: a tester found that it passed over a relay which still took the stolen one. `status SITE` compares only that site's relays.
 
 **What is left.** Nothing is noticed if no relay can be asked: without `--open-admin`, or while all are down. Relays of earlier versions show only an old `admin.key`. The directory could record the fingerprints, but no command takes part in a rotation, so none knows which are the present ones. That was not tried.
 
-**Tests.** `no_host_is_given_a_secret_that_has_been_rotated`, `the_status_shows_a_relay_that_has_missed_a_rotation` and `known_issue_a_rotation_is_not_noticed_if_no_relay_can_be_asked`; the cases `ops.py old-secrets` and `replace-with-old-secrets`.
+**Tests.** `no_host_is_given_a_secret_that_has_been_rotated`, `the_status_shows_a_relay_that_has_missed_a_rotation`, `the_status_shows_a_relay_that_still_takes_an_old_secret` and `known_issue_a_rotation_is_not_noticed_if_no_relay_can_be_asked`; the cases `ops.py old-secrets` and `replace-with-old-secrets`, and `undoing.py missed-last-step`.

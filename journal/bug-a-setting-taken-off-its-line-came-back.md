@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** Any unpublished setting was taken for one that `--lanes` or `--relay-mbps` had given.
 
-**Fix.** `hosts.applied` notes whether the line itself said it. If so, it is forgotten when the line is silent.
+**Fix.** `hosts.applied` notes whether the line itself said it. If so, it is forgotten when the line and the options are silent.
 
 **Tests.** `a_setting_that_is_taken_off_its_line_is_not_made_again`; the cases `ops.py taken-off` and `stuck-conflict`.

@@ -10,7 +10,7 @@ Status: partly mended
 
 **Fix.** Every site, a relay's own too, counts only while its LSAs arrive (`relay/src/spread.rs`). One whose relays are heard is allowed a second more, for a change of leader. That also bounds the time in which a link that is cut with a full queue is noticed, whatever its trunks say.
 
-**What is left.** A tester found that this rule cost the relays of a split site their leases, for up to half of the time: each LSA goes to just one of its leaders. So a relay that has lost a sibling counts the sites that it hears, as it used to. With both faults at once it can still miss a denial.
+**What is left.** A tester found that this rule cost the relays of a split site their leases, for up to half of the time: each LSA goes to just one of its leaders. So a relay that has lost a sibling counts the sites that it hears, as it used to. It can then still miss a denial, even if the sibling is only stopped or yet to be started (`undoing.py narrow-with-a-sibling`, expected to fail).
 So can a leader whose site has half of the voters, if only datagrams of 44 to 48 bytes reach it, since it always has its own LSA (`upkeep/narrow_leader_keeps_lease.py`, expected to fail). No fix has been tried for that. Relays of earlier versions keep the whole bug.
 
 **Cost.** A command waits 5 s for relays that it does not reach, where it waited 4 s. A site that sends no LSA for 5 s has no votes towards a lease, which [can stop new calls](bug-a-starved-leader-stops-new-calls.md).

@@ -37,7 +37,9 @@ impl Whereabouts {
     /// That of the fleet whose directory is this `file`, with the relays at these `tunnels`.
     pub fn console_of(&self, file: String, tunnels: &[String]) -> Result<Console, Problem> {
         let secret = Console::secret(&self.directory(), self.token_file.as_deref())?;
-        Ok(Console::through(tunnels, Listing::parse(self.directory(), file)?, secret))
+        let listing =
+            Listing::parse(self.directory(), file)?.with_urls_of(&Listing::read(&self.directory())?);
+        Ok(Console::through(tunnels, listing, secret))
     }
 }
 

@@ -667,3 +667,15 @@ fn a_cell_whose_lines_are_taken_out_does_not_stay_in_the_draft_unnoticed() {
     fleet.run("fleet hosts");
     assert!(fleet.listing().directory.retiring.is_empty() && cells_of(&fleet, "london/2").is_empty());
 }
+
+#[test]
+fn a_setting_that_is_taken_off_its_line_gives_way_to_the_options() {
+    let options = "--lanes 2 --relay-mbps 500";
+    let fleet = plan(THREE, options);
+    let wanted = fleet.listing();
+    edit_hosts(&fleet, |hosts| hosts.replace("paris", "paris lanes=4 mbps=50"));
+    fleet.run(&format!("fleet hosts {options}"));
+    edit_hosts(&fleet, |_| THREE.into());
+    fleet.run(&format!("fleet hosts {options}"));
+    assert_eq!(fleet.listing(), wanted);
+}

@@ -84,3 +84,29 @@ fn the_status_has_the_relays_that_the_file_lacks() {
     let said = status();
     assert!(!said.status.success() && !String::from_utf8(said.stdout).unwrap().contains("rome/0"));
 }
+
+#[test]
+fn the_status_shows_a_relay_that_still_takes_an_old_secret() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
+    fs::write(fleet.file("rome/0", "old.key"), String::from(secrets::random())).unwrap();
+    let (config, files) = (fleet.file("rome/0", "relay.toml"), "fleet_secret_files = [");
+    let text = fs::read_to_string(&config).unwrap().replace(files, &format!("{files}\"old.key\", "));
+    fs::write(config, text).unwrap();
+    fleet.start();
+    eventually("it shows", || {
+        let said = String::from_utf8(fleet.attempt("status").stdout).unwrap();
+        said.contains("3 of 3") && said.find("its fleet.key is not") > said.find("rome/0")
+    });
+}
+
+#[test]
+fn a_relay_is_asked_at_the_files_url_whatever_has_been_published() {
+    let fleet = start(&["london"]);
+    copy_the_folder(&fleet, "old");
+    let url = fleet.url("london/0");
+    crate::amending::edit(&fleet, &url, &format!("http://{}:9400", ipv4().ip()));
+    fleet.run(&format!("publish --to {url}"));
+    let succeeds = |it| fleet.attempt(&format!("{it} --directory old/directory.toml")).status.success();
+    eventually("it is found", || succeeds("status"));
+    assert!(succeeds("deny --user eve --wait"));
+}

@@ -263,3 +263,14 @@ fn a_directory_is_waited_for_through_a_tunnel() {
     listing.write(&fleet.shared("directory.toml")).unwrap();
     assert!(fleet.run(&format!("publish --wait --to {url}")).contains("in force at 1 of 1"));
 }
+
+#[test]
+fn lanes_that_the_relays_still_run_are_published_again() {
+    let fleet = start(&["london", "paris", "rome"]);
+    fleet.run("fleet hosts --lanes 2");
+    fleet.run("publish --serial 2");
+    fleet.run("fleet hosts --lanes 1");
+    // It also fails while the relays have yet to catch up, which the lost trunks may delay.
+    let said = fleet.attempt("publish");
+    assert!(!String::from_utf8_lossy(&said.stderr).contains("other lanes"), "{said:?}");
+}

@@ -63,7 +63,7 @@ impl Console {
     }
 
     /// If the `reports` show a directory that is newer than the file at `path` and has other relays, goes by that one, and
-    /// says so. Tokens are sent to its URLs, so the key in `publisher.pub` must have signed it.
+    /// says so. Tokens are sent to the URLs of its new relays, so the key in `publisher.pub` must have signed it.
     pub fn catch_up(
         &mut self,
         path: &Path,
@@ -80,6 +80,7 @@ impl Console {
             let Some(file) = self.client(relay).and_then(fetch) else { continue };
             let is_signed = Signed::open(&file, key.as_slice()).is_ok_and(|it| it.version().serial >= serial);
             let Ok(newer) = Listing::parse(path, file) else { continue };
+            let newer = newer.with_urls_of(&self.listing);
             if newer.admin == self.listing.admin
                 && newer.directory.relays().eq(self.listing.directory.relays())
             {

@@ -29,13 +29,13 @@ impl Fingerprints {
         Self(used.map(|(file, it)| (file.into(), it.iter().map(|it| fingerprint(it)).collect())).collect())
     }
 
-    /// The files of which this relay has no secret that more than half of `all` have.
+    /// The files of which this relay has a secret that half or more of `all` lack.
     pub fn unshared<'a>(&'a self, all: &'a [&Report]) -> impl Iterator<Item = &'a str> {
         let is_shared = |file, it| {
             let (with, without) = tally(all.iter().filter_map(|report| report.secrets.has(file, it)));
             with > without
         };
-        let unshared = self.0.iter().filter(move |(file, own)| !own.iter().any(|it| is_shared(file, it)));
+        let unshared = self.0.iter().filter(move |(file, own)| !own.iter().all(|it| is_shared(file, it)));
         unshared.map(|(file, _)| file.as_str())
     }
 

@@ -149,10 +149,16 @@ impl Merge<'_> {
         match (id, line) {
             (Some(id), mut line) => {
                 let is_silent = |word: &str| host.words().all(|it| it.0 != word);
-                // What was taken off the line is left to the directory, though it was never published.
+                let is_given = |word: &str| match word {
+                    "lanes" => self.given.lanes.is_some(),
+                    "mbps" => self.given.relay_rate.is_some(),
+                    _ => false,
+                };
+                // What was taken off the line is left to the options, or else to the directory, though it was never published.
                 if let Some(Line { words, .. }) = &mut line {
-                    words
-                        .retain(|word, it| !(it.is_on_line && is_silent(word) && it.unpublished().is_some()));
+                    words.retain(|word, it| {
+                        is_given(word) || !(it.is_on_line && is_silent(word) && it.unpublished().is_some())
+                    });
                 }
                 let directory = &mut self.listing.directory;
                 let host = self.given.spelled_out(host, line.as_ref(), self.defaults[0]);

@@ -27,6 +27,18 @@ pub struct Listing {
 }
 
 impl Listing {
+    /// This, with the admin URLs of the operator's `own` file for the relays that that has. They may be tunnels, and a thief
+    /// of the publisher's key may have published others. A relay's token goes by its name, so this does too.
+    pub fn with_urls_of(mut self, own: &Self) -> Self {
+        for id in self.directory.relays() {
+            if let Some(known) = own.directory.relay_named(&self.directory.relay_name(id)) {
+                self.admin.remove(&id);
+                self.admin.extend(own.admin.get(&known).map(|url| (id, url.clone())));
+            }
+        }
+        self
+    }
+
     /// Reads and checks a directory file, but not its signature.
     pub fn read(path: &Path) -> Result<Self, Problem> {
         check::listing(&Document::read(path)?)

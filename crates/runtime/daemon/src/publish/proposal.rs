@@ -12,7 +12,7 @@ use wire::{Directory, Identity, PublicKey, RelayId};
 
 use super::voting::{Urls, Votes};
 use super::{Change, Confirmed, Edition, PATIENCE, Unreached, preamble, unconfirmed};
-use crate::admin::{Client, in_parallel};
+use crate::admin::{Client, Console, in_parallel};
 use crate::document::{self, Document};
 use crate::spread::lease::LEASE;
 use crate::{Listing, Problem};
@@ -131,7 +131,7 @@ impl<'a> Proposal<'a> {
         let next = base.amended(self.change, fleet)?.succeeding(&newest);
         if !overrules {
             keeps_cells(&newest.listing.directory, &next.listing.directory)?;
-            keeps_trunks(&newest.listing.directory, &next.listing.directory, &votes)?;
+            keeps_trunks(&newest.listing.directory, &next.listing.directory, &votes, self.path)?;
         }
         let voters = self.next_voters(&newest, &old_voters, &next, &votes);
         // A relay that is no longer listed has neither trunks nor a URL, so its vote must not be needed by then.
@@ -600,14 +600,23 @@ fn keeps_cells(old: &wire::Directory, next: &wire::Directory) -> Result<(), Prob
 }
 
 /// Refuses new lanes for several running relays. Each has no trunks until it restarts, and can't get ready without the others.
-fn keeps_trunks(old: &Directory, next: &Directory, votes: &Votes) -> Result<(), Problem> {
-    match crate::fleet::changed_lanes(old, next).filter(|id| votes.cast.contains_key(id)).count() {
+/// One that runs them already, as it says at its URL in the file at `path`, loses nothing.
+fn keeps_trunks(old: &Directory, next: &Directory, votes: &Votes, path: &Path) -> Result<(), Problem> {
+    let mut changed =
+        Vec::from_iter(crate::fleet::changed_lanes(old, next).filter(|id| votes.cast.contains_key(id)));
+    if changed.len() > 1
+        && let Ok(console) = Console::open(path, None)
+    {
+        let running = console.ask_each(changed.clone(), |relay| relay.status().ok().map(|it| it.lanes));
+        changed.retain(|&id| running.get(&id).copied().flatten() != next.member(id).map(|it| it.lanes));
+    }
+    match changed.len() {
         0 | 1 => Ok(()),
         count => Err(Problem::new(
             format!(
                 "nothing was published: {count} running relays would get other lanes, and lose all their trunks"
             ),
-            "set the lanes back, by `meshline fleet` as they were changed, and change one relay at a time as docs/lanes.md says",
+            "set the lanes back, by `meshline fleet` as they were changed, and change one relay at a time as docs/lanes.md says; if they run these lanes already, overrule this with --serial",
         )),
     }
 }

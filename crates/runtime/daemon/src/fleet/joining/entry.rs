@@ -22,6 +22,8 @@ pub(super) struct Entry<'a> {
     pub line: Option<Line>,
     /// The operator's file, whose unpublished relays keep their names, and its record.
     pub draft: (&'a Directory, &'a Record),
+    /// That file, for its admin URLs.
+    pub own: &'a Listing,
     /// The host's folder for the files that its relay writes.
     pub state: Option<&'a Path>,
     pub given: &'a Options,
@@ -99,7 +101,8 @@ impl Entry<'_> {
         defaults.make_secrets(&before, self.out).and_then(|()| defaults.check_secrets(self.out))?;
         // The relays are asked only before the first amendment.
         if self.given.asks_relays && self.outcome.borrow().is_none() {
-            before.check_rotation(fleet, self.out)?;
+            let listing = fleet.listing.clone().with_urls_of(self.own);
+            before.check_rotation(&Edition { listing, ..fleet.clone() }, self.out)?;
         }
         Ok((record, defaults))
     }
