@@ -125,4 +125,53 @@ def move_by_address(folder):
     return not ready(f),f"exit {d.returncode}, ready {ready(f)}"
 
 
+def line_to_option(folder):
+    """`mbps=200` is drafted on a line, and then given to all by --relay-mbps instead. A colleague denies; the file is fetched, as `publish` says. Control: it never was on the line."""
+    f=fleet(folder); o=office(f,"o"); h=f.folder/"hosts"; old=h.read_text()
+    CONTROL or h.write_text(old.replace("paris","paris mbps=200")); sh(f,"fleet","hosts"); h.write_text(old); sh(f,"fleet","hosts","--relay-mbps","200")
+    sh(o,"deny","--user","x"); sh(f,"publish"); (f.out/"directory.toml").write_text(f.get("london/0","/v1/directory")[1]); sh(f,"fleet","hosts"); sh(f,"publish")
+    r={n:it["mbps"] for n,it in listed(f).items()}
+    return set(r.values())!={200},r
+
+
+def second_fleet(folder):
+    """A new fleet, with new keys, is prepared for the hosts on which the old one still runs. A forgotten line is added. Control: the old one is stopped."""
+    f=fleet(folder); CONTROL and f.stop(*NAMES); g=Fleet(f.folder/"new",flags=f.flags); g.folder.mkdir(); g.hosts=dict(f.hosts); g.last=9; g.write(); g.add("rome/0"); d=g.write(check=False)
+    return d.returncode,d.said[:200]
+
+
+def one_upgraded(folder):
+    """Three relays of an earlier version have the new metrics.key, as has the folder. The one upgraded relay missed it. Control: it has it."""
+    f=Fleet(folder,flags=("--open-admin",)); [f.add(n) for n in NAMES]; f.write(); f.run("keygen","--kind","shared","n.key")
+    for h in [*map(f.home,NAMES[1-CONTROL:]),f.out]: shutil.copy(f.folder/"n.key",h/"metrics.key")
+    f.start(NAMES[0]); f.up(program=os.environ["LAST"]); f.add("rome/0"); d=f.write(check=False); s=sh(f,"status")
+    return d.returncode,d.said[:200]
+
+
+def many_joins(folder):
+    """100 hosts join at once while one voter is silent (control: none is). Takes 5 minutes."""
+    f=fleet(folder); CONTROL or f.running["dublin/0"].send_signal(signal.SIGSTOP)
+    enrol=spawn([NEW,"enrol","hosts","--listen","127.0.0.1:9401"],cwd=f.folder,stdout=subprocess.PIPE,stderr=subprocess.DEVNULL,text=True); w=enrol.stdout.readline().split()[2:4]; t=time.time()
+    P=[spawn([NEW,"join",*w,"--out",f.folder/f"j{i}",f"{f.network}.{60+i}",("rome","madrid","oslo","paris")[i%4]],stdout=subprocess.PIPE,stderr=subprocess.STDOUT,text=True) for i in range(100)]
+    R=[(p.communicate()[0][:250],p.returncode) for p in P]; t=time.time()-t; bad=[r for r in R if r[1]]; time.sleep(8)
+    return bad,f"{t:.0f} s; {len(bad)} joins failed {bad[:1]}; {len(listed(f))-4} are listed"
+
+
+def new_site_status(folder):
+    f=fleet(folder); o=office(f,"o"); f.add("madrid/0"); join(o,f"{f.hosts['madrid/0'][0]} madrid",f.folder/"on/madrid-0"); f.up("madrid/0")
+    c=[sh(f,*w).returncode for w in (["status"],["status","madrid"],["status","--json"][:1],["route","london","madrid"])]
+    return any(c),c
+
+
+def drop_cell(folder):
+    """A drafted cell is put off, and dropped by hand as the refusal says. Control: by fetching."""
+    f=fleet(folder); f.add_cell(1,"london"); f.add("london/2"); f.add("london/3"); f.write()
+    for n in f.stores(): del f.hosts[n]
+    say(f.write(check=False).said); t=(f.out/"directory.toml").read_text(); say(t[t.index("[[cell]]"):])
+    if CONTROL: (f.out/"directory.toml").write_text(f.get("london/0","/v1/directory")[1])
+    else: f.edit(lambda t:re.sub(r"(?m)^retiring = true\n","",re.sub(r"\[\[cell\]\]\nid = 1\n(.+\n)*","",t)))
+    sh(f,"fleet","hosts"); sh(f,"publish"); f.start("london/2","london/3"); time.sleep(9); sh(f,"status"); say(f.log("london/2")[-500:])
+    return "stores of cell 1" in sh(f,"status").said,ready(f)
+
+
 main(globals()[CASE.replace("-","_")])
