@@ -75,6 +75,10 @@ impl Agent {
             (None, None) => None,
         };
         let is_newcomers = newcomer.is_some_and(|it| self.sessions[it.slot].classifier.knows(packet));
+        // The party's own stream goes on from there, so it has added the other one.
+        if let Some((ssrc, _)) = known.map(|it| it.latest).filter(|_| is_near(step) && its_step.is_none()) {
+            self.sessions[slot].classifier.learn(&[ssrc]);
+        }
         if known.or(newcomer).is_some() {
             self.sessions[slot].newcomer = newcomer;
         }

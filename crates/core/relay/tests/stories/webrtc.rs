@@ -1323,6 +1323,31 @@ fn a_newcomer_that_follows_another_calls_media_does_not_pass_for_its_party() {
     }
 }
 
+/// Its edge is a standby of the call whose stream it passes on.
+#[test]
+fn a_party_that_adds_another_calls_stream_to_its_own_is_heard() {
+    let mut world = three_sites(100.0);
+    let (_, [party, other]) = call(&mut world, VideoRate::NONE);
+    let edge = edge_of(&mut world, party);
+    let source = loop {
+        let (_, [source, _]) = call(&mut world, VideoRate::NONE);
+        if edge_of(&mut world, source) != edge {
+            break source;
+        }
+    };
+    world.run(Span::from_secs(10));
+    let (mut packet, mut heard) = (next_audio(&mut world, source), 0);
+    world.browser(other).is_judged = false;
+    for n in 0..10_u16 {
+        world.tap = Some(Vec::new());
+        packet[2..8].copy_from_slice(&[&n.to_be_bytes()[..], &(u32::from(n) * 4_800).to_be_bytes()].concat());
+        world.inject(party, address(edge), &packet);
+        world.run(ms(100));
+        heard += world.tap.take().unwrap().iter().filter(|it| it.1 == other && it.2 == packet).count();
+    }
+    assert!(heard >= 9, "{heard} of 10");
+}
+
 /// Two calls use one SSRC, each with its own numbers, and a NAT gives one sender the other's port.
 #[test]
 fn two_calls_with_one_ssrc_are_told_apart_by_their_numbers() {

@@ -96,6 +96,7 @@ impl Wal {
     /// Has the log in `member_dir` forget all its snapshots, if it has every entry since the first, so that etcd can make a
     /// database from it alone. Returns whether it has.
     pub fn rewind(member_dir: &Path) -> io::Result<bool> {
+        finish_rewrite(member_dir)?;
         let is_whole = |wal: &Self| wal.locate(1).is_some() && wal.snapshots.iter().all(|it| it.term != 1);
         let Some(wal) = Self::read_records(member_dir)?.filter(is_whole) else { return Ok(false) };
         let member = wal.log.member;

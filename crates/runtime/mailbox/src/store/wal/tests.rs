@@ -155,6 +155,14 @@ fn a_log_outlives_a_crash_between_the_renames_of_its_rewriting() {
 }
 
 #[test]
+fn such_a_log_can_be_rewound_too() {
+    let disk = disk(vec![write(2, 6)], 0);
+    fs::rename(disk.path().join("wal"), disk.path().join("wal.new")).unwrap();
+    fs::create_dir(disk.path().join("wal.old")).unwrap();
+    assert!(Wal::rewind(disk.path()).unwrap());
+}
+
+#[test]
 fn a_log_of_two_files_is_still_linked_under_its_new_name() {
     let disk = disk(vec![], 0);
     let mut checksum = read(&disk).checksum;
