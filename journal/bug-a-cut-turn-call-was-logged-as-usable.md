@@ -1,6 +1,6 @@
 # A TURN call that outlived a long cut was logged as short and usable
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 
@@ -14,3 +14,5 @@ A TURN half that began after the known one had ended, in another incarnation, be
 **Cost.** Such a conversation has two records, as it was two calls of the overlay, and `trace` shows the later. The first can be [counted on both sides of the cut](bug-call-records.md).
 
 **Tests.** `a_call_that_a_long_cut_ends_is_blamed_on_the_overlay_and_the_next_has_its_own_record` (TURN stories), and `stock/early_records.py turn` among [the findings' cases](../tests/outside/findings/README.md).
+
+The part before a long cut is now always logged at both keepers, where it used to be in one call of four. `stock/early_records.py turn` overlooks that, so `stock/one_record.py turn` demands one record, and is expected to fail.

@@ -1,6 +1,6 @@
-# A fallback site admitted calls to a link that was full from their home
+# A fallback site admits calls to a link that is full from their home
 
-Status: partly mended
+Status: open
 
 **Found by** a tester.
 
@@ -9,11 +9,6 @@ It was admitted, just after another call had been refused, went home without a r
 
 **Cause.** The edge of a caller that is away asked only its own site's leader, whose ledger has only the direction towards the home. The caller's own media crosses the other.
 
-**Fix.** A new call already waits 0.4 s before that request. Meanwhile its edge asks the home's leader for the other direction, if that site can be reached (`ask_home_for_room` in `relay/edge/remote_access.rs`). A denial refuses the call.
-A grant is withdrawn at once, since it would be in the call's own way when that goes home. Silence is not waited for: a dead home is the usual reason to be away.
+**What was tried.** While a new call waits its 0.4 s, its edge asked the home's leader about the other direction. That mended this case. But a tester found that a call which rings bypassed it, that a denial stood after the link had emptied, so that calls were refused on an empty link, and that a party which joined again lost its video for 1.7 s. It was undone. Asking only once the other party is known has not been tried.
 
-**What it cost.** Three signals for each such party. A call whose other party is at a third site is refused too, though its home might have carried it by another link.
-
-**What is left,** by the code. It is a check, and no reservation. A call is still admitted if the answer is lost or takes over 0.4 s, or if others take the last room before it is [home](bug-no-way-home.md).
-
-**Tests.** `a_call_that_begins_away_from_home_needs_room_on_the_link_from_there` (relay stories), and the cases `stock/fallback_admits.py returns` and `new`. `known_issue_a_call_that_goes_home_finds_its_way_there_full` shows a way home that is full. No test shows a lost answer.
+**Tests.** Expected to fail: `known_issue_a_call_that_begins_away_from_home_needs_no_room_on_the_link_from_there`, `stock/fallback_admits.py` and `stock/waits.py fills`. `stock/waits.py stale` shows what the attempt broke.

@@ -26,7 +26,7 @@ And `through-the-lossy-relay` still ends with a ledger over its lowered capacity
 
 A later fix, for changes of rate away from home, had a caller that was denied the link offer what it held in exchange for its video. The leader had never granted that, and this world was overbooked on 8 seeds of 160, against none before.
 Without that offer it is on 2: seeds 134 and 148. On both, the trunk from the fallback site to the lossy relay is found good 0.7 or 0.8 s after the loss has ended. That is under the second after which its average is dropped.
-The link's capacity still stands at 6.7 or 7.5 Mbit/s of 9.8 five seconds later, which is that of 15 or 10% loss, and the callers who fled hold 8.2 or 8.3. Nobody is sent home, since that is judged by the full capacity. No call suffers on either seed. Dropping the average sooner has not been tried. The gap after the fault is now on seed 160, where it lasts 1.26 s. Seed 11 has one of 2.4 s, which begins just after the loss has ended.
+The link's capacity still stands at 6.7 or 7.5 Mbit/s of 9.8 five seconds later, which is that of 15 or 10% loss, and the callers who fled hold 8.2 or 8.3. Nobody is sent home, since that is judged by the full capacity. No call suffers on either seed. Dropping the average sooner has not been tried. The gap after the fault was then on seed 160, where it lasted 1.26 s. Seed 11 had one of 2.4 s, which begins just after the loss has ended.
 
 **Tests.** `what_is_sent_to_a_caller_from_another_site_is_counted_once`, `callers_go_home_at_once_if_they_overbook_the_site_that_they_fled_to` and `backups_that_no_longer_fit_on_a_lossy_link_are_revoked`,
 in `sim/tests/found/admission.rs`. `a_link_that_was_lossy_gets_its_capacity_back` is in `sim/tests/degraded`. Beside it, `known_issue_a_link_that_was_lossy_stays_overbooked` and `known_issue_video_has_a_gap_seconds_after_…` are expected to fail.

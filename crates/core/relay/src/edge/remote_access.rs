@@ -43,8 +43,6 @@ pub(super) struct RemoteAccess {
     /// The request for a higher rate than was granted, and whether it has been denied.
     growth: Option<(ReservationRequest, bool)>,
     next_request: Instant,
-    /// The question to the home site's leader whether the other direction has room for a new call, once it is asked.
-    from_home: Option<ReservationRequest>,
     pub place: PlaceAtHome,
 }
 
@@ -117,14 +115,7 @@ impl RemoteAccess {
         let request =
             ReservationRequest { leg: pass.leg, attempt: ATTEMPT, route, stream, back: None, requester };
         let place = PlaceAtHome::new(cx.now, home, admission);
-        Some(Box::new(Self {
-            request,
-            tenure: Tenure::Awaited,
-            growth: None,
-            next_request,
-            from_home: None,
-            place,
-        }))
+        Some(Box::new(Self { request, tenure: Tenure::Awaited, growth: None, next_request, place }))
     }
 }
 
@@ -132,7 +123,6 @@ impl CallLeg {
     /// Requests bandwidth on the link to the home site when that is due, or gives up video if the link is congested.
     pub fn seek_remote_access(&mut self, cx: &mut Context) {
         self.resize_remote_access(cx);
-        self.ask_home_for_room(cx);
         let Some(remote_access) = &mut self.remote_access else { return };
         let access = cx.neighbours.endpoint.quality(Peer::Access(self.id));
         if remote_access.request.video().is_some()
@@ -155,24 +145,6 @@ impl CallLeg {
         {
             remote_access.next_request = cx.now + REQUEST_AGAIN;
             cx.out.tell_leader(cx.view.me.site, Signal::ReservationRequest(request));
-        }
-    }
-
-    /// A new call's own media crosses the link from its home site, of which only that site's leader has the ledger. It is
-    /// asked while the call gives way, and not waited for, since it may be dead.
-    fn ask_home_for_room(&mut self, cx: &mut Context) {
-        let (home, video) = (self.pass.homes[0], self.video());
-        let is_new = self.awaits_remote_access().is_some_and(|at| cx.now < at) && self.route_state.is_none();
-        let Some(remote_access) = self.remote_access.as_mut().filter(|it| is_new && it.from_home.is_none())
-        else {
-            return;
-        };
-        let ReservationRequest { route, stream, .. } = remote_access.request;
-        if route.primary.sites().contains(&home) && cx.view.signal_paths().cost_to(home).is_some() {
-            let (route, stream) = (route.reversed(), Stream { video, ..stream });
-            let request = ReservationRequest { route, stream, ..remote_access.request };
-            remote_access.from_home = Some(request);
-            cx.out.tell_leader(home, Signal::ReservationRequest(request));
         }
     }
 
@@ -207,15 +179,6 @@ impl CallLeg {
         request: &ReservationRequest,
         is_granted: bool,
     ) {
-        if self.remote_access.as_ref().is_some_and(|it| it.from_home == Some(*request)) {
-            if is_granted {
-                // Nothing is kept, or it would be in the call's own way when that goes home.
-                cx.out.tell_leader(self.pass.homes[0], Signal::Withdraw(*request));
-            } else if self.stage == Stage::Waiting {
-                self.enter(cx, Stage::EdgeFull);
-            }
-            return;
-        }
         let is_ours = |it: &&mut RemoteAccess| {
             (it.request.attempt, it.request.route) == (request.attempt, request.route)
         };
