@@ -19,6 +19,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - In Firefox, a second edge that was killed 0.5 s after the first gave a gap of 1.5 s (seen once).
 
 **Stores**
+- `salvage` may still hang after one reset, if two logs end alike.
 - A store says `serving` up to 250 ms before it renews `held`. Killed in between, beside a witness that had failed, it once reported a loss that did not happen (seen).
 - A leader whose link dropped large packets once stalled all mail for 30 s (seen).
 - If the empty disk is the guest, and the host's disk is lost before their election, the copy and a lagging third log may show no loss.
@@ -34,6 +35,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - A proxy of `857a11e` takes a date that was brought back for a restore, and would raise it again.
 
 **Relays**
+- A site of six that was cut in halves admitted no call to another site (seen).
 - A stand-in keeper forgets a returned half when it restarts. A keeper restores only about 8,192 whole records.
 - Rolling restarts beside relays of `072be367` lost one record in each of two runs (seen). A pause of every relay for 35 s is blamed on a last mile (seen).
 - A WebRTC party with a stale ticket that counts as returning may never be admitted.
@@ -62,6 +64,7 @@ One that is shown on real processes gets [a case](../tests/outside/findings/READ
 - The watchdog does not watch the threads `turn-streams`, `tunnel` and `web`, or the acceptors.
 
 **The operator's tools**
+- `status` compares secrets in a time that grows with the square of the relays. While relays list two TURN secrets, an old folder gives a new host only the old one.
 - A relay's stored directory that is truncated is not written again, and counts as on disk (seen once). `deny` fails if a draft moves every admin URL (seen once).
 - An authority's file with a byte-order mark fails `--check` (seen). Denials count as `stranded`, which could page an operator.
 - No alert, and no line of `status`, shows databases that differ while all three stores serve.
