@@ -154,16 +154,26 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 **Open**
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
+- [A bridge that passes on another call's stream is silenced until its next check](bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A cell that is far beyond its quota hands out no mail](bug-a-cell-far-beyond-its-quota-hands-out-no-mail.md)
+- [A denial is blamed on its user's last mile](bug-a-denial-was-blamed-on-a-last-mile.md)
 - [A drain logs a WebRTC call whose parties are both away for a moment](bug-a-drain-logs-calls-that-go-on.md)
+- [A fallback site admits calls to a link that is full from their home](bug-a-fallback-site-admits-to-a-full-link.md)
+- [A fixed SSRC lets anyone guess a party's stream, and take its leg once it has left](bug-a-fixed-ssrc-lets-a-stranger-guess-a-stream.md)
+- [A home that is paused again and again stalls new calls at its fallback site](bug-a-flapping-home-stalls-new-calls.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
 - [Adding a site makes relays that have just started unready](bug-a-new-site-makes-young-relays-unready.md)
+- [A call whose party dials again from another home site can have no record](bug-a-redial-from-another-home-has-no-record.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A receiver that is run again after its end can hide an acknowledgement](bug-a-second-run-hides-an-acknowledgement.md)
+- [A split site loses its leases if most voters are at sites that it has no link to](bug-a-split-site-in-a-ring-loses-its-leases.md)
 - [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [A leader that can send only probes stops new calls wherever its site's votes are needed](bug-a-starved-leader-stops-new-calls.md)
+- [A store that once could not start keeps a cell with one garbled disk down](bug-a-store-that-once-could-not-start-keeps-a-cell-down.md)
+- [`publish --wait --to TUNNEL` fails in a fleet with `--open-admin`](bug-a-wait-through-a-tunnel-has-no-token.md)
+- [A process that joined while its cell was down supersedes a later one](bug-an-earlier-process-supersedes-a-later-one.md)
 - [After a new publisher's key, a relay without seeds that loses its state does not start](bug-an-empty-relay-after-a-new-publisher.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
@@ -172,9 +182,14 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [More than the excess leaves a congested link](bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](bug-news-too-slow-for-video.md)
 - [One slow disk stops the mail of a cell whose other two stores are healthy](bug-one-slow-disk-stops-a-cell.md)
+- [Video frames that are sent out of order can come late after a stall](bug-reordered-frames-come-late-after-a-stall.md)
 - [A failover's replayed audio holds up the video of other calls](bug-replayed-audio-held-up-video.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
+- [Slow clocks that are set right still hide a loss, if they differed or were very slow](bug-steps-of-unequal-clocks-are-not-followed.md)
+- [The check for rotated secrets can refuse right ones, and slows joins](bug-the-check-of-secrets-is-in-the-way.md)
+- [Two usable disks are set aside for a host that can't start](bug-two-disks-give-way-to-one-that-can-not-start.md)
 - [Two pages whose listeners answer can stop each other's messages](bug-two-pages-that-answer-stop-each-other.md)
+- [Two small faults of `status`](bug-two-small-faults-of-the-status.md)
 - [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
 - [After a loss of disks, two incarnations can't be put in order](bug-what-a-loss-of-disks-leaves-in-doubt.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
@@ -188,6 +203,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A call that had to give way after a failure lost its audio too](bug-a-call-that-gave-way-was-silent.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
 - [One relay in a crash loop stops new calls, even between other sites](bug-a-crash-loop-stops-new-calls.md)
+- [A TURN call that outlived a long cut was logged as short and usable](bug-a-cut-turn-call-was-logged-as-usable.md)
 - [A denied WebRTC party returned on another credential of its leg](bug-a-denied-party-returned-on-another-credential.md)
 - [A party whose address is in doubt can wait for its next check](bug-a-doubted-party-waits-for-its-check.md)
 - [A fall in a link's MTU was taken for congestion](bug-a-fall-in-mtu-was-taken-for-congestion.md)
@@ -250,6 +266,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
 - [Messages between two versions of the library are acknowledged and lost](bug-parties-of-two-versions.md)
 - [Pinned worlds broke promises while their tests passed](bug-pinned-worlds-break-promises.md)
+- [`publish` counted the old hosts of relays that it moved](bug-publish-counted-the-old-hosts-of-moved-relays.md)
+- [`publish` refused lanes that the relays already ran](bug-publish-refused-to-undo-lanes.md)
 - [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
 - [A rolling restart loses call records, and a party that joins again shortens one](bug-records-are-lost-or-shortened.md)
 - [Records blamed the overlay for a party that was offline](bug-records-blamed-the-overlay-for-an-absence.md)
@@ -321,7 +339,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A site that is cut off keeps a party whose other party is at a site with one link](bug-a-cut-off-hub-kept-its-party.md)
 - [`route` and the dashboard show a dead link as up, if the relay that they ask is cut off](bug-a-cut-off-relay-shows-dead-links-as-up.md)
 - [New calls at a site that has lost the other relays are refused for `capacity`](bug-a-cut-off-site-refuses-for-capacity.md)
-- [A TURN call that outlived a long cut was logged as short and usable](bug-a-cut-turn-call-was-logged-as-usable.md)
 - [A damaged mailbox file crashed its relay at every start](bug-a-damaged-file-crashed-its-relay.md)
 - [A key that was damaged under a running store hid a ledger](bug-a-damaged-key-under-a-running-store.md)
 - [A damaged lease on the leader expired mail on all three nodes](bug-a-damaged-lease.md)
@@ -332,7 +349,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A denial just after a hang-up was told to neither party](bug-a-denial-after-a-hang-up-was-not-told.md)
 - [Denying a user who has left locks her successor out of the call](bug-a-denial-locks-out-a-successor.md)
 - [`deny` published edits that were not ready](bug-a-denial-published-edits.md)
-- [A denial was blamed on its user's last mile](bug-a-denial-was-blamed-on-a-last-mile.md)
 - [The library reported the other party's denial as its hang-up](bug-a-denial-was-reported-as-a-hang-up.md)
 - [A message was acknowledged for a denied page that had left](bug-a-denied-page-whose-last-record-was-missed.md)
 - [A denied party attached again and again](bug-a-denied-party-attached-for-ever.md)
@@ -485,6 +501,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A sender that was there could not make up for what had expired](bug-a-sender-discarded-what-was-stored.md)
 - [After a hang-up, a sender gave up while receipts were coming](bug-a-sender-gave-up-amid-receipts.md)
 - [A setting that did not fit, or a hung disk, stopped denials](bug-a-setting-or-a-disk-stopped-denials.md)
+- [A setting that was taken off its line beat `--lanes` and `--relay-mbps`](bug-a-setting-taken-off-its-line-beat-the-options.md)
 - [A setting that was taken off its line was made again](bug-a-setting-taken-off-its-line-came-back.md)
 - [A page ended settled without recording its last message](bug-a-settled-page-repeated-a-message.md)
 - [On a Unix socket that is also an input, `connect` can repeat a message](bug-a-shared-socket-hides-its-readers-death.md)
@@ -529,6 +546,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A tab that woke was handed a message that a later tab had had](bug-a-tab-that-woke-repeated-a-message.md)
 - [A test cut a follower off before it could be cut off](bug-a-test-cut-a-follower-off-too-soon.md)
 - [A test of a damaged leader failed now and then](bug-a-test-of-a-damaged-leader-waited-for-one-store.md)
+- [A test of a full disk failed by chance](bug-a-test-of-a-full-disk-failed-by-chance.md)
 - [A test of the directory's spread failed by chance](bug-a-test-of-spreading-failed-by-chance.md)
 - [A token that was extended by over a day found no trace of earlier mail](bug-a-token-that-outlasts-its-mail.md)
 - [A token was good for up to 2 s after it expired](bug-a-token-was-good-for-two-more-seconds.md)
@@ -556,6 +574,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Calls were admitted, and then every packet was dropped as late](bug-admitted-into-silence.md)
 - [A call is admitted though its way back is known to be too slow](bug-admitted-though-the-way-back-is-too-slow.md)
 - [`AlreadyDelivered` can name an earlier message after a later one](bug-already-delivered-went-back.md)
+- [A stream that a WebRTC party added was taken for a newcomer's](bug-an-added-stream-was-taken-for-a-newcomers.md)
 - [A sound fleet raises `MeshlineLinkDown` for two sites that have no link](bug-an-alert-for-a-link-that-does-not-exist.md)
 - [`connect` printed a message twice into a file that was opened for appending](bug-an-appended-message-was-printed-twice.md)
 - [The echo of another sender let a second message come again](bug-an-echo-from-another-sender.md)
@@ -689,8 +708,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page that was party A, and had no track, never connected](bug-party-a-without-a-track.md)
 - [When a site's private network failed, its calls went silent and its mail was cut off](bug-private-network-fails.md)
 - [Proxies were certified by an authority that was not their cell's](bug-proxies-got-another-authoritys-certificates.md)
-- [`publish` counted the old hosts of relays that it moved](bug-publish-counted-the-old-hosts-of-moved-relays.md)
 - [`publish --to` was refused by a relay whose directory was never confirmed](bug-publish-to-was-refused.md)
+- [Published admin URLs replaced the operator's own](bug-published-urls-replaced-the-operators.md)
 - [`quality` and `over_rate` give untrue figures](bug-quality-and-over-rate-are-untrue.md)
 - [`quality` reported no loss for an outage](bug-quality-hid-an-outage.md)
 - [`quality` left out packets that grew late inside the library](bug-quality-left-out-late-packets.md)
@@ -754,6 +773,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Two replaced incarnations went on talking to each other](bug-two-replaced-incarnations-talk-on.md)
 - [Two runs of `connect` that shared a pipe lost a message](bug-two-runs-shared-a-pipe.md)
 - [In a fleet of two sites, a cut of their link silences every call](bug-two-sites-stay-silent-when-their-link-is-cut.md)
+- [Two sites that were put back in the order in which they left lost their link](bug-two-sites-that-were-put-back-lost-their-link.md)
 - [Two hosts of a test drew the same port](bug-two-test-hosts-drew-one-port.md)
 - [Half-way through an upgrade, one damaged database keeps the cell down](bug-two-versions-wait-for-an-unfit-host.md)
 - [Offers that nobody answered went ahead of media without end](bug-unanswered-offers-went-ahead-of-media.md)
