@@ -2,7 +2,7 @@
 
 use std::ffi::CStr;
 use std::fs::{File, Metadata};
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
@@ -90,6 +90,13 @@ impl Output {
     /// Its size, if it is an ordinary file.
     pub fn size(&self) -> Option<u64> {
         self.file.metadata().ok().filter(Metadata::is_file).map(|it| it.len())
+    }
+
+    /// Where the next line will go, if it is an ordinary file. That is beyond its end if it was emptied under us.
+    pub fn place(&self) -> Option<u64> {
+        let size = self.size()?;
+        let appends = fcntl(&self.file, FcntlArg::F_GETFL).is_ok_and(|flags| flags & libc::O_APPEND != 0);
+        Some(if appends { size } else { size.max((&self.file).stream_position().unwrap_or(0)) })
     }
 
     /// A name by which it can be opened again.

@@ -47,7 +47,7 @@ struct Progress {
     printed: AtomicU64,
     /// The sender's message stream.
     origin: AtomicU64,
-    /// One more than the size of the output before the line, if that is a file; else 0.
+    /// One more than [`Output::place`] before the line, if the output is a file; else 0.
     place: AtomicU64,
     /// The incarnation that waits for the app to have the line; 0 once it has.
     pending: AtomicU64,
@@ -280,10 +280,10 @@ impl Printer {
     }
 
     fn write_recorded(&mut self, label: Label, line: &[u8]) -> io::Result<()> {
-        let (progress, len, size) = (self.progress, line.len() as u64, self.out.size());
+        let (progress, len, place) = (self.progress, line.len() as u64, self.out.place());
         progress.len.store(0, SeqCst);
         self.unread.begin(line);
-        let path = size.and_then(|_| fs::read_link(self.out.link()).ok()).unwrap_or_default();
+        let path = place.and_then(|_| fs::read_link(self.out.link()).ok()).unwrap_or_default();
         let path = path.as_os_str().as_bytes().iter().chain([&0]);
         progress.path.iter().zip(path).for_each(|(field, &byte)| field.store(byte, SeqCst));
         for (field, value) in [
@@ -292,7 +292,7 @@ impl Printer {
             (&progress.origin, label.origin.into()),
             (&progress.fingerprint, fingerprint(line)),
             (&progress.printed, 0),
-            (&progress.place, size.map_or(0, |size| size + 1)),
+            (&progress.place, place.map_or(0, |place| place + 1)),
             (&progress.output, self.out.identity()),
             (&progress.len, len),
         ] {
@@ -301,7 +301,7 @@ impl Printer {
         // `sendfile` does not support every kind of output. The rest is written normally, which reports any real
         // failure. Nor is it for a file: unlike `write` it does not lock the offset, so runs that share that would overwrite
         // each other's lines.
-        if size.is_some() || self.send(line).is_err() || !progress.is_written() {
+        if place.is_some() || self.send(line).is_err() || !progress.is_written() {
             self.unread.writes.store(0, SeqCst);
         }
         self.out.write(&line[progress.printed.load(SeqCst) as usize..])?;
@@ -421,6 +421,24 @@ mod tests {
             first.progress.settle(&first.out, first.unread, first.incarnation);
             out.set_len(0).unwrap();
             assert_eq!(incarnation(folder.path(), &out, Some(1)).unrecorded(), unrecorded, "{kept:?}");
+        }
+    }
+
+    #[test]
+    fn a_line_is_found_in_a_file_that_was_emptied_before_it() {
+        for (appends, is_watched) in [(false, false), (false, true), (true, false), (true, true)] {
+            let folder = tempfile::tempdir().unwrap();
+            let out = if appends { appended(folder.path()) } else { tempfile::tempfile().unwrap() };
+            let mut first = incarnation(folder.path(), &out, None);
+            first.deliver_once(label(7, 1), b"one\n").unwrap();
+            out.set_len(0).unwrap();
+            first.write_recorded(label(7, 2), b"two\n").unwrap();
+            first.progress.printed.store(0, SeqCst);
+            if is_watched {
+                first.progress.settle(&first.out, first.unread, first.incarnation);
+                out.set_len(0).unwrap();
+            }
+            assert_eq!(incarnation(folder.path(), &out, Some(1)).unrecorded(), Some(2));
         }
     }
 

@@ -678,9 +678,13 @@ impl Control {
 
     fn own_goodbye(&self, stream: Slot) -> Option<Goodbye> {
         let after = slot::at(stream, self.outgoing.written.number - u64::from(self.outgoing.written.closed));
+        // A denial does not replace a hang-up that is on record, unless it may cut messages short.
+        let recorded = self.recorder.stored.as_ref().and_then(|it| it.goodbye);
+        let stays_plain =
+            self.is_denied() && after == stream && recorded.is_some_and(|it| it.refusal.is_none());
         self.goodbye.map(|refusal| Goodbye {
             after,
-            refusal,
+            refusal: refusal.filter(|_| !stays_plain),
             is_late: self.is_late,
             is_answer: self.is_answer,
         })
@@ -764,7 +768,7 @@ impl Control {
     }
 
     fn is_denied(&self) -> bool {
-        self.own_goodbye(0).is_some_and(|goodbye| goodbye.is_denial())
+        self.goodbye.flatten().is_some_and(|it| it.reason == wire::access::Reason::Denied)
     }
 
     /// Whether fragments can go to the mailbox, and somebody may come for them.

@@ -260,6 +260,25 @@ fn a_denial_is_not_reported_as_the_other_partys_hang_up() {
     }
 }
 
+#[test]
+fn a_hang_up_is_not_reported_as_a_denial_that_came_later() {
+    for is_away in [true, false] {
+        let mut world = with_state();
+        world.apps[B].caller.take_if(|_| is_away);
+        world.send(A, b"bye");
+        world.hang_up(A);
+        world.run(ms(10_000));
+        world.deny(A);
+        world.apps[A].disk = None;
+        for (party, reason) in [(A, EndReason::Refused), (B, EndReason::PeerHungUp)] {
+            world.join(party);
+            world.run(ms(10_000));
+            assert_eq!(world.apps[party].ended().map(|it| (it.reason, it.settled)), Some((reason, true)));
+        }
+        assert_eq!(world.apps[B].messages().len(), 1);
+    }
+}
+
 /// Both parties keep their state, and have been talking.
 fn with_state() -> World {
     let mut world = World::new(2, true, 1);
