@@ -163,13 +163,16 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A home that is paused again and again stalls new calls at its fallback site](bug-a-flapping-home-stalls-new-calls.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
+- [A long line is taken for another writer, and comes again](bug-a-long-line-is-taken-for-another-writer.md)
 - [Adding a site makes relays that have just started unready](bug-a-new-site-makes-young-relays-unready.md)
 - [A call whose party dials again from another home site can have no record](bug-a-redial-from-another-home-has-no-record.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
+- [With one file, a second run calls the other party's denial a hang-up](bug-a-second-run-forgets-a-denial.md)
 - [A receiver that is run again after its end can hide an acknowledgement](bug-a-second-run-hides-an-acknowledgement.md)
 - [A split site loses its leases if most voters are at sites that it has no link to](bug-a-split-site-in-a-ring-loses-its-leases.md)
 - [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
+- [A standby renews a page's voucher after its call has ended](bug-a-standby-renews-a-voucher-after-the-call.md)
 - [A leader that can send only probes stops new calls wherever its site's votes are needed](bug-a-starved-leader-stops-new-calls.md)
 - [A store that once could not start keeps a cell with one garbled disk down](bug-a-store-that-once-could-not-start-keeps-a-cell-down.md)
 - [`publish --wait --to TUNNEL` fails in a fleet with `--open-admin`](bug-a-wait-through-a-tunnel-has-no-token.md)
@@ -182,6 +185,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [More than the excess leaves a congested link](bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](bug-news-too-slow-for-video.md)
 - [One slow disk stops the mail of a cell whose other two stores are healthy](bug-one-slow-disk-stops-a-cell.md)
+- [Pages whose issuer was removed do not outlive a restart of the fleet](bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [Video frames that are sent out of order can come late after a stall](bug-reordered-frames-come-late-after-a-stall.md)
 - [A failover's replayed audio holds up the video of other calls](bug-replayed-audio-held-up-video.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
@@ -390,6 +394,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A page had a message acknowledged after the other had hung up and settled](bug-a-hang-up-on-a-piece-was-missed.md)
 - [A page's hang-up overtook the messages before it](bug-a-hang-up-overtook-a-pages-messages.md)
 - [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
+- [A call that had been hung up was reported as denied](bug-a-hang-up-was-reported-as-a-denial.md)
 - [A TURN client that had never met its peer reached the port's next owner](bug-a-hello-reached-a-ports-next-owner.md)
 - [A gate went on hiding its log, and acknowledged mail was lost with only one disk gone](bug-a-hidden-log-passed-for-an-empty-disk.md)
 - [A host was given another host's configuration](bug-a-host-got-anothers-configuration.md)
@@ -413,6 +418,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A leader that loses only a link's gateways stops the far site's new calls](bug-a-leader-without-its-gateways-ends-leases.md)
 - [A relay that was cut off just after its start had a lease without end](bug-a-lease-without-end.md)
 - [A promise that was left over stopped every denial in a slow fleet](bug-a-leftover-promise-stopped-every-denial.md)
+- [A kill repeated the first message in a file that had been emptied](bug-a-line-behind-a-hole-was-not-found.md)
 - [A line that was put back after a join removed its relay](bug-a-line-put-back-after-a-join.md)
 - [A line that was put back was told to delete its key](bug-a-line-that-was-put-back-was-told-to-delete-its-key.md)
 - [A listener whose answer found no room held up a page's messages](bug-a-listener-without-room-held-up-messages.md)
@@ -547,6 +553,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A test cut a follower off before it could be cut off](bug-a-test-cut-a-follower-off-too-soon.md)
 - [A test of a damaged leader failed now and then](bug-a-test-of-a-damaged-leader-waited-for-one-store.md)
 - [A test of a full disk failed by chance](bug-a-test-of-a-full-disk-failed-by-chance.md)
+- [A test of a paused party failed by chance](bug-a-test-of-a-paused-party-failed-by-chance.md)
 - [A test of the directory's spread failed by chance](bug-a-test-of-spreading-failed-by-chance.md)
 - [A token that was extended by over a day found no trace of earlier mail](bug-a-token-that-outlasts-its-mail.md)
 - [A token was good for up to 2 s after it expired](bug-a-token-was-good-for-two-more-seconds.md)

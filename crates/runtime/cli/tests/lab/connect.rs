@@ -217,6 +217,12 @@ fn what_waited_in_a_paused_party_is_dropped_and_counted() {
     for paused in [&a, &b] {
         a.reaches(&b, 0..400);
         signal("STOP", paused.process.0.id().into());
+        // The other threads run on until the one that was given the signal has had a turn.
+        eventually("all its threads to stop", || {
+            let threads = std::fs::read_dir(format!("/proc/{}/task", paused.process.0.id())).unwrap();
+            let mut states = threads.flatten().flat_map(|it| std::fs::read_to_string(it.path().join("stat")));
+            states.all(|it| it.contains(") T ")).then_some(())
+        });
         assert_eq!(a.ping(&b), None);
         signal("CONT", paused.process.0.id().into());
         assert!(b.socket.recv(&mut [0; 100]).is_err(), "a late packet came out");
