@@ -178,6 +178,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [`publish --wait --to TUNNEL` fails in a fleet with `--open-admin`](bug-a-wait-through-a-tunnel-has-no-token.md)
 - [A process that joined while its cell was down supersedes a later one](bug-an-earlier-process-supersedes-a-later-one.md)
 - [After a new publisher's key, a relay without seeds that loses its state does not start](bug-an-empty-relay-after-a-new-publisher.md)
+- [An old folder asks a relay that has moved at its old address](bug-an-old-folder-asks-a-moved-relay-at-its-old-address.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)

@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** [A stream that another call has named counts as a newcomer's](bug-a-newcomer-followed-another-calls-media.md) until the party's next check. Each packet of its own audio cleared that verdict, so a check seldom found one to lift.
 
-**Fix.** If the party's own stream goes on from that address, the other stream is its own too.
+**Fix.** If the party's own stream goes on from that address for half a second, the other stream is its own too. At first one packet was enough, and a tester found that one which a real newcomer had overtaken then crossed two calls for 14 s.
 
-**Tests.** `a_party_that_adds_another_calls_stream_to_its_own_is_heard`, and `stock/added.py`.
+**Tests.** `a_party_that_adds_another_calls_stream_to_its_own_is_heard`, `nor_does_it_if_it_overtakes_that_partys_last_packet`, `stock/added.py` and `stock/straggler.py`.

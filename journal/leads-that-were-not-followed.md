@@ -4,6 +4,7 @@ Testers noted these and had no time to show them. Each comes from reading the co
 One that is shown on real processes gets [a case](../tests/outside/findings/README.md) and an entry of its own.
 
 **Messages**
+- A party that hung up, was denied and is run again with its state takes 30 s to end (seen).
 - A party that resumes alone, with a stale ticket and an expired token, ends `lost` and not `expired` (seen once).
 - On a machine with over ten times the work that it had cores for, a record blamed a last mile for a gap of 0.24 s at a paused edge (`upkeep/each_fault.py pause`). That held with cores to spare.
 - An expired run without state may wait without end, while a live one renews its record for mail that it can't take.

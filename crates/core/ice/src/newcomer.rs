@@ -75,9 +75,13 @@ impl Agent {
             (None, None) => None,
         };
         let is_newcomers = newcomer.is_some_and(|it| self.sessions[it.slot].classifier.knows(packet));
-        // The party's own stream goes on from there, so it has added the other one.
+        // If the party's own stream goes on from there, it has added the other one. A few packets may only be overtaken.
         if let Some((ssrc, _)) = known.map(|it| it.latest).filter(|_| is_near(step) && its_step.is_none()) {
-            self.sessions[slot].classifier.learn(&[ssrc]);
+            let owner = &mut self.sessions[slot];
+            owner.adding.take_if(|it| it.0 != ssrc);
+            if now >= owner.adding.get_or_insert((ssrc, now)).1 + STOPPED {
+                owner.classifier.learn(&[ssrc]);
+            }
         }
         if known.or(newcomer).is_some() {
             self.sessions[slot].newcomer = newcomer;

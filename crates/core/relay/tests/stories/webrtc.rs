@@ -1294,6 +1294,15 @@ fn known_issue_it_gets_none_if_the_other_party_has_just_changed_edge() {
 /// The newcomer follows the media that still comes to its new port, and so sends to a relay that is not its own edge.
 #[test]
 fn a_newcomer_that_follows_another_calls_media_does_not_pass_for_its_party() {
+    follow_another_calls_media(false);
+}
+
+#[test]
+fn nor_does_it_if_it_overtakes_that_partys_last_packet() {
+    follow_another_calls_media(true);
+}
+
+fn follow_another_calls_media(overtakes: bool) {
     let mut world = three_sites(100.0);
     let (_, [party, other]) = call(&mut world, VideoRate::NONE);
     let edge = edge_of(&mut world, party);
@@ -1305,6 +1314,7 @@ fn a_newcomer_that_follows_another_calls_media_does_not_pass_for_its_party() {
     };
     world.run(Span::from_secs(10));
     let mut packet = next_audio(&mut world, newcomer);
+    let last = overtakes.then(|| next_audio(&mut world, party));
     world.browser(other).is_judged = false;
     [party, newcomer].into_iter().for_each(|it| world.kill(it));
     let first = u16::from_be_bytes([packet[2] ^ 0x40, packet[3]]);
@@ -1312,6 +1322,10 @@ fn a_newcomer_that_follows_another_calls_media_does_not_pass_for_its_party() {
         world.tap = Some(Vec::new());
         packet[2..4].copy_from_slice(&first.wrapping_add(tick).to_be_bytes());
         world.inject(party, address(edge), &packet);
+        if let Some(mut last) = last.clone().filter(|_| tick == 5) {
+            last[2] ^= 0x40;
+            world.inject(party, address(edge), &last);
+        }
         world.run(ms(20));
         for (from, to, datagram) in world.tap.take().unwrap() {
             assert!(to != other || datagram != packet, "the newcomer is heard in another call");
@@ -1338,14 +1352,14 @@ fn a_party_that_adds_another_calls_stream_to_its_own_is_heard() {
     world.run(Span::from_secs(10));
     let (mut packet, mut heard) = (next_audio(&mut world, source), 0);
     world.browser(other).is_judged = false;
-    for n in 0..10_u16 {
+    for n in 0..20_u16 {
         world.tap = Some(Vec::new());
         packet[2..8].copy_from_slice(&[&n.to_be_bytes()[..], &(u32::from(n) * 4_800).to_be_bytes()].concat());
         world.inject(party, address(edge), &packet);
         world.run(ms(100));
         heard += world.tap.take().unwrap().iter().filter(|it| it.1 == other && it.2 == packet).count();
     }
-    assert!(heard >= 9, "{heard} of 10");
+    assert!(heard >= 13, "{heard} of 20");
 }
 
 /// Two calls use one SSRC, each with its own numbers, and a NAT gives one sender the other's port.
