@@ -175,6 +175,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A standby renews a page's voucher after its call has ended](bug-a-standby-renews-a-voucher-after-the-call.md)
 - [A leader that can send only probes stops new calls wherever its site's votes are needed](bug-a-starved-leader-stops-new-calls.md)
 - [A store that once could not start keeps a cell with one garbled disk down](bug-a-store-that-once-could-not-start-keeps-a-cell-down.md)
+- [A superseded process leaves its successor deaf for 2.3 s](bug-a-superseded-process-deafens-its-successor.md)
 - [`publish --wait --to TUNNEL` fails in a fleet with `--open-admin`](bug-a-wait-through-a-tunnel-has-no-token.md)
 - [A process that joined while its cell was down supersedes a later one](bug-an-earlier-process-supersedes-a-later-one.md)
 - [After a new publisher's key, a relay without seeds that loses its state does not start](bug-an-empty-relay-after-a-new-publisher.md)

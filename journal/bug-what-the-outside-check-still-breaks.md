@@ -164,3 +164,8 @@ At `8b2e0c2`, `control-chaos` was run once in the lab, on nine cores that were 4
 |---|---|---|---|---|
 | lab | 97.7% | 661 | 92,208, or 98.6% | 229 |
 | simulator | 99.6% | 203 | 92,157, or 98.7% | 122 |
+
+**A tester's own checker** judged 9,353 calls under 1,419 faults, of which 991 calls at `538d2a90`. With at most one bad disk no acknowledged message was lost, `delivered` and `settled` were true, and no packet came twice or from another call. These failures were not traced, and have no test:
+- With single faults, 11 of 1,102 calls had no record and 12 had two. With overlapping faults, 70 of 574 had none. Two long gaps were called usable.
+- Seven WebRTC packets came up to 477 ms old, and TURN over TCP twice delivered packets that were 3.7 s old.
+- One WebRTC call was still silent 11 s after all relays were killed during a cut. One party hung up without being told of a denial.
