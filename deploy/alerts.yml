@@ -1,4 +1,4 @@
-# Prometheus alert rules, for a scrape job named `meshline`. Each has a section in docs/runbook.md.
+# Prometheus alert rules, for a scrape job named `meshline`. Each has a section in docs/operate/runbook.md.
 # One relay or link down is only a warning, since calls route round it; what callers feel is a page.
 groups:
   - name: meshline

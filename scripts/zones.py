@@ -1,4 +1,4 @@
-"""The eight zones of docs/machines.md: their sites, and the round trips between them."""
+"""The eight zones of docs/test/machines.md: their sites, and the round trips between them."""
 import csv
 import pathlib
 

@@ -1,4 +1,4 @@
-// The etcd that scripts/build-etcd builds. The store accepts only tested versions: see docs/mailbox.md.
+// The etcd that scripts/build-etcd builds. The store accepts only tested versions: see docs/operate/mailbox.md.
 module meshline/etcd
 
 go 1.26.0

@@ -18,7 +18,7 @@ from plan import LINK_MBPS
 from timetable import MAYHEM_AT, POWER_SLACK_S, SURGE_AT, SURGE_STRUCK_AT, timetable
 from world import Fault, clock
 
-RESERVED_MBPS = {1: 0.086, 2: 1.74}  # By the number of a party's streams; from docs/sizing.md.
+RESERVED_MBPS = {1: 0.086, 2: 1.74}  # By the number of a party's streams; from docs/operate/sizing.md.
 PUNCTUAL_S = 0.25  # A step that began later than this was not the step of the timetable.
 FULL_AT = SURGE_AT + 10
 

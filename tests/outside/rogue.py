@@ -1,6 +1,6 @@
 """A caller of our own, which has a good token and then says whatever it likes. It needs Python's `cryptography`.
 
-docs/trunk.md and docs/protocol.md give its formats. The handshake's prologue, the keys and the order of fields are from the source.
+docs/design/trunk.md and docs/design/protocol.md give its formats. The handshake's prologue, the keys and the order of fields are from the source.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-// The age of the other party's audio, which only its receiver can know. See docs/pages.md.
+// The age of the other party's audio, which only its receiver can know. See docs/use/pages.md.
 
 const LIFETIME_MS = 400;
 

@@ -1,4 +1,4 @@
-// The edits of a session description. See docs/webrtc.md.
+// The edits of a session description. See docs/use/webrtc.md.
 
 /** Firefox must nominate an edge, and then stays with it. Every other browser has libwebrtc. */
 export const IS_FIREFOX = /\bFirefox\//.test(globalThis.navigator?.userAgent ?? "");

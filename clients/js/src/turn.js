@@ -1,4 +1,4 @@
-// For apps that use Meshline as a TURN server. See docs/turn.md.
+// For apps that use Meshline as a TURN server. See docs/use/turn.md.
 
 import { selectedCandidate, watchArrivals } from "./arrivals.js";
 import { LateFilter, lateFilter } from "./late.js";

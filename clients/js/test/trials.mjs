@@ -1,4 +1,4 @@
-// Measures the package in real browsers. It prints a line for each trial; docs/pages.md has results.
+// Measures the package in real browsers. It prints a line for each trial; docs/use/pages.md has results.
 //
 //     test/isolated node test/trials.mjs [--browser firefox] [--to sydney] [--age-s 60] [--trials 10] WHAT...
 //

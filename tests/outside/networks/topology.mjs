@@ -71,7 +71,7 @@ export class Topology {
   #relays = new Map();
   #calls = 0;
 
-  /** Sets a relay up at each of the `sites`, as docs/deploy.md says, and waits until all are ready. */
+  /** Sets a relay up at each of the `sites`, as docs/operate/deploy.md says, and waits until all are ready. */
   static async start({ sites, interfaces = ["eth0"] }) {
     const self = new Topology();
     process.on("exit", () => rmSync(self.folder, { recursive: true, force: true }));

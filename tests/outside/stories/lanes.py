@@ -18,7 +18,7 @@ async def give_lanes(fleet, lanes):
 
 
 async def mixed_lanes(testbed):
-    """Each relay fails in turn. Then London's change their lanes as docs/lanes.md says, under calls that must outlast that."""
+    """Each relay fails in turn. Then London's change their lanes as docs/design/lanes.md says, under calls that must outlast that."""
     async with testbed.fleet(sites=SITES) as (fleet, loadgen):
         await give_lanes(fleet, LANES)
         await fleet.start_all()

@@ -9,7 +9,7 @@ from judge import AFTERMATH_S, RECOVERY_S, harm
 SITES = ["london", "new-york", "toronto"]
 SURGE = 24
 CENSUS_S = 0.15  # For which the lab looks before it strikes.
-FIT = 11  # Video calls of 1.74 Mbit/s in the 20 that one failure leaves, on links and at relays alike (docs/sizing.md).
+FIT = 11  # Video calls of 1.74 Mbit/s in the 20 that one failure leaves, on links and at relays alike (docs/operate/sizing.md).
 
 
 async def surge(testbed, loadgen):

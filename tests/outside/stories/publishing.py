@@ -15,7 +15,7 @@ from stories.runbook import directory, unheard
 from world import Fault
 
 SITES = ["london", "paris", "amsterdam"]
-SPREAD_S = 10  # The aim of docs/directory.md, for a far larger fleet.
+SPREAD_S = 10  # The aim of docs/operate/directory.md, for a far larger fleet.
 ALONE_S = 35  # Longer than any timeout that the documents name.
 
 

@@ -63,7 +63,7 @@ def forgeries(token, other):
 
 
 def apart_from_pings(nat):
-    """What went up and what came down, less each ping and its one exact echo. A ping has no token, and anyone may send one (docs/trunk.md)."""
+    """What went up and what came down, less each ping and its one exact echo. A ping has no token, and anyone may send one (docs/design/trunk.md)."""
     pings = [data for data, _ in nat.up if data[5:] == b"ping"]
     echoes = collections.Counter(ping[1:5] + b"pong" for ping in pings)
     answers = collections.Counter(data[1:] for data in nat.down) - echoes

@@ -1,6 +1,6 @@
 // Both parties of a call, on any stock WebRTC stack. It runs in a page and in Node alike.
 
-/** All that an app must do to the other party's description. See docs/webrtc.md. */
+/** All that an app must do to the other party's description. See docs/use/webrtc.md. */
 export function throughMeshline({ type, sdp }, { ufrag, pwd, candidates }) {
   const lines = sdp.split("\r\n").flatMap((line) => {
     if (/^a=(candidate|end-of-candidates|ice-lite)/.test(line)) return [];

@@ -1,4 +1,4 @@
-//! The signed directory, and its spread from relay to relay. `docs/directory.md` has the design.
+//! The signed directory, and its spread from relay to relay. `docs/operate/directory.md` has the design.
 //!
 //! The directory is text, whose meaning is not this crate's concern. The operator's key signs a [`Head`], which holds a
 //! serial number and the root of a hash tree over that text. Each relay has a [`Replica`], which announces its head to

@@ -1,4 +1,4 @@
-//! Web pages, whose call control comes over a WebSocket. `docs/pages.md` has the protocol.
+//! Web pages, whose call control comes over a WebSocket. `docs/use/pages.md` has the protocol.
 //!
 //! The shell holds the sockets and checks their tokens. The relay keeps only the digest of an admitted page's token. It
 //! passes each request on, and gives what comes for a leg to the shell as an [`Event::Page`].

@@ -1,4 +1,4 @@
-//! The wire format of a datagram, as drawn in `docs/trunk.md`. Numbers are little-endian.
+//! The wire format of a datagram, as drawn in `docs/design/trunk.md`. Numbers are little-endian.
 
 use wire::{Instant, Malformed, Purpose, RelayId, SiteId, Span, Timestamp};
 

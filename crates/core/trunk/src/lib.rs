@@ -1,6 +1,6 @@
 //! One hop of the overlay, between two relays or between a caller and its edge.
 //!
-//! An [`Endpoint`] holds all the trunks of one machine. It has no socket or clock of its own. `docs/trunk.md` gives the
+//! An [`Endpoint`] holds all the trunks of one machine. It has no socket or clock of its own. `docs/design/trunk.md` gives the
 //! formats and rules.
 //!
 //! | to find | read |
@@ -88,7 +88,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        // See journal/detection-time-against-false-alarms.md.
+        // See journal/decisions/failover/detection-time-against-false-alarms.md.
         Self { repair: Repair::default(), margin: Span::from_millis(25) }
     }
 }

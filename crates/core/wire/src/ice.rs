@@ -1,4 +1,4 @@
-//! The part of a credential that a stock WebRTC client uses. `docs/webrtc.md` gives its exact form.
+//! The part of a credential that a stock WebRTC client uses. `docs/use/webrtc.md` gives its exact form.
 //!
 //! A token does not fit in an ICE ufrag, so the ufrag holds the claims, and the password is their
 //! HMAC. An edge works the password out from the ufrag of each check, and the check's signature proves both.

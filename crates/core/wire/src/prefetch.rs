@@ -2,7 +2,7 @@
 //!
 //! With thousands of callers, each one's state has left the cache by its next packet, and cache misses take most of a
 //! packet's time. The state is therefore prefetched for a batch of callers, in passes: each pass follows one more
-//! pointer than the last. Prefetching never changes a result. See journal/waiting-for-memory.md.
+//! pointer than the last. Prefetching never changes a result. See journal/decisions/speed/waiting-for-memory.md.
 
 use std::collections::VecDeque;
 

@@ -29,7 +29,7 @@ const LONGEST_COMPLAINT: usize = 600;
 #[derive(clap::Args)]
 #[command(
     after_help = "Reads one JSON object a line: {\"send\": \"text\"}, {\"send_base64\": \"CJYB\"}, {\"video_kbps\": 900} or {\"hangup\": true}. \
-    The end of input hangs up too. Prints one event a line; see docs/clients.md."
+    The end of input hangs up too. Prints one event a line; see docs/use/clients.md."
 )]
 pub struct Args {
     /// This party's credential, a JSON file

@@ -111,7 +111,7 @@ enum Command {
 fn main() -> ExitCode {
     let command = Command::parse();
     // The first touch of a huge page can stop a thread for long enough to be heard, above all in a virtual machine.
-    // Only the simulator can afford that. See journal/huge-pages-and-stalls.md.
+    // Only the simulator can afford that. See journal/decisions/speed/huge-pages-and-stalls.md.
     #[cfg(feature = "test-rigs")]
     let is_simulation = matches!(command, Command::Sim(_));
     #[cfg(not(feature = "test-rigs"))]

@@ -9,7 +9,7 @@ use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The store's configuration (see docs/mailbox.md)
+    /// The store's configuration (see docs/operate/mailbox.md)
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
 }

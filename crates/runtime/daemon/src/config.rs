@@ -130,7 +130,7 @@ impl Config {
     }
 
     pub(crate) fn parse(document: &Document) -> Result<Self, Problem> {
-        document.parse("docs/configuration.md")
+        document.parse("docs/operate/configuration.md")
     }
 
     /// Resolves relative paths against the folder of `file`.

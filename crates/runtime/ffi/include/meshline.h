@@ -1,4 +1,4 @@
-// Meshline's caller library; see docs/clients.md.
+// Meshline's caller library; see docs/use/clients.md.
 
 #ifndef MESHLINE_H
 #define MESHLINE_H

@@ -36,7 +36,7 @@ fn is_heard(sender: &Call, receiver: &Call, packet: &[u8], patience: Duration) -
     false
 }
 
-/// See `journal/bug-a-restart-waits-for-the-disk.md`.
+/// See `journal/bugs/call-control/bug-a-restart-waits-for-the-disk.md`.
 #[test]
 #[should_panic(expected = "media does not wait for a sync")]
 fn known_issue_a_party_that_restarts_is_not_heard_until_its_disk_has_synced() {

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! At Meshline's edges the parties use the library, ICE or TURN. The same `talk` drives them all and checks every
-//! packet. `docs/performance.md` has the figures.
+//! packet. `docs/test/performance.md` has the figures.
 
 mod callers;
 mod coturn;

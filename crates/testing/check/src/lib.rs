@@ -2,7 +2,7 @@
 //! nothing that they report about themselves.
 //!
 //! While a run lasts, each party writes a [`PartyRecord`] onto a [`Recorder`], and the shell fills in a [`Run`].
-//! Afterwards [`judge`] turns them into a [`Report`]. docs/reports.md gives the rules.
+//! Afterwards [`judge`] turns them into a [`Report`]. docs/test/reports.md gives the rules.
 
 mod judge;
 mod records;

@@ -7,7 +7,7 @@
 //!                               tunnels ─── meshline store (etcd)
 //! ```
 //!
-//! [`run`] plays a scenario and gives its report. [`Lab`] keeps a world up. `docs/lab.md` tells the rest.
+//! [`run`] plays a scenario and gives its report. [`Lab`] keeps a world up. `docs/test/lab.md` tells the rest.
 
 mod addresses;
 mod demo;

@@ -25,7 +25,7 @@ impl Error {
         let (problem, remedy) = match message.split_once(", expected ") {
             Some((problem, expected)) => (problem, format!("use {}", in_plain_words(expected))),
             None if message.starts_with("missing field") => (message, "add it to this table".into()),
-            None => (message, "correct the line; docs/scenarios.md describes the format".into()),
+            None => (message, "correct the line; docs/test/scenarios.md describes the format".into()),
         };
         let line = error.span().map(|span| line_at(text, span.start));
         Self { path: path.into(), line, problem: problem.replacen(" field ", " key ", 1), remedy }

@@ -1,6 +1,6 @@
 //! A scenario as it is written. Build one and print it to generate a scenario.
 
-#![expect(missing_docs, reason = "each field is the key of the same name in docs/scenarios.md")]
+#![expect(missing_docs, reason = "each field is the key of the same name in docs/test/scenarios.md")]
 
 use std::fmt;
 

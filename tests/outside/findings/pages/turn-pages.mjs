@@ -1,4 +1,4 @@
-// `failOverTurn` in Chromium, with `iceServers` as docs/turn.md writes them. Usage: node turn-pages.mjs CASE [--control]
+// `failOverTurn` in Chromium, with `iceServers` as docs/use/turn.md writes them. Usage: node turn-pages.mjs CASE [--control]
 import { createHmac } from "node:crypto";
 import fs from "node:fs";
 import { CASE, Fleet, Tab, chromium, isControl, log, main, need, sleep } from "./lib.mjs";

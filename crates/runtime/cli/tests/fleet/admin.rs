@@ -77,7 +77,7 @@ fn promtool_accepts_the_metrics_and_the_alerts_which_name_only_real_ones() {
 
     succeed(Command::new("promtool").args(["check", "rules"]).arg(repository("deploy/alerts.yml")));
     let alerts = fs::read_to_string(repository("deploy/alerts.yml")).unwrap();
-    let runbook = fs::read_to_string(repository("docs/runbook.md")).unwrap();
+    let runbook = fs::read_to_string(repository("docs/operate/runbook.md")).unwrap();
     for word in alerts.split(|fragment: char| !fragment.is_alphanumeric() && fragment != '_') {
         assert!(
             !word.starts_with("meshline_") || metrics.contains(&format!("# TYPE {word} ")),

@@ -1,4 +1,4 @@
-//! The changes of docs/runbook.md, made while a call goes on.
+//! The changes of docs/operate/runbook.md, made while a call goes on.
 
 use std::fs::{self, File};
 use std::io::Write;

@@ -1,4 +1,4 @@
-//! Real relay processes on loopback, set up and run as docs/deploy.md says, with real calls on them.
+//! Real relay processes on loopback, set up and run as docs/operate/deploy.md says, with real calls on them.
 
 mod admin;
 mod amending;

@@ -142,7 +142,7 @@ impl Page {
         for (values, totals) in series {
             for (name, count) in totals {
                 let family = families.entry(name).or_insert_with_key(|name| {
-                    let help = format!("The {layer} layer's `{name}` count; see docs/runbook.md.");
+                    let help = format!("The {layer} layer's `{name}` count; see docs/operate/runbook.md.");
                     let options = Opts::new(format!("meshline_{layer}_{name}_total"), help);
                     let family = IntCounterVec::new(options, labels).expect(VALID);
                     self.0.register(Box::new(family.clone())).expect(VALID);

@@ -69,7 +69,7 @@ impl Record {
             preamble::record(file).into_iter().map(|(key, it)| format!("{key} = {it}\n")).collect();
         toml::from_str(&text).map_err(|error| {
             let what = format!("the directory's `# fleet.` lines are wrong: {}", error.message());
-            Problem::new(what, "correct them; docs/directory.md describes them")
+            Problem::new(what, "correct them; docs/operate/directory.md describes them")
         })
     }
 

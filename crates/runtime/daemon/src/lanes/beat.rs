@@ -1,7 +1,7 @@
 //! Interrupt coalescing for a lane's thread: how long input accumulates between two turns of the event loop.
 //!
 //! A wake-up costs as much as several datagrams, and so does each half-empty bundle. A busy thread therefore polls at
-//! an interval, the beat, instead of waking for each datagram. See journal/what-a-packet-costs.md.
+//! an interval, the beat, instead of waking for each datagram. See journal/decisions/speed/what-a-packet-costs.md.
 
 use wire::{Instant, Span};
 

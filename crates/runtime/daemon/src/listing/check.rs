@@ -14,7 +14,7 @@ use crate::document::Document;
 const MBPS: std::ops::RangeInclusive<f64> = 1e-3..=1e9;
 
 pub fn listing(document: &Document) -> Result<Listing, Problem> {
-    let file: format::File = document.parse("docs/configuration.md")?;
+    let file: format::File = document.parse("docs/operate/configuration.md")?;
     if file.issuers.is_empty() {
         let remedy = "add the key that `meshline keygen --kind issuer` prints";
         return Err(document.problem("issuers", "with no issuer, no call can be placed", remedy));

@@ -616,7 +616,7 @@ fn keeps_trunks(old: &Directory, next: &Directory, votes: &Votes, path: &Path) -
             format!(
                 "nothing was published: {count} running relays would get other lanes, and lose all their trunks"
             ),
-            "set the lanes back, by `meshline fleet` as they were changed, and change one relay at a time as docs/lanes.md says; if they run these lanes already, overrule this with --serial",
+            "set the lanes back, by `meshline fleet` as they were changed, and change one relay at a time as docs/design/lanes.md says; if they run these lanes already, overrule this with --serial",
         )),
     }
 }

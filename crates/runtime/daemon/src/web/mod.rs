@@ -1,4 +1,4 @@
-//! Call control for web pages, over WebSockets (RFC 6455), on a thread of its own. See `docs/pages.md`.
+//! Call control for web pages, over WebSockets (RFC 6455), on a thread of its own. See `docs/use/pages.md`.
 //!
 //! - `socket`: one page's connection, from its token to its end
 //! - `paced`: the limit on the bytes that are read from it

@@ -1,6 +1,6 @@
 //! The keys of `report.json`. Times are in milliseconds, and a figure over nothing at all is `None`.
 
-#![expect(missing_docs, reason = "each field is the key of the same name in docs/reports.md")]
+#![expect(missing_docs, reason = "each field is the key of the same name in docs/test/reports.md")]
 
 use std::collections::BTreeMap;
 

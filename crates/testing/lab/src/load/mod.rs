@@ -2,7 +2,7 @@
 //!
 //! The hosts never talk to each other. Each works out the same [`Timetable`], agrees on time 0 by its wall
 //! clock, plays its own share of the parties, and watches its own share of the relays. The network and its
-//! faults are someone else's to impose. `docs/machines.md` tells the rest.
+//! faults are someone else's to impose. `docs/test/machines.md` tells the rest.
 
 pub mod netem;
 mod shard;

@@ -1,4 +1,4 @@
-//! The processor time that modelled media takes, at the prices in `docs/scale.md`.
+//! The processor time that modelled media takes, at the prices in `docs/test/scale.md`.
 
 use wire::{Span, VideoRate};
 

@@ -16,7 +16,7 @@ pub struct Costs {
 }
 
 impl Costs {
-    /// The costs of the real relay. `docs/scale.md` says how they were measured.
+    /// The costs of the real relay. `docs/test/scale.md` says how they were measured.
     pub const MEASURED: Self = Self {
         datagram: Span::from_micros(3),
         signal: Span::from_micros(6),

@@ -6,7 +6,7 @@ use check::Verdict;
 use relay::Policy;
 use scenario::{Atlas, Scenario};
 
-/// Recovery is not checked: after the restart, video takes up to 2.5 s to return (journal/a-stricter-judge.md).
+/// Recovery is not checked: after the restart, video takes up to 2.5 s to return (journal/decisions/testing/a-stricter-judge.md).
 #[test]
 fn a_trunk_that_has_carried_gigabytes_keeps_all_audio_through_a_restart_and_congestion() {
     let scenario = Scenario::parse(include_str!("gigabit.toml"), Path::new("gigabit"), Atlas::built_in());

@@ -1,22 +1,0 @@
-# Packets are late through a relay that first met their sender during a queue
-
-Status: mended, but for echoes that overtake media around a change of edge. For that no fix is possible.
-
-**Found by** a tester.
-
-**How it showed.** Two relays restarted while a WebRTC sender's uplink took 1 s. That drained, and seconds later it took 0.7 s. In 5 runs of 11, up to 7 packets came 0.7 s old. With random queues and crashes, 32 once came up to 1.34 s old.
-
-**Cause.** At the restarted relay `Path::shortest` includes the queue, so a stream begins with no wait above it. Later echoes lower `shortest`, but the stream's waits are not raised by as much. It then returns behind a smaller queue, and seems fresh.
-
-**Fix** (`wire/src/uplink.rs`, for WebRTC and TURN). When the least round trip falls, every stream's wait rises by as much. The next echoes cap it.
-
-We found two more such gaps. An overtaken packet was not dated until its stream's rate was known, as is so just after a change of edge. And when an uplink's delay ends at once, an echo can overtake
-slow packets, whose wait it then capped. Now an echo that is over 100 ms quicker than the last does not count, and by the next a newer packet has come, which dates the slow ones.
-
-**Cost.** A wait that is not real, as of timestamps that stood still, is forgiven one echo later if the echo before it met a queue.
-
-**What is left.** If the party changes its edge just then, the newer packets go elsewhere. The former edge gets only the slow ones, and quick echoes: in 3 of 12 stories with ten such senders each, a packet came late.
-A sender that has stayed, and whose timestamps stood still, sends the same packets and echoes at the same times. To drop them for both would silence that one for good.
-
-**Tests.** `nothing_is_late_through_a_relay_that_first_met_its_sender_in_a_queue` (relay stories), and `a_stream_has_waited_for_as_long_as_the_least_round_trip_falls` and the two after it (`wire/src/uplink.rs`).
-Among [the findings' cases](../tests/outside/findings/README.md): `stock/streams.py born-in-queue`. `known_issue_echoes_overtake_media_on_its_way_to_a_former_edge` is expected to fail.

@@ -1,17 +1,0 @@
-# After an issuer's removal, callers were slow to reach a relay of an earlier version
-
-Status: mended for other issuers and for failovers; open for a party that no relay answers
-
-**Found by** a tester.
-
-**How it showed.** An issuer that had signed nothing was removed, and relays were rolled back. A party that restarted was silent for 6 s, and a failover took 3 s.
-
-**Cause.** Every caller got [a voucher](bug-a-removed-issuers-call-is-lost.md), and showed it in the first two of every three hellos. An earlier version can't read those.
-
-**Fix.** An edge gives one only if the token's own issuer is gone. The caller shows it only once no relay has answered for 2.5 s. Until then an edge that has the call vouches for it.
-
-**Cost.** A call that needs its voucher comes back a few seconds later.
-
-**What is left.** A party that has a voucher, and has been offline for over 2.5 s, can take 5 s more to reach a relay of an earlier version. To try: send both forms of hello at once.
-
-**Tests.** `the_removal_of_another_issuer_draws_no_voucher` (relay). Expected to fail: `known_issue_a_party_with_a_voucher_is_slow_to_reach_an_earlier_relay`.

@@ -1,13 +1,0 @@
-# In an upgrade, a leader that stands aside leaves its site with none
-
-Status: mended
-
-**Found by** a tester.
-
-**How it showed.** Only the leader of a site of eight was upgraded, and it lost the site's gateways. Even calls inside the site were refused. It came with [the fix for such a leader](bug-a-leader-without-its-gateways-ends-leases.md).
-
-**Cause.** It ended its term, but its siblings ignored `Unfit` and went on following it.
-
-**Fix.** It stands aside only if [all its siblings heed that](bug-a-rollback-overbooked-a-link.md). Until they are upgraded it leads, as an earlier version would.
-
-**Tests.** `a_leader_does_not_stand_aside_for_a_relay_of_an_earlier_version`. Among [the findings' cases](../tests/outside/findings/README.md): `relays/unfit_in_upgrade.py`.

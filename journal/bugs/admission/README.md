@@ -1,0 +1,57 @@
+# Bugs: Admission
+
+## Open
+
+- [A fallback site admits calls to a link that is full from their home](bug-a-fallback-site-admits-to-a-full-link.md)
+- [A leader that can send only probes stops new calls wherever its site's votes are needed](bug-a-starved-leader-stops-new-calls.md)
+- [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
+
+## Partly mended
+
+- [A call that had to give way after a failure lost its audio too](bug-a-call-that-gave-way-was-silent.md)
+- [A relay that was losing packets admitted calls](bug-a-lossy-relay-admitted-calls.md)
+- [A WebRTC party that came back to its call was admitted to a full link](bug-a-returning-party-had-no-grant.md)
+- [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
+- [Callers from another site kept a ledger overbooked after the fault](bug-guests-overbook-a-site.md)
+- [Relays had no processor time for a dead sibling's calls](bug-no-time-for-a-dead-siblings-calls.md)
+- [A call that a fault had displaced did not get its video back](bug-no-way-home.md)
+- [Refused calls made admitted calls unusable](bug-refused-calls-spoil-admitted-ones.md)
+
+## No fix is possible
+
+- [A call that is admitted as a fault begins is degraded by it](bug-admitted-as-a-fault-begins.md)
+
+## Mended
+
+- [A claim on the way home could keep its own call out](bug-a-claim-kept-its-own-call-out.md)
+- [An edge that was cut off holds the bandwidth of calls that have moved or ended](bug-a-cut-off-edge-keeps-its-reservations.md)
+- [New calls at a site that has lost the other relays are refused for `capacity`](bug-a-cut-off-site-refuses-for-capacity.md)
+- [A link that flaps stops new calls on its site's other links](bug-a-flapping-link-stops-new-calls.md)
+- [A joint increase goes to one party only](bug-a-joint-increase-goes-to-one-party.md)
+- [A kept ticket could be renewed, and then used on a full link](bug-a-kept-ticket-is-renewed.md)
+- [A leader that knows only some reservations lets a full link be overbooked](bug-a-partial-list-overbooks-a-link.md)
+- [A rollback, or a crash during an upgrade, overbooks a full link](bug-a-rollback-overbooked-a-link.md)
+- [A leader that does not answer is never routed round](bug-a-silent-leader-is-not-routed-round.md)
+- [A slow stand-in and the returned leader both lead, and overbook a link](bug-a-slow-stand-in-overbooked-a-link.md)
+- [A stale ticket started a call that its token could not](bug-a-stale-ticket-started-a-call.md)
+- [A caller that missed its admission was sent away by a drain](bug-admitted-and-sent-away.md)
+- [A relay admitted a call between two spells of overload](bug-admitted-between-two-overloads.md)
+- [Calls were admitted, and then every packet was dropped as late](bug-admitted-into-silence.md)
+- [A call is admitted though its way back is known to be too slow](bug-admitted-though-the-way-back-is-too-slow.md)
+- [An increase is refused because the other direction is full](bug-an-increase-is-refused-for-the-other-direction.md)
+- [In an upgrade, a leader that stands aside leaves its site with none](bug-an-upgrade-left-a-site-without-a-leader.md)
+- [The bandwidth of a backup in use was lent again](bug-backups-lent-twice.md)
+- [A ledger stayed overbooked with backups that nobody revoked](bug-backups-that-nobody-revoked.md)
+- [A leader that had been cut off spread false link state](bug-cut-off-leader-spreads-false-link-state.md)
+- [A WebRTC party's former edges carried its media as if it were reserved](bug-former-edges-carried-unreserved-media.md)
+- [A call that had given way got its rank back at its next edge](bug-giving-way-was-forgotten.md)
+- [A call lost its video when it went home](bug-going-home-without-a-reservation.md)
+- [Ledgers held more than the running calls, 40 s after a link had flapped](bug-ledgers-hold-too-much-after-flaps.md)
+- [Media that keeps to the documents is over its reservation](bug-media-within-its-rate-is-over-its-reservation.md)
+- [Requests that came together were all refused](bug-requests-together-all-refused.md)
+- [A call without a reservation stayed on a path that was too slow](bug-stranded-on-a-slow-path.md)
+- [Up to twice as many calls were admitted as fit](bug-too-many-admitted.md)
+- [In a site of more than four relays, two leaders admit calls to a full link](bug-two-leaders-of-a-large-site-overbook.md)
+- [A call that had been denied its bandwidth sent full video again](bug-video-resumed-without-a-grant.md)
+
+<!-- Written by scripts/journal_index.py. -->

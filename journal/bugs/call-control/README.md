@@ -1,0 +1,104 @@
+# Bugs: Call control
+
+## Open
+
+- [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
+- [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
+- [With one file, a second run calls the other party's denial a hang-up](bug-a-second-run-forgets-a-denial.md)
+- [A receiver that is run again after its end can hide an acknowledgement](bug-a-second-run-hides-an-acknowledgement.md)
+- [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
+- [A superseded process leaves its successor deaf for 2.3 s](bug-a-superseded-process-deafens-its-successor.md)
+- [A process that joined while its cell was down supersedes a later one](bug-an-earlier-process-supersedes-a-later-one.md)
+- [After a loss of disks, two incarnations can't be put in order](bug-what-a-loss-of-disks-leaves-in-doubt.md)
+
+## Partly mended
+
+- [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
+- [A full mailbox hides a hang-up](bug-a-full-mailbox-hides-a-hang-up.md)
+- [Acknowledged messages came again when both parties lost their state](bug-both-parties-lose-their-receipts.md)
+- [One damaged copy made the former library's mail pass for another call's](bug-one-damaged-copy-passed-for-another-calls-mail.md)
+- [With one file, messages that were already fetched were dropped](bug-one-file-skipped-an-earlier-stream.md)
+- [Messages between two versions of the library are acknowledged and lost](bug-parties-of-two-versions.md)
+- [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
+- [A message can be acknowledged after its receiver has ended settled](bug-settled-is-not-final.md)
+- [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
+
+## No fix is possible
+
+- [Mail for a party that never returns is not delivered](bug-mail-for-a-party-that-never-returns.md)
+- [A receiver without state can get one message again](bug-one-message-comes-again.md)
+
+## Mended
+
+- [A party that resumed to a backlog was told `lost`](bug-a-backlog-ended-as-lost.md)
+- [A receiver with a backlog never caught up](bug-a-backlog-fed-itself.md)
+- [A sender took an earlier stream than the one it had asked for](bug-a-bid-for-a-stream-went-back.md)
+- [A call whose name had been used before was blocked, and still acknowledged](bug-a-calls-name-used-again.md)
+- [After a long power cut, stored messages were skipped](bug-a-cell-in-doubt-skipped-stored-mail.md)
+- [A denial just after a hang-up was told to neither party](bug-a-denial-after-a-hang-up-was-not-told.md)
+- [The library reported the other party's denial as its hang-up](bug-a-denial-was-reported-as-a-hang-up.md)
+- [A party that had joined without a record was taken for one that never had](bug-a-first-join-was-taken-for-no-join.md)
+- [A former state file was given up too early](bug-a-former-state-was-given-up-too-early.md)
+- [A denied party's goodbye waited behind another write](bug-a-goodbye-waited-behind-a-write.md)
+- [A call that was hung up ended as `lost`, and settled](bug-a-hang-up-ended-as-lost.md)
+- [A page had a message acknowledged after the other had hung up and settled](bug-a-hang-up-on-a-piece-was-missed.md)
+- [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
+- [A call that had been hung up was reported as denied](bug-a-hang-up-was-reported-as-a-denial.md)
+- [A restarted sender's messages overtook its earlier ones](bug-a-later-stream-overtook.md)
+- [A device that was left behind hung up the call](bug-a-lost-device-hung-up-the-call.md)
+- [A message inside a torn record could pass for the state](bug-a-message-passed-for-a-record.md)
+- [A party that has been started 1,024 times in a call is never heard again](bug-a-party-is-not-heard-after-1024-starts.md)
+- [Without a mailbox, a party that woke after three replacements was not heard](bug-a-party-that-wakes-is-not-heard.md)
+- [A receiver paused for 3 s in the middle of a backlog](bug-a-pause-in-a-backlog.md)
+- [A receipt was given before the app had the message](bug-a-receipt-before-the-app-had-the-message.md)
+- [Messages came again because a receipt named only the last writer](bug-a-receipt-named-only-the-last-writer.md)
+- [A receiver that found no record took itself for the first](bug-a-receiver-that-found-no-record-took-itself-for-the-first.md)
+- [A receiver that could not write its record was handed every message at once](bug-a-receiver-without-a-record-took-no-turns.md)
+- [A receiver without its latest state stuck, or started again](bug-a-receiver-without-state-stuck-or-started-again.md)
+- [A record that named the middle of a stream kept its reader fetching](bug-a-record-named-the-middle-of-a-stream.md)
+- [A message came again after its receiver had ended settled](bug-a-repeat-after-a-settled-end.md)
+- [After a restart, the wrong party was said to have hung up](bug-a-restart-forgot-who-hung-up.md)
+- [A sender that had resumed waited without end for a note that was lost](bug-a-resumed-sender-waited-for-a-lost-note.md)
+- [More than one message came again when the sender was replaced too](bug-a-second-repeat-when-both-restart.md)
+- [A sender that was there could not make up for what had expired](bug-a-sender-discarded-what-was-stored.md)
+- [After a hang-up, a sender gave up while receipts were coming](bug-a-sender-gave-up-amid-receipts.md)
+- [A state file kept an old ticket](bug-a-state-file-kept-an-old-ticket.md)
+- [A state file could be readable by others, or be a device](bug-a-state-file-kept-its-drafts-mode.md)
+- [One flipped bit rolled a state file back, and two processes could share one](bug-a-state-file-rolled-back-or-had-two-users.md)
+- [A state file that was cut short was taken for a sound one](bug-a-state-file-that-was-cut-short.md)
+- [A state file that was a link, or had a relative path, was written somewhere else](bug-a-state-file-was-written-elsewhere.md)
+- [A token that was extended by over a day found no trace of earlier mail](bug-a-token-that-outlasts-its-mail.md)
+- [After many restarts, a message was acknowledged and never sent](bug-a-writer-many-restarts-ago.md)
+- [After one party was denied, the other's messages were acknowledged for nobody](bug-acknowledged-after-a-denial.md)
+- [Messages were acknowledged after the receiver had left](bug-acknowledged-after-a-hang-up.md)
+- [A message was acknowledged after its first fragments had expired](bug-acknowledged-after-its-first-fragments-expired.md)
+- [`AlreadyDelivered` can name an earlier message after a later one](bug-already-delivered-went-back.md)
+- [The echo of another sender let a second message come again](bug-an-echo-from-another-sender.md)
+- [A goodbye that had expired passed for a lost message](bug-an-expired-goodbye-passed-for-a-message.md)
+- [Acknowledged mail could not be collected once the token had expired](bug-an-expired-token-could-not-collect.md)
+- [An expired token sends and hangs up, if it is run twice with its state](bug-an-expired-token-sends-in-its-second-run.md)
+- [An incarnation that missed the answer to its first write took the call back](bug-an-unheard-first-write-took-the-call-back.md)
+- [An old state that nobody had heard of was not found old](bug-an-unheard-state-is-not-found-old.md)
+- [Another call's mail kept acknowledged messages from being delivered](bug-another-calls-mail-held-up-messages.md)
+- [With one file, messages that a sender had carried over came again](bug-carried-messages-came-again-with-one-file.md)
+- [Messages were dropped, and the summary counted none](bug-dropped-messages-were-not-counted.md)
+- [Former mail behind much of another call's was lost](bug-former-mail-behind-another-calls-was-lost.md)
+- [Jitter on a last mile made long messages slow](bug-jitter-slowed-long-messages.md)
+- [The messages before a hang-up were given up after a short silence](bug-last-words-were-given-up.md)
+- [Messages that a cell had lost were called delivered](bug-lost-messages-were-called-delivered.md)
+- [Acknowledged mail expired while its token was good](bug-mail-expired-before-its-token.md)
+- [A state file filled its own disk, and messages stopped for good](bug-messages-stop-after-a-full-disk.md)
+- [A sender that carried nothing over was refused as if it had](bug-new-messages-counted-as-carried-over.md)
+- [Two parties' notes answered each other without end](bug-notes-answered-each-other.md)
+- [An app that resumed from old state sent its messages twice](bug-old-state-understates-what-was-sent.md)
+- [A sender with old state used its numbers again](bug-old-state-used-numbers-again.md)
+- [Several messages came again whose receipts no record had](bug-repeats-around-a-hang-up.md)
+- [A receiver asked for the one damaged copy again and again](bug-the-damaged-copy-was-asked-for-again.md)
+- [A party that joins again and its earlier process fight over the call](bug-two-incarnations-fight-over-the-media.md)
+- [Two incarnations with one tag wrote the same stream](bug-two-incarnations-with-one-tag.md)
+- [Two incarnations of a party both lived on](bug-two-live-incarnations.md)
+- [Two processes of one party were handed the same messages](bug-two-receivers-were-handed-the-same-messages.md)
+- [Two replaced incarnations went on talking to each other](bug-two-replaced-incarnations-talk-on.md)
+- [Former mail that could not be read held up later messages](bug-unreadable-former-mail-held-up-later-messages.md)
+
+<!-- Written by scripts/journal_index.py. -->

@@ -1,0 +1,13 @@
+# A reload took a new place for the directory, and wrote nothing there
+
+Status: mended
+
+**Found by** a tester.
+
+**How it showed.** Each relay's `directory` was pointed at an empty folder. `deny` said that all had the denial on disk. After a power cut the user was admitted.
+
+**Cause.** A relay remembered which version it had stored, and not where.
+
+**Fix.** When the path changes, it counts nothing as stored, and writes the directory and its promise there. Its proxies' marks [follow too](../mailbox/bug-a-mark-froze-when-its-directory-moved.md).
+
+**Tests.** `a_relay_whose_directory_is_moved_by_a_reload_keeps_its_denials` (fleet).

@@ -1,0 +1,105 @@
+# Bugs: Mailbox
+
+## Open
+
+- [A cell that is far beyond its quota hands out no mail](bug-a-cell-far-beyond-its-quota-hands-out-no-mail.md)
+- [A store that once could not start keeps a cell with one garbled disk down](bug-a-store-that-once-could-not-start-keeps-a-cell-down.md)
+- [One slow disk stops the mail of a cell whose other two stores are healthy](bug-one-slow-disk-stops-a-cell.md)
+- [Slow clocks that are set right still hide a loss, if they differed or were very slow](bug-steps-of-unequal-clocks-are-not-followed.md)
+- [Two usable disks are set aside for a host that can't start](bug-two-disks-give-way-to-one-that-can-not-start.md)
+
+## Partly mended
+
+- [One flipped bit overruled two sound logs, beside a store that had been off for long](bug-a-flipped-bit-overruled-two-sound-logs.md)
+- [A live backup makes sound stores report a loss](bug-a-live-backup-passes-for-a-restore.md)
+- [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
+- [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
+- [A store of the last version reports a loss that did not happen](bug-an-earlier-host-reports-a-false-loss.md)
+
+## No fix is possible
+
+- [A cell that has had two nodes down waits for all three](bug-a-cell-waits-for-all-three.md)
+- [Mail that was only on disks that are gone](bug-mail-on-disks-that-are-gone.md)
+
+## Mended
+
+- [After a restore from `tar` backups of running stores, new acknowledged mail was lost](bug-a-backup-of-running-stores-lost-later-mail.md)
+- [A new cell could be founded at the addresses of one in use](bug-a-cell-was-founded-on-another.md)
+- [The runbook took a cell out while its mail was still due](bug-a-cell-was-retired-before-its-mail.md)
+- [A cell whose lines had been taken out was published](bug-a-cell-without-lines-was-published.md)
+- [A copy of a damaged store stays, and the sound store freezes](bug-a-copy-of-a-damaged-store-stays.md)
+- [A crash amid the rewriting of a log made its disk pass for an empty one](bug-a-crash-amid-a-logs-rewriting-emptied-its-disk.md)
+- [A damaged mailbox file crashed its relay at every start](bug-a-damaged-file-crashed-its-relay.md)
+- [A key that was damaged under a running store hid a ledger](bug-a-damaged-key-under-a-running-store.md)
+- [A damaged lease on the leader expired mail on all three nodes](bug-a-damaged-lease.md)
+- [A damaged ledger is not replaced if its store sent a snapshot](bug-a-damaged-ledgers-store-sends-a-snapshot.md)
+- [One flipped bit in a stamp's key freezes a store, unseen](bug-a-damaged-stamp-freezes-a-store.md)
+- [A store whose etcd could not start took the last write with it](bug-a-damaged-stores-last-write-was-dropped.md)
+- [A disk from before a restore was deleted with the last copy of its mail](bug-a-disk-from-before-a-restore-was-deleted.md)
+- [A disk of another store kept a cell down, and nothing said why](bug-a-disk-of-another-store-kept-a-cell-down.md)
+- [A disk of unknown age passed for a fresh one](bug-a-disk-of-unknown-age-passed-for-fresh.md)
+- [After a failed run, a new cell "was retired"](bug-a-failed-run-retired-a-new-cell.md)
+- [A state could be confirmed as saved after its write had failed](bug-a-failed-sync-was-told-to-another.md)
+- [A mailbox file that was first made on a full disk never worked](bug-a-file-made-on-a-full-disk.md)
+- [A file that had filled its disk stayed full](bug-a-file-that-filled-its-disk-stayed-full.md)
+- [What filled a store's file system took its reserve too](bug-a-filler-took-the-reserve-too.md)
+- [One flipped bit in one database made the cell report a loss](bug-a-flipped-index-passed-for-a-loss.md)
+- [A flipped index overruled a sound disk, while the third store could not start](bug-a-flipped-index-won-beside-an-unfit-store.md)
+- [A witness that could not be written hid a restore](bug-a-frozen-witness-hid-a-restore.md)
+- [A cell beyond etcd's quota never came back from a long power cut](bug-a-full-cell-could-not-record-a-loss.md)
+- [A full cell might never expire its mail](bug-a-full-cell-may-not-expire-mail.md)
+- [A full cell that was restored answered no fetch](bug-a-full-cell-that-was-restored-answered-no-fetch.md)
+- [Messages came again because a full cell took no record](bug-a-full-cell-took-no-record.md)
+- [While the cell was down, a sender with a full window was never woken](bug-a-full-window-woke-nobody.md)
+- [A guest without a vote was tried after each second failure](bug-a-guest-without-a-vote-was-tried.md)
+- [A gate went on hiding its log, and acknowledged mail was lost with only one disk gone](bug-a-hidden-log-passed-for-an-empty-disk.md)
+- [A host stood down though its sound disk had the only copy](bug-a-host-stood-down-with-the-only-copy.md)
+- [One follower's hung disk stopped the whole cell](bug-a-hung-follower-stopped-its-cell.md)
+- [A jump of one store's clock deleted the cell's mail](bug-a-jump-of-one-clock-deleted-mail.md)
+- [Two who recorded a loss at once could leave the earlier time](bug-a-loss-could-be-backdated.md)
+- [A loss that was dated in the future spoiled every call until then](bug-a-loss-was-dated-in-the-future.md)
+- [A proxy's mark froze when a reload moved `directory`](bug-a-mark-froze-when-its-directory-moved.md)
+- [A new cell got the address that a store's name once had](bug-a-new-cell-got-a-names-old-address.md)
+- [A cell that was never published was taken for retired](bug-a-new-cell-was-taken-for-retired.md)
+- [A new proxy forgot its cell's limits](bug-a-new-proxy-forgot-its-cells-limits.md)
+- [A relay that was added again was a proxy without a mailbox](bug-a-proxy-that-was-added-again-had-no-mailbox.md)
+- [A proxy's wrong clock misdated the last use of a `memory_s`](bug-a-proxys-clock-misdated-the-memory.md)
+- [Rolling a proxy back made acknowledged mail undeliverable](bug-a-proxys-rollback-dropped-records.md)
+- [A quick loss was dated before a token that was 2 s ahead](bug-a-quick-loss-was-dated-too-early.md)
+- [A loss that was recorded was declared again](bug-a-recorded-loss-was-declared-again.md)
+- [A rejoin that etcd refused, and one lost disk, kept a cell down](bug-a-refused-learner-kept-a-cell-down.md)
+- [A restore into etcd's existing folder is not noticed](bug-a-restore-into-the-member-folder.md)
+- [A short power cut of young stores was reported as a loss](bug-a-short-power-cut-passed-for-a-restore.md)
+- [A snapshot of a damaged date or stamp passed for a loss](bug-a-snapshot-of-a-damaged-date-passed-for-a-loss.md)
+- [A snapshot copied a flipped bit, and the two copies outvoted the sound one](bug-a-snapshot-spread-damage.md)
+- [A sound store steps out for a damaged one](bug-a-sound-copy-gives-way-to-damage.md)
+- [An edge whose clock was stepped right hid that mail had expired](bug-a-stepped-clock-hid-expired-mail.md)
+- [A store that got a snapshot refuses all writes, and its proxies stay with it](bug-a-store-refuses-writes-after-a-snapshot.md)
+- [A store that had lost mail said that there was none](bug-a-store-that-lost-mail-said-nothing.md)
+- [A store that vanished during a TLS handshake was lost to its proxies for good](bug-a-store-that-vanished-in-a-handshake-was-lost-to-its-proxies.md)
+- [Files that were copied back within ten minutes passed for a power cut](bug-a-young-backup-passed-for-a-power-cut.md)
+- [One disk of a younger cell wiped the two sound ones](bug-a-younger-cells-disk-won.md)
+- [A cell went on answering `DiskFull` after its mail had expired](bug-an-emptied-cell-stayed-full.md)
+- [A proxy with an empty certificate authority passed `--check`, and started](bug-an-empty-authority-passed-the-check.md)
+- [An etcd that could not start for a while kept its cell down for good](bug-an-etcd-that-could-not-start-filled-the-room-aside.md)
+- [An upgrade from `84367a9` invented a loss](bug-an-upgrade-invented-a-loss.md)
+- [Adding or removing a site, a cell or a proxy stranded mail](bug-changing-the-fleet-stranded-mail.md)
+- [The default limits counted as not set](bug-default-limits-counted-as-unset.md)
+- [Four remedies for a cell that stays down did nothing as they were written](bug-four-remedies-did-nothing.md)
+- [A cell on full file systems gave no error, and no mail](bug-full-file-systems-gave-no-error.md)
+- [Later writes hid a restore from the proxies that remembered the cell](bug-later-writes-hid-a-restore.md)
+- [One user's mail passed for a database's meta page](bug-mail-passed-for-a-meta-page.md)
+- [A new call had no messages while the one-file mailbox was down](bug-new-calls-waited-for-one-file.md)
+- [One damaged database lost a later write, or kept the cell down](bug-one-damaged-database.md)
+- [One reset connection kept a cell down after a flipped index](bug-one-reset-kept-a-cell-down.md)
+- [One token could hold up other calls' mail](bug-one-token-held-up-the-mailbox.md)
+- [One token stopped a mailbox for everybody](bug-one-token-stops-a-mailbox.md)
+- [A relay with an old disk never caught up while a lower-numbered one was silent](bug-only-the-first-silent-neighbour-was-offered.md)
+- [Proxies were certified by an authority that was not their cell's](bug-proxies-got-another-authoritys-certificates.md)
+- [Raising `memory_s` hid a loss](bug-raising-the-memory-hid-a-loss.md)
+- [Setting two stores' clocks right invented a loss](bug-setting-clocks-right-invented-a-loss.md)
+- [After a long power cut the gate wiped both sound disks](bug-the-gate-wiped-sound-disks.md)
+- [The default mailbox acknowledged from one disk](bug-the-one-file-mailbox-acknowledged.md)
+- [Half-way through an upgrade, one damaged database keeps the cell down](bug-two-versions-wait-for-an-unfit-host.md)
+
+<!-- Written by scripts/journal_index.py. -->

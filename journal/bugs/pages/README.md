@@ -1,0 +1,88 @@
+# Bugs: Pages
+
+## Open
+
+- [A standby renews a page's voucher after its call has ended](bug-a-standby-renews-a-voucher-after-the-call.md)
+- [Pages whose issuer was removed do not outlive a restart of the fleet](bug-pages-without-their-issuer-die-with-the-fleet.md)
+- [Two pages whose listeners answer can stop each other's messages](bug-two-pages-that-answer-stop-each-other.md)
+
+## Partly mended
+
+- [A page with old storage sent its messages again to a new tab](bug-a-page-resent-to-a-new-tab.md)
+- [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
+- [With one file, the other page was not told of a denial](bug-a-page-was-not-told-of-a-denial.md)
+- [A TURN call in Firefox does not outlive an outage of 30 s](bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
+- [One word of an expired token ended a call for both pages](bug-an-expired-token-ended-a-pages-call.md)
+- [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
+- [Mail that a backup brought back reached a page after later messages](bug-mail-that-a-backup-brought-back-to-a-page.md)
+- [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
+
+## Mended
+
+- [A message was acknowledged for a denied page that had left](bug-a-denied-page-whose-last-record-was-missed.md)
+- [A dialog that was open for a minute ended a healthy call](bug-a-dialog-ended-a-call.md)
+- [In Firefox, a listener's dialog repeated one message and lost the next](bug-a-dialog-lost-a-message.md)
+- [A page whose storage was nearly full was handed a message twice](bug-a-full-storage-repeated-a-message.md)
+- [A page's hang-up overtook the messages before it](bug-a-hang-up-overtook-a-pages-messages.md)
+- [A listener whose answer found no room held up a page's messages](bug-a-listener-without-room-held-up-messages.md)
+- [Without its issuer, a call that was lost could not come back](bug-a-lost-call-was-taken-for-a-hang-up.md)
+- [A page that had been offline hung up a call that went on elsewhere](bug-a-lost-page-hung-up-a-live-call.md)
+- [A lost page never ended while the other sent messages](bug-a-lost-page-never-ended.md)
+- [A page that was lost gave a dropped message's number to a later one](bug-a-lost-page-reused-numbers.md)
+- [A new tab can name the wrong party as having hung up](bug-a-new-tab-names-the-wrong-party.md)
+- [A new tab stuck at a record that had expired](bug-a-new-tab-stuck-at-an-expired-record.md)
+- [A page was told `acked` for a message that was on no disk](bug-a-page-acknowledged-a-message-that-was-gone.md)
+- [An upgraded web app does not collect the mail of its earlier pages](bug-a-page-can-not-read-its-former-mail.md)
+- [A page flooded a thin line](bug-a-page-flooded-a-thin-line.md)
+- [With one proxy dead, a page gave up its last messages](bug-a-page-kept-asking-a-dead-proxy.md)
+- [After a long power cut, a new tab was handed every message again](bug-a-page-kept-no-records-in-a-cell-in-doubt.md)
+- [A web page opened no socket once its issuer was removed](bug-a-page-loses-its-sockets-with-its-issuer.md)
+- [A page gave a receipt for a message whose listener threw](bug-a-page-lost-a-message-whose-listener-threw.md)
+- [A page ran out of records for its receipts](bug-a-page-ran-out-of-records.md)
+- [The messages of many loads of a page came again](bug-a-page-repeated-the-messages-of-many-loads.md)
+- [A page repeated messages that a reload had carried over](bug-a-page-repeated-what-a-reload-carried-over.md)
+- [A page's `send` altered anything but a string](bug-a-page-sent-what-was-no-string.md)
+- [A page stayed on a relay that was cut off from the others](bug-a-page-stayed-on-a-relay-that-was-cut-off.md)
+- [A message was acknowledged for a page that had ended settled](bug-a-page-took-a-message-after-it-had-settled.md)
+- [A page's messages waited for ever after its cell was in doubt](bug-a-page-waited-for-a-lost-record.md)
+- [A page whose clock was behind had to join three times](bug-a-page-whose-clock-was-behind-joined-three-times.md)
+- [A page whose home site was removed never got its mail](bug-a-page-whose-home-was-removed.md)
+- [A page with an expired token sends, and can end a page that rings](bug-a-page-with-an-expired-token-sends.md)
+- [A party that moved to a device whose clock was behind was not heard for 8 s](bug-a-page-with-another-clock-was-not-heard.md)
+- [A page's socket was read at 800 Mbit/s](bug-a-pages-socket-was-not-paced.md)
+- [A page ended settled without recording its last message](bug-a-settled-page-repeated-a-message.md)
+- [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
+- [After one page had stopped its first transceiver, the other could not negotiate](bug-a-stopped-transceiver-ended-negotiation.md)
+- [A tab that woke overwrote a later tab's storage](bug-a-tab-that-woke-overwrote-the-storage.md)
+- [A tab that woke was handed a message that a later tab had had](bug-a-tab-that-woke-repeated-a-message.md)
+- [A voucher lets a call that has hung up be admitted again](bug-a-voucher-outlives-a-hang-up.md)
+- [After an issuer's removal, callers were slow to reach a relay of an earlier version](bug-a-voucher-shuts-out-an-earlier-relay.md)
+- [A tab with an expired token ended `superseded` at every load](bug-an-expired-tab-never-collected.md)
+- [A call of pages that had outlasted its token did not survive a restart of the whole fleet](bug-an-old-call-of-pages-died-with-the-fleet.md)
+- [Offers that crossed left two pages without their new tracks](bug-crossed-offers-lose-a-track.md)
+- [After Firefox had restarted ICE, a Chromium page could add no track](bug-firefox-changed-its-dtls-role.md)
+- [Firefox could stop watching its call for good](bug-firefox-stops-watching.md)
+- [Firefox stayed with a dead edge for up to 2 s after any restart of ICE](bug-firefox-waited-for-a-restart-that-was-over.md)
+- [Firefox never connected again after the other page's reload](bug-firefox-waits-at-the-wrong-edge.md)
+- [A page in Firefox that had been offline for 9 s was never heard again](bug-firefox-was-unheard-after-an-outage.md)
+- [Firefox stayed with a dead edge while the other party sent no audio](bug-firefox-without-audio.md)
+- [A page's later loads did not know how its call had ended](bug-later-loads-did-not-know-how-a-call-ended.md)
+- [The library was acknowledged for messages that a page can't read](bug-library-calls-a-page.md)
+- [One call's notes could get a link's new calls refused](bug-notes-filled-a-link.md)
+- [A page was acknowledged after the other had left or was denied](bug-page-acknowledged-after-the-end.md)
+- [A replaced tab was handed a message that its copy had had](bug-page-replaced-tab-handed-a-message.md)
+- [A page could not hang up with a full storage, and never ended without its peer](bug-page-that-can-not-end.md)
+- [A page waited for a mailbox that could tell it nothing](bug-page-waited-for-a-mailbox-in-vain.md)
+- [A page with an old state was acknowledged for messages that were dropped](bug-page-with-an-old-state.md)
+- [A page acknowledged a message that no listener had](bug-page-without-a-listener.md)
+- [A page without state never got what was acknowledged for it](bug-page-without-state.md)
+- [After a site had grown, two of its pages could not find each other](bug-pages-of-a-site-that-grew.md)
+- [A page that was party A, and had no track, never connected](bug-party-a-without-a-track.md)
+- [One call's tokens piled up WebSockets](bug-replaced-sockets-pile-up.md)
+- [Replacing hosts, or changing their addresses, ends the calls that are under way](bug-replacing-hosts-ends-their-calls.md)
+- [The other party could fill a page's storage, and crash its tab](bug-the-other-party-filled-a-pages-storage.md)
+- [The spare connection went on sending a microphone that was muted](bug-the-spare-sent-a-muted-microphone.md)
+- [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)
+- [Two tabs that were opened together after expiry were handed the same message](bug-two-late-tabs-had-the-same-message.md)
+
+<!-- Written by scripts/journal_index.py. -->

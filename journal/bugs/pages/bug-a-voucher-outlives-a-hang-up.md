@@ -1,0 +1,15 @@
+# A voucher lets a call that has hung up be admitted again
+
+Status: mended, unless its edges restart
+
+**Found by** a tester.
+
+**How it showed.** A call's issuer was removed, and it hung up. 75 s later both parties started from copies of their state files, and were admitted. Their tokens should have been void.
+
+**Cause.** [A voucher](../failover/bug-a-removed-issuers-call-is-lost.md) is good for five minutes, and `TicketSealer::honours` knows nothing of the hang-up. Its holder could also have kept the call up. A denial stops both.
+
+**Fix.** An edge tells all of a caller's possible edges when the holder of such a token hangs up (`Ended`), and they remember that for as long as its vouchers last. They then refuse it as expired, unless its ticket is of a later date. It can still finish its hang-up and collect its mail.
+
+**What is left.** An edge that has restarted since, or missed the signal, still admits it. So does any edge if the caller's library is too old to [say that it had a goodbye](bug-a-lost-call-was-taken-for-a-hang-up.md). Refusing every lapsed ticket instead would need no memory, but would end honest calls that have given way or meet a wrong clock, so that was not built.
+
+**Tests.** `a_voucher_does_not_bring_back_a_call_that_has_hung_up` (relay), and `media/revived_by_a_voucher.py` among [the findings' cases](../../../tests/outside/findings/README.md). Expected to fail: `known_issue_it_does_if_every_relay_has_restarted_since`.

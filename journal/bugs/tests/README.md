@@ -1,0 +1,36 @@
+# Bugs: Tests
+
+## Open
+
+- [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
+- [Two pinned worlds broke when notes and records grew](bug-worlds-that-longer-notes-flipped.md)
+- [Five pinned worlds broke when relays and callers began to send more signals](bug-worlds-that-more-signals-flipped.md)
+
+## Partly mended
+
+- [Pinned worlds broke promises while their tests passed](bug-pinned-worlds-break-promises.md)
+
+## No fix is possible
+
+- [Two pinned worlds broke when parties began to write to the mailbox](bug-two-worlds-that-a-change-of-timing-broke.md)
+
+## Mended
+
+- [A test cut a follower off before it could be cut off](bug-a-test-cut-a-follower-off-too-soon.md)
+- [A test of a damaged leader failed now and then](bug-a-test-of-a-damaged-leader-waited-for-one-store.md)
+- [A test of a full disk failed by chance](bug-a-test-of-a-full-disk-failed-by-chance.md)
+- [A test of a paused party failed by chance](bug-a-test-of-a-paused-party-failed-by-chance.md)
+- [A test of the directory's spread failed by chance](bug-a-test-of-spreading-failed-by-chance.md)
+- [The random histories seldom lost a call](bug-histories-seldom-lost-a-call.md)
+- [The simulator's judge excuses more than the promises allow](bug-judge-excuses-too-much.md)
+- [The judge blamed relays for a last mile's loss, and for a long first path](bug-judge-false-verdicts.md)
+- [The pages' seeded tests did not repeat from run to run](bug-page-tests-did-not-repeat.md)
+- [The test rigs did not notice a machine that spins](bug-spins-went-unnoticed.md)
+- [The `ice` fuzz target stopped on a false alarm](bug-the-ice-fuzzer-raises-a-false-alarm.md)
+- [The judge let a packet that reached a WebRTC party twice pass](bug-the-judge-let-webrtc-copies-pass.md)
+- [The check from outside said "all held" while all four promises broke](bug-the-outside-check-excused-too-much.md)
+- [The simulator's short tokens hid worlds that degrade an admitted call](bug-the-simulators-tokens-are-short.md)
+- [Three checks from outside had been loosened](bug-three-checks-had-been-loosened.md)
+- [Two hosts of a test drew the same port](bug-two-test-hosts-drew-one-port.md)
+
+<!-- Written by scripts/journal_index.py. -->

@@ -1,0 +1,36 @@
+# Bugs: TURN
+
+## Open
+
+- [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
+- [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
+
+## Partly mended
+
+- [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
+- [A TURN client's address was sent its call after another client had it](bug-a-turn-address-was-sent-anothers-call.md)
+
+## Mended
+
+- [A relay that drains its TURN allocations is called ready](bug-a-draining-turn-relay-is-called-ready.md)
+- [With `failOverTurn`, a short mute costs a call its video on a busy link](bug-a-mute-costs-a-turn-call-its-video.md)
+- [A reload of `rules.realm` ends allocations whose credentials have expired](bug-a-new-realm-ends-an-allocation.md)
+- [A denied TURN user kept its allocation by refreshing it often](bug-a-refresh-revived-a-denied-allocation.md)
+- [A TURN client that only listens is silenced by its own Refresh](bug-a-renewed-credential-silences-a-turn-client.md)
+- [A stranger made a TURN server refuse all allocations](bug-a-stranger-cost-a-turn-server-its-lease.md)
+- [Over TCP, a TURN request was never answered if the client's downlink was held up](bug-a-turn-answer-was-dropped-behind-media.md)
+- [A TURN call over long last miles was admitted, and not heard](bug-a-turn-call-was-admitted-into-silence.md)
+- [A TURN client stays silent after its downlink's queue has drained](bug-a-turn-client-stays-silent-after-a-queue.md)
+- [Packets are late on a TURN client's second pair, if that has carried any data](bug-a-used-turn-pair-takes-a-queue-for-fresh.md)
+- [TURN passed on the copies of a data channel in DTLS 1.3](bug-copies-of-dtls-1-3-passed-turn.md)
+- [A TURN client's queued packets were late once its media had moved to another pair](bug-late-on-a-turn-clients-second-pair.md)
+- [A TURN client's repeated messages were taken for copies](bug-repeated-messages-were-taken-for-copies.md)
+- [A burst cost a TURN call 15 s of audio](bug-turn-audio-taken-for-video.md)
+- [A TURN call dies with its own server](bug-turn-call-dies-with-its-server.md)
+- [One TURN user took a link from admitted calls, or stalled the relay](bug-turn-calls-opened-without-limit.md)
+- [Honest TURN traffic crashed a relay of several lanes](bug-turn-divides-by-zero.md)
+- [One TURN user locked all new clients out of a server](bug-turn-ports-used-up.md)
+- [A TURN client reached a relay's own ports at its private address](bug-turn-reached-a-relays-private-address.md)
+- [One TURN user could put a worker into an endless loop](bug-turn-worker-loops-for-ever.md)
+
+<!-- Written by scripts/journal_index.py. -->

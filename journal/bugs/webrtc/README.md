@@ -1,0 +1,55 @@
+# Bugs: WebRTC
+
+## Open
+
+- [A bridge that passes on another call's stream is silenced until its next check](bug-a-bridged-stream-is-taken-for-a-newcomers.md)
+- [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
+- [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
+
+## Partly mended
+
+- [A browser stayed away from home although its video had stopped](bug-a-browser-stayed-away-without-video.md)
+- [A party whose address is in doubt can wait for its next check](bug-a-doubted-party-waits-for-its-check.md)
+- [Two WebRTC calls were crossed when a NAT gave one party the other's port](bug-a-newcomer-followed-another-calls-media.md)
+- [After any second offer, Chromium has no standby](bug-a-second-offer-costs-chromium-its-standby.md)
+- [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
+- [A stream that goes on in another call is taken for a newcomer's](bug-a-transferred-stream-is-taken-for-a-newcomers.md)
+- [A WebRTC refusal renewed itself for ever between the candidates](bug-a-webrtc-refusal-renewed-itself.md)
+- [A WebRTC party is sent packets twice as its edge changes](bug-an-uplinks-copies-pass-a-change-of-edge.md)
+- [A reused address got another call's packets](bug-reused-address.md)
+- [A WebRTC party whose only relay failed went slowly to a distant site, or to the wrong one](bug-webrtc-distant-fallback-site.md)
+- [WebRTC video overfills a small relay](bug-webrtc-fills-a-small-relay.md)
+- [The edge's own shaping spoiled WebRTC video](bug-webrtc-shaper-spoils-video.md)
+
+## No fix is possible
+
+- [A WebRTC credential that is yet to be used dies with its fleet secret](bug-a-credential-dies-with-its-secret.md)
+- [A WebRTC sender that overfills its own uplink loses its video](bug-webrtc-overfills-its-own-uplink.md)
+- [A bare browser runs out of candidates](bug-webrtc-runs-out-of-candidates.md)
+
+## Mended
+
+- [A browser kept a place at home that it never took](bug-a-browser-keeps-a-place-it-never-takes.md)
+- [A browser was not heard for 2 s after a move, or heard nothing](bug-a-browser-sent-to-its-former-edge.md)
+- [A site that is cut off keeps a party whose other party is at a site with one link](bug-a-cut-off-hub-kept-its-party.md)
+- [A lease that ran out for a moment stranded WebRTC parties](bug-a-lapsed-lease-stranded-webrtc-parties.md)
+- [A WebRTC party that came back with a credential for more video never got it](bug-a-new-credential-got-no-more-video.md)
+- [A rolling restart ended a WebRTC call whose home site had been removed](bug-a-rolling-restart-ended-a-call-without-a-home.md)
+- [A successor sent a departed party's media to the address's next owner](bug-a-successor-took-an-echo-for-the-party.md)
+- [A WebRTC credential whose home site was removed starts no call](bug-a-webrtc-credential-of-a-removed-site.md)
+- [A WebRTC party with a good credential is refused for its first one's expiry](bug-a-webrtc-party-keeps-its-first-expiry.md)
+- [A WebRTC party swung between two sites after the directory had changed](bug-a-webrtc-party-swings-after-a-removal.md)
+- [A stream that a WebRTC party added was taken for a newcomer's](bug-an-added-stream-was-taken-for-a-newcomers.md)
+- [One empty packet from a caller crashed a relay](bug-an-empty-packet-crashes-a-relay.md)
+- [A relay that had lost the other relays took WebRTC parties from edges that worked](bug-cut-off-relay-takes-webrtc-parties.md)
+- [A WebRTC party was sent some packets twice](bug-duplicates-to-a-stock-client.md)
+- [News of a browser's move could cross two calls](bug-news-of-a-move-crossed-two-calls.md)
+- [Two WebRTC calls with one SSRC were crossed when their NAT restarted](bug-two-calls-with-one-ssrc-were-crossed.md)
+- [A WebRTC call was admitted onto a path on which all its packets were dropped](bug-webrtc-admitted-into-silence.md)
+- [Relays took a WebRTC party from each other when it came back online, or its home did](bug-webrtc-bidders-fight.md)
+- [Nobody moved a WebRTC party whose own path to a live edge failed](bug-webrtc-own-path-fails.md)
+- [A quick restart of an edge silenced WebRTC calls](bug-webrtc-quick-restart.md)
+- [A standby that had been paused held up a WebRTC party's failover](bug-webrtc-stale-standby.md)
+- [A WebRTC call whose only edge died as it was admitted waited 2 s](bug-webrtc-young-call.md)
+
+<!-- Written by scripts/journal_index.py. -->

@@ -1,0 +1,23 @@
+# A WebRTC party is sent packets twice as its edge changes
+
+Status: partly mended. For a sender's very first repeat, no fix is possible that keeps a drain free of loss.
+
+**Found by** a tester.
+
+**How it showed.** The sender's uplink repeated each packet 100 ms later. At a drain of the receiver's edge, 5 came twice, and at a crash 2 or 3.
+
+**Cause.** Copies are dropped only at the last edge (`ice/src/downlink.rs`), whose `recent` does not move with the party.
+
+**Fix** (`ice/src/session.rs`). The sender's edge drops copies too. A copy goes to the same relay as its original, so no change of edge at either end comes between the two.
+
+**A copy that the sender itself makes** may go to its next edge. If both parties had one edge, both records are then lost: a tester saw four come twice in six calls. So a new edge now drops a packet whose first copy
+may have gone to the former one. A newer packet's timestamp shows how long ago that was. The first packets have none before them, so an edge that sees its party repeat a packet tells its successors after how long, and they pass nothing on for as long.
+
+**Cost.** A digest of each packet. A repeat of the same bytes within 0.8 s no longer repairs a loss between the edges. Browsers resend video under other numbers.
+A sender that has repeated RTP loses up to 400 ms more at each change of edge, less what its repeats make good. Its leads have one more field, which earlier relays ignore.
+
+**What is left.** A sender that has never repeated RTP so late, or whose edge is of an earlier version, repeats a packet as the first that its next edge gets. That edge sees just what it would of a new packet.
+To drop it, it would have to drop the first 400 ms from every party that comes to it, also in a drain. SRTP rejects the copy.
+
+**Tests** (relay stories). `a_copy_from_the_senders_uplink_is_not_sent_by_the_receivers_next_edge`, `a_packet_that_its_sender_repeats_at_its_next_edge_is_sent_once` and the one after it. Among [the findings' cases](../../../tests/outside/findings/README.md): `stock/webrtc_copies.py` and `stock/streams.py copies-crash FOLLOW=1`.
+`known_issue_a_senders_first_repeat_is_the_first_packet_at_its_next_edge` is expected to fail.

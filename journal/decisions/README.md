@@ -1,0 +1,108 @@
+# Decisions
+
+## Admission
+
+- [A relay that falls behind](admission/a-relay-that-falls-behind.md)
+- [Admitted calls come first](admission/admitted-calls-come-first.md)
+- [Calls admitted into a failure](admission/calls-admitted-into-a-failure.md)
+- [How much is admitted](admission/how-much-is-admitted.md)
+- [Moving without a stampede](admission/moving-without-a-stampede.md)
+- [One load figure for each relay](admission/one-load-figure.md)
+- [One steward for each site](admission/one-steward-for-each-site.md)
+- [Pacing onto a link](admission/pacing-onto-a-link.md)
+- [Rates, not classes](admission/rates-not-classes.md)
+- [Refuges that are too far](admission/refuges-that-are-too-far.md)
+- [Refusing for want of processor time](admission/refusing-for-want-of-processor-time.md)
+- [Room for callers away from home](admission/room-for-callers-away-from-home.md)
+- [Single file on a narrow link](admission/single-file-on-a-narrow-link.md)
+- [Relays with room for only a few calls](admission/small-relays.md)
+- [When the only link overflows](admission/when-the-only-link-overflows.md)
+
+## Call control
+
+- [Control messages: directly first, or always through the store?](call-control/direct-first-or-always-store.md)
+- [Hanging up without losing an acknowledged message](call-control/hanging-up-without-losing-messages.md)
+- [Lives without state, and disks that lie](call-control/lives-without-state-and-disks-that-lie.md)
+- [Printing a message exactly once](call-control/printing-a-message-exactly-once.md)
+
+## Clients
+
+- [A packet's age, for a client that can't tell it](clients/a-packets-age-for-a-stock-client.md)
+- [A page that keeps its own call](clients/a-page-that-keeps-its-own-call.md)
+- [Reaching a relay: two families, TCP, and the nearest site](clients/reaching-a-relay.md)
+- [The edge as the far end of ICE](clients/the-edge-as-the-far-end-of-ice.md)
+- [TURN on the overlay](clients/turn-on-the-overlay.md)
+- [TURN without a caller](clients/turn-without-a-caller.md)
+
+## Failover
+
+- [A detour, or audio on both paths](failover/a-detour-or-audio-on-both-paths.md)
+- [A last mile that stops](failover/a-last-mile-that-stops.md)
+- [A witness for the edge](failover/a-witness-for-the-edge.md)
+- [Audio first on the last mile](failover/audio-first-on-the-last-mile.md)
+- [Braiding long hops](failover/braiding-long-hops.md)
+- [Bytes between sites](failover/bytes-between-sites.md)
+- [Detection time against false alarms](failover/detection-time-against-false-alarms.md)
+- [Hubs, hot regions and dark sites](failover/hubs-and-dark-sites.md)
+- [Short headers](failover/short-headers.md)
+- [Short hops against stretch](failover/short-hops-against-stretch.md)
+- [What a false alarm costs](failover/what-a-false-alarm-costs.md)
+- [When a caller changes edge](failover/when-a-caller-changes-edge.md)
+
+## Mailbox
+
+- [Copying the log between gates](mailbox/copying-the-log-between-gates.md)
+- [Keys, leases and compaction](mailbox/keys-leases-and-compaction.md)
+- [The gate before etcd](mailbox/the-gate-before-etcd.md)
+- [Which etcd, and whether the gate must still write its log](mailbox/which-etcd.md)
+
+## One hop
+
+- [Clocks behind a queue](one-hop/clocks-behind-a-queue.md)
+- [Dating from end to end](one-hop/dating-from-end-to-end.md)
+- [Messages that can grow](one-hop/messages-that-can-grow.md)
+- [Narrow paths, and one dead route among many](one-hop/narrow-paths-and-dead-routes.md)
+- [One clock filter](one-hop/one-clock-filter.md)
+- [One estimator and one scheduler](one-hop/one-estimator-and-one-scheduler.md)
+- [Parity after a stall](one-hop/parity-after-a-stall.md)
+- [Parity against bursts](one-hop/parity-against-bursts.md)
+- [Paths that are only just in time](one-hop/paths-that-are-only-just-in-time.md)
+- [Resend, parity, or both](one-hop/resend-parity-or-both.md)
+- [Telling congestion from loss](one-hop/telling-congestion-from-loss.md)
+
+## Operations
+
+- [A dashboard for 8,400 relays](operations/a-dashboard-for-8400-relays.md)
+- [A record of each call](operations/call-records.md)
+- [Spreading the directory](operations/spreading-the-directory.md)
+
+## Security
+
+- [A flood of hellos](security/a-flood-of-hellos.md)
+- [Changing keys under calls](security/changing-keys-under-calls.md)
+- [Media keys across restarts](security/media-keys-across-restarts.md)
+- [What one token can take](security/what-one-token-can-take.md)
+- [What one user could deny to all](security/what-one-user-could-deny-to-all.md)
+
+## Speed
+
+- [A lane count for each relay](speed/a-lane-count-for-each-relay.md)
+- [Huge pages and stalls](speed/huge-pages-and-stalls.md)
+- [Lanes instead of shared state](speed/lanes-instead-of-shared-state.md)
+- [Letting input gather](speed/letting-input-gather.md)
+- [Looking for work that need not be done](speed/looking-for-work-that-need-not-be-done.md)
+- [Stalls and storms](speed/stalls-and-storms.md)
+- [Waiting for memory](speed/waiting-for-memory.md)
+- [What a packet costs](speed/what-a-packet-costs.md)
+
+## Testing
+
+- [A stricter judge, and the baseline](testing/a-stricter-judge.md)
+- [Emulating real queues and last miles](testing/emulating-real-queues-and-last-miles.md)
+- [Emulating the network outside the relays](testing/emulating-the-network.md)
+- [Load from hosts that do not confer](testing/load-from-hosts-that-do-not-confer.md)
+- [Records that are cheap to write and hard to fool](testing/records-and-the-checker.md)
+- [Simulating on many cores, with the same result on any number](testing/simulating-on-many-cores.md)
+- [What modelled calls pay](testing/what-modelled-calls-pay.md)
+
+<!-- Written by scripts/journal_index.py. -->

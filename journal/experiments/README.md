@@ -1,0 +1,21 @@
+# Experiments
+
+- [A thousand relays](a-thousand-relays.md)
+- [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)
+- [Each mechanism, switched off](each-mechanism-switched-off.md)
+- [Earlier runs in the lab](earlier-runs-in-the-lab.md)
+- [Leads that were not followed](leads-that-were-not-followed.md)
+- [Runs on separate machines](runs-on-separate-machines.md)
+- [The baseline](the-baseline.md)
+- [The runbook, followed by hand](the-runbook-followed-by-hand.md)
+- [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)
+- [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
+- [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)
+- [Two runs of the benchmark](two-runs-of-the-benchmark.md)
+- [What breaks the first promise in the sweeps](what-breaks-the-first-promise-in-the-sweeps.md)
+- [What the check from outside found](what-the-outside-check-found.md)
+- [What only the full size showed](what-the-planet-found.md)
+- [What the sweep found](what-the-sweep-found.md)
+- [Why the big relay's death was not survived](why-the-big-relay-was-not-survived.md)
+
+<!-- Written by scripts/journal_index.py. -->

@@ -1,33 +1,0 @@
-# What breaks the first promise in the sweeps
-
-These are the seeds that broke promise 1 at `6e28a7f`, of 5,000 in each sweep from 73,000,000. Each was run again with the fate of every packet shown.
-All of the first sweep's were traced. Of the others about fifty were, and the rest were sorted by their faults, their paths' delays and the stream that stopped.
-
-## The first sweep
-
-Three of these 16 failed at `84367a9` too. So most of the rise was the work of our own fixes, and not of the stricter judge.
-
-| seeds, less 73,000,000 | cause | new? | now |
-|---|---|---|---|
-| 839, 1323, 2836, 3121, 3884, 4462 | The only path takes 364 to 392 ms, and is [in time by less than its last miles take](bug-silent-on-a-path-just-in-time.md) | yes: it is the price of delivering nothing late | no fix is possible |
-| 90, 2258, 2308, 3399 | [A link grew longer and lossy](bug-a-longer-link-held-up-fresh-media.md) | all but 2308 | pass; 2258, whose path takes 374 ms, only by timing |
-| 3409 | A link of a path of 289 ms narrowed, and the request for less video came too late | no | passes, with the same fixes |
-| 3976, 4651 | [A short queue was measured too low](bug-a-short-queue-was-measured-too-low.md) | the brake is new, and so is the judge of trickles | pass |
-| 1450 | [Calls gave way, and their audio starved](bug-a-call-that-gave-way-was-silent.md) | yes | audio is mended; video has a gap of about 1 s |
-| 616, 4003 | A relay with no sibling [loses over half](bug-a-lone-relay-loses-half.md) | by chance; other seeds failed before | open |
-
-## The second sweep, and the same with WebRTC
-
-| cause | library | WebRTC | now |
-|---|---|---|---|
-| A party's own last mile is too narrow for its video | 4 | 254 | [no relay can help a stock client](bug-webrtc-overfills-its-own-uplink.md); [open for the library](bug-a-last-mile-narrows.md) |
-| A link is congested, mostly with no way round | 12 | 125 | [partly](bug-deep-queue.md) [mended](bug-webrtc-shaper-spoils-video.md) |
-| The only path is within the receiver's margin, or near it | 14 | 68 | [no fix is possible](bug-silent-on-a-path-just-in-time.md) |
-| A site's only relay fails, or returns | 1 | 27 | [partly mended](bug-webrtc-distant-fallback-site.md) |
-| No failure is in force | 0 | 20 | [mended](bug-a-browser-sent-to-its-former-edge.md) where a party had moved; [the rest are open](bug-webrtc-gaps-that-are-left.md) |
-| A relay loses 28 to 59% | 2 | 12 | [open](bug-webrtc-gaps-that-are-left.md) |
-| A link's MTU falls | 1 | 6 | [partly mended](bug-a-fall-in-mtu-was-taken-for-congestion.md) |
-| Other | 0 | 13 | two are [mended](bug-a-browser-sent-to-its-former-edge.md) |
-| **all** | **34** | **525** | |
-
-With jitter on its last miles, a stock client's margin silences paths from about 260 ms. Each last mile counts in full, and jitter is taken for stalls of the host.
