@@ -57,7 +57,10 @@ test("pages", { concurrency: 2 }, async (suite) => {
   const [chromium, firefox] = await Promise.all([Browser.start(suite), Browser.start(suite, "firefox")]);
   // Chromium opens only 16 microphones, so the later cases start their own.
   const cases = [];
-  const it = (name, body) => cases.push(suite.test(name, body));
+  // SHARD=1/3 runs every third case, from the first, so that three runs can share them.
+  const [shard, shards] = (process.env.SHARD ?? "1/1").split("/").map(Number);
+  let listed = 0;
+  const it = (name, body) => listed++ % shards === shard - 1 && cases.push(suite.test(name, body));
 
   it("a call moves to an edge that was down for so long that the browser forgot it", async (t) => {
     const lab = await Lab.start(t, { sites: ["london", "new-york"], store: "new-york" });

@@ -30,7 +30,8 @@ pub const WORLD: &str = r#"
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Held by each test, since two cores can't keep time for several worlds under load.
+/// Held by each test, since two cores can't keep time for several worlds under load. This is for `cargo test`:
+/// under nextest each test is a process, and `.config/nextest.toml` shares out the cores.
 pub fn take_turn() -> MutexGuard<'static, ()> {
     static TURN: Mutex<()> = Mutex::new(());
     TURN.lock().unwrap_or_else(PoisonError::into_inner)

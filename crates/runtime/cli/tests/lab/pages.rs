@@ -1,15 +1,53 @@
 //! `clients/js`: its types, its call control, and whole calls in Chromium and Firefox. The cases are in its `test`.
 
+use std::path::Path;
 use std::process::Command;
 
 use crate::harness::take_turn;
 
-#[test]
-fn the_package_for_web_pages_passes_its_tests() {
+const PACKAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../clients/js");
+
+/// The cases that drive real browsers. They take longest, so three tests share them.
+const IN_BROWSERS: &str = "calls.test.mjs";
+
+fn passes(command: &mut Command) {
     let _turn = take_turn();
-    let mut command = Command::new("npm");
-    command.arg("test").current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../clients/js"));
-    let output = command.env("MESHLINE", env!("CARGO_BIN_EXE_meshline")).output().unwrap();
+    let output =
+        command.current_dir(PACKAGE).env("MESHLINE", env!("CARGO_BIN_EXE_meshline")).output().unwrap();
     println!("{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
     assert!(output.status.success());
+}
+
+fn node_test() -> Command {
+    let mut command = Command::new(Path::new(PACKAGE).join("test/isolated"));
+    command.args(["node", "--test", "--test-reporter=spec"]);
+    command
+}
+
+fn passes_in_browsers(shard: &str) {
+    passes(node_test().arg(Path::new("test").join(IN_BROWSERS)).env("SHARD", shard));
+}
+
+#[test]
+fn the_package_for_web_pages_has_sound_types_and_passes_its_tests_outside_a_browser() {
+    passes(Command::new("npm").args(["exec", "--no", "--", "tsc"]));
+    let files = Path::new(PACKAGE).join("test").read_dir().unwrap().map(|file| file.unwrap().path());
+    let is_chosen =
+        |file: &Path| file.to_string_lossy().ends_with(".test.mjs") && !file.ends_with(IN_BROWSERS);
+    passes(node_test().args(files.filter(|file| is_chosen(file))));
+}
+
+#[test]
+fn the_first_third_of_its_calls_in_browsers_pass() {
+    passes_in_browsers("1/3");
+}
+
+#[test]
+fn the_second_third_of_its_calls_in_browsers_pass() {
+    passes_in_browsers("2/3");
+}
+
+#[test]
+fn the_last_third_of_its_calls_in_browsers_pass() {
+    passes_in_browsers("3/3");
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 
 use check::Verdict;
 use rayon::prelude::*;
@@ -16,13 +15,13 @@ const KNOWN_ISSUES: &str = include_str!("known-issues.txt");
 const FOLDERS: [&str; 2] = ["found", "crowded"];
 
 /// A line for each world and check that it fails.
-static BROKEN: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
+fn all_broken() -> BTreeSet<String> {
     let tests = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
     let files = FOLDERS.iter().flat_map(|folder| tests.join(folder).read_dir().unwrap());
     let worlds: Vec<PathBuf> = files.map(|file| file.unwrap().path()).collect();
     let is_world = |path: &&PathBuf| path.extension().is_some_and(|it| it == "toml");
     worlds.par_iter().filter(is_world).flat_map_iter(|path| broken(path)).collect()
-});
+}
 
 fn broken(path: &Path) -> Vec<String> {
     let scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap(), path, Atlas::built_in()).unwrap();
@@ -44,14 +43,13 @@ fn known() -> BTreeSet<String> {
     KNOWN_ISSUES.lines().filter(|line| !line.is_empty() && !line.starts_with('#')).map(String::from).collect()
 }
 
+/// One test asks both questions, so that the worlds run once.
 #[test]
-fn every_pinned_world_is_valid_and_keeps_all_four_promises() {
-    let new = &*BROKEN - &known();
-    assert!(new.is_empty(), "{new:#?}");
-}
-
-#[test]
-fn known_issue_worlds_still_fail() {
-    let mended = &known() - &*BROKEN;
-    assert!(mended.is_empty(), "these now pass, so take them off the list: {mended:#?}");
+fn every_pinned_world_is_valid_and_keeps_all_four_promises_except_for_just_the_known_issues() {
+    let (broken, known) = (all_broken(), known());
+    let (new, mended) = (&broken - &known, &known - &broken);
+    assert!(
+        new.is_empty() && mended.is_empty(),
+        "these now fail: {new:#?}\nthese now pass, so take them off the list: {mended:#?}"
+    );
 }
