@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wire::{Bucket, Instant, PublicKey, Rate, RelayId, SiteId, SiteVersions, Span};
+use wire::{Advertised, Bucket, Instant, PublicKey, Rate, RelayId, Span};
 
 use crate::fetch::Fetch;
 use crate::peer::Peer;
@@ -107,8 +107,7 @@ pub struct Replica {
     doubted: Option<Instant>,
     /// When it last took note of its reach.
     looked: Option<Instant>,
-    /// The newest directory at each site, as link state shows it.
-    advertised: BTreeMap<SiteId, SiteVersions>,
+    advertised: Advertised,
     is_cut_off: bool,
     is_behind: bool,
     /// The directory that named the voters and the neighbours.
@@ -144,7 +143,7 @@ impl Replica {
             missing: Missing::default(),
             doubted: None,
             looked: None,
-            advertised: BTreeMap::new(),
+            advertised: Advertised::default(),
             is_cut_off: false,
             is_behind: false,
             in_force: Version::default(),
@@ -190,8 +189,8 @@ impl Replica {
         self.doubted.is_some() && self.voters.as_ref().is_none_or(|it| !it.half(|id| id == self.me))
     }
 
-    /// Notes the newest directory that each site advertises in link state. [`Self::set_reach`] must follow.
-    pub fn set_advertised(&mut self, advertised: BTreeMap<SiteId, SiteVersions>) {
+    /// Notes the directories that probes and link state name. [`Self::set_reach`] must follow.
+    pub fn set_advertised(&mut self, advertised: Advertised) {
         self.advertised = advertised;
     }
 
@@ -206,10 +205,8 @@ impl Replica {
         let has_half = |counts: &dyn Fn(RelayId) -> bool| {
             self.voters.as_ref().is_none_or(|voters| voters.half(|id| id == self.me || counts(id)))
         };
-        // Announcements yield to media, so a voter may be within reach and unheard. Link state proves no directory, so
-        // a site's word costs only its own votes.
-        let may_be_ahead =
-            |id: RelayId| self.advertised.get(&id.site).is_some_and(|it| it.of(id.index) > held.short());
+        // Announcements yield to media, so a voter may be within reach and unheard.
+        let may_be_ahead = |id: RelayId| self.advertised.of(id) > held.short();
         let is_cut_off = !has_half(&is_reached);
         self.is_behind = self.peers.keys().filter(|&&id| is_ahead(id)).count() >= WITNESSES
             || !has_half(&|id| is_reached(id) && !is_ahead(id) && !may_be_ahead(id));

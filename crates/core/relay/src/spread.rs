@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use routing::LinkStatus;
 use trunk::Health;
-use wire::{Directory, Instant, RelayId, ShortVersion, SiteId, SiteVersions, Span};
+use wire::{Advertised, Directory, Instant, RelayId, ShortVersion, SiteId, SiteVersions, Span};
 
 use crate::Relay;
 use crate::leader::QUIET_GAP_PER_SITE;
@@ -33,9 +33,10 @@ pub(crate) struct Versions {
 }
 
 impl Versions {
-    pub fn note(&mut self, now: Instant, index: u8, version: ShortVersion) {
+    /// Notes what these relays hold, by their indices.
+    pub fn note(&mut self, now: Instant, said: impl IntoIterator<Item = (u8, ShortVersion)>) {
         self.held.retain(|_, &mut (_, until)| now < until);
-        self.held.insert(index, (version, now + BELIEVED_FOR));
+        self.held.extend(said.into_iter().map(|(index, version)| (index, (version, now + BELIEVED_FOR))));
         let held = || self.held.iter().map(|(&index, &(version, _))| (version, index));
         let (newest, holder) = held().max().unwrap_or_default();
         let others = held().filter(|it| it.1 != holder).map(|it| it.0).max();
@@ -84,21 +85,15 @@ impl Relay {
 
     /// Those of the `voters` that are out of its reach. If it leads its site, it advertises how many are there.
     ///
-    /// It knows that of its siblings, and of its neighbours at a site where it hears any. Of the other voters at a site to
-    /// which link state shows a way, it knows only how many that site has lost.
+    /// A voter is reached only by recent word that names its directory: its own probes, or else its site's LSAs. Of the
+    /// voters to which it has no trunk, this relay knows only how many their site has lost.
     pub fn voters_out_of_reach(&mut self, voters: &BTreeSet<RelayId>) -> BTreeSet<RelayId> {
         let (me, silent) = (self.parts.view.me, BTreeSet::from_iter(self.silent_neighbours()));
         let heard = &BTreeSet::from_iter(self.neighbours().into_iter().chain([me])) - &silent;
-        let heard_sites = heard.iter().map(|it| it.site).collect();
-        let mut speaking = self.sites_with_a_recent_lsa(&heard_sites);
-        // Its site may be split, and then each of the leaders there gets only some of the LSAs.
-        let neighbours = &self.parts.neighbours;
-        if neighbours.siblings.iter().any(|&it| neighbours.health(it) == Health::Down) {
-            speaking.extend(heard_sites);
-        }
-        let reached = self.sites_within_reach(&speaking);
-        let is_lost =
-            |it: &RelayId| *it != me && !(reached.contains(&it.site) && speaking.contains(&it.site));
+        let speaking = self.sites_with_a_recent_lsa(&heard.iter().map(|it| it.site).collect());
+        let (reached, probed) = (self.sites_within_reach(&speaking), self.versions_of_neighbours());
+        let is_in_link_state = |it: &RelayId| reached.contains(&it.site) && speaking.contains(&it.site);
+        let is_lost = |it: &RelayId| *it != me && !probed.contains_key(it) && !is_in_link_state(it);
         let mut lost: BTreeSet<_> = voters.iter().copied().filter(is_lost).collect();
         for site in reached {
             let here = RelayId { site, index: 0 }..=RelayId { site, index: u8::MAX };
@@ -117,19 +112,33 @@ impl Relay {
         lost
     }
 
-    /// Has its site advertise the directory that it has `held`, and returns the newest that each site advertises. The shell
-    /// calls this several times a second. Link state goes ahead of media, so it shows a change that a full link keeps out.
-    pub fn exchange_versions(&mut self, now: Instant, held: ShortVersion) -> BTreeMap<SiteId, SiteVersions> {
+    /// Has its probes and its site's LSAs name the directory that it has `held`, and returns what those of others name.
+    /// The shell calls this several times a second. Both go ahead of media, so they show a change that a full link keeps out.
+    pub fn exchange_versions(&mut self, now: Instant, held: ShortVersion) -> Advertised {
+        self.parts.neighbours.endpoint.tell_directory(held);
+        let neighbours = self.versions_of_neighbours();
         let (leader, view) = (self.parts.neighbours.leader(now), &mut self.parts.view);
-        let advertised: BTreeMap<_, _> = view.table.lsas().iter().map(|it| (it.site, it.directory)).collect();
-        let is_news = advertised.get(&view.me.site).is_some_and(|it| held > it.of(view.me.index));
-        view.versions.note(now, view.me.index, held);
+        let sites: BTreeMap<_, _> = view.table.lsas().iter().map(|it| (it.site, it.directory)).collect();
+        let is_news = sites.get(&view.me.site).is_some_and(|it| held > it.of(view.me.index));
+        let here = neighbours.iter().chain([(&view.me, &held)]).filter(|(it, _)| it.site == view.me.site);
+        view.versions.note(now, here.map(|(it, &version)| (it.index, version)));
         if leader != view.me && (is_news || now >= view.versions.next_told) {
             view.versions.next_told = now + TELL_EVERY;
             self.parts.out.tell(leader, Signal::Local(Local::Holds(held)));
             self.parts.send_messages(now);
         }
-        advertised
+        Advertised { sites, neighbours }
+    }
+
+    /// The directory that each neighbour has lately named in its probes. A relay of `61ee3f41` names none.
+    fn versions_of_neighbours(&self) -> BTreeMap<RelayId, ShortVersion> {
+        let (neighbours, patience) =
+            (&self.parts.neighbours, time_to_notice_a_cut(&self.parts.view.directory));
+        let recent = |relay| {
+            let held = neighbours.endpoint.directory_of(relay).filter(|it| self.now < it.at + patience)?;
+            (neighbours.health(relay) < Health::Silent).then_some((relay, held.version))
+        };
+        self.neighbours().into_iter().filter_map(recent).collect()
     }
 
     fn sites_with_a_recent_lsa(&mut self, heard: &BTreeSet<SiteId>) -> BTreeSet<SiteId> {
@@ -148,7 +157,6 @@ impl Relay {
 
     /// Its own site, and those to which link state shows a way. If it hears no relay at all, its link state shows nothing.
     /// They must also be `speaking`, since a site on the way may never live long enough to say that its links are down.
-    /// A trunk that works is not enough: its probes may pass where no news of a directory does.
     fn sites_within_reach(&self, speaking: &BTreeSet<SiteId>) -> BTreeSet<SiteId> {
         let view = &self.parts.view;
         let mut unreached: Vec<_> = speaking.iter().copied().filter(|&it| it != view.me.site).collect();

@@ -38,6 +38,7 @@ pub use measure::Overflow;
 pub use measure::{ClockFilter, Meter};
 pub use payloads::{Payload, Payloads};
 pub use scheduler::{LinkId, LinkLoad, Queued};
+pub use session::HeldDirectory;
 
 /// The far end of a trunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -1,5 +1,6 @@
 //! Identifiers of sites, relays, calls and their parties.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -149,6 +150,23 @@ impl SiteVersions {
     /// Whether it is the default, which is not sent.
     pub fn is_none(&self) -> bool {
         *self == Self::default()
+    }
+}
+
+/// The directories that other relays say that they hold. Nothing proves it, so each relay's word costs only its own vote.
+#[derive(Clone, Debug, Default)]
+pub struct Advertised {
+    /// What link state says of each site.
+    pub sites: BTreeMap<SiteId, SiteVersions>,
+    /// What neighbours say of themselves, in their probes.
+    pub neighbours: BTreeMap<RelayId, ShortVersion>,
+}
+
+impl Advertised {
+    /// The newest that `relay` may hold.
+    pub fn of(&self, relay: RelayId) -> ShortVersion {
+        let by_its_site = self.sites.get(&relay.site).map(|it| it.of(relay.index));
+        by_its_site.max(self.neighbours.get(&relay).copied()).unwrap_or_default()
     }
 }
 

@@ -38,7 +38,9 @@ pub use denied::{Denied, UserId};
 pub use directory::{Cell, Directory, EDGES_AT_HOME, EdgeHint, Member, Site};
 pub use geography::distance_km;
 pub use ice::{IceClaims, IceCredential, IceKey};
-pub use ids::{CallId, CellId, Leg, Location, Party, RelayId, ShortVersion, SiteId, SiteVersions, mix};
+pub use ids::{
+    Advertised, CallId, CellId, Leg, Location, Party, RelayId, ShortVersion, SiteId, SiteVersions, mix,
+};
 pub use keys::{Identity, PublicKey, Secret};
 pub use lane::{Lane, LaneId};
 pub use message::{Malformed, decode, encode};

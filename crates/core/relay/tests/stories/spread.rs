@@ -650,8 +650,7 @@ fn a_relay_that_gets_only_small_datagrams_keeps_no_lease_without_a_change() {
 }
 
 #[test]
-#[should_panic(expected = "it starts calls")]
-fn known_issue_it_keeps_one_if_a_sibling_is_down_too() {
+fn nor_does_it_if_a_sibling_is_down_too() {
     let (mut fleet, me, mut leases) = (voting_fleet(&[2, 2, 2]), relay(0, 0), BTreeMap::new());
     run_leases(&mut fleet, Span::from_secs(2), &mut leases);
     for (&id, replica) in fleet.honest.iter_mut().filter(|it| *it.0 != me) {
@@ -663,6 +662,55 @@ fn known_issue_it_keeps_one_if_a_sibling_is_down_too() {
     assert!(leases[&me] <= fleet.world.now, "it starts calls");
 }
 
+/// It has its own LSA, and with its sibling it is half of the voters. At the smallest sizes not even probes pass.
+#[test]
+fn nor_does_a_leader_that_gets_little_more_than_probes() {
+    for most in 38..=52 {
+        let (mut fleet, mut leases) = (voting_fleet(&[2, 2]), BTreeMap::new());
+        let me = [0, 1]
+            .map(|index| relay(0, index))
+            .into_iter()
+            .find(|&it| fleet.world.status(it).leader)
+            .unwrap();
+        run_leases(&mut fleet, Span::from_secs(2), &mut leases);
+        for (&id, replica) in fleet.honest.iter_mut().filter(|it| *it.0 != me) {
+            fleet.world.narrow_paths.insert([id, me].map(address), most);
+            replica.hold(version(3));
+        }
+        let wait = meshline_relay::time_to_notice_a_cut(&fleet.world.directory) + CHANGE_OF_LEADER + LEASE;
+        run_leases(&mut fleet, wait, &mut leases);
+        assert!(leases[&me] <= fleet.world.now, "it starts calls, with datagrams of {most} bytes");
+    }
+}
+
+/// Its site has most of the voters, and its LSAs reach nobody.
+#[test]
+fn a_leader_that_can_send_only_probes_costs_no_other_relay_its_lease() {
+    let (mut fleet, mut leases) = (voting_fleet(&[3, 1, 1]), BTreeMap::new());
+    let leader = (0..3).map(|index| relay(0, index)).find(|&it| fleet.world.status(it).leader).unwrap();
+    let others: Vec<_> = fleet.honest.keys().copied().filter(|&it| it != leader).collect();
+    run_leases(&mut fleet, Span::from_secs(2), &mut leases);
+    fleet.world.narrow_paths.extend(others.iter().map(|&it| ([leader, it].map(address), 100)));
+    for _ in 0..40 {
+        run_leases(&mut fleet, ms(250), &mut leases);
+        assert!(others.iter().all(|it| leases[it] > fleet.world.now));
+    }
+}
+
+/// Calls keep the trunks so busy that every acknowledgement rides on a bundle.
+#[test]
+fn a_busy_trunk_names_the_directory_too() {
+    let (mut fleet, mut leases) = (voting_fleet(&[1, 1]), BTreeMap::new());
+    (0..20).for_each(|_| _ = fleet.world.call(VideoRate::NONE, [0, 1]));
+    run_leases(&mut fleet, Span::from_secs(1), &mut leases);
+    for _ in 0..20 {
+        run_leases(&mut fleet, ms(250), &mut leases);
+        let (now, held) = (fleet.world.now, version(2).version().short());
+        let named = fleet.world.relay(relay(0, 0)).exchange_versions(now, held).neighbours;
+        assert_eq!(named, [(relay(1, 0), held)].into());
+    }
+}
+
 #[test]
 fn relays_that_lose_their_siblings_still_reach_the_other_sites() {
     for cuts in [&[(0, 1)][..], &[(0, 1), (0, 2), (1, 2)]] {
@@ -670,6 +718,8 @@ fn relays_that_lose_their_siblings_still_reach_the_other_sites() {
         let voters = std::collections::BTreeSet::from_iter(world.directory.relays());
         cuts.iter().for_each(|&(a, b)| world.sever(address(relay(0, a)), address(relay(0, b)), true));
         for look in 0..240 {
+            let (now, held) = (world.now, ShortVersion(1, 1));
+            voters.iter().for_each(|&it| _ = world.relay(it).exchange_versions(now, held));
             world.run(ms(250));
             for me in (0..3).map(|index| relay(0, index)) {
                 let lost = world.relay(me).voters_out_of_reach(&voters);

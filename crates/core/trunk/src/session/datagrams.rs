@@ -4,7 +4,7 @@ use wire::{IP_UDP_OVERHEAD, Instant, Outbox, Purpose, Span, TrafficClass};
 
 use super::loss_detection::AckRequest;
 use super::transmit::Load;
-use super::{Outflow, Session, Shared, Side};
+use super::{Outflow, Session, Shared, Side, directory};
 use crate::cipher::Framing;
 use crate::format::{BodyKind, SessionHeader, WALL_STEP};
 use crate::path::split;
@@ -55,6 +55,12 @@ impl Session {
             let [a, b, c, d] = step.to_le_bytes();
             self.write_aside(now, &[WALL_STEP, a, b, c, d], 0, out, shared);
         }
+        if let Some(notice) = shared.directory.filter(|_| self.side.is_relay() && !shared.ack.is_empty())
+            && now >= self.next_directory
+        {
+            self.next_directory = now + directory::TELL_EVERY;
+            self.write_aside(now, notice.bytes(), 0, out, shared);
+        }
     }
 
     /// Writes `load` whole or in halves, and says whether it was split.
@@ -67,7 +73,7 @@ impl Session {
         out: &mut Outbox,
         shared: &mut Shared,
     ) -> bool {
-        let Shared { ack, scratch, halves, counters, .. } = shared;
+        let Shared { ack, scratch, halves, counters, directory, .. } = shared;
         let token = self.challenge.as_ref().map(|challenge| challenge.token).or(self.echo.take());
         let header = SessionHeader {
             purpose: bare,
@@ -78,6 +84,13 @@ impl Session {
             body_kind: BodyKind::Nothing,
         };
         let (mut draft, body_len) = self.draft(load, header, scratch);
+        // An acknowledgement may fill a datagram by itself. The notice then goes in one of its own.
+        if let Some(notice) =
+            directory.as_ref().filter(|_| self.side.is_relay() && matches!(load, Load::Nothing))
+            && header.datagram_len() + notice.bytes().len() <= self.mtu.size()
+        {
+            (draft.bytes, self.next_directory) = (Some(notice.bytes()), now + directory::TELL_EVERY);
+        }
 
         let len = draft.header.datagram_len() + body_len;
         let is_resend = matches!(draft.header.body_kind, BodyKind::Bundle { resend_offset: 1.., .. });

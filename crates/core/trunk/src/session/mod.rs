@@ -6,6 +6,7 @@
 mod acks;
 mod compression;
 mod datagrams;
+mod directory;
 mod liveness;
 mod loss_detection;
 mod pacing;
@@ -21,6 +22,7 @@ use std::net::SocketAddr;
 
 use acks::Receipts;
 use compression::Compression;
+pub use directory::{DirectoryNotice, HeldDirectory};
 pub use liveness::{DOWN_AFTER, Stall, WIDEST_MARGIN};
 use liveness::{Liveness, Observed};
 use loss_detection::{AckRequest, Flight};
@@ -94,6 +96,8 @@ pub struct Shared {
     pub scheduler: Scheduler,
     /// How far this relay's wall clock is ahead of its timestamps, once it has been stepped.
     pub wall_step: Option<u32>,
+    /// Names the directory that this relay holds, once its owner has said.
+    pub directory: Option<DirectoryNotice>,
     probe_budget: probe_budget::ProbeBudget,
     sample_budget: probe_budget::SampleBudget,
     ack: Vec<u8>,
@@ -150,6 +154,9 @@ pub struct Session {
     last_sent: Instant,
     /// When the peer is next told of a step of the wall clock.
     next_wall_step: Instant,
+    /// When it must next be told which directory this relay holds, and what it has said of its own.
+    next_directory: Instant,
+    pub directory: Option<HeldDirectory>,
     pub link: LinkId,
     /// The least time between probes that its link can afford.
     probe_spacing: Span,
@@ -227,6 +234,8 @@ impl Session {
             is_unsteady: false,
             last_sent: now,
             next_wall_step: now,
+            next_directory: now,
+            directory: None,
             link: LinkId::LOCAL,
             probe_spacing: Span::ZERO,
             probe_turn: Instant(0),
