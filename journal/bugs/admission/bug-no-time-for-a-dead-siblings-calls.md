@@ -18,4 +18,4 @@ the first half of all shedding falls on callers that lost their edge.
 **What is left.** A survivor that gets 20 callers where the other gets 11 can still fall behind: on one seed of four, audio had gaps of 220 ms. After later changes of timing, seeds 3 to 20 pass, and 7 of the next 60 break promise 4. With real tokens 2 of 36 do. In both, the gaps come a second after the dead relay has *returned*, when callers leave survivors that have fallen silent for a moment; one had admitted 106 calls where most admit 85.
 A relay could count the callers whose standby it is. The rule still takes a site's relays to be equally busy, and keeps no time for backups or for callers that flee a dark site.
 
-**Test.** `relays_keep_the_time_to_take_over_from_a_sibling_and_refuse_the_rest`, in `sim/tests/starved`. `known_issue_a_relay_has_no_time_for_more_than_an_equal_share_of_a_siblings_callers` is expected to fail. The older tests there now raise `most_busy`, so that they still overload their relays.
+**Test.** `relays_keep_the_time_to_take_over_from_a_sibling_and_refuse_the_rest`, in `sim/tests/starved`. A second test looked for a seed on which one survivor gets too many callers. Once overloaded relays [said so](../../decisions/admission/a-relay-that-falls-behind.md), it found none in four minutes, and the first test took over its first seeds. The older tests there now raise `most_busy`, so that they still overload their relays.

@@ -246,6 +246,22 @@ pub struct Status {
     pub trunks: Vec<TrunkStatus>,
     /// The ledgers that are not empty, if it is the site leader.
     pub ledgers: Vec<Ledger>,
+    /// How short of CPU time each lane is, in order.
+    #[serde(default)]
+    pub lane_loads: Vec<LaneLoad>,
+}
+
+/// How short of CPU time a lane is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LaneLoad {
+    /// The share of its time for which it has lately been busy, apart from handshakes.
+    pub busy: f64,
+    /// How long its input has lately waited to be read.
+    pub wait_ms: f64,
+    /// The datagrams that its socket has dropped.
+    pub overflows: u64,
+    /// Whether it tells its senders that it is overloaded.
+    pub overloaded: bool,
 }
 
 /// A trunk to another relay.

@@ -67,6 +67,7 @@ impl Relay {
             ice_counters: self.parts.webrtc.agent.counters().clone(),
             trunks: neighbours.siblings.iter().chain(&neighbours.far_gateways).map(trunk).collect(),
             ledgers: self.leader.ledgers(view),
+            lane_loads: vec![self.parts.load.cpu_overload.report(now)],
         }
     }
 

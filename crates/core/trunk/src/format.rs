@@ -304,6 +304,8 @@ pub struct Ack<'a> {
     pub reordering: Span,
     /// The receiver has a backlog, so `newest` may have waited to be read.
     pub is_behind: bool,
+    /// The receiver is also short of CPU time, so what it has missed says nothing of the path, as with ECN.
+    pub is_overloaded: bool,
     /// The receiver has nothing to send, so it may delay its next acknowledgement for longer.
     pub delays_acks: bool,
     /// Run lengths as varints, from `newest` downwards: received or repaired, then missing, and so on.
@@ -316,6 +318,9 @@ impl<'a> Ack<'a> {
     /// These share a byte with `reordering`, which is in milliseconds.
     const BEHIND: u8 = 1 << 7;
     const DELAYS_ACKS: u8 = 1 << 6;
+    /// That byte is full. The runs end with datagrams that were received, so their number is odd, and one more varint
+    /// holds further flags. A reader that does not know this takes it for a run of missing ones, which says nothing.
+    const OVERLOADED: u8 = 1;
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.newest.to_le_bytes());
@@ -324,8 +329,9 @@ impl<'a> Ack<'a> {
         let flags = if self.is_behind { Self::BEHIND } else { 0 }
             | if self.delays_acks { Self::DELAYS_ACKS } else { 0 };
         out.push(self.reordering.0.div_ceil(1_000).min(u64::from(Self::DELAYS_ACKS - 1)) as u8 | flags);
-        put_varint(out, self.runs.len() as u64);
+        put_varint(out, self.runs.len() as u64 + u64::from(self.is_overloaded));
         out.extend_from_slice(self.runs);
+        out.extend(self.is_overloaded.then_some(Self::OVERLOADED));
     }
 
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
@@ -336,15 +342,11 @@ impl<'a> Ack<'a> {
         let reordering = Span::from_millis((byte % Self::DELAYS_ACKS).into());
         let (is_behind, delays_acks) = (byte & Self::BEHIND != 0, byte & Self::DELAYS_ACKS != 0);
         let len = reader.varint()?;
-        Ok(Self {
-            newest,
-            ack_delay,
-            count,
-            reordering,
-            is_behind,
-            delays_acks,
-            runs: reader.take(len as usize)?,
-        })
+        let varints = reader.take(len as usize)?;
+        let has_flags = is_behind && varints.iter().filter(|&&byte| byte < 0x80).count() % 2 == 0;
+        let (flags, runs) = varints.split_last().filter(|_| has_flags).unwrap_or((&0, varints));
+        let is_overloaded = flags & Self::OVERLOADED != 0;
+        Ok(Self { newest, ack_delay, count, reordering, is_behind, is_overloaded, delays_acks, runs })
     }
 
     /// The ranges of numbers that need no retransmission, highest first, given the full value of `newest`.
@@ -429,6 +431,21 @@ mod tests {
         assert_eq!(widen(2, (1 << 32) - 5), (1 << 32) + 2);
         assert_eq!(widen(u32::MAX, (1 << 32) + 2), (1 << 32) - 1);
         assert_eq!(widen(u32::MAX, 0), u64::from(u32::MAX));
+    }
+
+    #[test]
+    fn the_overload_flag_changes_no_range_for_a_reader_that_takes_it_for_a_run() {
+        let (ack_delay, reordering, runs) = (Span::ZERO, Span::ZERO, &[3, 0x82, 1, 4]);
+        let [is_behind, is_overloaded, delays_acks] = [true, true, false];
+        let ack =
+            Ack { newest: 200, ack_delay, count: 7, reordering, is_behind, is_overloaded, delays_acks, runs };
+        for ack in [Ack { is_overloaded: false, ..ack }, ack] {
+            let mut bytes = Vec::new();
+            ack.write(&mut bytes);
+            let read = Ack::read(&mut Reader(&bytes)).unwrap();
+            assert_eq!((read.is_overloaded, read.runs), (ack.is_overloaded, ack.runs));
+            assert!(Ack { runs: &bytes[9..], ..read }.ranges(200).eq([198..201, 64..68]));
+        }
     }
 
     #[test]

@@ -149,6 +149,8 @@ pub struct Quality {
     pub is_delay_rising: bool,
     /// That queue fills so fast that the sender must not wait for its link's [`Estimator`].
     pub overflow: Option<Overflow>,
+    /// The peer's newest acknowledgement said that it is short of CPU time.
+    pub is_overloaded: bool,
 }
 
 /// What an [`Endpoint`] tells its owner.

@@ -98,8 +98,6 @@ impl Endpoint {
         }
         if let Peer::Relay(_) = peer {
             self.last_heard = now;
-            self.least_held_up =
-                Some(self.least_held_up.map_or(arrival.held_up, |it| it.min(arrival.held_up)));
         }
         let news = arrival.feedback.and_then(|feedback| match peer {
             Peer::Relay(_) => Some(Event::Feedback(peer, feedback)),

@@ -57,6 +57,7 @@ impl Quality {
             confirmed: self.confirmed.max(other.confirmed),
             is_delay_rising: self.is_delay_rising || other.is_delay_rising,
             overflow: self.overflow.or(other.overflow),
+            is_overloaded: self.is_overloaded || other.is_overloaded,
             ..path
         }
     }

@@ -62,7 +62,6 @@ pub struct Endpoint {
     rng: SeededRng,
     now: Instant,
     last_heard: Instant,
-    least_held_up: Option<Span>,
     loss_excused_until: Instant,
 }
 
@@ -104,7 +103,6 @@ impl Endpoint {
             rng,
             now,
             last_heard: now,
-            least_held_up: None,
             loss_excused_until: Instant::default(),
         }
     }
@@ -201,9 +199,15 @@ impl Endpoint {
         self.shared.stall.note_backlog(now);
     }
 
-    /// The least extra one-way delay of any datagram from a relay, since the last call.
-    pub fn take_least_held_up(&mut self) -> Option<Span> {
-        self.least_held_up.take()
+    /// Notes that the owner is short of CPU time `until` then. Peers are told, and both ends then send less repair.
+    pub fn note_overload(&mut self, until: Instant) {
+        self.shared.stall.note_overload(until);
+    }
+
+    /// [`Quality::is_overloaded`] alone, which takes far less work.
+    pub fn is_overloaded(&self, peer: Peer) -> bool {
+        let mut sessions = self.trunks.members(peer).filter_map(|slot| self.trunks[slot].session.as_ref());
+        sessions.any(|session| session.is_peer_overloaded)
     }
 
     /// When any relay was last heard, or when the endpoint started if none has been.

@@ -76,6 +76,8 @@ pub struct Budget {
     /// The most that may be saved, and that retransmissions may overdraw.
     limit: i64,
     topped_up: Instant,
+    /// One end of the trunk is overloaded, so the budget is small.
+    is_strained: bool,
 }
 
 impl Budget {
@@ -88,21 +90,34 @@ impl Budget {
     /// The budget holds this long at the trunk's rate, enough for a long burst or a key frame's parity.
     const SAVINGS: Span = Span::from_millis(150);
     const LEAST_SAVINGS: u64 = 12_000;
+    /// While either end is overloaded: the share, as in a retry budget (Finagle, gRPC), and the fixed rate, which is
+    /// for signals. Savings shrink likewise.
+    const PERCENT_IF_STRAINED: usize = 10;
+    const ALLOWANCE_IF_STRAINED: Rate = Rate::from_kbps(2);
 
     pub fn new(now: Instant) -> Self {
         let limit = Self::LEAST_SAVINGS as i64;
-        Self { bytes: limit, limit, topped_up: now }
+        Self { bytes: limit, limit, topped_up: now, is_strained: false }
     }
 
     pub fn earn(&mut self, fresh: usize, in_bursts: bool) {
-        let percent = if in_bursts { Self::PERCENT_IN_BURSTS } else { Self::PERCENT };
+        let percent = match (self.is_strained, in_bursts) {
+            (true, _) => Self::PERCENT_IF_STRAINED,
+            (_, true) => Self::PERCENT_IN_BURSTS,
+            _ => Self::PERCENT,
+        };
         self.bytes += (fresh * percent / 100) as i64;
     }
 
     /// Adds the allowance, and caps the budget for a trunk that sends at `rate`.
-    pub fn top_up(&mut self, now: Instant, rate: Rate) {
-        let allowance = Self::ALLOWANCE.bytes_in(now - self.topped_up);
-        self.limit = rate.bytes_in(Self::SAVINGS).max(Self::LEAST_SAVINGS) as i64;
+    pub fn top_up(&mut self, now: Instant, rate: Rate, is_strained: bool) {
+        let savings = rate.bytes_in(Self::SAVINGS);
+        let (allowance, limit) = match is_strained {
+            true => (Self::ALLOWANCE_IF_STRAINED, 1 + savings * Self::PERCENT_IF_STRAINED as u64 / 100),
+            false => (Self::ALLOWANCE, savings.max(Self::LEAST_SAVINGS)),
+        };
+        let allowance = allowance.bytes_in(now - self.topped_up);
+        (self.limit, self.is_strained) = (limit as i64, is_strained);
         self.bytes = (self.bytes + allowance as i64).min(self.limit);
         if allowance > 0 {
             self.topped_up = now;

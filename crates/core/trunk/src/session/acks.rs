@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use wire::prefetch::Pass;
 use wire::{Instant, Purpose, Span};
 
+use super::Stall;
 use crate::format::{Ack, MAX_PAYLOAD_AGE, put_varint};
 use crate::measure::Peak;
 
@@ -149,7 +150,7 @@ impl Receipts {
     pub fn write_ack(
         &mut self,
         now: Instant,
-        (is_behind, delays_acks): (bool, bool),
+        (stall, delays_acks): (Stall, bool),
         mtu: usize,
         runs: &mut Vec<u8>,
         out: &mut Vec<u8>,
@@ -162,7 +163,8 @@ impl Receipts {
             ack_delay,
             count: self.count as u16,
             reordering,
-            is_behind,
+            is_behind: stall.is_recent(now),
+            is_overloaded: stall.is_overloaded(now),
             delays_acks,
             runs,
         }

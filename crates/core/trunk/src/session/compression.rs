@@ -133,6 +133,7 @@ impl Session {
             count: (newest as u16).wrapping_add(1).wrapping_sub(self.compression.missed),
             reordering: Span::ZERO,
             is_behind: false,
+            is_overloaded: false,
             delays_acks: false,
             runs: &[ROUTINE_RUN],
         }

@@ -16,15 +16,11 @@ pub const DOWN_AFTER: Span = Span::from_secs(2);
 /// The margin grows to these multiples of the worst recent lateness, by its cause. Loss bursts have a long tail.
 const AFTER_DELAY: f64 = 1.25;
 const AFTER_LOSS: f64 = 3.0;
-/// The cap on the margin, except in a backlog. With any more, the gap is audible anyway.
+/// The cap on the margin. With any more, the gap is audible anyway.
 pub const WIDEST_MARGIN: Span = Span::from_millis(130);
-/// A machine's backlog is deep when it delays acknowledgements by more than this.
-const DEEP_BACKLOG: Span = Span::from_millis(90);
-/// A deep backlog is standing once it has lasted for this long and for so many consecutive acknowledgements.
-const STANDING: (Span, u8) = (Span::from_millis(60), 4);
-/// The margin during a standing backlog, which still allows repair well within a second. A failure would be audible
-/// anyway, and the traffic of a false failover would deepen the backlog.
-const MARGIN_IN_BACKLOG: Span = Span::from_millis(250);
+/// What is added to the margin while either end is overloaded, which still allows repair well within a second. The
+/// traffic of a false failover would add to the overload.
+pub const PATIENCE_IN_OVERLOAD: Span = Span::from_millis(200);
 /// Lateness beyond this was an outage, and does not widen the margin.
 const LONGEST_HICCUP: Span = Span::from_millis(160);
 /// The accepted probability that loss alone causes a false alarm: once in 40 minutes of one call.
@@ -50,6 +46,8 @@ pub struct Stall {
     pub excuses_until: Instant,
     /// The end of the last stall that was long enough for our socket to drop acknowledgements.
     pub woke: Instant,
+    /// Until then, the owner has said that it is short of CPU time.
+    overloaded_until: Instant,
     lateness: Peak<2>,
 }
 
@@ -83,6 +81,15 @@ impl Stall {
         self.excuses_until = self.excuses_until.max(now + Self::SHORT);
     }
 
+    /// Notes that the owner is short of CPU time `until` then.
+    pub fn note_overload(&mut self, until: Instant) {
+        (self.overloaded_until, self.excuses_until) = (until, self.excuses_until.max(until));
+    }
+
+    pub fn is_overloaded(self, now: Instant) -> bool {
+        now < self.overloaded_until
+    }
+
     /// Notes that a timer set for `deadline` runs `now`. Returns whether that shows a new stall.
     pub fn note(&mut self, now: Instant, deadline: Instant) -> bool {
         let late = now - deadline;
@@ -91,7 +98,7 @@ impl Stall {
         }
         self.lateness.note(now, late.min(Self::LONGEST));
         let is_new = now >= self.excuses_until;
-        self.excuses_until = now + late.min(Self::LONG / 2);
+        self.excuses_until = self.overloaded_until.max(now + late.min(Self::LONG / 2));
         if late >= Self::LONG {
             self.woke = now;
         }
@@ -139,13 +146,10 @@ pub struct Liveness {
     pub false_alarm: Peak<2>,
     least_margin: Span,
     margin: Span,
-    /// What is added to the margin while no call needs the trunk. See [`Stall::patience`].
+    /// What is added to the margin while no call needs the trunk (see [`Stall::patience`]), or an end is overloaded.
     pub patience: Span,
     /// The margin learned from recent lateness. It is held long enough to cover about thirty bursts of loss.
     for_bursts: Peak<4>,
-    /// Since when, and for how many consecutive acknowledgements, the backlog has been deep.
-    backlog: Option<(Instant, u8)>,
-    for_backlog: Peak<1>,
     answered_at: Instant,
     /// When a datagram that requests an acknowledgement was last sent.
     ack_requested_at: Instant,
@@ -169,8 +173,6 @@ impl Liveness {
             margin,
             patience: Span::ZERO,
             for_bursts: Peak::default(),
-            backlog: None,
-            for_backlog: Peak::default(),
             answered_at: now,
             ack_requested_at: now,
             probed_at: Instant(0),
@@ -243,22 +245,12 @@ impl Liveness {
         }
     }
 
-    /// Records how long an acknowledgement was `held_up` by a backlog on either machine.
-    pub fn note_backlog(&mut self, now: Instant, held_up: Span) {
-        let (since, answers) = self.backlog.unwrap_or((now, 0));
-        self.backlog = (held_up > DEEP_BACKLOG).then_some((since, answers.saturating_add(1)));
-        if self.backlog.is_some_and(|(_, answers)| answers >= STANDING.1) && now - since >= STANDING.0 {
-            self.for_backlog.note(now, MARGIN_IN_BACKLOG);
-        }
-    }
-
     /// Records a timely acknowledgement of `sent`, which ends any silence. The margin is raised to cover `scatter`.
     pub fn note_answer(&mut self, now: Instant, sent: &Sent, scatter: Span) {
         (self.silent_since, self.suspicion, self.followed_up, self.answered_at) = (None, None, false, now);
 
         let allowance = self.for_bursts.get(now);
         self.margin = allowance.max(scatter).min(WIDEST_MARGIN).max(self.least_margin);
-        self.margin = self.margin.max(self.for_backlog.get(now));
         if sent.at >= self.run.0 {
             self.run.1 = 0;
         }

@@ -152,14 +152,22 @@ impl Flight {
     }
 
     /// The next lost bundle: a datagram sent well after it has been acknowledged, or its own acknowledgement has taken
-    /// longer than `loss_timeout`. Also tells `mtu` the fate of each datagram as its record is dropped.
-    pub fn poll_lost(&mut self, now: Instant, loss_timeout: Span, loss: f32, mtu: &mut Mtu) -> Option<u32> {
+    /// longer than `loss_timeout`. Also tells `mtu` the fate of each datagram as its record is dropped. A loss that
+    /// `is_excused` says nothing of the path.
+    pub fn poll_lost(
+        &mut self,
+        now: Instant,
+        loss_timeout: Span,
+        loss: f32,
+        mtu: &mut Mtu,
+        is_excused: bool,
+    ) -> Option<u32> {
         self.judged = self.judged.max(self.first);
         while self.sent.get(self.position(self.judged)).is_some_and(|sent| sent.bundle.is_none()) {
             self.judged += 1;
         }
         let done = self.position(self.judged.min(self.answered));
-        for sent in self.sent.drain(..done).filter(|sent| sent.fate != Fate::Unproven) {
+        for sent in self.sent.drain(..done).filter(|sent| sent.fate != Fate::Unproven && !is_excused) {
             mtu.note(usize::from(sent.len).saturating_sub(IP_UDP_OVERHEAD), sent.fate == Fate::Arrived);
         }
         self.first += done as u64;
@@ -171,7 +179,9 @@ impl Flight {
             self.timeout_resends += 1;
             lost.fate = Fate::Overdue;
         } else {
-            self.bursts.note(now, self.judged, loss);
+            if !is_excused {
+                self.bursts.note(now, self.judged, loss);
+            }
             // Its retransmission will acknowledge this number too, which must not count as delivered bytes.
             lost.fate = Fate::Lost;
         }

@@ -166,6 +166,10 @@ pub struct Session {
     sample_turn: Instant,
     /// The least time between its probes that the host can afford, if it is idle. See [`Stall::overload`].
     overload: Span,
+    /// The peer's newest acknowledgement said that it is short of CPU time.
+    pub is_peer_overloaded: bool,
+    /// So is one end or the other. Loss and delay are then no fault of the path, and repair would add to them.
+    is_strained: bool,
     /// When it was last given a payload that is worth a quick replay: not link state, best effort or a mere notice.
     needed: Instant,
     side: Side,
@@ -241,6 +245,8 @@ impl Session {
             probe_turn: Instant(0),
             sample_turn: Instant(0),
             overload: Span::ZERO,
+            is_peer_overloaded: false,
+            is_strained: false,
             needed: Instant(0),
             side,
             sealer: Cipher::new(keys.sending),
@@ -278,7 +284,7 @@ impl Session {
             (self.spoke, self.probe_turn, self.sample_turn) = (now, Instant(0), Instant(0));
         }
         if !payload.link_state && payload.class != TrafficClass::BestEffort && payload.deadline > now {
-            (self.needed, self.liveness.patience, self.overload) = (now, Span::ZERO, Span::ZERO);
+            (self.needed, self.liveness.patience, self.overload) = (now, self.least_patience(), Span::ZERO);
         }
         !self.submit(now, to, payload) || self.store_payload(now, payload)
     }
@@ -344,7 +350,17 @@ impl Session {
     pub fn probe(&mut self, now: Instant) {
         let observed = observed(self.side, &self.flight, &self.rtt, &self.loss);
         self.liveness.start_run(now, &observed);
-        self.liveness.patience = self.overload;
+        self.liveness.patience = self.overload.max(self.least_patience());
+    }
+
+    /// Follows whether either end is overloaded.
+    fn review_strain(&mut self, now: Instant, stall: Stall) {
+        self.is_strained = self.is_peer_overloaded || stall.is_overloaded(now);
+        self.liveness.patience = self.liveness.patience.max(self.least_patience());
+    }
+
+    fn least_patience(&self) -> Span {
+        if self.is_strained { liveness::PATIENCE_IN_OVERLOAD } else { Span::ZERO }
     }
 
     /// The loss rate to send parity against. An access trunk sends none until it has seen loss: a failed site's callers
@@ -427,6 +443,7 @@ impl Session {
             ack_delay: self.flight.ack_delay,
             is_delay_rising: self.deep_queue.as_ref().is_some_and(|it| it.is_rising(now)),
             overflow: self.overflow(now),
+            is_overloaded: self.is_peer_overloaded,
             heard: self.heard,
             heard_promptly: self.heard_promptly,
             confirmed: self.flight.confirmed,

@@ -36,8 +36,6 @@ pub struct Arrival {
     pub is_challenge: bool,
     /// No datagram with a higher number has arrived.
     pub is_newest: bool,
-    /// Its one-way delay above the least of its session.
-    pub held_up: Span,
     /// The feedback from its acknowledgement.
     pub feedback: Option<Feedback>,
     /// It has shown that a queue overflows.
@@ -137,7 +135,6 @@ impl Session {
         Ok(Arrival {
             is_challenge: self.echo.is_some(),
             is_newest: number >= newest,
-            held_up,
             feedback,
             shows_overflow,
         })
@@ -237,6 +234,8 @@ impl Session {
         let several_overdue =
             self.liveness.has_several_overdue(now, &observed(self.side, &self.flight, &self.rtt, &self.loss));
         let sent = self.flight.answer(now, newest)?;
+        self.is_peer_overloaded = ack.is_overloaded;
+        self.review_strain(now, shared.stall);
         let in_turn = !std::mem::take(&mut self.has_missed);
         self.flight.reordering = ack.reordering;
         self.compression.missed = ((newest + 1) as u16).wrapping_sub(ack.count);
@@ -250,6 +249,7 @@ impl Session {
         if let Some(awaited) = awaited.filter(|awaited| awaited.at <= sent.at)
             && !was_new
             && !shared.stall.is_recent(now)
+            && !ack.is_overloaded
         {
             // Only the first unacknowledged datagram matters: later losses did not delay its acknowledgement.
             let has_come = || ack.ranges(newest).any(|run| run.contains(&unanswered.start));
@@ -264,7 +264,6 @@ impl Session {
 
         // A backlog on either machine raises the delay just as a queue does, on every path to that machine.
         let is_machines = ack.is_behind || shared.stall.is_recent(now);
-        self.liveness.note_backlog(now, if is_machines { rtt - self.rtt.path } else { Span::ZERO });
         // An acknowledgement that was held throughout an outage does not show that the outgoing path works again.
         let kept = sent.at < self.silent_since() && ack.ack_delay > self.flight.ack_delay * 2;
         let is_queued = is_machines || rtt < self.rtt.path + self.liveness.patience;
@@ -273,7 +272,7 @@ impl Session {
         let was_silent = self.liveness.silent_since.is_some();
         let is_own_doing = self.mtu.explains_loss(unanswered.start..newest + 1)
             || self.ports.explains_loss(unanswered.start);
-        if was_silent || !timely || sent.at < shared.stall.woke || is_own_doing {
+        if was_silent || !timely || sent.at < shared.stall.woke || is_own_doing || ack.is_overloaded {
             self.loss.skip(now, newest + 1, ack.count);
         } else {
             self.loss.sample(now, newest + 1, ack.count);
@@ -290,7 +289,7 @@ impl Session {
         // What a starved machine loses or delays, at either end, says nothing of the link.
         let was_starved = self.side.is_relay() && (sent.at < shared.stall.woke || is_machines && !timely);
         let was_queued = self.deep_queue.as_ref().is_some_and(|it| it.is_rising(now));
-        if (was_silent && timely && !was_queued) || is_own_doing || was_starved {
+        if (was_silent && timely && !was_queued) || is_own_doing || was_starved || ack.is_overloaded {
             outflow.sampler.skip();
         }
         let arrived =

@@ -23,8 +23,13 @@ impl Session {
     pub(super) fn find_losses(&mut self, now: Instant, repair: Repair, counters: &mut Counters) {
         // On a silent trunk everything looks lost. The owner may reclaim it, or it waits for recovery.
         while self.liveness.silent_since.is_none()
-            && let Some(index) =
-                self.flight.poll_lost(now, self.loss_timeout(), self.loss.share(), &mut self.mtu)
+            && let Some(index) = self.flight.poll_lost(
+                now,
+                self.loss_timeout(),
+                self.loss.share(),
+                &mut self.mtu,
+                self.is_peer_overloaded,
+            )
         {
             if let (Some(outflow), Repair::Resend | Repair::Mixed) = (&mut self.outflow, repair) {
                 outflow.lost.push_back(index);

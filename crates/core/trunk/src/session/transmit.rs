@@ -58,6 +58,7 @@ impl Session {
                 if self.liveness.is_being_checked(&self.flight) { overload } else { patience };
             self.overload = overload;
         }
+        self.review_strain(now, shared.stall);
         self.review(now, shared);
         self.find_losses(now, shared.settings.repair, &mut shared.counters);
         // Long acknowledgements mean heavy loss. They go first then, since a full queue drops the tail of a batch.
@@ -69,7 +70,7 @@ impl Session {
             if self.side.is_relay() && self.meter.rate(now) < BUSY {
                 outflow.store.shrink();
             }
-            outflow.budget.top_up(now, self.meter.rate(now));
+            outflow.budget.top_up(now, self.meter.rate(now), self.is_strained);
             self.release(now);
             self.send_bundles(now, closing, out, shared);
             self.retransmit(now, out, shared);
@@ -203,7 +204,7 @@ impl Session {
         let (number, loss, arrival) = (self.flight.next_number(), self.loss_to_cover(), now + self.one_way());
         let round = (repair == Repair::Mixed).then(|| self.loss_timeout() + self.flight.reordering);
         let (may_send, bursts) = (self.may_send(), self.flight.bursts.is_so(now));
-        let has_capacity = self.has_capacity_for_parity(now);
+        let has_capacity = self.has_capacity_for_parity(now) && !self.is_strained;
         let outflow = self.outflow.as_mut().filter(|_| may_send)?;
         let (index, bundle) = outflow.store.take_unsent(number);
         let (fresh, mut in_bursts) = (usize::from(bundle.len) + DATAGRAM_OVERHEAD, false);
@@ -263,11 +264,10 @@ impl Session {
 
         shared.ack.clear();
         if must_ack || (may_piggyback && self.wants_ack(now)) {
-            let (is_behind, mtu) = (shared.stall.is_recent(now), self.mtu.size());
             self.receipts.write_ack(
                 now,
-                (is_behind, self.is_muted(now) || self.is_thin()),
-                mtu,
+                (shared.stall, self.is_muted(now) || self.is_thin()),
+                self.mtu.size(),
                 &mut shared.scratch,
                 &mut shared.ack,
             );

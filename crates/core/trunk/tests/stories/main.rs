@@ -6,6 +6,7 @@ mod compression;
 mod congestion;
 mod floods;
 mod handshakes;
+mod overload;
 mod paths;
 mod repair;
 mod rig;

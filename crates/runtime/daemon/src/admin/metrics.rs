@@ -1,12 +1,12 @@
 //! Prometheus metrics, rendered from a status report at each scrape, so that the packet path shares no counters.
 //!
-//! The only labels are a trunk's health, a site and a cell: never a call, a caller or a peer.
+//! The only labels are a trunk's health, a lane, a site and a cell: never a call, a caller or a peer.
 
 use std::collections::BTreeMap;
 
 use prometheus::process_collector::ProcessCollector;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
-use relay::{Hop, Ledger, LinkStatus};
+use relay::{Hop, LaneLoad, Ledger, LinkStatus};
 
 use super::Report;
 use super::report::{HEALTHS, counts};
@@ -27,6 +27,7 @@ pub(super) fn render(
     let (page, status) = (Page(Registry::new()), &report.status);
     page.0.register(Box::new(ProcessCollector::for_self())).expect(VALID);
     page.state(report);
+    page.lanes(&status.lane_loads);
     page.gauge("pages", "Web pages that have a socket here.", pages.count() as f64);
     page.counters("relay", &[], [(vec![], counts(&status.counters))]);
     page.counters("trunk", &[], [(vec![], counts(&status.trunk_counters))]);
@@ -89,6 +90,20 @@ impl Page {
             (health, status.trunks.iter().filter(|trunk| trunk.health == health).count() as f64)
         });
         self.gauges("trunks", "Trunks to other relays.", "health", trunks);
+    }
+
+    fn lanes(&self, loads: &[LaneLoad]) {
+        let names: Vec<_> = (0..loads.len()).map(|lane| lane.to_string()).collect();
+        let each_lane = |name, help, value: fn(&LaneLoad) -> f64| {
+            self.gauges(name, help, "lane", names.iter().map(String::as_str).zip(loads.iter().map(value)));
+        };
+        each_lane("lane_busy_ratio", "The share of its time that the lane works.", |it| it.busy);
+        each_lane("lane_input_wait_seconds", "How long its input waits to be read.", |it| it.wait_ms / 1e3);
+        each_lane("lane_overloaded", "Whether it tells its senders that it is short of time.", |it| {
+            it.overloaded.into()
+        });
+        let overflows = loads.iter().map(|it| BTreeMap::from([("overflows".to_owned(), it.overflows)]));
+        self.counters("lane", &["lane"], names.into_iter().map(|name| vec![name]).zip(overflows));
     }
 
     fn links(&self, links: &[Hop], ledgers: &[Ledger]) {

@@ -147,6 +147,7 @@ fn add(mut all: Status, lane: Status) -> Status {
     all.counters = sum(&all.counters, &lane.counters);
     all.trunk_counters = sum(&all.trunk_counters, &lane.trunk_counters);
     all.ice_counters = sum(&all.ice_counters, &lane.ice_counters);
+    all.lane_loads.extend(lane.lane_loads);
     for trunk in lane.trunks {
         match all.trunks.iter_mut().find(|known| known.peer == trunk.peer) {
             Some(known) => {

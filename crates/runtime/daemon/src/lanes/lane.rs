@@ -112,6 +112,8 @@ impl Lane {
         let clock = self.services.clock;
         let began = clock.now();
         let (mut now, mut received) = (began, 0);
+        let (fill, overflows) = self.socket.fill_and_overflows();
+        self.relay.note_socket(began, fill, overflows);
         self.tunnel.receive(|arrived, from, datagram| {
             received += 1;
             self.traffic.received_over_tcp += 1;

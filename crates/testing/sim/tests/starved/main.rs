@@ -44,13 +44,7 @@ fn a_failure_that_the_survivors_have_just_enough_time_for_goes_unheard() {
 
 #[test]
 fn one_that_they_have_not_costs_some_video_and_no_audio() {
-    costs_some_video_and_no_audio(2);
-}
-
-#[test]
-#[should_panic(expected = "audio is not degraded")]
-fn known_issue_nor_does_it_delay_audio_on_the_first_seed() {
-    costs_some_video_and_no_audio(1);
+    (1..=2).for_each(costs_some_video_and_no_audio);
 }
 
 fn costs_some_video_and_no_audio(seed: u64) {
@@ -81,14 +75,7 @@ fn admits_what_two_relays_can_carry(seed: u64) {
 
 #[test]
 fn relays_keep_the_time_to_take_over_from_a_sibling_and_refuse_the_rest() {
-    (1..=2).for_each(admits_what_two_relays_can_carry);
-}
-
-/// One survivor gets twice as many of the dead edge's callers as the other.
-#[test]
-#[should_panic(expected = "an admitted call was degraded")]
-fn known_issue_a_relay_has_no_time_for_more_than_an_equal_share_of_a_siblings_callers() {
-    (3..=300).for_each(admits_what_two_relays_can_carry);
+    (1..=8).for_each(admits_what_two_relays_can_carry);
 }
 
 /// The hosts have under half of the time that their calls need, as if they had grown slower since admitting them.

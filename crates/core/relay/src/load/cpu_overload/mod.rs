@@ -6,13 +6,23 @@
 //! Its own callers are told to fall to the minimum rate, which also saves reading their packets. Video in transit is
 //! dropped, until its receivers request the minimum too. If a sibling has failed, the callers that came from it go first.
 
+mod backlog;
+
 use trunk::Endpoint;
 use wire::{Address, CallId, Instant, Kind, RelayId, Span, TrafficClass};
 
+use self::backlog::Backlog;
+use crate::LaneLoad;
 use crate::switch::Packet;
 
 /// The sampling interval. The least wait in each counts, so that one stall is not taken for a standing queue.
 const LOOK: Span = Span::from_millis(50);
+
+/// A lane is overloaded once its backlog has been this long in two samples, or its socket has overflowed.
+const STANDING: Span = Span::from_millis(20);
+
+/// It says so for this long afterwards, so that a sender hears it with every report of what was dropped.
+const SAID_FOR: Span = Span::from_millis(300);
 
 /// The input wait at which shedding starts. It is longer than a stall, and makes packets that cross
 /// an ocean nearly late.
@@ -40,8 +50,10 @@ pub(super) const HOLD_DOWN: Span = Span::from_secs(2);
 pub(crate) struct CpuOverload {
     held_down_until: Instant,
     next_look: Instant,
-    /// Input has been left unread since the last sample.
-    pub has_backlog: bool,
+    pub backlog: Backlog,
+    /// The share of its time for which the lane has lately been busy.
+    pub busy: f64,
+    overloaded_until: Instant,
     /// A sibling has failed or has only just returned, so its callers may be here.
     pub is_standing_in: bool,
     /// The input wait at the last sample, and at the one before.
@@ -85,14 +97,39 @@ impl CpuOverload {
         self.percent > 0.0
     }
 
+    /// The lane's figures, for operators.
+    pub fn report(&self, now: Instant) -> LaneLoad {
+        let (wait_ms, overflows) = (self.backlog.wait.as_millis_f64(), self.backlog.overflows);
+        LaneLoad { busy: self.busy, wait_ms, overflows, overloaded: self.is_overloaded(now) }
+    }
+
+    /// Whether the lane is short of CPU time, as it tells its senders.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overloaded_until
+    }
+
+    /// Takes the share of the socket's buffer that is in use, and how many datagrams the socket has ever dropped.
+    pub fn note_socket(&mut self, now: Instant, fill: f64, overflows: u64, endpoint: &mut Endpoint) {
+        if self.backlog.note_socket(fill, overflows) {
+            self.declare(now, endpoint);
+        }
+    }
+
+    fn declare(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        self.overloaded_until = now + SAID_FOR;
+        endpoint.note_overload(self.overloaded_until);
+    }
+
     /// Samples the input wait, if that is due. Returns the wait if the video of more calls is now shed.
     pub fn review(&mut self, now: Instant, endpoint: &mut Endpoint) -> Option<Span> {
+        self.backlog.end_turn();
         if now < self.next_look {
             return None;
         }
-        // A delay that is common to every neighbour's datagrams is the wait in this relay's socket.
-        let wait = endpoint.take_least_held_up().unwrap_or(self.waits[0]);
-        let wait = if std::mem::take(&mut self.has_backlog) { wait } else { Span::ZERO };
+        let wait = self.backlog.sample();
+        if wait.min(self.waits[0]) >= STANDING {
+            self.declare(now, endpoint);
+        }
         let before = self.percent;
         self.next_look = now + LOOK;
         self.look(now, wait);

@@ -1,0 +1,91 @@
+//! An end that is short of CPU time says so. What it then drops brings little more work, and is not blamed on the path.
+
+use meshline_trunk::{Counters, Event, Health};
+use wire::{Rate, Span};
+
+use crate::rig::*;
+use crate::seeds;
+
+/// The far end's socket drops a third of what comes, for `span`. Returns what the near end has sent in that time.
+fn overflow(rig: &mut Rig, span: Span, says_so: bool) -> Counters {
+    let before = rig.at(NEAR).0.counters().clone();
+    if says_so {
+        let (far, now) = rig.at(FAR);
+        far.note_overload(now + span + ms(300));
+    }
+    rig.ends[NEAR].wire.conditions.loss = 0.33;
+    rig.run(span);
+    rig.ends[NEAR].wire.conditions.loss = 0.0;
+    let after = rig.at(NEAR).0.counters();
+    Counters {
+        sent: after.sent - before.sent,
+        resent: after.resent - before.resent,
+        parity: after.parity - before.parity,
+        probes: after.probes - before.probes,
+        ..Counters::default()
+    }
+}
+
+/// Repair and probes, as a share of the other datagrams.
+fn extra(Counters { sent, resent, parity, probes, .. }: Counters) -> f64 {
+    let extra = resent + parity + probes;
+    extra as f64 / (sent - extra) as f64
+}
+
+fn caller(seed: u64) -> Rig {
+    let mut rig = Rig::access(path(30), seed);
+    rig.start_calls(1, 0);
+    rig.run(ms(3_000));
+    rig
+}
+
+fn gateway(seed: u64) -> Rig {
+    let mut rig = Rig::relays(path(30), seed);
+    rig.estimate(Rate::from_mbps(400.0));
+    rig.start_calls(200, 50);
+    rig.run(ms(3_000));
+    rig
+}
+
+#[test]
+fn an_overloaded_peer_is_sent_little_repair_and_its_path_is_not_blamed() {
+    for (seed, start) in seeds().flat_map(|seed| [caller, gateway].map(|start| (seed, start))) {
+        let mut unaware = start(seed);
+        let usual = extra(overflow(&mut unaware, ms(3_000), false));
+        assert!(usual > 0.3 && unaware.quality(NEAR).loss > 0.1, "the loss was too mild: {usual}");
+
+        let mut rig = start(seed);
+        rig.ends[NEAR].events.clear();
+        let extra = extra(overflow(&mut rig, ms(3_000), true));
+        assert!(extra < 0.15, "{extra}");
+        assert!(rig.quality(NEAR).is_overloaded && rig.quality(NEAR).loss == 0.0 && !rig.is_limited());
+        assert!(!rig.ends[NEAR].events.iter().any(|(_, event)| matches!(event, Event::Health(..))));
+    }
+}
+
+#[test]
+fn repair_is_whole_again_once_the_overload_is_over() {
+    for seed in seeds() {
+        let mut rig = caller(seed);
+        overflow(&mut rig, ms(1_000), true);
+        rig.run(ms(500));
+        assert!(!rig.quality(NEAR).is_overloaded);
+        let since = rig.now;
+        rig.ends[NEAR].wire.conditions.loss = 0.15;
+        rig.run(ms(3_000));
+        assert_eq!(rig.finish(since).lost, 0.0);
+    }
+}
+
+#[test]
+fn an_overloaded_peer_may_be_silent_for_longer_but_its_death_is_still_found() {
+    for (seed, start) in seeds().flat_map(|seed| [caller, gateway].map(|start| (seed, start))) {
+        let mut rig = start(seed);
+        let (far, now) = rig.at(FAR);
+        far.note_overload(now + ms(1_000));
+        rig.run(ms(200));
+        rig.pause(FAR, ms(5_000));
+        let took = rig.run_until(|rig| rig.health(NEAR) == Health::Silent);
+        assert!((ms(200)..ms(330)).contains(&took), "{took:?}");
+    }
+}
