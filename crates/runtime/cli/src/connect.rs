@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use connect::{Bridge, Input, Ports, Printer};
+use connect::{Bridge, Input, Ports, Printer, Proof, Receipts};
 use sdk::{Call, Config, EndReason, Event, Placement, Quality, Stream, VideoRate};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
@@ -28,7 +28,7 @@ const LONGEST_COMPLAINT: usize = 600;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Reads one JSON object a line: {\"send\": \"text\"}, {\"send_base64\": \"CJYB\"}, {\"video_kbps\": 900} or {\"hangup\": true}. \
+    after_help = "Reads one JSON object a line: {\"send\": \"text\"}, {\"send_base64\": \"CJYB\"}, {\"done\": 1}, {\"video_kbps\": 900} or {\"hangup\": true}. \
     The end of input hangs up too. Prints one event a line; see docs/use/clients.md."
 )]
 pub struct Args {
@@ -58,9 +58,9 @@ pub struct Args {
     /// This party has never joined this call, so messages need not wait for the mailbox to say so. If that is untrue, they can be lost or repeated
     #[arg(long)]
     first_join: bool,
-    /// Print even to a socket whose reader can't be watched, such as TCP to another host. A message can then be called delivered, and be lost
+    /// A message counts as delivered only once the app has written {"done": SEQ}. Without this, it counts once its line is read
     #[arg(long)]
-    blind_output: bool,
+    receipts: bool,
 }
 
 #[derive(Deserialize)]
@@ -69,6 +69,7 @@ struct Command {
     send: Option<String>,
     #[serde(default, deserialize_with = "from_base64")]
     send_base64: Option<Vec<u8>>,
+    done: Option<u64>,
     video_kbps: Option<VideoRate>,
     #[serde(default)]
     jointly: bool,
@@ -84,16 +85,18 @@ struct Session {
     call: Call,
     bridge: Bridge,
     printer: Mutex<Printer>,
+    /// `None` if the app gives no receipts.
+    receipts: Option<Receipts>,
     /// Errors about the input that wait for the printer, so that a reader who is busy does not hold the input up.
     complaints: Mutex<Vec<Value>>,
 }
 
 impl Args {
     pub fn run(self) -> Outcome {
-        if !self.blind_output && connect::is_output_blind() {
+        if !self.receipts && connect::needs_receipts() {
             give_up(
                 "standard output is a socket that does not show whether a line is read, so messages could be lost; \
-                 run `connect` on its reader's host with a pipe, or accept that with --blind-output",
+                 give --receipts and answer each message with {\"done\": SEQ}, or print to a pipe",
             );
         }
         let credential = sdk::read_credential(&self.credential)?;
@@ -114,8 +117,10 @@ impl Args {
             is_first_join: self.first_join,
         };
         let call = Call::join(&credential, config)?;
-        let printer = Printer::open(self.state.as_deref(), &call, io::stdout())?.into();
-        let session = Arc::new(Session { call, bridge, printer, complaints: Mutex::default() });
+        let proof = if self.receipts { Proof::Receipt } else { Proof::Reading };
+        let printer = Printer::open(self.state.as_deref(), &call, io::stdout(), proof)?.into();
+        let receipts = self.receipts.then(Receipts::default);
+        let session = Arc::new(Session { call, bridge, printer, receipts, complaints: Mutex::default() });
 
         // `resumed` comes first, but nothing else waits for the reader to take it.
         let (mut printer, Session { call, bridge, .. }) = (session.printer(), &*session);
@@ -198,7 +203,7 @@ impl Session {
                 Ok(Command { send: Some(_), send_base64: Some(_), .. }) => {
                     self.complain("nothing was sent: give each message a line of its own");
                 }
-                Ok(Command { send, send_base64, video_kbps, jointly, hangup }) => {
+                Ok(Command { send, send_base64, done, video_kbps, jointly, hangup }) => {
                     let request = if jointly { Call::request_video_jointly } else { Call::request_video };
                     if let Some(Err(error)) = video_kbps.map(|video| request(&self.call, video)) {
                         self.complain(&format!("the rate was not asked for: {error}"));
@@ -207,8 +212,12 @@ impl Session {
                     if let Some(Err(error)) = body.map(|body| self.call.send_message(&body)) {
                         self.complain(&format!("the message was not sent: {error}"));
                     }
-                    if hangup {
-                        break;
+                    done.into_iter().for_each(|seq| self.take_receipt(seq));
+                    match (hangup, &self.receipts) {
+                        (false, _) => {}
+                        // The other party's last messages still need theirs.
+                        (true, Some(_)) => self.hang_up(),
+                        (true, None) => break,
                     }
                 }
                 Err(_) if line.trim_ascii().is_empty() => {}
@@ -218,6 +227,17 @@ impl Session {
             }
         }
         self.hang_up();
+        if let Some(Err(unanswered)) = self.receipts.as_ref().map(Receipts::end) {
+            give_up(&unanswered.to_string());
+        }
+    }
+
+    fn take_receipt(&self, seq: u64) {
+        match self.receipts.as_ref().map(|receipts| receipts.take(&self.call, seq)) {
+            Some(Ok(())) => {}
+            Some(Err(unexpected)) => self.complain(&unexpected.to_string()),
+            None => self.complain("`done` counts only with --receipts"),
+        }
     }
 
     /// The first signal hangs up, and the second does not wait for that.
@@ -238,6 +258,11 @@ impl Session {
         let (mut next_quality, mut reported) = (Instant::now() + QUALITY_EVERY, Quality::default());
         while let Some(event) = self.next_event(&mut next_quality, &mut reported) {
             let seq = if let Event::Message { seq, .. } = event { Some(seq) } else { None };
+            if let Some(Err(unanswered)) =
+                self.receipts.as_ref().zip(seq).map(|(it, seq)| it.expect(&self.call, seq))
+            {
+                give_up(&unanswered.to_string());
+            }
             let printed = describe(event, &self.call).map(|event| match seq {
                 Some(seq) => self.printer().deliver(&self.call, seq, &line(&event)),
                 None => self.print(&event),

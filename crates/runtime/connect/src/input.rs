@@ -9,8 +9,7 @@ use crate::output::is_transient;
 
 /// Reads standard input, and waits for it even if some process that shares it has made it non-blocking.
 ///
-/// A socket may be the output too. Its error is the only sign that a line was left unread, and a read that finds no bytes
-/// would clear it.
+/// The end of input hangs up, and a socket's reset must not pass for that. So its error is looked at, and not cleared.
 pub struct Input;
 
 impl Read for Input {

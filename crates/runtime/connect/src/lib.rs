@@ -7,16 +7,18 @@ mod input;
 mod outlet;
 mod output;
 mod printer;
-mod tcp;
+mod progress;
+mod receipts;
 mod unread;
-mod watcher;
+mod writer;
 
 use std::io;
 
 pub use bridge::{Bridge, Ports};
 pub use input::Input;
-pub use output::{is_output_blind, shares_output_with_errors};
-pub use printer::Printer;
+pub use output::{needs_receipts, shares_output_with_errors};
+pub use printer::{Printer, Proof};
+pub use receipts::{ReceiptError, Receipts};
 
 /// Why a [`Bridge`] could not be set up.
 #[derive(Debug, thiserror::Error)]

@@ -1,9 +1,8 @@
-//! Standard output, and the test of whether the app has what was written to it.
+//! Standard output, and the test of whether a reader that gives no receipts has what was written to it.
 
 use std::ffi::CStr;
 use std::fs::{File, Metadata};
-use std::io::{self, Read, Seek, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::time::{Duration, Instant};
@@ -11,10 +10,10 @@ use std::time::{Duration, Instant};
 use nix::fcntl::{FcntlArg, OFlag, fcntl, open};
 use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use nix::sys::socket::{SockType, getsockopt, sockopt};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+use nix::sys::socket::{SockType, UnixAddr, getsockname, getsockopt, sockopt};
 use nix::sys::stat::Mode;
 
-use crate::tcp;
 use crate::unread::Countdown;
 
 /// The kernel tells nobody when a pipe becomes empty, so that is polled, at intervals that grow between these two.
@@ -23,18 +22,17 @@ const LOOK_EVERY: (Duration, Duration) = (Duration::from_micros(20), Duration::f
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Pipe,
-    /// A socket. A reader that leaves bytes unread resets it, which shows as one of these flags.
-    Socket(PollFlags),
-    /// A TCP socket, with its own address and that of a reader on this host, and that reader's device.
-    Tcp(SocketAddr, SocketAddr, u32),
-    /// A socket that does not show what becomes of a line: TCP to elsewhere, or one for datagrams.
-    Blind,
+    /// A Unix socket for streams or sequenced packets. Its queue holds a line until the reader takes it, or closes.
+    UnixSocket,
+    /// A socket that does not show what becomes of a line: TCP, or one for datagrams.
+    Opaque,
     File,
     /// A terminal or another device. It has a line as soon as that is written.
     Device,
 }
 
-/// Where lines go. Only [`Output::new`] and [`Output::link`] allocate, so a forked process may use the rest.
+/// Where lines go. Only [`Output::new`] and [`Output::ends_mid_line`] allocate, so a forked process may
+/// use the rest.
 pub struct Output {
     pub file: File,
     kind: Kind,
@@ -45,28 +43,16 @@ pub struct Output {
 impl Output {
     pub fn new(out: BorrowedFd) -> io::Result<Self> {
         let file = File::from(out.try_clone_to_owned()?);
-        let (metadata, socket) = (file.metadata()?, TcpStream::from(out.try_clone_to_owned()?));
-        let is_stream = getsockopt(&file, sockopt::SockType) == Ok(SockType::Stream);
-        let kind = if getsockopt(&file, sockopt::SockType) == Ok(SockType::Datagram) {
-            Kind::Blind
-        } else if let (Ok(ours), Ok(theirs)) = (socket.local_addr(), socket.peer_addr()) {
-            // Or a line would wait for the delayed acknowledgement of the last.
-            socket.set_nodelay(true).ok();
-            tcp::device_of(ours, theirs).map_or(Kind::Blind, |device| Kind::Tcp(ours, theirs, device))
-        } else if metadata.file_type().is_socket() {
-            // Reading a socket clears its error, so if it is also some process's input, any close may have been a reset.
-            // Our own `Input` leaves the error of a stream.
-            let (name, us) = (format!("socket:[{}]", metadata.ino()), std::fs::read_link("/proc/self").ok());
-            let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten().filter(|it| {
-                let name = it.file_name();
-                name.as_encoded_bytes()[0].is_ascii_digit() && !(is_stream && us == Some(name.into()))
-            });
-            let mut inputs = processes.flat_map(|process| process.path().join("fd/0").read_link());
-            let is_read = inputs.any(|input| input.as_os_str() == name.as_str());
-            Kind::Socket(if is_read { PollFlags::POLLERR | PollFlags::POLLHUP } else { PollFlags::POLLERR })
-        } else if metadata.file_type().is_fifo() {
+        let file_type = file.metadata()?.file_type();
+        let kind = if file_type.is_socket() {
+            // On TCP a line would otherwise wait for the delayed acknowledgement of the last.
+            nix::sys::socket::setsockopt(&file, sockopt::TcpNoDelay, &true).ok();
+            let is_unix = getsockname::<UnixAddr>(file.as_raw_fd()).is_ok();
+            let has_reader = getsockopt(&file, sockopt::SockType) != Ok(SockType::Datagram);
+            if is_unix && has_reader { Kind::UnixSocket } else { Kind::Opaque }
+        } else if file_type.is_fifo() {
             Kind::Pipe
-        } else if metadata.is_file() {
+        } else if file_type.is_file() {
             Kind::File
         } else {
             Kind::Device
@@ -75,11 +61,6 @@ impl Output {
         let reopen = || File::options().write(true).custom_flags(libc::O_NONBLOCK).open(this.link()).ok();
         let own = (kind == Kind::Pipe).then(reopen).flatten();
         Ok(own.map_or(this, |file| Self { file, kind, is_own: true }))
-    }
-
-    /// Whether a line can be lost beyond it without a sign.
-    pub fn is_blind(&self) -> bool {
-        self.kind == Kind::Blind
     }
 
     /// Tells this pipe, socket or file from others.
@@ -92,84 +73,97 @@ impl Output {
         self.file.metadata().ok().filter(Metadata::is_file).map(|it| it.len())
     }
 
-    /// Where the next line will go, if it is an ordinary file. That is beyond its end if it was emptied under us.
-    pub fn place(&self) -> Option<u64> {
-        let size = self.size()?;
-        let appends = fcntl(&self.file, FcntlArg::F_GETFL).is_ok_and(|flags| flags & libc::O_APPEND != 0);
-        Some(if appends { size } else { size.max((&self.file).stream_position().unwrap_or(0)) })
+    /// Whether it is an ordinary file whose last line has no end.
+    pub fn ends_mid_line(&self) -> bool {
+        let mut last = [b'\n'];
+        let mut read = |size: u64| File::open(self.link())?.read_at(&mut last, size.saturating_sub(1));
+        self.size().is_some_and(|size| read(size).is_ok()) && last != [b'\n']
     }
 
     /// A name by which it can be opened again.
-    pub fn link(&self) -> String {
+    fn link(&self) -> String {
         format!("/proc/self/fd/{}", self.file.as_raw_fd())
     }
 
-    /// Writes all of `bytes`, even if some process has made the output non-blocking.
-    pub fn write(&self, mut bytes: &[u8]) -> io::Result<()> {
-        while !bytes.is_empty() {
-            match (&self.file).write(bytes) {
+    /// Writes all of `bytes`, even if some process has made the output non-blocking. Returns whether that took one write,
+    /// so that no other program's bytes can lie among them.
+    pub fn write(&self, bytes: &[u8]) -> io::Result<bool> {
+        let (mut rest, mut writes) = (bytes, 0);
+        while !rest.is_empty() {
+            match (&self.file).write(rest) {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Ok(written) => bytes = &bytes[written..],
+                Ok(written) => (rest, writes) = (&rest[written..], writes + 1),
                 Err(error) if is_transient(&error) => self.wait_until_writable(),
                 Err(error) => return Err(error),
             }
         }
-        Ok(())
+        Ok(writes == 1)
     }
 
-    pub fn wait_until_writable(&self) {
+    fn wait_until_writable(&self) {
         poll(&mut [PollFd::new(self.file.as_fd(), PollFlags::POLLOUT)], PollTimeout::NONE).ok();
     }
 
-    /// Waits for the reader to take the earlier lines, and grows a pipe to hold `len` bytes. A kill then cuts no line in
-    /// it, and a reader that reads ahead gets no message while it is busy with an earlier line.
-    pub fn make_room(&self, len: usize) -> io::Result<()> {
+    /// Grows a pipe to hold `len` bytes, so that a line need not wait half written.
+    pub fn grow(&self, len: usize) {
         let len = len.try_into().unwrap_or(libc::c_int::MAX);
         if fcntl(&self.file, FcntlArg::F_GETPIPE_SZ).is_ok_and(|size| size < len) {
             fcntl(&self.file, FcntlArg::F_SETPIPE_SZ(len)).ok();
         }
-        if self.kind == Kind::File { Ok(()) } else { self.hand_over(None, || true) }
     }
 
-    /// Returns once the app has all that was written: a file is synced, or the reader has read it. It fails if that
-    /// can no longer happen, or is no longer wanted. With a `countdown`, it need not wait for what others write later.
-    pub fn hand_over(&self, countdown: Option<&Countdown>, is_wanted: impl Fn() -> bool) -> io::Result<()> {
-        let is_read = |queued: libc::c_int| countdown.map_or(queued == 0, |it| it.has_run_out(queued as u32));
-        let (began, broken) = (Instant::now(), PollFlags::POLLERR | PollFlags::POLLHUP);
+    /// Waits for the reader to take all earlier lines, so that one which reads ahead gets no message while it is busy.
+    pub fn wait_until_empty(&self, is_wanted: impl Fn() -> bool) -> io::Result<()> {
+        if self.kind == Kind::File { Ok(()) } else { self.wait_until_read(|queued| queued == 0, is_wanted) }
+    }
+
+    /// Returns once the app has the line that was just written: a file is synced, or the reader has read it. It fails if
+    /// that is in doubt for good, or is no longer wanted.
+    pub fn hand_over(&self, is_wanted: impl Fn() -> bool) -> io::Result<()> {
+        let mut countdown = Countdown::default();
+        self.wait_until_read(|queued| countdown.has_run_out(queued), is_wanted)
+    }
+
+    fn wait_until_read(
+        &self,
+        mut is_read: impl FnMut(u32) -> bool,
+        is_wanted: impl Fn() -> bool,
+    ) -> io::Result<()> {
+        let (began, closed) = (Instant::now(), PollFlags::POLLERR | PollFlags::POLLHUP);
+        let reads = self.watch_reads();
         loop {
-            // A socket's queue is also emptied by a reset, so that is looked for afterwards. A pipe keeps its bytes.
-            let (is_empty, has_failed) = match self.kind {
+            let (is_done, has_failed) = match self.kind {
                 Kind::Device => return Ok(()),
                 Kind::File => return self.file.sync_data(),
+                Kind::Opaque => return Err(io::ErrorKind::Unsupported.into()),
+                // A pipe keeps its bytes when its reader dies.
                 Kind::Pipe => {
-                    let has_no_reader = self.shows(broken);
-                    let is_empty = is_read(self.queued(libc::FIONREAD));
-                    (is_empty, has_no_reader && !is_empty)
+                    let has_no_reader = self.shows(closed);
+                    let is_done = is_read(self.queued(libc::FIONREAD) as u32);
+                    (is_done, has_no_reader && !is_done)
                 }
-                Kind::Socket(reset) => {
-                    // A write that is under way at a reset clears the error, as a read does.
-                    let queued = self.queued(libc::TIOCOUTQ);
-                    let half = getsockopt(&self.file, sockopt::SndBuf).unwrap_or(0) / 2;
-                    let is_shared = countdown.is_some_and(|it| it.shows_a_writer(queued as u32, half as u32));
-                    (is_read(queued), self.shows(if is_shared { broken } else { reset }))
-                }
-                Kind::Blind => (self.queued(libc::TIOCOUTQ) == 0, self.shows(broken)),
-                Kind::Tcp(ours, theirs, device) => {
-                    let has_left = self.queued(libc::TIOCOUTQ) == 0 || tcp::has_arrived(ours, theirs, device);
-                    let unread = tcp::unread(ours, theirs, device);
-                    (
-                        has_left && matches!(unread, Ok(Some(0))),
-                        matches!(unread, Ok(None)) || self.shows(broken),
-                    )
-                }
+                // A close empties the queue too, so a line counts only if its reader is still there afterwards. Linux
+                // counts one byte of a buffer that it is just freeing, and every buffer's size is even.
+                Kind::UnixSocket => (is_read(self.queued(libc::TIOCOUTQ) as u32 & !1), self.shows(closed)),
             };
             if has_failed || !is_wanted() {
                 return Err(io::ErrorKind::BrokenPipe.into());
-            } else if is_empty {
+            } else if is_done {
                 return Ok(());
             }
-            std::thread::sleep((began.elapsed() / 8).clamp(LOOK_EVERY.0, LOOK_EVERY.1));
+            match &reads {
+                Some(reads) => _ = reads.wait(&mut [EpollEvent::empty()], LOOK_EVERY.1.as_millis() as u8),
+                None => std::thread::sleep((began.elapsed() / 8).clamp(LOOK_EVERY.0, LOOK_EVERY.1)),
+            }
         }
+    }
+
+    /// Wakes at each read of a Unix socket, so that little time is left for its reader to close unseen.
+    fn watch_reads(&self) -> Option<Epoll> {
+        (self.kind == Kind::UnixSocket).then_some(())?;
+        let reads = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC).ok()?;
+        reads.add(&self.file, EpollEvent::new(EpollFlags::EPOLLOUT | EpollFlags::EPOLLET, 0)).ok()?;
+        Some(reads)
     }
 
     /// Waits until no other `connect` is handing a line to this reader, and keeps them out until the result is dropped. A
@@ -177,7 +171,7 @@ impl Output {
     pub fn take_turn(&self) -> Turn {
         let has_queue = !matches!(self.kind, Kind::File | Kind::Device);
         let turn = Turn(self.file.try_clone().ok().filter(|_| has_queue));
-        // The first kind of lock lasts while the watcher has the descriptor. The second belongs to this process, so it also
+        // The first kind of lock lasts while any process has the descriptor. The second belongs to this process, so it also
         // parts those that have inherited one descriptor.
         let (whole, kind) = (
             whole_lock(libc::F_WRLCK),
@@ -185,14 +179,6 @@ impl Output {
         );
         while turn.0.as_ref().map(|file| fcntl(file, kind(&whole))) == Some(Err(nix::Error::EINTR)) {}
         turn
-    }
-
-    /// Takes a turn that has ended with a kill again, if it is free, until this process ends. The less that other runs write
-    /// behind the line, the less can hide that it was read.
-    pub fn resume_turn(&self) {
-        if matches!(self.kind, Kind::Socket(_)) {
-            fcntl(&self.file, FcntlArg::F_SETLK(&whole_lock(libc::F_WRLCK))).ok();
-        }
     }
 
     /// Copies all that is in a pipe which has no reader into `room`.
@@ -220,12 +206,6 @@ impl Output {
         let room = room.get_mut(..self.queued(libc::FIONREAD) as usize).filter(|_| is_abandoned);
         let room = room.ok_or(io::ErrorKind::Unsupported)?;
         Ok((self.open_to_read()?, room))
-    }
-
-    /// Copies what a file holds from `place` on into `room`, as far as it fits.
-    pub fn read_back<'a>(&self, place: u64, room: &'a mut [u8]) -> io::Result<&'a [u8]> {
-        let len = self.open_to_read()?.read_at(room, place)?;
-        Ok(&room[..len])
     }
 
     fn open_to_read(&self) -> io::Result<File> {
@@ -271,9 +251,9 @@ pub fn is_transient(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted)
 }
 
-/// Whether standard output is one that can lose a line without a sign, so that its message is called delivered.
-pub fn is_output_blind() -> bool {
-    Output::new(io::stdout().as_fd()).is_ok_and(|it| it.is_blind())
+/// Whether only the app's receipts can show what has become of a line on standard output.
+pub fn needs_receipts() -> bool {
+    Output::new(io::stdout().as_fd()).is_ok_and(|it| it.kind == Kind::Opaque)
 }
 
 /// Whether standard error goes to the very pipe or socket that messages are printed to.

@@ -8,7 +8,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use fleet::Fleet;
-use meshline_connect::{Bridge, Ports, Printer};
+use meshline_connect::{Bridge, Ports, Printer, Proof};
 use sdk::{Call, Config, Event, Stream};
 
 fn next_message(call: &Call) -> (u64, Vec<u8>) {
@@ -59,7 +59,7 @@ fn print_for_two_senders(output: impl AsFd) {
     let receiver = || {
         let call =
             Call::join(&for_b, Config { state_file: Some(state.clone()), ..Config::default() }).unwrap();
-        (Printer::open(Some(&state), &call, &output).unwrap(), call)
+        (Printer::open(Some(&state), &call, &output, Proof::Reading).unwrap(), call)
     };
     let (mut printer, mut b) = receiver();
     for _ in 0..2 {

@@ -21,6 +21,8 @@ pub struct Inner {
     pub must_save: bool,
     /// The last try to write the state file failed, so it may lack a message that the app has had.
     pub cannot_save: bool,
+    /// The app has asked to confirm its message itself, and has not yet.
+    pub awaits_confirmation: bool,
     /// A message waits for room in the send window.
     pub awaits_room: bool,
     /// The call has ended, or was dropped.
@@ -28,13 +30,14 @@ pub struct Inner {
 }
 
 impl Inner {
-    /// The next event for the app. Deliveries that could not be recorded wait, and the rest overtake them.
+    /// The next event for the app. Deliveries wait while the last is unconfirmed or unrecorded, and the rest overtake them.
     pub fn take_event(&mut self) -> Option<Event> {
         if self.caller.summary().reason == EndReason::Superseded {
             // They have had no receipt, so the later incarnation gets them.
             self.events.retain(|event| !event.is_delivery());
         }
-        let next = self.events.iter().position(|event| !(self.cannot_save && event.is_delivery()))?;
+        let is_held = self.cannot_save || self.awaits_confirmation;
+        let next = self.events.iter().position(|event| !(is_held && event.is_delivery()))?;
         let event = self.events.remove(next)?;
         if matches!(event, Event::Ended(_)) {
             // The remaining deliveries were not confirmed to the sender, and are left to the next incarnation.
@@ -69,9 +72,18 @@ impl Shared {
     /// Wraps a caller that was made at [`START`].
     pub fn new(caller: Caller, waker: mio::Waker) -> Self {
         let (media, events) = Default::default();
-        let (admitted, must_save, cannot_save, awaits_room, over) = Default::default();
-        let inner =
-            Mutex::new(Inner { caller, media, events, admitted, must_save, cannot_save, awaits_room, over });
+        let (admitted, must_save, cannot_save, awaits_confirmation, awaits_room, over) = Default::default();
+        let inner = Mutex::new(Inner {
+            caller,
+            media,
+            events,
+            admitted,
+            must_save,
+            cannot_save,
+            awaits_confirmation,
+            awaits_room,
+            over,
+        });
         Self { inner, origin: uptime(), media_came: Condvar::new(), news_came: Condvar::new(), waker }
     }
 

@@ -58,8 +58,9 @@ def bound_reader(folder, is_control):
     listener = socket.socket()
     is_control or listener.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
     listener.bind(("127.0.0.1", 0)), listener.listen()
-    b.start(stdout=socket.create_connection(listener.getsockname()))
+    b.start("--receipts", stdout=socket.create_connection(listener.getsockname()))
     background(b.read, listener.accept()[0].makefile("rb"), b.events)
+    until(b.bodies, 20) and b.write(done=1)
     need(lambda: b.process.poll() is not None, 30, "it did not end"), sleep(0.3)
     return not b.bodies(), f"status {b.process.returncode}, got {b.bodies()}"
 

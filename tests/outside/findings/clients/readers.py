@@ -63,16 +63,16 @@ def filtered(folder, control, kind="unix"):
 
 
 def read_then_gone(folder, control, kind="unix"):
-    """One socket is connect's input and output. The app reads a whole message and dies at once; in the control, 50 ms later."""
+    """One socket is connect's input and output. The app reads a whole message, gives its receipt and dies at once; in the control, 50 ms later."""
     fleet, repeats, rounds = Fleet(folder, cell=True), 0, 5
     for _ in range(rounds):
         a, b = fleet.call()
         ours, theirs = pair(kind)
-        b.start("--state", b.state, stdin=theirs, stdout=theirs), theirs.close()
+        b.start("--receipts", "--state", b.state, stdin=theirs, stdout=theirs), theirs.close()
         a.start(), up_to(ours.fileno(), "admitted"), admit(a)
         a.write(send="one"), has_a_message(ours), sleep(0.3)
         assert line_from(ours.fileno())["body"] == "one"
-        sleep(0.05 * control), ours.close()
+        ours.sendall(b'{"done": 1}\n'), sleep(0.05 * control), ours.close()
         until(lambda: b.process.poll() is not None, 3), b.kill(), b.start("--state", b.state), until(lambda: b.saw("ended"), 3)
         repeats += "one" in b.bodies()
         a.kill(), b.kill()
@@ -123,11 +123,11 @@ def tcp_pace(folder, control):
     fleet = Fleet(folder)
     a, b = fleet.call()
     ours, theirs = pair("unix" if control else "tcp")
-    b.start(stdin=theirs, stdout=theirs), a.start(), up_to(ours.fileno(), "admitted"), admit(a)
+    b.start("--receipts", stdin=theirs, stdout=theirs), a.start(), up_to(ours.fileno(), "admitted"), admit(a)
     def echo():
         for line in ours.makefile("rb"):
             if (event := json.loads(line))["event"] == "control":
-                ours.sendall(json.dumps({"send": event["body"]}).encode() + b"\n")
+                ours.sendall(json.dumps({"send": event["body"], "done": event["seq"]}).encode() + b"\n")
     background(echo)
     began = now()
     for n in range(200):
@@ -141,7 +141,7 @@ def tcp_busy(folder, control):
     fleet = Fleet(folder)
     a, b = fleet.call()
     ours, theirs = pair("unix" if control else "tcp")
-    b.start(stdout=theirs), a.start(), up_to(ours.fileno(), "admitted"), admit(a), a.write(send="one"), has_a_message(ours)
+    b.start("--receipts", stdout=theirs), a.start(), up_to(ours.fileno(), "admitted"), admit(a), a.write(send="one"), has_a_message(ours)
     used = lambda: sum(map(int, open(f"/proc/{b.process.pid}/stat").read().split()[13:15]))
     before = used()
     sleep(5)

@@ -33,8 +33,23 @@ const FILE: Output = || {
 };
 
 fn start(credential: &Path, input: impl Into<Stdio>, output: impl Into<Stdio>) -> Running {
+    start_with(&[], credential, input, output)
+}
+
+fn start_with(
+    flags: &[&str],
+    credential: &Path,
+    input: impl Into<Stdio>,
+    output: impl Into<Stdio>,
+) -> Running {
     let mut command = meshline();
-    command.arg("connect").arg(credential).args(["--audio-in", "0", "--audio-out", "9", "--state"]);
+    command.arg("connect").arg(credential).args(flags).args([
+        "--audio-in",
+        "0",
+        "--audio-out",
+        "9",
+        "--state",
+    ]);
     command.arg(credential.with_extension("state")).stderr(Stdio::null());
     Running(command.stdin(input).stdout(output).spawn().unwrap())
 }
@@ -121,19 +136,25 @@ fn has_unread(output: &File) -> bool {
     poll(&mut [PollFd::new(output.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(1)
 }
 
+/// Two deaths leave the last line in doubt, and it may then come again: a socket's reader closes just as it has read it,
+/// and a file's writer is killed together with `connect`.
 #[test]
-fn whoever_dies_and_when_the_app_reads_each_message_once() {
+fn whoever_dies_and_when_the_app_reads_each_message_once_unless_the_last_is_in_doubt() {
     const MESSAGES: u64 = 200;
     let (_turn, lab) = (take_turn(), Lab::start(&[]));
     thread::scope(|scope| {
-        for (name, output) in [("pipe", PIPE), ("unix", UNIX), ("tcp", TCP), ("file", FILE)] {
+        for (name, output) in [("pipe", PIPE), ("unix", UNIX), ("file", FILE)] {
             let [for_a, for_b] = lab.credentials_named(name);
             scope.spawn(move || {
                 let (mut a, mut got) = (Party::connect(&for_a, &[]), Vec::new());
                 (0..MESSAGES).for_each(|_| a.command(r#"{"send": "text"}"#));
+                let mut is_in_doubt = false;
                 for round in 0..20 {
                     if got.last() < Some(&(MESSAGES / 2)) {
-                        got.extend(live_and_die(&for_b, output, round));
+                        let read = live_and_die(&for_b, output, round);
+                        let is_repeat = is_in_doubt && read.first() == got.last();
+                        got.extend(&read[usize::from(is_repeat)..]);
+                        is_in_doubt = name == "unix" && round % 4 == 0 || name == "file" && round % 2 == 0;
                     }
                 }
                 assert_eq!(got, (1..=got.len() as u64).collect::<Vec<_>>(), "on a {name}");
@@ -203,17 +224,76 @@ fn media_can_not_be_sent_to_port_zero() {
     );
 }
 
-/// A forwarder stands for the other host's kernel, which takes what comes and keeps it for an app that is busy.
+/// Each run has one death: of the app or of `connect`, with or without a message that was read and not confirmed.
 #[test]
-#[should_panic(expected = "a message is delivered only once the app has it")]
-fn known_issue_a_line_counts_as_delivered_though_its_reader_on_another_host_has_not_read_it() {
+fn with_receipts_a_message_comes_again_just_if_it_had_none() {
     let (_turn, lab) = (take_turn(), Lab::start(&[]));
-    let ([for_a, for_b], (far_kernel, theirs)) = (lab.credentials("london", "london"), TCP());
-    let (mut a, _b) = (Party::connect(&for_a, &[]), start(&for_b, Stdio::piped(), theirs));
-    let (_app, mut kept) = io::pipe().unwrap();
-    thread::spawn(move || io::copy(&mut File::from(far_kernel), &mut kept));
+    thread::scope(|scope| {
+        for (name, output) in [("pipe", PIPE), ("unix", UNIX), ("tcp", TCP)] {
+            let [for_a, for_b] = lab.credentials_named(name);
+            scope.spawn(move || {
+                let mut a = Party::connect(&for_a, &[]);
+                for seq in 1..=4 {
+                    // Long enough to fill half of a socket's buffer.
+                    a.command(&json!({"send": "\0".repeat(sdk::MAX_MESSAGE)}).to_string());
+                    for is_confirmed in [false, true] {
+                        let (ours, theirs) = output();
+                        let mut b = start_with(&["--receipts"], &for_b, Stdio::piped(), theirs);
+                        let mut ours = File::from(ours);
+                        assert_eq!(next_message(&mut ours), Some(seq), "on a {name}");
+                        if is_confirmed {
+                            writeln!(b.0.stdin.as_ref().unwrap(), "{}", json!({"done": seq})).unwrap();
+                            while a.event("delivered")["seq"] != seq {}
+                        }
+                        if seq % 2 == 0 {
+                            drop(ours);
+                        }
+                        kill_all(&mut b);
+                    }
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn a_message_that_is_read_waits_for_its_receipt_and_other_events_do_not() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let [for_a, for_b] = lab.credentials("london", "london");
+    let (mut a, mut b) = (Party::connect(&for_a, &[]), Party::connect(&for_b, &["--receipts"]));
+    [r#"{"send": "one"}"#, r#"{"send": "two"}"#].iter().for_each(|line| a.command(line));
+    assert_eq!(b.event("control")["seq"], 1);
+    [r#"{"done": 2}"#, r#"{"send": "reply"}"#].iter().for_each(|line| b.command(line));
+    let mut meanwhile = Vec::new();
+    eventually("an error and an acknowledgement", || {
+        meanwhile.extend(b.events.try_iter().map(|event| event["event"].clone()));
+        ["error", "acked"].iter().all(|kind| meanwhile.contains(&json!(kind))).then_some(())
+    });
+    sleep(Duration::from_secs(2));
+    assert_eq!(a.events.try_iter().find(|event| event["event"] == "delivered"), None);
+    meanwhile.extend(b.events.try_iter().map(|event| event["event"].clone()));
+    assert!(!meanwhile.contains(&json!("control")));
+
+    [r#"{"hangup": true}"#, r#"{"done": 1}"#].iter().for_each(|line| b.command(line));
+    assert_eq!(b.event("control")["body"], "two");
+    b.command(r#"{"done": 2}"#);
+    assert_eq!(b.event("ended")["settled"], true);
+    assert_eq!(a.event("ended")["unacknowledged"], 0);
+}
+
+#[test]
+fn a_message_whose_receipt_can_no_longer_come_is_left_for_the_next_run() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let [for_a, for_b] = lab.credentials("london", "london");
+    let state = for_b.with_extension("state");
+    let flags = ["--receipts", "--state", state.to_str().unwrap()];
+    let (mut a, mut b) = (Party::connect(&for_a, &[]), Party::connect(&for_b, &flags));
     a.command(r#"{"send": "text"}"#);
-    assert!(a.event("delivered")["seq"] != 1, "a message is delivered only once the app has it");
+    a.event("acked");
+    b.event("control");
+    drop(b.process.0.stdin.take());
+    assert_eq!(b.process.0.wait().unwrap().code(), Some(2));
+    assert_eq!(Party::connect(&for_b, &flags).event("control")["body"], "text");
 }
 
 #[test]
@@ -231,12 +311,14 @@ fn a_bad_line_holds_up_no_later_one_while_a_message_is_unread() {
 }
 
 #[test]
-fn an_output_that_can_lose_a_line_without_a_sign_is_refused() {
-    let (_ours, theirs) = std::os::unix::net::UnixDatagram::pair().unwrap();
-    let mut command = meshline();
-    command.args(["connect", "no-credential", "--audio-in", "0", "--audio-out", "9"]);
-    let refusal = command.stdout(OwnedFd::from(theirs)).output().unwrap();
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("--blind-output"));
+fn an_output_that_can_lose_a_line_without_a_sign_is_refused_without_receipts() {
+    let (ours, theirs) = std::os::unix::net::UnixDatagram::pair().unwrap();
+    for (_ours, theirs) in [(ours.into(), theirs.into()), TCP()] {
+        let mut command = meshline();
+        command.args(["connect", "no-credential", "--audio-in", "0", "--audio-out", "9"]);
+        let refusal = command.stdout(theirs).output().unwrap();
+        assert!(String::from_utf8_lossy(&refusal.stderr).contains("--receipts"));
+    }
 }
 
 #[test]
@@ -251,6 +333,7 @@ fn on_a_socket_that_is_the_input_too_a_line_comes_again_only_if_it_was_left_unre
         sleep(Duration::from_millis(300));
         if is_read {
             read_past(b"\n", &mut ours);
+            a.event("delivered");
         }
         drop(ours);
         eventually("connect exits", || b.0.try_wait().unwrap());
