@@ -298,6 +298,10 @@ impl Actor {
             let sight = Sight::of(&event, self.clock.read(now));
             glimpses.extend(sight.map(|sight| Glimpse { call: number, party: self.party, at: now, sight }));
         }
+        if matches!(event, Event::Acked { .. } | Event::Control { .. }) && now > self.script.end + COLLECTION
+        {
+            self.party_record.overtime(now);
+        }
         match event {
             Event::Admitted(placement) => {
                 self.party_record.admitted(now);
@@ -327,7 +331,8 @@ impl Actor {
             Event::Control { seq, body } => self.party_record.control_received(now, seq, &body),
             Event::PeerHungUp if self.caller.summary().reason == EndReason::Refused => {}
             Event::PeerHungUp => self.leave(News::Ended(number, now), log),
-            Event::Ended(_) => {
+            Event::Ended(summary) => {
+                self.party_record.ended(now, summary.settled);
                 if !matches!(self.phase, Phase::Leaving) {
                     self.party_record.dropped(now);
                     let admitted = matches!(self.phase, Phase::Talking { .. });

@@ -19,6 +19,10 @@ const SAMPLE: Span = Span::from_secs(1);
 /// The table of how busy each pinned lane was, in the lab's folder.
 pub const LANES_FILE: &str = "lanes.tsv";
 
+/// How much longer than the scenario allows parties may go on collecting from a cell. What comes then still counts as
+/// lost, but the report can tell mail that was slow from mail that is gone.
+const OVERTIME: Span = Span::from_secs(50);
+
 /// How far a run has come.
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
@@ -54,7 +58,8 @@ pub fn run(
     let lanes = lanes_table(&director.machinery.hosts, zero);
     judge_pace(&mut run, "the emulated network", *world.network.switches_pace.lock());
     judge_pace(&mut run, "the load generator", director.loadgens.pace());
-    while round(&mut director, &mut run, stop)? < end + COLLECTION && director.loadgens.parties() > 0 {}
+    let last = end + COLLECTION + if options.store == Store::Etcd { OVERTIME } else { Span::ZERO };
+    while round(&mut director, &mut run, stop)? < last && director.loadgens.parties() > 0 {}
 
     let Director { loadgens, machinery, faults, .. } = director;
     let recordings = loadgens.finish().context("writing the callers' records")?;

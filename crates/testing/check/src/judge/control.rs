@@ -14,6 +14,10 @@ pub struct Messages {
     pub ack_times: Vec<Time>,
     pub acked_while_away: u64,
     pub lost: u64,
+    /// Of those lost: the ones that came once the time for collecting was over.
+    pub collected_late: u64,
+    /// Of those lost: the ones that never came, though their receiver ended sure that it had all.
+    pub lost_though_settled: u64,
     pub duplicates: u64,
     pub out_of_order: u64,
     pub corrupt: u64,
@@ -37,7 +41,7 @@ impl Messages {
             *count += 1;
             first_fault.get_or_insert_with(|| format!("{name}'s message {seq} {what}"));
         };
-        let mut received = BTreeSet::new();
+        let (mut received, mut in_time, mut is_settled) = (BTreeSet::new(), None, false);
         for (_, entry) in &receiver.control {
             let highest = received.last().copied().unwrap_or(0);
             match *entry {
@@ -50,11 +54,13 @@ impl Messages {
                 Entry::ControlGarbled => {
                     blame(&mut self.corrupt, highest + 1, "was due, and something else came")
                 }
+                Entry::Overtime => _ = in_time.get_or_insert_with(|| received.clone()),
+                Entry::Ended { is_settled: is_so } => is_settled = is_so,
                 _ => {}
             }
         }
-        let mut waiting = BTreeMap::new();
-        for (now, entry) in &sender.control {
+        let (in_time, mut waiting) = (in_time.as_ref().unwrap_or(&received), BTreeMap::new());
+        for (now, entry) in sender.control.iter().take_while(|(_, entry)| *entry != Entry::Overtime) {
             match *entry {
                 Entry::ControlOffered { seq } => {
                     self.offered += 1;
@@ -64,9 +70,19 @@ impl Messages {
                     let Some(offered) = waiting.remove(&seq) else { continue };
                     self.ack_times.push(now - offered);
                     self.acked_while_away += u64::from(receiver.offline.contains(*now));
-                    if !received.contains(&seq) {
-                        blame(&mut self.lost, seq, "was acknowledged and never delivered");
+                    if in_time.contains(&seq) {
+                        continue;
                     }
+                    let fate = if received.contains(&seq) {
+                        self.collected_late += 1;
+                        "was acknowledged, and delivered only after the time for collecting"
+                    } else if is_settled {
+                        self.lost_though_settled += 1;
+                        "was acknowledged and never delivered, though its receiver ended settled"
+                    } else {
+                        "was acknowledged and never delivered"
+                    };
+                    blame(&mut self.lost, seq, fate);
                 }
                 _ => {}
             }

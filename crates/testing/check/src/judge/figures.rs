@@ -110,6 +110,8 @@ pub fn control(outcomes: &[&Outcome]) -> Control {
         ack_ms: spread(times, millis),
         acked_while_away: weighted(outcomes, |outcome| outcome.messages.acked_while_away),
         lost: seen(|messages| messages.lost),
+        collected_late: seen(|messages| messages.collected_late),
+        lost_though_settled: seen(|messages| messages.lost_though_settled),
         duplicates: seen(|messages| messages.duplicates),
         out_of_order: seen(|messages| messages.out_of_order),
         corrupt: seen(|messages| messages.corrupt),

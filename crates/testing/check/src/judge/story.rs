@@ -182,6 +182,8 @@ impl Side {
                 Entry::ControlOffered { .. }
                 | Entry::ControlAcked { .. }
                 | Entry::ControlReceived { .. }
+                | Entry::Ended { .. }
+                | Entry::Overtime
                 | Entry::ControlGarbled => side.control.push((now, entry)),
             }
         }

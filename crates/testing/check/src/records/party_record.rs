@@ -54,6 +54,8 @@ pub(crate) enum Entry {
     WebRtcRepeats(u64),
     Upgrade { is_granted: bool },
     Withheld { bytes: u32 },
+    Ended { is_settled: bool },
+    Overtime,
 }
 
 /// The record that one party keeps. It makes the payloads that the party sends, and examines those it gets.
@@ -149,6 +151,16 @@ impl PartyRecord {
     /// The call ended for this party, by anything but a hang-up or a refusal.
     pub fn dropped(&mut self, now: Instant) {
         self.note(now, &Entry::Dropped);
+    }
+
+    /// The party's caller has ended. It `is_settled` if it is sure that it has had every acknowledged message.
+    pub fn ended(&mut self, now: Instant, is_settled: bool) {
+        self.note(now, &Entry::Ended { is_settled });
+    }
+
+    /// The time for collecting control messages is over, so any that follow come too late to count as delivered.
+    pub fn overtime(&mut self, now: Instant) {
+        self.note(now, &Entry::Overtime);
     }
 
     /// The system's own count, so far, of the packets for this party that it dropped as late.

@@ -59,3 +59,26 @@ fn a_reordered_message_is_caught() {
 fn a_message_under_another_number_is_caught() {
     assert_caught(&[(1, 1), (2, 2), (3, 2)], [1, 0, 0, 1]);
 }
+
+#[test]
+fn mail_that_was_only_slow_is_told_from_mail_that_is_gone_and_both_break_the_promise() {
+    for (comes_late, is_settled, counts) in
+        [(true, true, [1, 1, 0]), (false, true, [1, 0, 1]), (false, false, [1, 0, 0])]
+    {
+        let (mut play, mut sent) = (Play::new(), Vec::new());
+        let [a, b] = play.call(prompt);
+        a.offer_control(at(1_000), |body| {
+            sent = body.to_vec();
+            Some(1)
+        });
+        a.control_acked(at(1_100), 1);
+        if comes_late {
+            b.overtime(at(END + 11_000));
+            b.control_received(at(END + 11_000), 1, &sent);
+        }
+        b.ended(at(END + 12_000), is_settled);
+        let Report { control, promises, .. } = play.report();
+        assert_eq!([control.lost, control.collected_late, control.lost_though_settled], counts);
+        assert_eq!(promises.control, Verdict::Broken);
+    }
+}
