@@ -1,6 +1,6 @@
 # Another writer hid that `connect`'s reader had died with a line unread
 
-Status: partly mended
+Status: mended, by [receipts, and one rule for readers without](../../decisions/clients/receipts-from-the-app.md): any close leaves a line in doubt
 
 **Found by** a tester.
 

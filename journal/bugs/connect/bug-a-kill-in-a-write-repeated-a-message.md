@@ -1,6 +1,6 @@
 # A kill during a write to a file repeated a message
 
-Status: partly mended
+Status: mended, by [receipts, and one rule for readers without](../../decisions/clients/receipts-from-the-app.md): the process that outlives a kill now does the write
 
 **Found by** a tester.
 

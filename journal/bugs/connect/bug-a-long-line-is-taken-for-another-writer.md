@@ -1,6 +1,6 @@
 # A long line is taken for another writer, and comes again
 
-Status: open
+Status: mended, by [receipts, and one rule for readers without](../../decisions/clients/receipts-from-the-app.md). Without receipts a reader that closes at once can still get its last line again, whatever its length
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A shared output, or a named pipe, could repeat the last message
 
-Status: partly mended
+Status: mended, by [receipts, and one rule for readers without](../../decisions/clients/receipts-from-the-app.md). Without receipts the repeat on a shared socket stays
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # On a Unix socket that is also an input, `connect` can repeat a message
 
-Status: mended, unless another process has that socket as its input too
+Status: mended, and then replaced by [receipts, and one rule for readers without](../../decisions/clients/receipts-from-the-app.md)
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # `connect` called lines delivered that its reader had not read
 
-Status: mended. A reader on another host is refused unless it is asked for, and then no fix is possible without a receipt from the app
+Status: mended. An output that shows nothing now needs [receipts, and one rule for readers without](../../decisions/clients/receipts-from-the-app.md)
 
 **Found by** a tester.
 

@@ -145,7 +145,12 @@ fn parties_that_are_killed_again_and_again_skip_nothing_and_repeat_nothing() {
     }
     for (sender, receiver) in [(0, 1), (1, 0)] {
         let sent = parties[sender].sent;
-        eventually("the last message", || parties[receiver].received().contains(&sent).then_some(()));
+        // The backlog drains at a message for every few round trips, which takes about a minute.
+        for seq in 1..=sent {
+            eventually(&format!("message {seq}"), || {
+                parties[receiver].received().contains(&seq).then_some(())
+            });
+        }
         assert_eq!(parties[receiver].received(), (1..=sent).collect::<Vec<_>>());
         parties[sender].party.reaches(&parties[receiver].party, 0..400);
     }

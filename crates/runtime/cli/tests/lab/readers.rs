@@ -297,6 +297,39 @@ fn a_message_whose_receipt_can_no_longer_come_is_left_for_the_next_run() {
 }
 
 #[test]
+fn the_example_stores_each_message_once_though_its_connect_is_killed() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let ([for_a, for_b], folder) = (lab.credentials("london", "london"), lab.dir.join("inbox"));
+    let example = || {
+        let mut command = std::process::Command::new(concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/../../../examples/python/inbox.py"
+        ));
+        Running(
+            command.args([&for_b, &folder]).env("MESHLINE", env!("CARGO_BIN_EXE_meshline")).spawn().unwrap(),
+        )
+    };
+    let mut a = Party::connect(&for_a, &[]);
+    (1..=30).for_each(|n| a.command(&json!({"send": format!("é{n}")}).to_string()));
+    for killed_after in [3, 10, 20] {
+        let mut b = example();
+        while a.event("delivered")["seq"].as_u64() < Some(killed_after) {}
+        kill_all(&mut b);
+    }
+    let mut b = example();
+    a.command(r#"{"hangup": true}"#);
+    assert!(b.0.wait().unwrap().success());
+    let list = "import sqlite3, sys; print(*(row[0] for row in sqlite3.connect(sys.argv[1]).execute('SELECT body FROM messages ORDER BY rowid')))";
+    let stored = std::process::Command::new("python3")
+        .args(["-Xutf8", "-c", list])
+        .arg(folder.join("inbox.db"))
+        .output()
+        .unwrap();
+    let sent: Vec<_> = (1..=30).map(|n| format!("é{n}")).collect();
+    assert_eq!(String::from_utf8_lossy(&stored.stdout).trim(), sent.join(" "));
+}
+
+#[test]
 fn a_bad_line_holds_up_no_later_one_while_a_message_is_unread() {
     let (_turn, lab) = (take_turn(), Lab::start(&[]));
     let [for_a, for_b] = lab.credentials("london", "london");
