@@ -47,10 +47,19 @@ pub fn has_extension(packet: &[u8]) -> bool {
 /// Nearly every video packet is large, or has the marker bit that ends a frame, or is padding, and hardly any audio
 /// packet does. Each stream keeps a score of these signs. Rates are no guide, since a stall makes audio arrive in a
 /// burst.
+///
+/// Padding is of its stream's kind. In a call without video, libwebrtc probes the path with padding on the audio's SSRC.
 #[derive(Default)]
 pub struct Classifier {
-    /// Each SSRC and its score, latest first.
-    streams: Vec<(u32, u8)>,
+    /// Each SSRC and its signs, latest first.
+    streams: Vec<(u32, Signs)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Signs {
+    score: u8,
+    /// Its last packet was taken for audio.
+    is_audio: bool,
 }
 
 impl Classifier {
@@ -62,11 +71,14 @@ impl Classifier {
             [first @ 128..=191, second, _, _, _, _, _, _, a, b, c, d, ..] => {
                 let (is_large, is_padded, is_marked) =
                     (packet.len() >= FRAME_PART, first & 0x20 != 0, second & 0x80 != 0);
-                let score = self.score(u32::from_be_bytes([a, b, c, d]));
+                let Signs { score, is_audio } = self.signs(u32::from_be_bytes([a, b, c, d]));
+                if is_padded && !is_large && *is_audio {
+                    return Some(Kind::Audio);
+                }
                 let looks_like_video = is_large || is_padded || is_marked;
                 *score = if looks_like_video { TOP_SCORE.min(*score + 1) } else { score.saturating_sub(1) };
-                let is_video = is_large || is_padded || *score >= VIDEO_SCORE;
-                Some(if is_video { Kind::Video } else { Kind::Audio })
+                *is_audio = !(is_large || is_padded || *score >= VIDEO_SCORE);
+                Some(if *is_audio { Kind::Audio } else { Kind::Video })
             }
             _ => None,
         }
@@ -86,13 +98,13 @@ impl Classifier {
 
     /// Adds the `streams` that another relay has seen.
     pub fn learn(&mut self, streams: &[u32]) {
-        streams.iter().take(MOST_STREAMS).rev().for_each(|&ssrc| _ = self.score(ssrc));
+        streams.iter().take(MOST_STREAMS).rev().for_each(|&ssrc| _ = self.signs(ssrc));
     }
 
-    fn score(&mut self, ssrc: u32) -> &mut u8 {
+    fn signs(&mut self, ssrc: u32) -> &mut Signs {
         let index = self.streams.iter().position(|&(known, _)| known == ssrc).unwrap_or_else(|| {
             self.streams.truncate(MOST_STREAMS - 1);
-            self.streams.push((ssrc, 0));
+            self.streams.push((ssrc, Signs::default()));
             self.streams.len() - 1
         });
         self.streams[..=index].rotate_right(1);
@@ -179,6 +191,17 @@ mod tests {
     #[test]
     fn speech_stays_audio_through_the_markers_that_begin_its_spurts() {
         assert_eq!(kinds(&[(120, true), (120, false), (30, true), (160, false), (120, true)]), "aaaaa");
+    }
+
+    #[test]
+    fn padding_is_audio_in_a_stream_of_speech_and_video_in_a_stream_of_its_own() {
+        let mut classifier = Classifier::default();
+        let mut kinds = |ssrc, padded: &[u8]| {
+            let packet = |&it: &u8| [&[0x80 | it << 5, 111][..], &[0; 9], &[ssrc], &[0; 72]].concat();
+            Vec::from_iter(padded.iter().map(|it| classifier.classify(&packet(it)).unwrap()))
+        };
+        assert_eq!(kinds(1, &[0, 1, 1, 1, 1, 0, 0]), [Kind::Audio; 7]);
+        assert_eq!(kinds(2, &[1, 1, 1, 0, 1]), [Kind::Video; 5]);
     }
 
     #[test]
