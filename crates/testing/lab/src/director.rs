@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use emulation::{Act, Action, Faults, Script, StoreNode, Unresolved, Witness, Workload};
 use relay::Sighting;
 use scenario::{Disk, Fault, RelayHarm, StoreHarm};
-use wire::{CellId, Instant, RelayId, Span};
+use wire::{CallId, CellId, Instant, RelayId, Span};
 
 use crate::hosts::Hosts;
 use crate::loadgen::{Audience, LoadGenerators};
@@ -35,6 +35,8 @@ pub struct Director {
     pub zero: Instant,
     pub faults: Faults,
     pub workload: Workload,
+    /// What relays know each call as, by its number, if the run is recorded.
+    pub placed: Option<Vec<CallId>>,
     // Declared before the machinery, so that the callers are dropped before their relays.
     pub loadgens: LoadGenerators,
     pub machinery: Machinery,
@@ -57,7 +59,8 @@ impl Director {
         let (faults, workload) = (Faults::new(scenario, zero), Workload::new(scenario, zero));
         let mut copies: Vec<_> = copies.collect();
         copies.sort_unstable_by(|a, b| b.cmp(a));
-        Ok(Self { world, zero, faults, workload, loadgens, machinery, copies })
+        let placed = matches!(audience, Audience::Records).then(Vec::new);
+        Ok(Self { world, zero, faults, workload, placed, loadgens, machinery, copies })
     }
 
     /// Sleeps until there may be something to do, and does all that was due by the time that it returns.
@@ -70,6 +73,7 @@ impl Director {
         let now = time::now();
         self.loadgens.take_news().into_iter().for_each(|news| self.workload.note(now, news));
         while let Some(call) = self.workload.next_call(now + LOOKAHEAD) {
+            self.placed.iter_mut().for_each(|placed| placed.push(call.id()));
             self.loadgens.place(call);
         }
         while self.faults.deadline() <= now {

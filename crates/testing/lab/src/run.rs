@@ -61,10 +61,12 @@ pub fn run(
     let last = end + COLLECTION + if options.store == Store::Etcd { OVERTIME } else { Span::ZERO };
     while round(&mut director, &mut run, stop)? < last && director.loadgens.parties() > 0 {}
 
-    let Director { loadgens, machinery, faults, .. } = director;
+    let Director { loadgens, machinery, faults, placed, .. } = director;
     let recordings = loadgens.finish().context("writing the callers' records")?;
     drop(machinery);
     std::fs::write(world.options.dir.join(LANES_FILE), lanes).context("writing the lanes' table")?;
+    let ids = String::from_iter(placed.into_iter().flatten().map(|id| format!("{id}\n")));
+    std::fs::write(world.options.dir.join("call-ids.txt"), ids).context("writing the calls' ids")?;
     run.faults = faults.records(|fault| world.network.sites().find_map(|site| site.fell_to(fault)));
     world.network.sites().for_each(|site| site.report(&mut run.network));
     Ok(check::conclude(&world.options.dir, &run, &recordings)?)

@@ -94,6 +94,7 @@ pub fn report(machines: &[Machine]) -> Report {
         promises,
         broken,
         close_ups: close_ups(&setting, &queues, &outcomes),
+        verdicts: outcomes.iter().filter_map(|outcome| outcome.verdict(scenario)).collect(),
         expect: Vec::new(),
         all: figures::of_calls(&heads.iter().collect::<Vec<_>>(), &outcomes, &delays, &up),
         control: figures::control(&outcomes),

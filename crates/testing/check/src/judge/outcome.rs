@@ -6,10 +6,10 @@ use super::control::Messages;
 use super::queues::Place;
 use super::stats::{Histogram, Weight};
 use super::stream::{Gap, completed};
-use super::time::{MS, Period, RECOVERY, Time};
+use super::time::{MS, Period, RECOVERY, Time, millis};
 use super::timeline::TimeSeries;
 use super::{Setting, blame, edges};
-use crate::{Case, Stream};
+use crate::{CallVerdict, Case, Stream};
 
 /// Delays in the report are to a tenth of a millisecond.
 pub type Delays = Histogram<{ MS / 10 }>;
@@ -133,6 +133,22 @@ impl<'a> Outcome<'a> {
                 culprit(&call.leaving_out(excused), setting)
             },
         }
+    }
+
+    /// Its line in `verdicts.jsonl`, unless it was never admitted or is wholly left out.
+    pub fn verdict(&self, scenario: &scenario::Scenario) -> Option<CallVerdict> {
+        let (call, whole, lifetime) = (self.head.call, self.whole?, self.head.lifetime?);
+        Some(CallVerdict {
+            call: call.number,
+            group: scenario.groups[call.group].name.clone(),
+            video: call.video,
+            from_ms: millis(lifetime.start),
+            until_ms: millis(lifetime.end),
+            is_hit: whole.hit,
+            is_usable: whole.usable,
+            gap_ms: millis(whole.gap),
+            lost: whole.lost,
+        })
     }
 
     /// Over its whole lifetime, or in one fault's window.

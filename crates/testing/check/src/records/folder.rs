@@ -12,6 +12,7 @@ const RUN: &str = "run.json";
 const NETWORK: &str = "network.bin";
 pub(crate) const REPORT_JSON: &str = "report.json";
 pub(crate) const BROKEN: &str = "broken.txt";
+pub(crate) const VERDICTS: &str = "verdicts.jsonl";
 pub(crate) const REPORT_HTML: &str = "report.html";
 
 /// Readies `dir` for a run. It removes an earlier run's records and reports, and nothing else.
@@ -22,6 +23,7 @@ pub fn clear(dir: &Path) -> io::Result<()> {
         dir.join(REPORT_JSON),
         dir.join(REPORT_HTML),
         dir.join(BROKEN),
+        dir.join(VERDICTS),
         records.join(RUN),
         records.join(NETWORK),
     ];

@@ -27,6 +27,9 @@ pub struct Report {
     /// The text of `broken.txt`.
     #[serde(skip)]
     pub close_ups: Option<String>,
+    /// The lines of `verdicts.jsonl`.
+    #[serde(skip)]
+    pub verdicts: Vec<CallVerdict>,
     pub expect: Vec<Expected>,
     #[serde(flatten)]
     pub all: Figures,
@@ -212,6 +215,20 @@ pub struct Case {
     pub edges: [Option<String>; 2],
     pub path: Vec<String>,
     pub path_after: Vec<String>,
+}
+
+/// How one measured call went, over its whole lifetime.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct CallVerdict {
+    pub call: u32,
+    pub group: String,
+    pub video: VideoRate,
+    pub from_ms: f64,
+    pub until_ms: f64,
+    pub is_hit: bool,
+    pub is_usable: bool,
+    pub gap_ms: f64,
+    pub lost: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]

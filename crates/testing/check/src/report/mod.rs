@@ -11,7 +11,7 @@ use std::path::Path;
 use scenario::{Expectation, Wanted};
 use serde_json::Value;
 
-use crate::records::folder::{BROKEN, REPORT_HTML, REPORT_JSON, write};
+use crate::records::folder::{BROKEN, REPORT_HTML, REPORT_JSON, VERDICTS, write};
 use crate::{Error, Mode};
 pub use keys::*;
 
@@ -32,9 +32,11 @@ impl Report {
         serde_json::to_string_pretty(self).expect("a report is plain data") + "\n"
     }
 
-    /// Writes `report.json` and `report.html` in `dir`, and `broken.txt` if there is anything to show in it.
+    /// Writes `report.json`, `report.html` and `verdicts.jsonl` in `dir`, and `broken.txt` if there is anything to show in it.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
         self.close_ups.iter().try_for_each(|text| write(&dir.join(BROKEN), text.as_bytes()))?;
+        let verdicts = self.verdicts.iter().map(|it| format!("{}\n", serde_json::json!(it)));
+        write(&dir.join(VERDICTS), String::from_iter(verdicts).as_bytes())?;
         write(&dir.join(REPORT_JSON), self.to_json().as_bytes())?;
         write(&dir.join(REPORT_HTML), page::Page(self).to_string().as_bytes())
     }
