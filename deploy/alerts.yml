@@ -37,11 +37,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} drops {{ $value | humanizePercentage }} of its media" }
 
-      # The main number: of the calls that a failure hit, the share that stayed usable. Under 20 calls say little.
+      # The main number: of the calls that a failure hit, the share that stayed usable. They count legs, and under 20 calls say little.
       - alert: MeshlineFailuresAreFelt
         expr: >
           sum(increase(meshline_calls_hit_usable_total[15m])) / sum(increase(meshline_calls_hit_total[15m])) < 0.95
-            and sum(increase(meshline_calls_hit_total[15m])) >= 20
+            and sum(increase(meshline_calls_hit_total[15m])) >= 40
         labels: { severity: page }
         annotations: { summary: "Only {{ $value | humanizePercentage }} of the calls that failures hit stayed usable" }
 

@@ -76,6 +76,12 @@ export class Sockets {
     this.#links.get(this.open[0])?.socket.send(JSON.stringify(message));
   }
 
+  /** Tells the edges that the party has hung up. That is only for the call's record: they can't read its goodbye. */
+  sayHungUp() {
+    const status = JSON.stringify({ type: "status", stand_by: false, hung_up: true });
+    this.open.forEach((edge) => this.#links.get(edge)?.socket.send(status));
+  }
+
   /** Prefers any other edge to this one for a while. Its socket is kept until another has answered. @param {Edge} edge */
   avoid(edge) {
     this.#avoided.set(edge, performance.now() + AVOIDED_MS);

@@ -1,6 +1,8 @@
 # A restart while a party was closing logged its call twice
 
-Status: mended, unless the keeper stays away
+Status: mended
+
+**Since then.** The merge leaves out a stretch after a hang-up, unless the party sent media in it. [Records without keepers](../../decisions/operations/records-without-keepers.md) has the design. The rest of this entry is about `61ee3f41`.
 
 **Found by** a tester.
 

@@ -1,6 +1,8 @@
 # A TURN call that outlived a long cut was logged as short and usable
 
-Status: partly mended
+Status: mended
+
+**Since then.** Both parts of the conversation have one name, and so one record. Tests: `a_call_that_outlives_a_long_cut_has_one_record_which_blames_the_overlay`, and `stock/one_record.py turn`. [Records without keepers](../../decisions/operations/records-without-keepers.md) has the design. The rest of this entry is about `61ee3f41`.
 
 **Found by** a tester.
 

@@ -1,6 +1,8 @@
 # A denial is blamed on its user's last mile
 
-Status: open
+Status: mended
+
+**Since then.** A denial has an ending of its own, and only the silence after it is left out. A later user of the leg adds a stretch. Tests: `a_denial_is_blamed_on_nobody`, and `procedures/ops.py denied-record`. [Records without keepers](../../decisions/operations/records-without-keepers.md) has the design. The rest of this entry is about `61ee3f41`.
 
 **Found by** a tester.
 

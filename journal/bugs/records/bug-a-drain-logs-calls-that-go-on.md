@@ -1,6 +1,8 @@
 # A drain logs a WebRTC call whose parties are both away for a moment
 
-Status: open
+Status: mended
+
+**Since then.** An edge that exits logs its legs as `interrupted`, which does not end a record. The case `stock/drained.py both` passes. [Records without keepers](../../decisions/operations/records-without-keepers.md) has the design. The rest of this entry is about `61ee3f41`.
 
 **Found by** a tester.
 

@@ -1,6 +1,8 @@
 # A call whose party dials again from another home site can have no record
 
-Status: open
+Status: mended
+
+**Since then.** No relay is chosen to keep a record, so the homes no longer matter. The case `stock/another_home.py redial` passes. [Records without keepers](../../decisions/operations/records-without-keepers.md) has the design. The rest of this entry is about `61ee3f41`.
 
 **Found by** a tester.
 

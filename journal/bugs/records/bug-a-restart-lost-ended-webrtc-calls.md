@@ -1,6 +1,8 @@
 # WebRTC calls that ended just before their edge's restart were never logged
 
-Status: partly mended
+Status: mended
+
+**Since then.** Each edge logs its own leg, and a standby logs that of a dead edge. Tests: `a_webrtc_call_that_ended_just_before_an_edge_died_has_a_whole_record`, and `operations/records_after_a_crash.py left`. [Records without keepers](../../decisions/operations/records-without-keepers.md) has the design. The rest of this entry is about `61ee3f41`.
 
 **Found by** a tester.
 

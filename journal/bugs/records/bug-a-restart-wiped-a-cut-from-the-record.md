@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+**Since then.** The party's earlier edge now logs what the party last reported, which it does every 10 s. Only later harm is forgotten. Tests: `a_party_that_joins_again_without_state_keeps_the_harm_that_it_had_reported`, and `known_issue_a_party_that_joins_again_without_state_has_forgotten_its_latest_harm`. [Records without keepers](../../decisions/operations/records-without-keepers.md) has the design. The rest of this entry is about `61ee3f41`.
+
 **Found by** a tester.
 
 **How it showed.** The overlay cut a call for 4 s. The party that had heard nothing was later killed, and resumed. The call was recorded as usable.

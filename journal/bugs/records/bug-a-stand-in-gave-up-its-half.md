@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Since then.** There are no stand-ins now. [Records without keepers](../../decisions/operations/records-without-keepers.md) has the design. The rest of this entry is about `61ee3f41`.
+
 **Found by** a tester.
 
 **How it showed.** A relay crashed, came back, and crashed again. One party of each call ended in each absence. Up to 4 of 12 calls had no line, though its sibling had both halves.

@@ -1,6 +1,8 @@
 # Call records counted calls twice, and called some usable that were not
 
-Status: partly mended. Across a cut no fix is possible.
+Status: mended
+
+**Since then.** There are no keepers now. Lines are merged by name, so a cut can't make a second record. [Records without keepers](../../decisions/operations/records-without-keepers.md) has the design. The rest of this entry is about `61ee3f41`.
 
 **How it showed.** In a fleet that had collapsed, 11,999 calls left 20,109 lines. In another run the judge found 20 unusable calls and the records 8; all were WebRTC calls at or to a dark site.
 

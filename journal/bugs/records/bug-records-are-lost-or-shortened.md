@@ -1,6 +1,8 @@
 # A rolling restart loses call records, and a party that joins again shortens one
 
-Status: partly mended
+Status: mended
+
+**Since then.** No half waits anywhere, so a restart neither loses nor repeats one. Test: `a_relay_that_stops_logs_the_legs_that_it_still_has`. [Records without keepers](../../decisions/operations/records-without-keepers.md) has the design. The rest of this entry is about `61ee3f41`.
 
 **Found by** a tester.
 

@@ -1,6 +1,8 @@
 # Records blamed the overlay for a party that was offline
 
-Status: partly mended
+Status: mended
+
+**Since then.** A later stretch extends the record, so it need not be known that a call is over. Test: `both_webrtc_parties_are_away_and_come_back`. [Records without keepers](../../decisions/operations/records-without-keepers.md) has the design. The rest of this entry is about `61ee3f41`.
 
 **Found by** a tester.
 

@@ -38,7 +38,7 @@ def disagreements(call, record, dead, stalls):
 
 
 async def records(testbed):
-    """An edge is killed for good during the calls, and afterwards the relay that logged most of their records."""
+    """An edge is killed for good during the calls, and afterwards every other relay."""
     hold = testbed.verdicts.hold
     async with testbed.fleet(sites=SITES, relays_per_site=3) as (fleet, loadgen):
         await fleet.start_all()
@@ -54,14 +54,13 @@ async def records(testbed):
         wrong = [f"{call.name}: {why}" for call, record in found.items() for why in disagreements(call, record, dead, loadgen.stalls)]
         hold("P96: a record agrees with what the parties were told and heard", wrong, len(found))
 
-        logs = {relay: (fleet.folder / f"{fleet.home(relay).name}.log").read_text() for relay in fleet.relays()}
-        lines = {call.name: "".join(logs.values()).count(f'call ended call="{record["call"]}"') for call, record in found.items()}
-        hold("P96: a call is logged and counted once", [f"{name}: {count} lines" for name, count in lines.items() if count != 1], len(lines))
         counted = await fleet.count("calls_ended")
-        testbed.verdicts.expect("P96: a call is logged and counted once", counted == len(calls), f"{counted} of {len(calls)} were counted")
+        testbed.verdicts.expect("P96: each leg is counted once", counted == 2 * len(calls), f"{counted} legs of {len(calls)} calls were counted")
 
-        await fleet.stop(max(logs, key=lambda relay: logs[relay].count("call ended")))
-        hold("P96: a record outlives the relay that logged it", [call.name for call in found if await trace(fleet, call) != found[call]], len(found))
+        await asyncio.gather(*map(fleet.stop, fleet.relays()))
+        logged = list(map(json.loads, (await fleet.run("trace", "--log", *fleet.folder.glob("*.log"))).splitlines()))
+        testbed.verdicts.expect("P96: the logs have one record of each call", len(logged) == len(calls), f"{len(logged)} of {len(calls)}")
+        hold("P96: a record outlives the relays that logged it", [call.name for call, record in found.items() if record not in logged], len(found))
 
 
 async def blame(testbed):

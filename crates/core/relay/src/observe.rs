@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use wire::access::Refusal;
 use wire::{CallId, CellId, Leg, Party, RelayId, SiteId, VideoRate, mail};
 
-use crate::LegReport;
+use crate::Stretch;
 
 /// Something for the shell to act on or to log.
 #[derive(Clone, Debug)]
@@ -18,8 +18,8 @@ pub enum Event {
     Page(Leg, ForPage),
     /// A neighbour's message about the signed directory.
     Directory(RelayId, Vec<u8>),
-    /// A party has left a call whose record this relay keeps.
-    LegEnded(Box<LegReport>),
+    /// A line for the log, from which the call's record is made.
+    Stretch(Box<Stretch>),
     /// A failure, a recovery or a move.
     Notice(Notice),
 }
@@ -60,6 +60,19 @@ pub enum Ending {
     Moved,
     /// The caller's session timed out or was closed by the relay.
     Vanished,
+    /// Its user or its call was denied.
+    Denied,
+    /// A WebRTC party did not follow when this relay took it over, and so lost its call with its last edge.
+    Stranded,
+    /// The relay stopped, or was paused or cut off, and so does not know what became of the party.
+    Interrupted,
+}
+
+impl Ending {
+    /// Whether the party has left the call, unless it comes back.
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Moved | Self::Interrupted)
+    }
 }
 
 /// One leg, as its edge sees it.
@@ -95,8 +108,11 @@ pub struct CallStatus {
     pub packets_down: u64,
     /// Packets from the caller that were over its reservation.
     pub packets_policed: u64,
-    /// Changes of path.
+    /// Changes of path at this edge.
     pub reroutes: u32,
+    /// Changes of edge or path since its admission.
+    #[serde(default)]
+    pub moves: u32,
 }
 
 /// One direction of a link, by the link state.

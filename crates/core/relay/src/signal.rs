@@ -13,7 +13,7 @@ use routing::{
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Lane, LaneId, Leg, Rate, RelayId, ShortVersion, SiteId, TrafficClass, VideoRate, mail};
 
-use crate::LegReport;
+use crate::Half;
 use crate::edge::{LegState, TokenDigest};
 use crate::links::Report;
 use crate::load::LoadReport;
@@ -87,8 +87,8 @@ pub(crate) enum Signal {
     /// To a trunk peer: a message of the protocol that spreads the signed directory.
     Directory(Vec<u8>),
 
-    /// A party's last edge to the keepers of the call's record. Unlike the others, it is sent only once.
-    LegEnded(Box<LegReport>),
+    /// From an edge of release `61ee3f41`, which has another relay log its legs.
+    LegEnded(Box<Half>),
 
     /// To a caller's other edges: "no issuer that I know signed this; is it in an admitted call?"
     UnknownToken { leg: Leg, token: TokenDigest },

@@ -34,6 +34,24 @@ impl Relay {
         self.parts.switch().originate(now, media.sent.into(), packet);
     }
 
+    /// Takes a message from another relay's agent.
+    pub(super) fn handle_ice_message(&mut self, now: Instant, from: RelayId, message: Message) {
+        let parts = &mut self.parts;
+        match message {
+            Message::Missed { edge, asked } => {
+                if let Some(trunk) = parts.neighbours.quality(edge) {
+                    let answer = Message::Unheard { edge, asked, silence: now - trunk.heard };
+                    parts.out.tell(from, Signal::Ice(answer));
+                }
+                return;
+            }
+            Message::Offer { leg, .. } => self.edge.share_page(now, parts, from, leg),
+            Message::Pong(_) => self.edge.on_pong(now, from),
+            _ => {}
+        }
+        parts.webrtc.agent.handle_message(now, from, message);
+    }
+
     /// Tells the agent which siblings have failed, and the callers too if their edge is the one that has `changed`.
     pub(super) fn review_siblings(&mut self, now: Instant, changed: RelayId) {
         let Parts { neighbours, webrtc, .. } = &mut self.parts;
@@ -65,6 +83,7 @@ impl Relay {
             Some(Action::Release(media, packet)) => self.send_webrtc_media(now, media, &packet),
             Some(Action::Superseded(leg)) => edge.on_webrtc_superseded(now, parts, leg),
             Some(Action::Vanished(leg)) => edge.on_webrtc_departure(now, parts, leg, Ending::Vanished),
+            Some(Action::Forgotten(leg, lead)) => edge.on_forgotten_lead(now, parts, leg, &lead),
             Some(Action::Send { site, to, message }) => {
                 // One credential can be shown at every relay of the fleet.
                 let is_assured = !parts.webrtc.agent.is_stray(site, to, &message);

@@ -15,7 +15,7 @@ mod log;
 mod node;
 mod problem;
 pub mod publish;
-mod records;
+pub mod records;
 mod reload;
 mod run;
 pub mod secrets;

@@ -129,7 +129,7 @@ impl Node {
         self.memory().notices.iter().cloned().collect()
     }
 
-    /// The records of ended calls.
+    /// The stretches of call legs that have ended here.
     pub fn records(&self) -> MutexGuard<'_, Records> {
         self.records.lock().expect("nothing panics while it holds this lock")
     }

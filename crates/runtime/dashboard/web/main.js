@@ -85,7 +85,7 @@ async function askCall(chosen) {
   chosen.leg = chosen.legs[0];
   // A search for a record asks every relay, so it is repeated only while the last report may be on its way.
   if (legs.some((leg) => leg.stage !== "hung-up")) chosen.searches = 0;
-  else if (chosen.record?.parties.length !== 2 && (chosen.searches = (chosen.searches ?? 0) + 1) <= SEARCHES)
+  else if (!chosen.record?.is_complete && (chosen.searches = (chosen.searches ?? 0) + 1) <= SEARCHES)
     chosen.record = await get(`records/${encodeURIComponent(chosen.call)}`);
 }
 

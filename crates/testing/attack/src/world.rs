@@ -51,8 +51,8 @@ pub struct World {
     pub mail: Vec<(Handle, MailJob)>,
     /// The relays that have had something for a page.
     pub page_relays: BTreeSet<Handle>,
-    /// The reports of ended calls that relays were given to keep.
-    pub reports: Vec<relay::LegReport>,
+    /// What edges have logged of call legs.
+    pub stretches: Vec<relay::Stretch>,
     /// The messages about the directory that relays have received, and from whom.
     pub(crate) directory_messages: Vec<(Handle, RelayId, Vec<u8>)>,
     hosts: BTreeMap<Handle, Host>,
@@ -91,7 +91,7 @@ impl World {
             narrow_paths: BTreeMap::new(),
             mail,
             page_relays: BTreeSet::new(),
-            reports: Vec::new(),
+            stretches: Vec::new(),
             directory_messages: Vec::new(),
             hosts,
             paused,
@@ -381,7 +381,7 @@ impl World {
             if host.deadline() <= now || woken.contains(&handle) {
                 let mut out = Outbox::default();
                 host.advance(now, &mut out, |event| match event {
-                    Event::LegEnded(report) => self.reports.push(*report),
+                    Event::Stretch(stretch) => self.stretches.push(*stretch),
                     Event::Page(..) => self.page_relays.extend([handle]),
                     Event::Mail(job) => self.mail.push((handle, job)),
                     Event::Directory(from, message) => self.directory_messages.push((handle, from, message)),

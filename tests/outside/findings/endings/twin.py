@@ -38,7 +38,7 @@ async def record(W, n):
     A, B = P(a, ab, ba, *sa), P(b, ba, ab, *sb); await sleep(5); n < 6 and A.p.stdin.close(); await sleep([0.002, .01, .3, .3][n // 2]); A.kill(); await sleep(.1); B.kill(); await sleep(.05)
     A, B = P(a, ab, ba, *sa), P(b, ba, ab, *sb); await sleep(2 * CONTROL); A.p.stdin.close(); await sleep(200)
     key = hashlib.sha256(json.loads(a.read_text())["call"].encode()).hexdigest()[:16]
-    count = sum("call ended" in l and key in l for f in [*W.folder.glob("*.log"), *W.folder.glob("logs/*")] for l in f.read_text().splitlines())
+    count = sum(json.loads(l)["call"] == key for l in (await W.run("trace", "--log", *W.folder.glob("*.log"), *W.folder.glob("logs/*"))).splitlines())
     print("b has state:", bool(sb), "heard", len(ab.arrived), [[e.get("reason", e["event"]) for e in x.events if e["event"] in ("admitted", "ended")] for x in (A, B)], "records:", count); return count != 1
 async def turn(W, n):
     from stock_clients import Turn

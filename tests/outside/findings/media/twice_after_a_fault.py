@@ -1,7 +1,8 @@
 """One relay is paused (`pause`) or cut off (`cut`), or its whole site is cut off (`site`), for 40 s. Its callers move, and
 hang up meanwhile. Control: no fault."""
-import re
 from rig import *
+sys.path.append("tests/outside/findings")
+import call_records
 
 
 def story():
@@ -24,11 +25,9 @@ def story():
     time.sleep(max(since + 40 - time.time(), 0))
     heal()
     time.sleep(125)
-    lines = [(name, line) for name in fleet.ip for line in open(fleet.folder(name) + "/log") if "call ended" in line]
-    calls = [re.search(r'call\W+([0-9a-f]{8,})', line)[1] for _, line in lines]
-    twice = sorted({call for call in calls if calls.count(call) > 1})
-    [print(name, line[:520].strip()) for call in twice[:1] for name, line in lines if call in line]
-    return len(lines) != len(pairs) or twice, f"{len(lines)} records of {len(pairs)} calls; {len(twice)} calls were logged more than once"
+    records = call_records.records(fleet.dir)
+    wrong = [it for it in records if not it["is_complete"] or {party["ending"] for party in it["parties"]} != {"hung-up"}]
+    return len(records) != len(pairs) or wrong, f"{len(records)} records of {len(pairs)} calls; {len(wrong)} do not end with the hang-up"
 
 
 main(story)

@@ -5,11 +5,13 @@ pause: both parties share an edge, which is paused for 35 s. The calls go on at 
 g711: A sends G.711 with silence suppression, and is silent for 1 s. No fault. Control: it sends Opus.
 away: A is offline for 25 s, and then goes on. Control: for 5 s."""
 from stock_rig import *
+sys.path.append("tests/outside/findings")
+import call_records
 def story(case):
     with Fleet(relays=3) as f:
         calls = [pair(*map(Ice, f.call("london", "london" if case == "pause" else "paris", "--call", f"c{n}"))) for n in range(6)]
         ps = sum(calls, [])
-        def lines(): return [json.loads(l[l.index('{"call"'):]) for r in f.hosts for l in open(f.home(r) + "/log") if "call ended" in l]
+        def lines(): return call_records.ended(f.folder) if case not in ("term", "kill") else call_records.records(f.folder)
         if case == "g711" and not CONTROL:
             for a, _ in calls:
                 def put(p, put=a.put):
@@ -35,5 +37,5 @@ def story(case):
         rs = lines(); rs and print(json.dumps(rs[0]))
         count = sum(f.metrics(r).get("calls_ended_total", 0) for r in f.hosts)
         is_bad = len(rs) != 6 or early or any(r["blame"] == "overlay" and case == "away" or r["blame"] and case == "g711" for r in rs)
-        return is_bad, f"6 calls of {length:.0f} s (heard {min(heard)}/50 at the end): {len(rs)} lines, {early} of them while they went on; calls_ended_total {count}; (seconds, blame, is_hit) {[(r['seconds'], r['blame'], r['is_hit']) for r in rs]}"
+        return is_bad, f"6 calls of {length:.0f} s (heard {min(heard)}/50 at the end): {len(rs)} records, {early} of them while they went on; calls_ended_total {count}; (seconds, blame, is_hit) {[(r['seconds'], r['blame'], r['is_hit']) for r in rs]}"
 main({it: lambda it=it: story(it) for it in "term kill pause g711 away".split()})

@@ -4,6 +4,8 @@ offline: A is offline for SECONDS (40), comes back, and later hangs up. Control:
 moved:   A carries the call over to another process after 5 s; the first ends `superseded`. The call goes on for 15 s more. Control: the first is killed.
 restart: A is killed, and resumes from its state 3 s later. """
 from rig import *
+sys.path.append("tests/outside/findings")
+import call_records
 CASE = WORDS[0]; E = lambda k, d: type(d)(os.environ.get(k, d))
 def story():
     f = Fleet(["london", "london", "paris", "paris"], has_cell=bool(E("CELL", 0))); time.sleep(6)
@@ -17,7 +19,7 @@ def story():
         heal = drop("udp dport {%s} numgen random mod 100 < 50" % ",".join(str(a.port()) for a, _ in calls)); time.sleep(12); heal()
     elif CASE == "pause":
         r = calls[0][0].edge(); f.signal(r, 19); time.sleep(5 if CONTROL else 36); f.signal(r, 18); time.sleep(20)
-        say("lines while the calls go on:", early := sum(open(f.folder(r) + "/log").read().count("call ended") for r in f.ip), "of", [a.got("admitted")[0]["edge"] for a, _ in calls])
+        say("complete records while the calls go on:", early := len(call_records.ended(f.dir)), "of", [a.got("admitted")[0]["edge"] for a, _ in calls])
     elif CASE == "stop":
         [a.process.send_signal(signal.SIGSTOP) for a, _ in calls]; time.sleep(E("SECONDS_", 5.0)); [a.process.send_signal(signal.SIGCONT) for a, _ in calls]
     elif CASE in ("restart", "term", "stateless"):
@@ -35,8 +37,8 @@ def story():
     until(lambda: all(b.got("ended") for _, b in calls), 30); time.sleep(2)
     rs = [json.loads(f.run("trace", f"c{n}", "--json")) for n in range(len(calls))]
     print(json.dumps(rs[0]))
-    lines = sum(open(f.folder(r) + "/log").read().count("call ended") for r in f.ip)
+    lines = len(call_records.ended(f.dir))
     bad = [r for r in rs if r["blame"] == "overlay"]
     if CASE == "pause": bad = early or lines != len(calls)
-    return bad, f"{CASE}: calls of {length:.0f} s, {lines} lines; (blame, is_hit, seconds): {[(r['blame'], r['is_hit'], r['seconds']) for r in rs]}"
+    return bad, f"{CASE}: calls of {length:.0f} s, {lines} records; (blame, is_hit, seconds): {[(r['blame'], r['is_hit'], r['seconds']) for r in rs]}"
 main(story)

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A hangs up and leaves while B is suspended. B wakes, and takes 2.5 s to close. In that time paris/0 is restarted by SIGTERM. Control: it is not."""
 from rig import *
-import collections
+sys.path.append("tests/outside/findings")
+import call_records
 def story():
     f = Fleet(["london", "london", "paris", "paris"]); time.sleep(6)
     calls = [f.call("london", "paris") for n in range(24)]
@@ -11,8 +12,6 @@ def story():
     [b.process.send_signal(18) for _, b in calls]; until(lambda: all(b.got("peer_hung_up") for _, b in calls), 10, "word"); time.sleep(0.5)
     if not CONTROL: f.signal("paris/0", 15); f.relays["paris/0"].wait(); f.start("paris/0")
     time.sleep(112)
-    lines = [json.loads(l[l.index('{"call"'):]) for r in f.ip for l in open(f.folder(r) + "/log") if "call ended" in l]
-    per = collections.defaultdict(list)
-    for r in lines: per[r["call"]].append([p["party"] + " " + p["ending"] for p in r["parties"]])
-    return len(lines) != 24 or len(per) != 24, f"24 calls, {len(per)} logged, {len(lines)} lines: {[it for it in per.values() if len(it) > 1]}"
+    endings = [[party["ending"] for party in it["parties"]] for it in call_records.records(f.dir)]
+    return endings != [["hung-up"] * 2] * 24, f"24 calls, {len(endings)} records, of which {sum(it == ['hung-up'] * 2 for it in endings)} have both hang-ups"
 main(story)

@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """london/0 crashes. Calls' A parties hang up while their B parties are stopped. london/0 comes back, and crashes again 13 s later. The B parties then end.
-Every call should leave a line, since london/1 ran throughout and was sent both halves. Control: london/0 stays down."""
+Every call should have a whole record. Control: london/0 stays down."""
 from rig import *
+sys.path.append("tests/outside/findings")
+import call_records
 def story():
     f = Fleet(["london", "london", "paris", "paris"]); time.sleep(6)
     calls = [f.call("london", "paris") for n in range(12)]
@@ -12,7 +14,7 @@ def story():
     CONTROL or f.start("london/0"); time.sleep(16)
     CONTROL or f.kill("london/0"); time.sleep(2)
     [b.process.send_signal(18) for _, b in calls]
-    lines = lambda: [l for r in f.ip for l in open(f.folder(r) + "/log") if "call ended" in l]
+    lines = lambda: call_records.ended(f.dir)
     until(lambda: len(lines()) >= 12, 115); time.sleep(2)
-    return len(lines()) != 12, f"12 calls, {len(lines())} lines; calls_ended_total {[l for r in f.ip for l in (f.get(r, '/metrics') or '').splitlines() if l.startswith('meshline_calls_ended_total')]}"
+    return len(lines()) != 12, f"12 calls, {len(lines())} records; calls_ended_total {[l for r in f.ip for l in (f.get(r, '/metrics') or '').splitlines() if l.startswith('meshline_calls_ended_total')]}"
 main(story)

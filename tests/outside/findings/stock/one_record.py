@@ -2,8 +2,10 @@
 """paused: WebRTC calls within one site. One of its relays is paused for 25 s, and the calls move. They go on for 30 s more. Control: 3 s.
 turn: the link between two TURN servers is cut for 12 s. The call goes on for 30 s more. Control: 3 s."""
 from rig import *
+sys.path.append("tests/outside/findings")
+import call_records
 E = lambda k, d: type(d)(os.environ.get(k, d))
-records = lambda f: [json.loads(l[l.index('{"call"'):]) for r in f.hosts for l in open(f.home(r) + "/log") if "call ended" in l]
+records = lambda f: call_records.ended(f.folder)
 brief = lambda f: [(r["call"][:4], r["seconds"], r["blame"]) for r in records(f)]
 def paused():
     with Fleet(relays=3) as f:

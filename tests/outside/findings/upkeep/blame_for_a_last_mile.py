@@ -5,8 +5,9 @@ uplink: A's uplink dies. B hangs up after 6 s, and A's uplink then returns. Cont
 restart: a rolling restart by the runbook. Later B's downlink is dead for 3 s. Control: no restart.
 twice: B is offline when A hangs up. The relays at london restart in turn. B returns and ends. Control: no restart.
 """
-import hashlib
 from rig import *
+sys.path.append("tests/outside/findings")
+import call_records
 
 def story(folder):
     fleet = Fleet(folder)
@@ -40,8 +41,8 @@ def story(folder):
         [os.kill(b.process.pid, signal.SIGSTOP) for _, b in calls]; hang_up(0); time.sleep(1)
         for name in ["london/0", "london/1"][:1] * (not CONTROL): fleet.stop(name); fleet.up(name)
         time.sleep(1); [os.kill(b.process.pid, signal.SIGCONT) for _, b in calls]; time.sleep(100)
-        lines = [sum(fleet.log(relay).count('call ended call="%s"' % hashlib.sha256(it.encode()).hexdigest()[:16]) for relay in fleet.relays()) for it in names]
-        return set(lines) != {1}, f"the calls have {lines} lines in the logs"
+        records = call_records.ended(folder)
+        return len(records) != len(names), f"{len(names)} calls have {len(records)} whole records"
     records = lambda: [json.loads(fleet.run("trace", it, "--json", check=False).stdout or "null") for it in names]
     until(lambda: all(isinstance(it, dict) and len(it.get("parties", [])) == 2 for it in records()), 40)
     found = [it for it in records() if isinstance(it, dict)]; need(found, "no record"); print(json.dumps(found[0]))

@@ -79,7 +79,7 @@ pub(super) struct CallLeg {
     pub started: Instant,
     pub recorder: Recorder,
     pub stage_since: Instant,
-    packets: u64,
+    pub packets: u64,
     is_odd_audio: bool,
     policed: u64,
     /// How many of the app's packets that makes, and whether the audio and the video packet at hand are among them.
@@ -224,11 +224,11 @@ impl CallLeg {
         }
     }
 
-    /// Releases the leg's reservations, and reports how it went if it was admitted.
+    /// Releases the leg's reservations, and logs how it went if it was admitted.
     pub fn end(&mut self, cx: &mut Context, ending: Ending) {
         self.requests.abandon(cx);
         if self.route_state.is_some() {
-            self.close_history(cx, ending);
+            self.end_stretch(cx, ending);
         }
         self.set_route_state(cx, None);
         self.end_remote_access(cx);
@@ -450,6 +450,7 @@ impl CallLeg {
             packets_down: ports.get(&self.pass.leg).map_or(0, |port| port.packets),
             packets_policed: self.policed,
             reroutes: self.reroutes,
+            moves: self.recorder.history.move_count,
         }
     }
 }

@@ -172,7 +172,8 @@ impl ClientSession {
             is_embedded: cx.out.embedded.sessions.contains_key(&self.id),
             last_packet: cx.now,
             packets: 0,
-            meter: None,
+            // The earlier session has yet to log it.
+            meter: cx.ports.get_mut(&self.pass.leg).and_then(|earlier| earlier.meter.take()),
             repeats: self.pass.is_away(cx).then(|| Repeats::until(Instant::NEVER)),
             is_thinned: false,
             is_surplus: false,
@@ -442,7 +443,7 @@ impl ClientSession {
     fn detach(&mut self, cx: &mut Context, ending: Ending) {
         if let Some(mut call_leg) = self.call_leg.take() {
             self.overheard = call_leg.contact.peer.map(Box::new);
-            if ending != Ending::Vanished {
+            if !matches!(ending, Ending::Vanished | Ending::Denied) {
                 call_leg.hand_over(cx);
             }
             call_leg.end(cx, ending);
@@ -513,7 +514,7 @@ impl ClientSession {
         if self.call_leg.is_some() {
             self.refuse(cx, reason);
         }
-        self.detach(cx, Ending::Vanished);
+        self.detach(cx, if reason == Reason::Denied { Ending::Denied } else { Ending::Vanished });
         self.close_port(cx);
         self.is_evicted = true;
         true

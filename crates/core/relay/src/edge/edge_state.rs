@@ -49,6 +49,9 @@ pub(super) struct EdgeState {
     pub seal: TicketSealer,
     pub wall_clock: WallClock,
     pub clocks: super::clocks::Clocks,
+    /// When each trunk peer last restarted.
+    pub restarts: BTreeMap<RelayId, Instant>,
+    pub far_edges: super::stretch_end::FarEdges,
     pub vouched: Vouched,
     pub changes: FleetChanges,
     random: u64,
@@ -81,6 +84,8 @@ impl EdgeState {
             seal: TicketSealer::new(fleet_secrets),
             wall_clock,
             clocks: Default::default(),
+            restarts: BTreeMap::new(),
+            far_edges: Default::default(),
             changes: FleetChanges::default(),
             vouched: Vouched::default(),
             random,

@@ -2,6 +2,7 @@
 
 use trunk::AccessId;
 use wire::embedded::{Envelope, Packet, ToEdge};
+use wire::reception::Sample;
 use wire::{Instant, Leg};
 
 use super::client::Stay;
@@ -26,7 +27,10 @@ impl Edge {
                 }
             }
             (ToEdge::Packet(Packet { kind, sent_at, body }), Some(id)) => {
-                self.with(now, parts, id, |client, cx| client.on_packet(cx, kind, &body));
+                self.with(now, parts, id, |client, cx| {
+                    client.meter(cx, Sample::numbered(kind, sent_at, &body));
+                    client.on_packet(cx, kind, &body)
+                });
                 parts.switch().originate(now, sent_at.into(), &body);
             }
             (_, None) => {}

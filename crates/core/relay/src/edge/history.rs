@@ -1,20 +1,16 @@
 //! What has happened to a leg since its admission, for the call's [record](crate::record).
 //!
-//! It travels in the ticket, so it outlives any edge, less what happened after that edge's last ticket. When the party
-//! leaves, its edge sends the history to the relays that keep the record.
-
-use std::ops::Range;
+//! It travels in the ticket, so it outlives any edge, less what happened after that edge's last ticket. `stretch_end`
+//! logs it when the edge ceases to carry the leg.
 
 use serde::{Deserialize, Serialize};
-use wire::access::Isolation;
 use wire::reception::{Meter, PACKET_MS, Packed, Reception};
-use wire::{Address, Instant, Path, RelayId, STALL, SiteId, Span, mix};
+use wire::{Path, RelayId, STALL, Span};
 
 use super::route_state::RouteState;
+use super::stretch_end::Signs;
 use super::{CallLeg, Context};
-use crate::Ending;
-use crate::record::{Cause, LegReport, keeper_role};
-use crate::signal::Signal;
+use crate::record::{Cause, Media};
 
 /// A ticket holds the first move and the latest few.
 const MOVES_KEPT: usize = 5;
@@ -24,18 +20,6 @@ const SITE_TAKEOVER: Span = Span::from_millis(300);
 
 /// A caller whose ticket is this old has missed two renewals.
 const OUT_OF_TOUCH: Span = Span::from_secs(25);
-
-/// Two parties that fall silent within this time have left together.
-const TOGETHER: Span = Span::from_secs(2);
-
-/// A leg that was not reviewed for this long has been through a pause of its relay.
-const PAUSED: Span = Span::from_millis(2_500);
-
-/// A TURN server that has sent no note for this long is dead, or cut off.
-const NOTES_MISSED: Span = Span::from_secs(3);
-
-/// How many sites keep a record: one more than can go dark in a single failure.
-const KEEPERS: usize = 2;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
@@ -61,10 +45,6 @@ pub(crate) struct Move {
     pub path: Path,
 }
 
-fn as_ms(span: Span) -> u32 {
-    span.as_millis_f64() as u32
-}
-
 /// What a caller says of itself in an `Attach`.
 pub(super) struct Account {
     pub reception: Option<Packed>,
@@ -75,19 +55,26 @@ pub(super) struct Account {
 #[derive(Default)]
 pub(super) struct Recorder {
     /// What the ticket said, and the moves since. The meters are added when it is read.
-    history: History,
+    pub history: History,
+    /// Why this edge took the leg.
+    pub cause: Cause,
     pub from_party: Meter,
     /// What the party says has reached it. A WebRTC party says nothing.
     pub at_party: Option<Reception>,
     /// Whether the leg was hit, and whether its media was unusable, when it was last reviewed.
     reviewed: [bool; 3],
-    /// When its edge was last found to be in touch with both parties' sites, and since when it has been.
-    in_touch: Option<Range<Instant>>,
+    pub signs: Signs,
 }
 
 impl Recorder {
     pub fn note_account(&mut self, Account { reception, is_failover }: Account) {
-        self.at_party = reception.map(|Packed(reception)| reception).or(self.at_party);
+        if let Some(Packed(mut account)) = reception {
+            // The party counts a final silence as a gap too. Only the other party's stretch shows whether it was one.
+            if account.final_silence_ms > 0 && account.audio.worst_gap_ms == account.final_silence_ms {
+                account.audio.worst_gap_ms = self.at_party.map_or(0, |it| it.audio.worst_gap_ms);
+            }
+            self.at_party = Some(account);
+        }
         // A caller may notice its edge's failure before the standby does.
         if is_failover {
             self.note_failover();
@@ -104,6 +91,9 @@ impl Recorder {
         if let Some(arrival) = arrival {
             (arrival.cause, self.history.is_hit, self.history.has_lost_edge) =
                 (Cause::EdgeFailed, true, true);
+            if self.cause == Cause::EdgeChanged {
+                self.cause = Cause::EdgeFailed;
+            }
         }
     }
 
@@ -179,7 +169,8 @@ impl CallLeg {
             history.from_party.0.audio.note_gap(age);
         }
         self.recorder.history = history;
-        self.recorder.note_move(cx, if has_failed { Cause::EdgeFailed } else { Cause::EdgeChanged }, path);
+        self.recorder.cause = if has_failed { Cause::EdgeFailed } else { Cause::EdgeChanged };
+        self.recorder.note_move(cx, self.recorder.cause, path);
     }
 
     /// Notes that the leg has the route `after`, and had the one `before`.
@@ -212,110 +203,29 @@ impl CallLeg {
         }
     }
 
-    fn measure(&self, cx: &Context) -> (Reception, Reception, bool) {
-        let Recorder { history, from_party, .. } = &self.recorder;
+    /// What this edge has measured.
+    pub fn carried(&self, cx: &Context) -> Media {
+        let port = cx.ports.get(&self.pass.leg).and_then(|port| port.meter.as_ref());
+        let for_party = port.map(|it| it.meter.reception()).unwrap_or_default();
+        Media { from_party: self.recorder.from_party.reception(), for_party }
+    }
+
+    /// The media from the party and for it since its admission, and whether it was hit.
+    pub fn measure(&self, cx: &Context) -> (Reception, Reception, bool) {
+        let (history, carried) = (&self.recorder.history, self.carried(cx));
         let port = cx.ports.get(&self.pass.leg).and_then(|port| port.meter.as_ref());
         (
-            history.from_party.0.then(from_party.reception()),
-            history.for_party.0.then(port.map(|it| it.meter.reception()).unwrap_or_default()),
+            history.from_party.0.then(carried.from_party),
+            history.for_party.0.then(carried.for_party),
             history.is_hit || port.is_some_and(|it| it.is_rerouted),
         )
     }
 
     /// Gives the caller a new ticket as soon as there is trouble to remember, and not at its next refresh.
     pub fn review_history(&mut self, cx: &mut Context) {
-        self.time_in_touch(cx);
+        self.review_signs(cx);
         let (from_party, for_party, is_hit) = self.measure(cx);
         let trouble = [is_hit, from_party.harm() >= 1.0, for_party.harm() >= 1.0];
         self.has_news |= std::mem::replace(&mut self.recorder.reviewed, trouble) != trouble;
-    }
-
-    /// For how long the edge of a WebRTC party has run, and has reached both parties' sites. It would have heard if its
-    /// party had moved in that time.
-    fn time_in_touch(&mut self, cx: &mut Context) -> Span {
-        let far = self.contact.peer.map(|peer| peer.location.edge.site);
-        let is_in_touch = cx.webrtc.legs.contains_key(&self.id)
-            && cx.edge_state.isolation == Isolation::None
-            && self.pass.homes.into_iter().chain(far).all(|it| cx.view.signal_paths().cost_to(it).is_some());
-        let before = self.recorder.in_touch.take().filter(|it| is_in_touch && cx.now < it.end + PAUSED);
-        let since = before.map_or(cx.now, |it| it.start);
-        self.recorder.in_touch = is_in_touch.then_some(since..cx.now);
-        cx.now - since
-    }
-
-    /// Reports a WebRTC party that has been silent for so `long`, since this relay will not be there to give it up.
-    pub fn report_if_silent(&mut self, cx: &mut Context, long: Span) {
-        let is_open = cx.ports.get(&self.pass.leg).is_some_and(|port| port.meter.is_some());
-        let silence = cx.webrtc.agent.silence(cx.now, self.pass.leg).filter(|&it| it >= long && is_open);
-        if silence.is_some_and(|silence| self.time_in_touch(cx) > silence) {
-            self.close_history(cx, Ending::Vanished);
-        }
-    }
-
-    /// For how long a TURN call has had nothing from its far server, if that broke off its media. That server sends a
-    /// note each second, whatever its client does.
-    fn far_servers_silence(&self, cx: &Context) -> Option<Span> {
-        let goes_on = self.contact.peer.is_some_and(|peer| peer.is_admitted());
-        let port = cx.ports.get(&self.pass.leg).filter(|port| port.is_embedded && goes_on)?;
-        let (silence, idle) = (cx.now - port.last_packet, port.meter.as_ref()?.meter.idle(cx.now)?);
-        (silence >= NOTES_MISSED && idle < silence + TOGETHER).then_some(silence)
-    }
-
-    /// Stops measuring. Unless the party has only moved, sends its history to the keepers.
-    pub fn close_history(&mut self, cx: &mut Context, ending: Ending) {
-        let mut history = self.history(cx);
-        // A meter can't tell a final silence from a pause of the sender's. Only the party that listened can.
-        let missed = self.recorder.at_party.unwrap_or_default().final_silence();
-        let port = cx.ports.get(&self.pass.leg).and_then(|port| port.meter.as_ref());
-        history.for_party.0.final_silence_ms =
-            as_ms(port.and_then(|it| it.meter.idle(cx.now)).unwrap_or(missed).min(missed));
-        history.from_party.0.final_silence_ms = self.recorder.from_party.idle(cx.now).map_or(u32::MAX, as_ms);
-        if let Some(silence) = self.far_servers_silence(cx) {
-            history.for_party.0.audio.note_gap(silence);
-            history.is_hit = true;
-        }
-        cx.ports.get_mut(&self.pass.leg).into_iter().for_each(|port| port.meter = None);
-        if ending == Ending::Moved {
-            return;
-        }
-        let port = cx.ports.get(&self.pass.leg).filter(|port| port.packets > 0);
-        let peer_idle = port.map(|port| cx.now - port.last_packet);
-        let unheard = peer_idle.into_iter().fold(cx.now - self.contact.last_word, Span::min);
-        let (in_touch, given_up) =
-            (self.time_in_touch(cx), ice::FORGOTTEN - TOGETHER..ice::FORGOTTEN + TOGETHER);
-        let is_deserted = [self.recorder.from_party.idle(cx.now), peer_idle]
-            .into_iter()
-            .all(|idle| idle.is_some_and(|idle| given_up.contains(&idle) && in_touch > idle));
-        let report = LegReport {
-            leg: self.pass.leg,
-            epoch: self.epoch,
-            peer_epoch: self.contact.peer.map(|peer| peer.epoch),
-            ending,
-            ended: cx.unix_time(),
-            history,
-            at_party: self.recorder.at_party,
-            is_spare: false,
-            peer_heard: cx.unix_time().saturating_sub(u64::from(as_ms(unheard)) / 1_000),
-            is_deserted,
-            is_turn: cx.out.embedded.sessions.contains_key(&self.id),
-        };
-        let keeper = Address::Role(keeper_role(self.pass.leg.call));
-        for (rank, site) in self.keeper_sites(cx).into_iter().enumerate() {
-            let report = Box::new(LegReport { is_spare: rank > 0, ..report.clone() });
-            cx.out.signal(site, keeper, Signal::LegEnded(report));
-        }
-    }
-
-    /// The parties' homes, and then fallback sites, as far as they can be reached. Both edges choose alike.
-    fn keeper_sites(&self, cx: &mut Context) -> Vec<SiteId> {
-        let (directory, mut homes) = (cx.view.directory.clone(), self.pass.homes);
-        homes.sort_by_key(|site| mix(self.pass.leg.call.0, site.0.into()));
-        let (paths, mut sites) = (cx.view.signal_paths(), Vec::new());
-        for site in homes.into_iter().chain(directory.fallback_sites(homes[0], self.pass.leg.call)) {
-            if sites.len() < KEEPERS && paths.cost_to(site).is_some() && !sites.contains(&site) {
-                sites.push(site);
-            }
-        }
-        sites
     }
 }

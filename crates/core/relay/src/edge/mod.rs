@@ -21,6 +21,7 @@
 //! - `embedded`: legs of the relay's own TURN server
 //! - `standby_watch`: telling callers that their edge has failed
 //! - `history`: a leg's moves and the quality of its media, for the call's record
+//! - `stretch_end`, `orphans`: logging that history, at the leg's edge or at the standby of one that has died
 //! - `ticket`: proof of admission, with which another edge resumes a call
 //! - `clocks`: the wall clocks by which tickets are dated
 //! - `succession`: asking a ticket's edge whether its reservation is still there
@@ -40,6 +41,7 @@ mod failover;
 mod fallback_site;
 mod history;
 mod leg_state;
+mod orphans;
 mod pass;
 mod place_at_home;
 mod policer;
@@ -52,6 +54,7 @@ mod route_state;
 mod shortages;
 mod standby_watch;
 mod startup_copies;
+mod stretch_end;
 mod succession;
 mod ticket;
 mod vouching;
@@ -366,13 +369,6 @@ impl Edge {
 
     pub fn drain(&mut self) {
         self.edge_state.is_draining = true;
-    }
-
-    /// Sends the keepers the halves of the WebRTC parties that have been silent for so `long`.
-    pub fn report_silent_parties(&mut self, now: Instant, parts: &mut Parts, long: Span) {
-        for call_leg in self.clients.iter_mut().flatten().filter_map(|client| client.call_leg.as_mut()) {
-            call_leg.report_if_silent(&mut Context::new(now, parts, &mut self.edge_state), long);
-        }
     }
 
     /// The number of callers whose edge this relay is.

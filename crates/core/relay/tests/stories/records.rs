@@ -1,7 +1,7 @@
 //! What a call's record says, beside what happened to the call.
 
 use attack::{Handle, World, address, directory};
-use meshline_relay::{Blame, CallRecord, Reports};
+use meshline_relay::{Blame, CallRecord, Ending, Stretch, merge};
 use wire::{Credential, Party, RelayId, SiteId, Span, VideoRate};
 
 use crate::webrtc::edge_of;
@@ -20,11 +20,25 @@ fn hang_up(world: &mut World, phone: Handle) {
     world.run(Span::from_secs(1));
 }
 
+/// The one record that the stretches so far make. Their order, and repeats, make no difference.
+fn logged(world: &World) -> Option<CallRecord> {
+    let mut records = merge(&world.stretches);
+    assert_eq!(records, merge(world.stretches.iter().rev().chain(&world.stretches)));
+    assert!(records.len() <= 1, "{records:#?}");
+    records.pop()
+}
+
 fn record(mut world: World) -> CallRecord {
     world.run(Span::from_secs(80));
-    let (call, mut reports) = (world.reports[0].call(), Reports::default());
-    world.reports.drain(..).for_each(|report| _ = reports.add(report));
-    reports.record(call, &world.directory)
+    logged(&world).unwrap()
+}
+
+/// Whether each leg that an edge has counted was hit, and its blame.
+fn counted(world: &World) -> Vec<(Party, bool, Option<Blame>)> {
+    let last = world.stretches.iter().filter(|it| it.ending.is_final());
+    let mut legs = Vec::from_iter(last.map(|it| (it.party, it.verdict().is_hit, it.verdict().blame)));
+    legs.sort();
+    legs
 }
 
 #[test]
@@ -33,12 +47,12 @@ fn a_silence_until_the_end_is_blamed_on_a_sender_that_died() {
     world.kill(a);
     world.run(Span::from_secs(6));
     hang_up(&mut world, b);
+    assert_eq!(counted(&world), [(Party::B, false, Some(Blame::Unknown))]);
     assert_eq!(record(world).blame, Some(Blame::LastMile(Party::A)));
 }
 
 #[test]
-#[should_panic(expected = "LastMile(A)")]
-fn known_issue_a_denial_is_blamed_on_its_users_last_mile() {
+fn a_denial_is_blamed_on_nobody() {
     let mut world = World::new(directory(&[2, 2], 100.0));
     let [for_eve, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
     let for_eve = crate::denials::amended(&for_eve, |claims| claims.sub = Some("eve".into()));
@@ -50,7 +64,7 @@ fn known_issue_a_denial_is_blamed_on_its_users_last_mile() {
     world.run(Span::from_secs(6));
     hang_up(&mut world, bob);
     let record = record(world);
-    assert_eq!((record.blame, record.parties.len()), (None, 2));
+    assert_eq!((record.blame, record.is_complete, record.parties[0].ending), (None, true, Ending::Denied));
 }
 
 #[test]
@@ -63,6 +77,7 @@ fn a_silence_until_the_end_is_blamed_on_the_overlay_if_it_began_there() {
     }
     world.run(Span::from_secs(6));
     hang_up(&mut world, b);
+    assert!(counted(&world).contains(&(Party::B, true, Some(Blame::Overlay))));
     world.broken_paths.clear();
     let record = record(world);
     assert_eq!((record.blame, record.is_hit), (Some(Blame::Overlay), true));
@@ -140,15 +155,70 @@ fn a_cut_is_not_forgotten_when_its_party_restarts() {
 }
 
 #[test]
-fn a_keeper_that_stood_in_returns_its_half_to_the_one_that_is_back() {
-    let (mut world, _, [a, b]) = call(&[2], [0, 0]);
-    world.kill(b);
-    hang_up(&mut world, a);
-    let (half, now) = (world.reports.pop().unwrap(), world.now);
-    let relays: Vec<_> = world.directory.relays().collect();
-    let returned = relays.into_iter().filter(|&it| world.relay(it).return_report(now, half.clone())).count();
-    world.run(Span::from_secs(1));
-    assert_eq!((returned, world.reports.len()), (1, 1));
+fn a_takeover_logs_nothing_and_the_successor_then_logs_the_dead_edges_media_too() {
+    let (mut world, credentials, [a, b]) = call(&[2, 2], [0, 1]);
+    world.run(Span::from_secs(7));
+    world.kill(address(credentials[0].edges[0].id));
+    world.run(Span::from_secs(3));
+    assert_eq!(world.stretches, []);
+    [a, b].into_iter().for_each(|it| hang_up(&mut world, it));
+    assert_eq!(counted(&world), [(Party::A, true, None), (Party::B, true, None)]);
+    let Stretch { before, carried, .. } = *world.stretches.iter().find(|it| it.party == Party::A).unwrap();
+    assert!(before.from_party.audio.received > 450 && carried.from_party.audio.received > 130);
+    let record = record(world);
+    assert_eq!((record.is_complete, record.is_hit, record.blame, record.seconds), (true, true, None, 15));
+}
+
+#[test]
+fn a_drain_loses_no_packet_from_the_record_and_counts_each_leg_once() {
+    let (mut world, credentials, [a, b]) = call(&[2, 2], [0, 1]);
+    let now = world.now;
+    world.relay(credentials[0].edges[0].id).drain(now);
+    world.run(Span::from_secs(5));
+    assert!(!logged(&world).unwrap().is_complete);
+    [a, b].into_iter().for_each(|it| hang_up(&mut world, it));
+    assert_eq!(counted(&world), [(Party::A, false, None), (Party::B, false, None)]);
+    let party = &record(world).parties[0];
+    assert!(party.at_edge.audio.received.abs_diff(party.at_party.unwrap().audio.received) <= 3, "{party:?}");
+}
+
+#[test]
+fn an_edge_that_was_paused_or_cut_off_adds_no_leg_and_no_harm() {
+    for (is_paused, seconds) in [(true, 3), (true, 40), (false, 3), (false, 40)] {
+        let (mut world, credentials, [a, b]) = call(&[3, 3], [0, 1]);
+        let edge = address(credentials[0].edges[0].id);
+        let others = Vec::from_iter(world.directory.relays().map(address).chain([a]));
+        others.iter().filter(|&&it| it != edge && !is_paused).for_each(|&it| world.sever(edge, it, true));
+        is_paused.then(|| world.pause(edge));
+        world.run(Span::from_secs(seconds));
+        others.iter().for_each(|&it| world.sever(edge, it, false));
+        world.wake(edge);
+        world.run(Span::from_secs(5));
+        [a, b].into_iter().for_each(|it| hang_up(&mut world, it));
+        world.run(Span::from_secs(40));
+        assert_eq!(
+            counted(&world),
+            [(Party::A, true, None), (Party::B, true, None)],
+            "{is_paused} {seconds}"
+        );
+        let record = record(world);
+        assert_eq!((record.is_complete, record.blame), (true, None), "{record:#?}");
+    }
+}
+
+#[test]
+fn a_name_that_is_used_again_much_later_is_another_call() {
+    let (mut world, _, [a, b]) = call(&[2, 2], [0, 1]);
+    [a, b].into_iter().for_each(|it| hang_up(&mut world, it));
+    let later = |it: &Stretch| {
+        let [admitted, began, ended] = [it.admitted, it.began, it.ended].map(|time| time + 400);
+        Stretch { admitted, began, ended, ..it.clone() }
+    };
+    let again = Vec::from_iter(world.stretches.iter().map(later));
+    assert_eq!(
+        Vec::from_iter(merge(again.iter().chain(&world.stretches)).iter().map(|it| it.seconds)),
+        [5, 5]
+    );
 }
 
 #[test]
@@ -179,15 +249,6 @@ fn webrtc_call(homes: [u8; 2]) -> (World, [Credential; 2], [Handle; 2], [RelayId
     (world, credentials, parties, edges)
 }
 
-/// What a keeper logs that gets all reports so far, and then gives up waiting.
-fn logged(world: &World) -> Option<CallRecord> {
-    let mut reports = Reports::default();
-    let mut halves = world.reports.iter().filter(|it| !it.is_spare());
-    let is_counted =
-        halves.any(|it| reports.add(it.clone()) && reports.is_complete() && reports.take_count());
-    (is_counted || reports.take_count()).then(|| reports.record(world.reports[0].call(), &world.directory))
-}
-
 #[test]
 fn a_webrtc_party_that_was_away_and_leaves_last_does_not_shorten_its_call() {
     let (mut world, credentials, [a, b], _) = webrtc_call([0, 1]);
@@ -202,62 +263,111 @@ fn a_webrtc_party_that_was_away_and_leaves_last_does_not_shorten_its_call() {
     }
     world.run(Span::from_secs(25));
     let record = logged(&world).unwrap();
-    assert!(record.seconds >= 43 && record.blame != Some(Blame::Overlay), "{record:?}");
-}
-
-/// The parties leave, the second so many seconds after the first, and then the second one's edge dies.
-fn logged_after_a_crash(seconds: u64, before: impl Fn(&mut World, Handle)) -> Option<CallRecord> {
-    let (mut world, _, [a, b], [_, edge]) = webrtc_call([0, 1]);
-    before(&mut world, b);
-    world.kill(a);
-    world.run(Span::from_secs(seconds));
-    world.kill(b);
-    world.run(Span::from_secs(5));
-    world.kill(address(edge));
-    world.run(Span::from_secs(25));
-    logged(&world)
+    assert_eq!(
+        (record.seconds.abs_diff(43) <= 1, record.blame),
+        (true, Some(Blame::LastMile(Party::A))),
+        "{record:#?}"
+    );
 }
 
 #[test]
-fn a_webrtc_call_that_ended_just_before_an_edge_died_is_logged() {
-    assert_eq!(logged_after_a_crash(1, |_, _| {}).map(|it| it.blame), Some(None));
-}
-
-#[test]
-fn harm_that_its_other_half_would_have_explained_is_of_unknown_cause() {
-    let record = logged_after_a_crash(0, |world, sender| {
-        let path = [sender, world.browser(sender).client.edge().unwrap()];
-        for _ in 0..10 {
-            world.broken_paths.insert(path);
-            world.run(Span::from_millis(40));
-            world.broken_paths.clear();
-            world.run(Span::from_millis(200));
-        }
-    });
-    assert_eq!(record.unwrap().blame, Some(Blame::Unknown));
-}
-
-#[test]
-#[should_panic(expected = "each call leaves one record")]
-fn known_issue_the_edge_of_the_party_that_stayed_longer_dies() {
-    assert!(logged_after_a_crash(5, |_, _| {}).is_some(), "each call leaves one record");
-}
-
-#[test]
-fn an_edge_that_drains_reports_the_webrtc_parties_that_have_just_left() {
-    let (mut world, _, parties, [edge, other]) = webrtc_call([0, 0]);
-    assert_eq!(edge, other);
-    parties.into_iter().for_each(|it| world.kill(it));
-    let now = world.now;
-    world.relay(edge).drain(now);
-    while !world.relay(edge).is_drained() {
-        world.run(Span::from_millis(50));
+fn a_webrtc_call_that_ended_just_before_an_edge_died_has_a_whole_record() {
+    for (homes, dying, is_restarted) in [([0, 1], 0, false), ([0, 1], 1, true), ([0, 0], 0, false)] {
+        let (mut world, _, [a, b], edges) = webrtc_call(homes);
+        world.kill(a);
+        world.run(Span::from_secs(3));
+        world.kill(b);
+        world.run(Span::from_secs(5));
+        world.kill(address(edges[dying]));
+        is_restarted.then(|| world.start(edges[dying]));
+        world.run(Span::from_secs(25));
+        assert_eq!(counted(&world), [(Party::A, false, None), (Party::B, false, None)], "{homes:?} {dying}");
+        let record = record(world);
+        assert_eq!((record.is_complete, record.blame), (true, None));
+        assert!((3..=7).contains(&record.seconds), "{record:#?}");
     }
-    assert_eq!(logged(&world).map(|it| (it.parties.len(), it.blame)), Some((2, None)));
 }
 
 #[test]
-fn no_webrtc_call_is_logged_while_it_goes_on() {
+fn harm_that_the_senders_stretch_would_explain_is_of_unknown_cause_without_it() {
+    let (mut world, _, [a, b], _) = webrtc_call([0, 1]);
+    let path = [b, world.browser(b).client.edge().unwrap()];
+    for _ in 0..10 {
+        world.broken_paths.insert(path);
+        world.run(Span::from_millis(40));
+        world.broken_paths.clear();
+        world.run(Span::from_millis(200));
+    }
+    [a, b].into_iter().for_each(|it| world.kill(it));
+    world.run(Span::from_secs(25));
+    assert_eq!(logged(&world).unwrap().blame, Some(Blame::LastMile(Party::B)));
+    world.stretches.retain(|it| it.party == Party::A);
+    assert_eq!(logged(&world).map(|it| (it.is_complete, it.blame)), Some((false, Some(Blame::Unknown))));
+}
+
+#[test]
+fn a_webrtc_call_is_as_long_as_its_parties_were_there_and_a_page_hangs_up() {
+    let (mut world, credentials, [a, b], [edge, _]) = webrtc_call([0, 1]);
+    let (now, call) = (world.now, wire::CallId::named(&credentials[0].call));
+    world.relay(edge).note_page_goodbye(now, wire::Leg { call, party: Party::A });
+    world.kill(a);
+    world.run(Span::from_secs(3));
+    world.kill(b);
+    let record = record(world);
+    assert_eq!(Vec::from_iter(record.parties.iter().map(|it| it.ending)), [Ending::HungUp, Ending::Vanished]);
+    assert_eq!((record.seconds.abs_diff(6) <= 1, record.is_hit, record.blame), (true, false, None));
+}
+
+/// Some stacks answer the standby and go on sending to the dead edge. Others have long stopped checking the standby.
+#[test]
+fn a_webrtc_call_that_dies_with_its_edge_is_hit_and_unusable() {
+    for answers_standby in [true, false] {
+        let (mut world, _, [a, b], [edge, _]) = webrtc_call([0, 1]);
+        let others = Vec::from_iter(world.directory.relays().filter(|&it| it != edge).map(address));
+        if !answers_standby {
+            others.iter().for_each(|&it| world.sever(a, it, true));
+            world.run(Span::from_secs(25));
+        }
+        world.browser(a).is_muted = true;
+        world.kill(address(edge));
+        world.run(Span::from_secs(10));
+        [a, b].into_iter().for_each(|it| world.kill(it));
+        world.run(Span::from_secs(25));
+        let legs = counted(&world);
+        assert!(legs.iter().any(|it| it.1) && legs.iter().all(|it| it.1 == it.2.is_some()), "{legs:?}");
+        let record = record(world);
+        assert_eq!((record.is_hit, record.blame), (true, Some(Blame::Overlay)), "{record:#?}");
+    }
+}
+
+#[test]
+fn a_drain_does_not_end_the_record_of_parties_that_are_away_and_loses_none_of_those_that_have_left() {
+    for is_back in [false, true] {
+        let (mut world, _, parties, [edge, other]) = webrtc_call([0, 0]);
+        assert_eq!(edge, other);
+        parties.into_iter().for_each(|it| world.pause(it));
+        let now = world.now;
+        world.relay(edge).drain(now);
+        world.run(Span::from_secs(4));
+        let now = world.now;
+        let last = world.relay(edge).take_last_stretches(now);
+        world.stretches.extend(last);
+        world.kill(address(edge));
+        assert!(!logged(&world).unwrap().is_complete);
+        if is_back {
+            parties.into_iter().for_each(|it| world.wake(it));
+            world.run(Span::from_secs(30));
+            assert!(!logged(&world).unwrap().is_complete);
+        }
+        parties.into_iter().for_each(|it| world.kill(it));
+        let record = record(world);
+        assert!(record.is_complete && record.parties[0].at_edge.audio.received > 250, "{record:#?}");
+        assert!(record.seconds.abs_diff(if is_back { 40 } else { 5 }) <= 2, "{record:#?}");
+    }
+}
+
+#[test]
+fn no_webrtc_call_has_a_complete_record_while_it_goes_on() {
     for fault in ["away", "paused", "cut off", "cut off and drained", "site cut off"] {
         let (mut world, _, [a, b], [edge, _]) = webrtc_call([0, 1]);
         let relays = Vec::from_iter(world.directory.relays());
@@ -278,39 +388,49 @@ fn no_webrtc_call_is_logged_while_it_goes_on() {
             let now = world.now;
             world.relay(edge).drain(now);
             world.run(Span::from_secs(4));
-            assert!(world.reports.is_empty());
+            assert!(counted(&world).is_empty());
         }
         world.run(Span::from_secs(15));
         world.wake(address(edge));
         world.run(Span::from_secs(20));
-        assert!(logged(&world).is_none(), "{fault}");
+        assert!(logged(&world).is_none_or(|it| !it.is_complete), "{fault}");
     }
 }
 
 #[test]
-#[should_panic(expected = "no call is logged while it goes on")]
-fn known_issue_both_webrtc_parties_are_away_and_come_back() {
+fn both_webrtc_parties_are_away_and_come_back() {
     let (mut world, credentials, parties, _) = webrtc_call([0, 1]);
     parties.into_iter().for_each(|it| world.kill(it));
     world.run(Span::from_secs(25));
-    let [a, _] = credentials.map(|it| world.browse(&it));
+    let parties = credentials.map(|it| world.browse(&it));
     world.run(Span::from_secs(5));
-    assert!(world.browser(a).heard[0] > 0);
-    assert!(logged(&world).is_none(), "no call is logged while it goes on");
+    assert!(world.browser(parties[0]).heard[0] > 0);
+    parties.into_iter().for_each(|it| world.kill(it));
+    let record = record(world);
+    assert_eq!((record.seconds.abs_diff(36) <= 1, record.blame), (true, Some(Blame::LastMile(Party::A))));
 }
 
-#[test]
-#[should_panic(expected = "the record has the gap")]
-fn known_issue_a_party_that_joins_again_without_state_has_forgotten_its_harm() {
+/// Its edge hears what it has received every 10 s, so only the harm of that long can be forgotten.
+fn harm_before_a_rejoin_without_state(seconds_before: u64) -> Option<Blame> {
     let (mut world, credentials, [a, b]) = call(&[2, 2], [0, 1]);
     world.deafen(b);
     world.run(Span::from_secs(1));
     world.wake(b);
-    world.run(Span::from_secs(2));
+    world.run(Span::from_secs(seconds_before));
     world.kill(b);
     let b = world.join(&credentials[1], VideoRate::NONE);
     world.run(Span::from_secs(5));
-    hang_up(&mut world, a);
-    hang_up(&mut world, b);
-    assert!(record(world).parties[1].blame.is_some(), "the record has the gap");
+    [a, b].into_iter().for_each(|it| hang_up(&mut world, it));
+    record(world).parties[1].blame
+}
+
+#[test]
+fn a_party_that_joins_again_without_state_keeps_the_harm_that_it_had_reported() {
+    assert_eq!(harm_before_a_rejoin_without_state(11), Some(Blame::LastMile(Party::B)));
+}
+
+#[test]
+#[should_panic(expected = "the record has the gap")]
+fn known_issue_a_party_that_joins_again_without_state_has_forgotten_its_latest_harm() {
+    assert!(harm_before_a_rejoin_without_state(2).is_some(), "the record has the gap");
 }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use attack::{Handle, World, address, directory};
 use caller::Stream;
 use emulation::Signer;
-use meshline_relay::{Blame, Reports};
+use meshline_relay::{Blame, merge};
 use wire::{
     CallId, Credential, IP_UDP_OVERHEAD, IceClaims, IceCredential, IceKey, LIFETIME, Outbox, Party, RelayId,
     Secret, SiteId, Span, VideoRate,
@@ -805,9 +805,7 @@ fn the_record_shows_the_gap_of_a_party_whose_site_went_dark() {
     assert!(ms(300) < gap && gap < ms(1_000), "{gap:?}");
     parties.into_iter().for_each(|party| world.kill(party));
     world.run(Span::from_secs(25));
-    let (call, mut reports) = (world.reports[0].call(), Reports::default());
-    world.reports.drain(..).for_each(|report| _ = reports.add(report));
-    assert_eq!(reports.record(call, &world.directory).blame, Some(Blame::Overlay));
+    assert_eq!(merge(&world.stretches)[0].blame, Some(Blame::Overlay));
 }
 
 /// A browser fails the story if it gets a packet late.

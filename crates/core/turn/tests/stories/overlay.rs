@@ -1308,7 +1308,7 @@ fn known_issue_a_burst_holds_up_every_echo_for_two_seconds() {
 }
 
 #[test]
-fn a_call_that_a_long_cut_ends_is_blamed_on_the_overlay_and_the_next_has_its_own_record() {
+fn a_call_that_outlives_a_long_cut_has_one_record_which_blames_the_overlay() {
     let (mut world, mut call) = far_call(100.0);
     call.talk(&mut world, &[AUDIO], 3);
     world.cut.extend([[LONDON.site, NEW_YORK.site], [PARIS.site, NEW_YORK.site]]);
@@ -1316,13 +1316,7 @@ fn a_call_that_a_long_cut_ends_is_blamed_on_the_overlay_and_the_next_has_its_own
     world.cut.clear();
     call.talk(&mut world, &[AUDIO], 15);
     world.run(Span::from_secs(65));
-    let (name, mut calls) = (world.reports[0].call(), vec![relay::Reports::default()]);
-    for report in world.reports.drain(..) {
-        calls.extend(calls.last().unwrap().is_followed_by(&report).then(Default::default));
-        calls.last_mut().unwrap().add(report);
-    }
-    let directory = &world.hosts[&LONDON].settings.directory;
-    let records = Vec::from_iter(calls.iter().map(|it| it.record(name, directory)));
-    let verdicts = Vec::from_iter(records.iter().map(|it| (it.parties.len(), it.blame)));
-    assert_eq!(verdicts, [(2, Some(relay::Blame::Overlay)), (2, None)]);
+    let [record] = &relay::merge(&world.stretches)[..] else { panic!("{:#?}", world.stretches) };
+    assert_eq!((record.is_complete, record.is_hit, record.blame), (true, true, Some(relay::Blame::Overlay)));
+    assert!((29..=33).contains(&record.seconds), "{record:#?}");
 }

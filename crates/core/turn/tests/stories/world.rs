@@ -84,8 +84,8 @@ pub struct World {
     pub inboxes: BTreeMap<SocketAddr, Vec<(Instant, Vec<u8>)>>,
     /// What was sent to addresses outside the fleet: from, to and what.
     pub outside: Vec<(SocketAddr, SocketAddr, Vec<u8>)>,
-    /// The reports of ended calls that relays were given to keep.
-    pub reports: Vec<relay::LegReport>,
+    /// What edges have logged of call legs.
+    pub stretches: Vec<relay::Stretch>,
     in_flight: BTreeMap<(Instant, u64), (SocketAddr, SocketAddr, Vec<u8>)>,
     serial: u64,
 }
@@ -157,7 +157,7 @@ impl World {
             cut: BTreeSet::new(),
             inboxes: BTreeMap::new(),
             outside: Vec::new(),
-            reports: Vec::new(),
+            stretches: Vec::new(),
             in_flight: BTreeMap::new(),
             serial: 0,
         }
@@ -208,8 +208,8 @@ impl World {
         wires.to_edge.drain(..).for_each(|envelope| relay.handle_embedded(now, envelope));
         relay.advance(now, &mut relayed);
         while let Some(event) = relay.poll_event() {
-            if let relay::Event::LegEnded(report) = event {
-                self.reports.push(*report);
+            if let relay::Event::Stretch(stretch) = event {
+                self.stretches.push(*stretch);
             }
         }
         relay.drain_embedded().for_each(|it| server.handle_edge(now, it.leg, it.message, wires));

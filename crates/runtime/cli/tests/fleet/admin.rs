@@ -53,9 +53,10 @@ fn a_call_can_be_followed_while_it_lasts_and_leaves_a_record() {
     assert!(matches!(&sightings[..], [seen] if seen.call == id && seen.own_caller && !seen.links.is_empty()));
 
     let logs = || homes.map(|relay| fleet.log(relay)).concat();
-    eventually("the record is logged", || logs().contains("call ended"));
-    let line = logs().lines().map(json).find(|line| line["target"] == "call").unwrap();
-    let record = json(line["record"].as_str().unwrap());
+    eventually("both stretches are logged", || logs().matches("stretch ended").count() == 2);
+    let record = json(&fleet.run(&format!("trace {id}")));
+    fs::write(fleet.shared("all.log"), logs()).unwrap();
+    assert_eq!(json(&fleet.run("trace --log fleet/all.log")), record);
     assert_eq!([&record["call"], &record["parties"][0]["ending"]], [&id.to_string(), "hung-up"]);
     assert!(record["parties"][1]["at_far_edge"]["audio"]["received"].as_u64().unwrap() > 0);
 
@@ -213,7 +214,7 @@ fn a_relay_that_is_cut_off_vouches_for_no_link_and_has_rejected_no_files() {
 }
 
 #[test]
-fn a_relay_that_stops_logs_the_calls_of_which_it_has_half_a_record() {
+fn a_relay_that_stops_logs_the_legs_that_it_still_has() {
     let mut fleet = Deployment::plan(&["london"], ipv4, "");
     fleet.start();
     let [a, _] = fleet.mint("london", "london");
@@ -224,34 +225,36 @@ fn a_relay_that_stops_logs_the_calls_of_which_it_has_half_a_record() {
     let call = fleet.admin("london/0").calls().unwrap()[0].call.clone();
     b.kill().and_then(|()| b.wait()).unwrap();
     a.hang_up();
-    eventually("one half is there", || fleet.admin("london/0").record(&call).unwrap().is_some());
+    eventually("one stretch is there", || fleet.admin("london/0").stretches(&call).unwrap().len() == 1);
+    assert!(fetch("GET", &format!("{}/metrics", url(&fleet))).contains("meshline_calls_ended_total 1\n"));
     assert!(fleet.stop("london/0", SIGTERM));
-    assert_eq!(fleet.log("london/0").matches("call ended").count(), 1);
-
-    // Its next run knows that call, and so won't log it again for a half that comes late.
-    fleet.spawn("london/0");
-    fleet.wait_until_ready();
-    assert!(fleet.admin("london/0").record(&call).unwrap().is_some());
-    assert!(fleet.stop("london/0", SIGTERM));
-    assert_eq!(fleet.log("london/0").matches("call ended").count(), 1);
+    fs::write(fleet.shared("all.log"), fleet.log("london/0")).unwrap();
+    let record = json(&fleet.run(&format!("trace {call} --log fleet/all.log")));
+    assert_eq!(
+        [&record["parties"][0]["ending"], &record["parties"][1]["ending"]],
+        ["hung-up", "interrupted"]
+    );
 }
 
-/// A party that is still closing moves when its edge stops, and is then reported again.
 #[test]
-fn a_relay_knows_the_calls_that_it_logged_just_before_it_stopped() {
+fn the_records_that_61ee3f41_kept_on_disk_are_logged_once() {
     let mut fleet = Deployment::plan(&["london"], ipv4, "");
-    fleet.start();
-    let parties =
-        fleet.mint("london", "london").map(|it| sdk::Call::join(&it, sdk::Config::default()).unwrap());
-    for party in &parties {
-        while !matches!(party.next_event(Some(Duration::from_secs(30))).unwrap(), sdk::Event::Admitted(_)) {}
+    let (samples, file) =
+        (repository("tests/formats/records/61ee3f41"), fleet.file("london/0", "directory.toml.halves"));
+    fs::copy(samples.join("directory.toml.halves"), &file).unwrap();
+    for _ in 0..2 {
+        fleet.start();
+        assert!(!file.exists() && fleet.stop("london/0", SIGTERM));
     }
-    let call = fleet.admin("london/0").calls().unwrap()[0].call.clone();
-    parties.iter().for_each(|it| it.hang_up());
-    eventually("it is logged", || fleet.log("london/0").contains("call ended"));
-    drop(parties);
-    assert!(fleet.stop("london/0", SIGTERM));
-    fleet.spawn("london/0");
-    fleet.wait_until_ready();
-    assert!(fleet.admin("london/0").record(&call).unwrap().is_some());
+    assert_eq!(fleet.log("london/0").matches("stretch ended").count(), 3);
+    fs::write(fleet.shared("all.log"), fleet.log("london/0")).unwrap();
+    let records = Vec::from_iter(fleet.run("trace --log fleet/all.log").lines().map(json));
+    let as_it_logged = fs::read_to_string(samples.join("records.jsonl")).unwrap();
+    assert_eq!(records.len(), 2);
+    for (record, then) in records.iter().zip(as_it_logged.lines().map(json)) {
+        assert!(
+            then.as_object().unwrap().iter().all(|(key, value)| record[key] == *value),
+            "{record} {then}"
+        );
+    }
 }

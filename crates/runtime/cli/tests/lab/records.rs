@@ -30,9 +30,9 @@ fn each_call_leaves_one_record_that_outlives_its_edge_and_blames_a_bad_last_mile
 
     let report = read_json(&dir.path().join("report.json")).expect("there is a report");
     let logs = std::fs::read_dir(dir.path().join("logs")).unwrap();
-    let logs: String = logs.map(|log| std::fs::read_to_string(log.unwrap().path()).unwrap()).collect();
-    let records = logs.lines().filter_map(|line| line.split_once(" record="));
-    let records: Vec<Value> = records.map(|(_, record)| serde_json::from_str(record).unwrap()).collect();
+    let records = meshline().args(["trace", "--log"]).args(logs.map(|log| log.unwrap().path())).output();
+    let records = String::from_utf8(records.unwrap().stdout).unwrap();
+    let records: Vec<Value> = records.lines().map(|record| serde_json::from_str(record).unwrap()).collect();
     assert_eq!(report["calls"]["admitted"], records.len());
 
     let from = |place: &'static str| {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use directory::{Ballot, Version, Vote};
-use relay::{CallRecord, CallStatus, Hop, Sighting};
+use relay::{CallStatus, Hop, Sighting, Stretch};
 use serde::de::DeserializeOwned;
 use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body, RequestBuilder};
@@ -86,10 +86,10 @@ impl Client {
         self.read(self.get(&format!("/v1/calls/{call}")).call())
     }
 
-    /// The record of a call that has ended, if this relay keeps it.
-    pub fn record(&self, call: &str) -> Result<Option<CallRecord>, Problem> {
+    /// The stretches of one call that have lately ended at this relay.
+    pub fn stretches(&self, call: &str) -> Result<Vec<Stretch>, Problem> {
         let call = percent_encoding::utf8_percent_encode(call, percent_encoding::NON_ALPHANUMERIC);
-        self.read(self.get(&format!("/v1/records/{call}")).call())
+        self.read(self.get(&format!("/v1/stretches/{call}")).call())
     }
 
     /// Starts a census: from now on, the relay records which calls' media it carries.

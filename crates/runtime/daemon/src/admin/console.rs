@@ -135,10 +135,10 @@ impl Console {
             .collect()
     }
 
-    /// The fullest record of an ended call that any relay at `sites` keeps, or at any site if `sites` is empty.
+    /// The record of a call, from the stretches that the relays at `sites` remember, or all relays if `sites` is empty.
     pub fn record(&self, sites: &[SiteId], call: &str) -> Option<CallRecord> {
-        let answers = self.ask_all(sites, |relay| relay.record(call)).into_values();
-        answers.flatten().flatten().max_by_key(|record| (record.parties.len(), record.seconds))
+        let answers = self.ask_all(sites, |relay| relay.stretches(call));
+        relay::merge(answers.values().flatten().flatten()).pop()
     }
 
     /// Queries the relays at `site` one by one, and returns the first successful answer.

@@ -18,4 +18,4 @@ pub(crate) use console::in_parallel;
 pub use guard::{is_loopback, token_of};
 pub(crate) use listener::{serve, serve_at_most};
 pub use report::*;
-pub(crate) use server::router;
+pub(crate) use server::{calls_named, router};

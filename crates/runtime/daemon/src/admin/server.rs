@@ -9,7 +9,7 @@ use axum::middleware;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use relay::{CallRecord, CallStatus, Hop, Relay};
+use relay::{CallRecord, CallStatus, Hop, Relay, Stretch};
 use serde::Deserialize;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
@@ -47,6 +47,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/v1/calls", get(some_calls))
         .route("/v1/calls/{call}", get(call))
         .route("/v1/records/{call}", get(record))
+        .route("/v1/stretches/{call}", get(stretches))
         .route("/v1/census/start", post(start_census).layer(Extension(CensusTimer::default())))
         .route("/v1/census/take", post(take_census))
         .layer(middleware::from_fn_with_state(node.clone(), guard))
@@ -191,13 +192,16 @@ async fn some_calls(State(node): Shared) -> Answer<Json<Vec<CallStatus>>> {
 }
 
 /// An app's name for a call may look like an id, so `name` is tried as both.
-fn calls_named(name: &str) -> impl Iterator<Item = CallId> {
+pub(crate) fn calls_named(name: &str) -> impl Iterator<Item = CallId> + use<> {
     [CallId::named(name)].into_iter().chain(u64::from_str_radix(name, 16).ok().map(CallId))
 }
 
 async fn record(State(node): Shared, Path(name): Path<String>) -> Json<Option<CallRecord>> {
-    let settings = node.settings();
-    Json(calls_named(&name).find_map(|call| node.records().find(call, &settings.listing.directory)))
+    Json(relay::merge(&node.records().find(&name)).pop())
+}
+
+async fn stretches(State(node): Shared, Path(name): Path<String>) -> Json<Vec<Stretch>> {
+    Json(node.records().find(&name))
 }
 
 /// The legs of one call.

@@ -32,7 +32,12 @@ impl Proofs {
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum Up {
     /// Requests the call's status. With `stand_by`, the relay also holds the party's ticket, as its standby.
-    Status { stand_by: bool },
+    /// `hung_up` is for the call's record.
+    Status {
+        stand_by: bool,
+        #[serde(default)]
+        hung_up: bool,
+    },
     /// A note for the other party's page, which is believed to be at the relay `to`.
     Note { to: Option<RelayId>, body: Sealed },
     /// Stores a fragment in the call's mailbox, unless this party has stored one with this or a higher number.

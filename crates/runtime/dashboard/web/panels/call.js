@@ -31,7 +31,7 @@ export function callPanel({ fleet, call, legs, leg, record }) {
     heading,
     tiles({
       "one way": millis(access + delayOf(leg.path)),
-      reroutes: count(leg.reroutes),
+      moves: count(leg.moves + (far?.moves ?? 0)),
       packets: count(leg.packets_up + leg.packets_down),
     }),
     section("Path", millis(delayOf(leg.path)), h("div.way", primary)),

@@ -55,7 +55,7 @@ export function callRow(leg, chosen) {
       sites.length > 1 ? `${sites[0]} ⇄ ${sites.at(-1)}` : `within ${sites[0]}`,
       transit.length > 0 && h("span.dim", ` via ${transit.join(", ")}`),
     ),
-    leg.reroutes > 0 && h("span.move", `moved ${leg.reroutes}×`),
+    leg.moves > 0 && h("span.move", `moved ${leg.moves}×`),
     leg.video_kbps > 0 && h("span.tag", "video"),
     h("span.figure", millis(delayOf(leg.path))),
   );

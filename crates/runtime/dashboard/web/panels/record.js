@@ -11,7 +11,7 @@ const culprit = (blame) => CULPRITS[blame] ?? `${name(blame["last-mile"])}'s las
 const received = (party) => party.at_party ?? party.at_edge;
 
 export function recordPanel(record) {
-  const { call, began, seconds, is_hit, blame, parties } = record;
+  const { call, began, seconds, is_complete, is_hit, blame, parties } = record;
   const sum = (figure) => parties.reduce((total, party) => total + figure(party), 0);
   const bytes = sum((party) => received(party).audio.bytes + received(party).video.bytes);
   const sites = parties.map((party) => siteOf(party.placements[0].edge));
@@ -22,7 +22,7 @@ export function recordPanel(record) {
       "p.verdict",
       verdict,
       is_hit && " A failure hit it.",
-      parties.length < 2 && " Only one party's edge has reported.",
+      !is_complete && " A party's last edge has not reported.",
     ),
     tiles({ seconds: count(seconds), MB: (bytes / 1e6).toFixed(2), moves: count(sum((it) => it.moves)) }),
     parties.map((party) => [

@@ -144,7 +144,7 @@ impl Thread {
                     out.push(cell.into(), &wire::encode(&question));
                 }
                 Event::Notice(what) => notice(what),
-                Event::LegEnded(_) | Event::Page(..) => {}
+                Event::Stretch(_) | Event::Page(..) => {}
                 Event::Directory(from, message) => self.directory_messages.push((from, message)),
             }
         }

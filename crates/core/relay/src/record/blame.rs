@@ -1,0 +1,103 @@
+//! Which part of the way made one direction of a call unusable.
+//!
+//! Each direction is measured at three points. Harm that is first seen at the sender's edge was done by its last mile,
+//! at the receiver's edge by the overlay, and at the receiver by that party's last mile.
+
+use serde::{Deserialize, Serialize};
+use wire::reception::Reception;
+use wire::{Party, STALL, Span};
+
+use super::PartyRecord;
+use super::merge::LegTotals;
+use crate::Ending;
+
+/// How many packets of audio an edge may have sent since its party last counted: those of a second.
+const UNDER_WAY: u64 = 50;
+
+/// What made media unusable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Blame {
+    /// A relay or a link.
+    Overlay,
+    /// This party's own network or device.
+    LastMile(Party),
+    /// The overlay or the sender's last mile. There is no stretch of the sender.
+    Unknown,
+}
+
+/// What the `receiver` got at each point, and the verdict on that.
+pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRecord {
+    let (last, mut at_party) = (receiver.last, receiver.at_party);
+    let (mut at_far_edge, mut at_edge) = (sender.map(|it| it.media.from_party), receiver.media.for_party);
+    let ms = |ms: u32| Span::from_millis(ms.into());
+    let sender_ending = sender.map(|it| it.last.ending);
+
+    // No meter at the sender's edge saw both ends of its absence.
+    if let Some(absence) = sender.map(|it| it.absence).filter(|&it| it > Span::ZERO) {
+        at_far_edge.iter_mut().chain([&mut at_edge]).for_each(|it| it.audio.note_gap(absence));
+    }
+    if let Some(stranded) = sender.filter(|_| sender_ending == Some(Ending::Stranded)) {
+        at_edge.audio.note_gap(ms(stranded.last.carried.for_party.audio.worst_gap_ms));
+    }
+
+    // What the party missed at the end is no gap at its edge if the sender had paused, or had left.
+    let (missed, silence) = (ms(last.missed_ms), ms(last.missed_at_edge_ms));
+    let senders_pause = sender.map_or(Span::ZERO, |it| it.idle_at(last.ended));
+    if silence > senders_pause {
+        at_edge.audio.note_gap(silence);
+    } else if sender_ending == Some(Ending::Vanished) {
+        at_far_edge.iter_mut().chain([&mut at_edge]).for_each(|it| it.audio.note_gap(silence));
+    }
+    if sender_ending != Some(Ending::Denied) || missed > senders_pause {
+        at_party.iter_mut().for_each(|it| it.audio.note_gap(missed));
+    }
+
+    let blame = worst_part(&receiver, at_far_edge.unwrap_or_default(), at_edge, at_party);
+    // Without the sender's stretch, only a failure tells the overlay's harm from that of the sender's last mile.
+    let is_guess = sender.is_none() && !receiver.is_hit && blame == Some(Blame::Overlay);
+    PartyRecord {
+        party: last.party,
+        ending: last.ending,
+        placements: receiver.placements,
+        moves: receiver.moves,
+        at_far_edge,
+        at_edge,
+        at_party,
+        blame: if is_guess { Some(Blame::Unknown) } else { blame },
+    }
+}
+
+/// Whether the overlay silenced the party until the call ended.
+pub(super) fn was_silenced(receiver: &LegTotals, record: &PartyRecord) -> bool {
+    Span::from_millis(receiver.last.missed_at_edge_ms.into()) >= STALL && record.blame == Some(Blame::Overlay)
+}
+
+/// How many packets of audio a meter has accounted for.
+pub(super) fn packets(reception: Reception) -> u64 {
+    u64::from(reception.audio.received) + u64::from(reception.audio.lost)
+}
+
+/// The part of the way that added the most harm, if what the `receiver` got was unusable.
+fn worst_part(
+    receiver: &LegTotals,
+    at_far_edge: Reception,
+    at_edge: Reception,
+    at_party: Option<Reception>,
+) -> Option<Blame> {
+    let party = receiver.last.party;
+    let mut in_all = at_party.unwrap_or(at_edge).harm();
+    // A party that has restarted knows nothing of what it missed before.
+    if at_party.is_some_and(|it| packets(it) + UNDER_WAY < packets(at_edge)) {
+        in_all = in_all.max(at_edge.harm());
+    }
+    // No edge sees the silence between a failed edge and its successor, so the last mile is not blamed for that.
+    let at_edge = if receiver.has_lost_edge { in_all } else { at_edge.harm().min(in_all) };
+    let at_far_edge = at_far_edge.harm().min(at_edge);
+    let added = [
+        (at_far_edge, Blame::LastMile(party.other())),
+        (in_all - at_edge, Blame::LastMile(party)),
+        (at_edge - at_far_edge, Blame::Overlay),
+    ];
+    added.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, blame)| blame).filter(|_| in_all >= 1.0)
+}

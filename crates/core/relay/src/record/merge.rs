@@ -1,0 +1,153 @@
+//! From stretches to records. The result depends only on the set of stretches, and not on their order or on repeats.
+//!
+//! Each stretch has its ticket's totals, so one that is missing costs only what came after its edge's last ticket.
+
+use std::collections::BTreeMap;
+
+use wire::reception::Reception;
+use wire::{Party, Span};
+
+use super::blame::{judge, packets, was_silenced};
+use super::{CallRecord, Cause, Media, Placement, Stretch};
+use crate::Ending;
+
+/// A name that has had no leg for this many seconds is another call's when it comes again. No ticket lasts longer.
+const ANOTHER_CALL_S: u64 = 300;
+
+/// An edge waits 20 s for a party. A shorter absence between two stretches is a move, and two clocks' error.
+const ABSENT_S: u64 = 10;
+
+/// The record of each call that has a stretch among these, by identifier and then by time.
+pub fn merge<'a>(stretches: impl IntoIterator<Item = &'a Stretch>) -> Vec<CallRecord> {
+    let mut stretches = Vec::from_iter(stretches);
+    stretches.sort_by_key(|it| (&it.call, it.admitted));
+    let mut calls: Vec<(u64, Vec<&Stretch>)> = Vec::new();
+    for stretch in stretches {
+        match calls.last_mut() {
+            Some((ended, call))
+                if call[0].call == stretch.call
+                    && stretch.admitted <= ended.saturating_add(ANOTHER_CALL_S) =>
+            {
+                *ended = stretch.ended.max(*ended);
+                call.push(stretch);
+            }
+            _ => calls.push((stretch.ended, vec![stretch])),
+        }
+    }
+    calls.iter().map(|(_, call)| record_of(call)).collect()
+}
+
+/// The record of one call, which has at least one stretch.
+pub(super) fn record_of(stretches: &[&Stretch]) -> CallRecord {
+    let began = stretches.iter().map(|it| it.admitted).min().unwrap_or_default();
+    let [a, b] = [Party::A, Party::B].map(|party| LegTotals::of(&in_order(stretches, party), began));
+    let directions = [(&a, &b), (&b, &a)].into_iter();
+    let (legs, parties): (Vec<_>, Vec<_>) = directions
+        .filter_map(|(own, other)| own.as_ref().map(|own| (own, judge(own.clone(), other.as_ref()))))
+        .unzip();
+    let ends = || legs.iter().map(|it| it.last);
+    let finals = || ends().filter(|it| it.ending.is_final());
+    let ended = finals().map(Stretch::left).min().or(ends().map(Stretch::left).max());
+    CallRecord {
+        call: stretches[0].call.clone(),
+        began,
+        seconds: ended.unwrap_or_default().saturating_sub(began),
+        is_complete: finals().count() == 2,
+        is_hit: legs.iter().zip(&parties).any(|(leg, party)| leg.is_hit || was_silenced(leg, party)),
+        blame: parties.iter().filter_map(|party| party.blame).min(),
+        parties,
+    }
+}
+
+/// The stretches of one `party` that tell something new, earliest first.
+fn in_order<'a>(stretches: &[&'a Stretch], party: Party) -> Vec<&'a Stretch> {
+    let mut stretches = Vec::from_iter(stretches.iter().copied().filter(|it| it.party == party));
+    // Only the time orders two incarnations.
+    let mut started = BTreeMap::new();
+    for Stretch { epoch, began, .. } in &stretches {
+        started.entry(epoch.incarnation).and_modify(|it| *it = began.min(it).to_owned()).or_insert(*began);
+    }
+    let name = |it: &'a Stretch| {
+        let wire::access::Epoch { incarnation, moves } = it.epoch;
+        (it.admitted, started[&incarnation], incarnation, moves, &it.written_by, it.began, &it.edge)
+    };
+    stretches.sort_by_key(|&it| (name(it), it.ended, it.ending as u8));
+    stretches.dedup();
+    stretches.dedup_by(|next, before| {
+        let is_same = (next.admitted, next.epoch.incarnation) == (before.admitted, before.epoch.incarnation);
+        // A party that has hung up may change edge while it settles its messages.
+        let has_ended = matches!(before.ending, Ending::HungUp | Ending::Denied);
+        let is_known = next.written_by.is_some() && next.edge == before.edge && before.ending.is_final();
+        is_same && (has_ended && packets(next.carried.from_party) == 0 || is_known)
+    });
+    stretches
+}
+
+/// All the stretches of one party, added up.
+#[derive(Clone)]
+pub(super) struct LegTotals<'a> {
+    /// The stretch in which it was last there.
+    pub last: &'a Stretch,
+    pub media: Media,
+    pub at_party: Option<Reception>,
+    /// The longest time between a sound edge's giving it up for its silence, and its return.
+    pub absence: Span,
+    pub is_hit: bool,
+    pub has_lost_edge: bool,
+    pub placements: Vec<Placement>,
+    pub moves: u32,
+}
+
+impl<'a> LegTotals<'a> {
+    /// Of these `stretches`, which are in order, in a call that `began` then.
+    fn of(stretches: &[&'a Stretch], began: u64) -> Option<Self> {
+        let admissions = || stretches.chunk_by(|a, b| a.admitted == b.admitted);
+        let ends = || admissions().filter_map(|it| it.last().copied());
+        let placements = |end: &'a Stretch| {
+            let later = move |it: &Placement| it.after_s.saturating_add(end.admitted.saturating_sub(began));
+            end.placements.iter().map(move |it| Placement { after_s: later(it), ..it.clone() })
+        };
+        let absences = stretches.windows(2).filter(|pair| pair[0].ending == Ending::Vanished);
+        let absences = absences
+            .filter(|pair| pair[0].written_by.is_none() && pair[1].cause != Cause::EdgeFailed)
+            .map(|pair| pair[1].began.saturating_sub(pair[0].left()));
+        let absence = absences.filter(|&it| it >= ABSENT_S).max().unwrap_or(0);
+        let accounts = admissions().filter_map(|it| it.iter().rev().find_map(|it| it.at_party));
+        Some(Self {
+            last: ends().max_by_key(|it| it.left())?,
+            media: admissions().map(media_of).fold(Media::default(), Media::then),
+            at_party: accounts.reduce(Reception::then),
+            absence: Span::from_secs(absence.min(u32::MAX.into())),
+            is_hit: stretches.iter().any(|it| it.is_hit),
+            has_lost_edge: stretches.iter().any(|it| it.has_lost_edge),
+            placements: ends().flat_map(placements).collect(),
+            moves: ends().map(|it| it.moves).reduce(|a, b| a.saturating_add(b).saturating_add(1))?,
+        })
+    }
+
+    /// The longest for which the party may have sent nothing, at that second since 1970.
+    pub fn idle_at(&self, time: u64) -> Span {
+        let idle = u64::from(self.last.idle_ms.unwrap_or(u32::MAX));
+        let ms = |seconds: u64| seconds.min(u32::MAX.into()) * 1_000;
+        Span::from_millis((idle + ms(time) + 1_000).saturating_sub(ms(self.last.ended)))
+    }
+}
+
+/// The media of one admission.
+fn media_of(stretches: &[&Stretch]) -> Media {
+    let fuller = |known: Reception, ticket: Reception| {
+        let mut fuller = if packets(ticket) >= packets(known) { ticket } else { known };
+        fuller.audio.worst_gap_ms = known.audio.worst_gap_ms.max(ticket.audio.worst_gap_ms);
+        fuller
+    };
+    let mut total = Media::default();
+    for (index, Stretch { before, carried, .. }) in stretches.iter().enumerate() {
+        total.from_party = fuller(total.from_party, before.from_party);
+        total.for_party = fuller(total.for_party, before.for_party);
+        // An edge that was paused or cut off went on measuring after its party had left, and took that for loss.
+        if stretches.get(index + 1).is_none_or(|next| next.cause != Cause::EdgeFailed) {
+            total = total.then(*carried);
+        }
+    }
+    total
+}
