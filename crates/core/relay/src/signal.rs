@@ -287,6 +287,9 @@ impl Signal {
 }
 
 #[cfg(test)]
+pub(crate) mod released;
+
+#[cfg(test)]
 mod tests {
     use routing::LinkMetrics;
     use serde::de::value::{Error, U32Deserializer};

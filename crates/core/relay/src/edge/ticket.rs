@@ -110,3 +110,8 @@ impl TicketSealer {
         wire::decode(body).ok().filter(|admission: &TicketContents| admission.leg == leg)
     }
 }
+
+#[test]
+fn the_tickets_of_released_relays_keep_their_meaning() {
+    crate::signal::released::check::<TicketContents>("tickets");
+}
