@@ -94,7 +94,8 @@ impl Head {
     }
 
     fn parse(line: &str) -> Option<Self> {
-        let mut words = line.split(' ');
+        // An editor may have changed the ends of the lines.
+        let mut words = line.split_ascii_whitespace();
         let mut field = |name: &str| words.next()?.strip_prefix(name);
         let bytes = |text| BASE64_URL_SAFE_NO_PAD.decode(text).ok();
         let serial = field("serial=")?.parse().ok()?;

@@ -45,7 +45,6 @@ impl Args {
             turn: self.turn,
             state: self.state.clone(),
             asks_relays: true,
-            atlas: well_known_cities().collect(),
         }
     }
 
@@ -61,23 +60,5 @@ impl Args {
         fleet::warnings(&directory, &self.out).iter().for_each(|warning| eprintln!("{warning}"));
         eprintln!("Copy each new folder to its host. If the fleet is running, first run `meshline publish`.");
         Ok(Exit::OK)
-    }
-}
-
-/// The cities that need no `at=`, each with its degrees north and east.
-fn well_known_cities() -> impl Iterator<Item = (String, (f64, f64))> {
-    include_str!("../../../../data/cities.csv").lines().skip(1).map(|line| {
-        let cells: Vec<&str> = line.split(',').collect();
-        let degrees = |column: usize| cells[column].parse().expect("the built-in cities are well formed");
-        (cells[0].to_owned(), (degrees(2), degrees(3)))
-    })
-}
-
-#[cfg(all(test, feature = "test-rigs"))]
-mod tests {
-    #[test]
-    fn a_fleet_knows_the_same_cities_as_a_scenario() {
-        let cities = scenario::Atlas::built_in().cities.iter();
-        assert!(super::well_known_cities().eq(cities.map(|city| (city.name.clone(), (city.lat, city.lon)))));
     }
 }

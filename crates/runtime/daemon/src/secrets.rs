@@ -18,8 +18,9 @@ pub fn random() -> Secret {
 
 /// Reads a key file. Errors never quote it.
 pub fn read(path: &Path) -> Result<Secret, Problem> {
-    let text = fs::read_to_string(path).map_err(|error| Problem::io("read", path, &error))?;
-    text.parse().map_err(|remedy| Problem::new(format!("{}:1: this is not a key", path.display()), remedy))
+    document::read_text(path)?
+        .parse()
+        .map_err(|remedy| Problem::new(format!("{}:1: this is not a key", path.display()), remedy))
 }
 
 /// Writes a new key file that only its owner can read.

@@ -48,27 +48,27 @@ impl Atlas {
     }
 }
 
-/// Comma-separated values under a line of headings. None of the columns that matter needs quoting.
+/// Comma-separated values under a line of headings. The headings may have capitals.
 struct Sheet<'a> {
     path: &'a Path,
     text: &'a str,
 }
 
-impl<'a> Sheet<'a> {
+impl Sheet<'_> {
     fn cities(&self) -> Result<Vec<City>, Error> {
         let mut cities: Vec<City> = Vec::new();
-        for (line, [name, continent, lat, lon, weight]) in
+        for (at, [name, continent, lat, lon, weight]) in
             self.rows(["site", "continent", "lat", "lon", "weight"])?
         {
             if cities.iter().any(|city| city.name == name) {
-                return Err(self.error(line, format!("\"{name}\" is listed twice"), "remove one"));
+                return Err(self.error(at, format!("\"{name}\" is listed twice"), "remove one"));
             }
             cities.push(City {
-                name: name.into(),
-                continent: continent.into(),
-                lat: self.number(line, lat, -90.0, 90.0)?,
-                lon: self.number(line, lon, -180.0, 180.0)?,
-                weight: self.number(line, weight, 0.0, 1e12)?,
+                name,
+                continent,
+                lat: self.number(at, &lat, -90.0, 90.0)?,
+                lon: self.number(at, &lon, -180.0, 180.0)?,
+                weight: self.number(at, &weight, 0.0, 1e12)?,
             });
         }
         Ok(cities)
@@ -76,49 +76,82 @@ impl<'a> Sheet<'a> {
 
     fn rtts(&self, cities: &[City]) -> Result<Vec<Option<Span>>, Error> {
         let mut rtts = vec![None; cities.len() * cities.len()];
-        for (line, [a, b, rtt]) in self.rows(["a", "b", "rtt_ms"])? {
+        for (at, [a, b, rtt]) in self.rows(["a", "b", "rtt_ms"])? {
             let find = |name: &str| {
-                let unknown = || self.error(line, format!("unknown site \"{name}\""), "add it to sites.csv");
+                let unknown = || self.error(at, format!("unknown site \"{name}\""), "add it to sites.csv");
                 cities.iter().position(|city| city.name == name).ok_or_else(unknown)
             };
-            let (a, b) = (find(a)?, find(b)?);
-            let rtt = Some(Span::from_millis_f64(self.number(line, rtt, 0.0, 1e6)?));
+            let (a, b) = (find(&a)?, find(&b)?);
+            let rtt = Some(Span::from_millis_f64(self.number(at, &rtt, 0.0, 1e6)?));
             rtts[a * cities.len() + b] = rtt;
             rtts[b * cities.len() + a] = rtt;
         }
         Ok(rtts)
     }
 
-    /// Each row's line index, and its cells under `headings`.
-    fn rows<const N: usize>(&self, headings: [&str; N]) -> Result<Vec<(usize, [&'a str; N])>, Error> {
-        let cells = |line: &'a str| line.split(',').map(|cell| cell.trim().trim_matches('"')).collect();
-        let mut lines = self.text.lines().enumerate().filter(|(_, line)| !line.trim().is_empty());
-        let found: Vec<&str> = lines.next().map(|(_, line)| cells(line)).unwrap_or_default();
+    /// Each row's offset in the text, and its cells under `headings`.
+    fn rows<const N: usize>(&self, headings: [&str; N]) -> Result<Vec<(usize, [String; N])>, Error> {
+        let mut format = csv::ReaderBuilder::new();
+        let reader =
+            format.has_headers(false).flexible(true).trim(csv::Trim::All).from_reader(self.text.as_bytes());
+        // Text in memory can't fail to be read.
+        let mut rows = reader.into_records().flatten().filter(|row| row.iter().any(|cell| !cell.is_empty()));
+        let found = rows.next().unwrap_or_default();
         let mut columns = [0; N];
         for (column, heading) in columns.iter_mut().zip(headings) {
             let remedy = format!("begin the file with the line {}", headings.join(","));
             let missing = || self.error(0, format!("there is no column \"{heading}\""), &remedy);
-            *column = found.iter().position(|&cell| cell == heading).ok_or_else(missing)?;
+            *column = found.iter().position(|cell| cell.eq_ignore_ascii_case(heading)).ok_or_else(missing)?;
         }
-        let row = |(index, line)| {
-            let row: Vec<&str> = cells(line);
+        let row = |row: csv::StringRecord| {
+            let at = row.position().map_or(0, |it| it.byte() as usize);
             if row.len() != found.len() {
                 let problem = format!("{} cells under {} headings", row.len(), found.len());
-                return Err(self.error(index, problem, "give one cell for each heading"));
+                return Err(self.error(at, problem, "give one cell for each heading"));
             }
-            Ok((index, columns.map(|column| row[column])))
+            Ok((at, columns.map(|column| row[column].to_owned())))
         };
-        lines.map(row).collect()
+        rows.map(row).collect()
     }
 
-    fn number(&self, line: usize, cell: &str, least: f64, most: f64) -> Result<f64, Error> {
+    fn number(&self, at: usize, cell: &str, least: f64, most: f64) -> Result<f64, Error> {
         cell.parse().ok().filter(|value| (least..=most).contains(value)).ok_or_else(|| {
-            self.error(line, format!("\"{cell}\" won't do"), &format!("use a number from {least} to {most}"))
+            self.error(at, format!("\"{cell}\" won't do"), &format!("use a number from {least} to {most}"))
         })
     }
 
-    fn error(&self, index: usize, problem: String, remedy: &str) -> Error {
+    fn error(&self, at: usize, problem: String, remedy: &str) -> Error {
+        // A row's offset is before any empty lines that precede it.
+        let start = self.text.len() - self.text[at..].trim_start_matches(['\r', '\n']).len();
+        let index = self.text[..start].matches('\n').count();
         let line = self.text.lines().nth(index).map(|text| (index + 1, text.into()));
         Error { path: self.path.into(), line, problem, remedy: remedy.into() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cities(text: &str) -> Result<Vec<(String, f64)>, Error> {
+        let cities = Sheet { path: Path::new("sites.csv"), text }.cities()?;
+        Ok(cities.into_iter().map(|city| (city.name, city.lat)).collect())
+    }
+
+    #[test]
+    fn a_sheet_means_the_same_however_a_spreadsheet_has_saved_it() {
+        let plain = "site,continent,label,lat,lon,weight\nlondon,europe,London,51.5,-0.1,1\n";
+        let variants = [
+            format!("\u{feff}{plain}"),
+            format!("{plain},,,,,\n"),
+            plain.replace("London", "\"London, UK\""),
+            plain.replace("site,", "Site, "),
+            plain.replace('\n', "\r\n\r\n"),
+        ];
+        for text in variants {
+            assert_eq!(cities(&text).unwrap(), [("london".into(), 51.5)], "{text:?}");
+        }
+        let wrong = plain.replace('\n', "\r\n\r\n").replace("51.5", "north");
+        assert_eq!(cities(&wrong).unwrap_err().line.unwrap().0, 3);
     }
 }

@@ -21,7 +21,9 @@ impl Trace {
         let wrong = |problem: String| key.mistake(format!("{}: {problem}", path.display()), remedy);
         let text = std::fs::read_to_string(path).map_err(|error| wrong(error.to_string()))?;
         let mut times = Vec::new();
-        for (number, line) in (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()) {
+        for (number, line) in
+            (1..).zip(text.trim_start_matches('\u{feff}').lines()).filter(|(_, line)| !line.trim().is_empty())
+        {
             let time = line.trim().parse().ok().filter(|time| times.last().is_none_or(|last| last <= time));
             times.push(time.ok_or_else(|| wrong(format!("line {number} is not the next time")))?);
         }

@@ -71,7 +71,7 @@ fn many_relays_that_have_never_run_stop_no_voter_from_restarting() {
 #[test]
 fn a_relay_that_has_never_run_is_no_voter_whatever_its_site_is_called() {
     let fleet = start(&["london"]);
-    edit_hosts(&fleet, |hosts| format!("{hosts}{0} york\n{1} york\n", ipv4(), ipv4()));
+    edit_hosts(&fleet, |hosts| format!("{hosts}{0} york at=54,-1\n{1} york\n", ipv4(), ipv4()));
     fleet.run("fleet hosts");
     fs::write(fleet.shared("directory.toml"), file(&fleet).replace("york", "new york")).unwrap();
     fleet.run("publish");

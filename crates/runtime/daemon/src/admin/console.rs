@@ -1,7 +1,6 @@
 //! Queries the admin APIs of a whole fleet, at the URLs in its directory.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
 use std::sync::Mutex;
 use std::thread;
@@ -9,7 +8,7 @@ use std::time::Duration;
 
 use directory::{Head, Signed};
 use relay::CallRecord;
-use wire::{PublicKey, RelayId, Secret, SiteId};
+use wire::{RelayId, Secret, SiteId};
 
 use super::{Client, Report, token_of};
 use crate::document::Document;
@@ -73,8 +72,7 @@ impl Console {
         let serials = reports.iter().filter_map(|(&id, it)| Some((it.as_ref().ok()?.directory_serial, id)));
         let mut ahead: Vec<_> = serials.filter(|&(serial, _)| serial > own.serial).collect();
         ahead.sort();
-        let key = fs::read_to_string(path.with_file_name("publisher.pub")).ok();
-        let key = key.and_then(|text| PublicKey::try_from(text.trim().to_owned()).ok());
+        let key = crate::publish::public_key(path);
         for &(serial, relay) in ahead.iter().rev().take(SOURCES) {
             let fetch = |it: Client| it.with_timeout(FILE_TIMEOUT).directory(own).ok().flatten();
             let Some(file) = self.client(relay).and_then(fetch) else { continue };

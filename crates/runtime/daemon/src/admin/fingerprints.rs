@@ -1,7 +1,6 @@
 //! Fingerprints of the secrets that relays share. They show whether a relay or an operator's folder has missed a rotation.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -59,7 +58,7 @@ pub(crate) fn check_folder<'a>(
     let answers = console.ask_each(voters, |relay| relay.status_if_authorised().ok());
     for file in files {
         let path = out.join(file);
-        let own = fingerprint(fs::read_to_string(&path).unwrap_or_default().trim());
+        let own = fingerprint(crate::document::read_text(&path).unwrap_or_default().trim());
         let has_it = |report: &Option<Report>| match file {
             "admin.key" => Some(report.is_some()),
             _ => report.as_ref()?.secrets.has(file, &own),

@@ -112,7 +112,7 @@ pub(super) fn lines(
     known: &BTreeMap<String, SocketAddr>,
 ) -> impl Iterator<Item = Result<Host, Problem>> {
     let mut start = 0;
-    list.text.split_inclusive('\n').filter_map(move |line| {
+    list.text.split_inclusive(['\n', '\r']).filter_map(move |line| {
         let words = line.split('#').next().unwrap_or_default().trim_end();
         let span = start..start + words.len();
         start += line.len();
@@ -148,8 +148,12 @@ pub(super) fn host(
         keys: None,
         line,
     };
+    let mut seen = BTreeSet::new();
     for word in words {
         let wrong = || format!("cannot make sense of `{word}`");
+        if let Some((setting, _)) = word.split_once('=').filter(|(setting, _)| !seen.insert(*setting)) {
+            return Err(format!("this line has `{setting}=` twice"));
+        }
         match word.split_once('=') {
             Some(("at", degrees)) => host.position = Some(position(degrees).ok_or_else(wrong)?),
             Some(("mbps", mbps)) => {
@@ -187,6 +191,17 @@ fn position(degrees: &str) -> Option<(f64, f64)> {
 pub(super) fn resolve(host: &str) -> Result<SocketAddr, String> {
     if let Ok(ip) = host.parse::<IpAddr>() {
         return Ok((ip, RELAY_PORT).into());
+    }
+    if let Ok(address) = host.parse() {
+        return Ok(address);
+    }
+    // The resolver would take `192.0.2.010` for octal, and `192.0.2` for 192.0.0.2. No name ends in a number (RFC 3696).
+    let name = host.rsplit_once(':').map_or(host, |(name, _port)| name).trim_end_matches('.');
+    let last = name.rsplit('.').next().unwrap_or(name).to_ascii_lowercase();
+    if last.bytes().all(|it| it.is_ascii_digit()) || last.starts_with("0x") {
+        return Err(format!(
+            "`{host}` is not an address: IPv4 has four numbers up to 255, with no leading zeros"
+        ));
     }
     let found =
         if host.contains(':') { host.to_socket_addrs() } else { (host, RELAY_PORT).to_socket_addrs() };

@@ -9,7 +9,7 @@ use super::applied::{Applied, Conflict, Line, Step, Word};
 use super::furnish::admin_url;
 use super::hosts::Host;
 use super::record::{Defaults, Record};
-use super::{DEFAULT_RATE, Options, cells, numbering, with_key};
+use super::{DEFAULT_RATE, Options, cells, numbering, sites, with_key};
 use crate::document::Document;
 use crate::{Listing, Problem, secrets};
 
@@ -203,7 +203,7 @@ impl Merge<'_> {
                 let (id, key) =
                     line.and_then(|it| self.as_before(&it, host, id)).unwrap_or((id, secrets::random()));
                 self.newcomers.push((id, host.keys.is_none().then_some(key)));
-                Ok(add(self.listing, id, host, &key, self.defaults[1], self.given))
+                add(self.listing, id, host, &key, self.defaults[1]).map_err(here)
             }
         }
     }
@@ -258,22 +258,17 @@ pub(super) fn add(
     host: &Host,
     key: &Secret,
     defaults: &Defaults,
-    given: &Options,
-) -> Line {
+) -> Result<Line, Problem> {
+    let position = sites::position(host, &listing.directory)?;
     let rate = host.rate.or(defaults.relay_mbps.map(Rate::from_mbps));
     let host = Host { rate, lanes: host.lanes.or(defaults.lanes), ..host.clone() };
     let site =
         listing.directory.sites.entry(id.site).or_insert_with(|| Site::new(&host.site, BTreeMap::new()));
-    // A site that has a place keeps it.
-    let is_new = site.relays.is_empty() && site.position == Default::default();
-    let position = host.position.or(given.atlas.get(&host.site).copied().filter(|_| is_new));
-    let position =
-        position.filter(|_| is_new || site.position == Default::default()).unwrap_or(site.position);
     site.relays.insert(id.index, Member::new(host.address, &Identity::new(key), DEFAULT_RATE));
     host.words().for_each(|(word, _)| host.set(word, site, id.index));
     site.position = position;
     listing.admin.extend(admin_url(&host, defaults).map(|url| (id, url)));
-    Line { unpublished: Some(Step::Addition), ..Line::new(&host, id, &listing.directory) }
+    Ok(Line { unpublished: Some(Step::Addition), ..Line::new(&host, id, &listing.directory) })
 }
 
 /// Gives the relay `id` what `host` says and its earlier `line` did not. Returns the new line.

@@ -58,6 +58,13 @@ fn a_wrong_list_is_explained_and_changes_nothing() {
     let mistakes = [
         (format!("{THREE}192.0.2.4"), "hosts:5: this host has no site"),
         (format!("{THREE}192.0.2.4 rome mbps=fast"), "hosts:5: cannot make sense of `mbps=fast`"),
+        (format!("{THREE}192.0.2.4 rome mbps=1 mbps=2"), "hosts:5: this line has `mbps=` twice"),
+        (format!("{THREE}192.0.2.010 rome"), "hosts:5: `192.0.2.010` is not an address"),
+        (format!("{THREE}192.0.2:7400 rome"), "hosts:5: `192.0.2:7400` is not an address"),
+        (format!("{THREE}0xc0000204 rome"), "hosts:5: `0xc0000204` is not an address"),
+        (format!("{THREE}192.0.2.4 syd1"), "hosts:5: it is not known where `syd1` is"),
+        (format!("{THREE}192.0.2.4 London"), "hosts:5: `London` would be a second site beside `london`"),
+        (format!("{THREE}192.0.2.4 london at=43,-81"), "hosts:5: the site `london` is at=51.5,-0.1"),
         (format!("{THREE}192.0.2.1 rome"), "hosts:5: this host is listed twice"),
         (format!("{THREE}192.0.2.1:7401 rome"), "london/0 has port 7401"),
         (THREE.replace("192.0.2.1", "192.0.2.4"), "london/0 is the last proxy of cell 0"),
@@ -67,6 +74,45 @@ fn a_wrong_list_is_explained_and_changes_nothing() {
         assert!(said.contains(expected), "{said}");
     }
     assert_eq!(run(&folder, THREE).unwrap(), before);
+}
+
+#[test]
+fn a_list_means_the_same_however_it_was_saved_or_its_cities_are_spelt() {
+    let plain = "192.0.2.1 new-york # the first\n192.0.2.2 sydney mbps=250\n";
+    let read = |hosts: &str| {
+        let sites = run(&TempDir::new().unwrap(), hosts).unwrap().directory.sites.into_values();
+        Vec::from_iter(sites.map(|site| (site.position, site.relays[&0].address, site.relays[&0].rate)))
+    };
+    let expected = read(plain);
+    assert!(expected.len() == 2 && wire::distance_km(expected[1].0, (-33.9, 151.2)) < 20.0);
+    let saved = [format!("\u{feff}{plain}"), plain.replace('\n', "\r\n"), plain.replace('\n', "\r")];
+    let spelt = [plain.replace("sydney", "Sydney"), plain.replace("new-york", "New_York")];
+    saved.iter().chain(&spelt).for_each(|hosts| assert_eq!(read(hosts), expected, "{hosts:?}"));
+}
+
+#[test]
+fn keys_and_the_directory_mean_the_same_after_an_editor_on_windows_has_saved_them() {
+    let folder = TempDir::new().unwrap();
+    let (list, out) = (folder.path().join("hosts"), folder.path().join("out"));
+    fs::write(&list, THREE).unwrap();
+    write(&list, &out, &Options { turn: true, ..Options::default() }).unwrap();
+    let read = || {
+        let (relay, path) =
+            (Settings::load(&out.join("tokyo-0/relay.toml")).unwrap(), out.join(DIRECTORY_FILE));
+        let file = Edition::parse(&path, Document::read(&path).unwrap().text).unwrap();
+        let turn_secrets = relay.turn().unwrap().1.shared_secrets.clone();
+        (relay.fleet_secrets, turn_secrets, file.version, file.listing, publish::public_key(&path).unwrap())
+    };
+    let expected = read();
+    for file in
+        ["directory.toml", "publisher.pub", "tokyo-0/relay.toml", "tokyo-0/fleet.key", "tokyo-0/turn.secret"]
+    {
+        let text = fs::read_to_string(out.join(file)).unwrap();
+        fs::write(out.join(file), format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    }
+    assert!(read() == expected);
+    fs::write(&list, b"\xff\xfe1\0").unwrap();
+    assert!(write(&list, &out, &Options::default()).unwrap_err().to_string().contains("not text in UTF-8"));
 }
 
 #[test]

@@ -8,7 +8,6 @@ mod portable;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use directory::Head;
@@ -59,7 +58,7 @@ impl Listing {
     /// Writes a directory file, which is yet to be [signed](crate::publish::sign). It keeps any old head, whose serial
     /// the next one follows.
     pub fn write(&self, path: &Path) -> Result<(), Problem> {
-        let head = fs::read_to_string(path).ok().and_then(|old| Head::split(&old).0);
+        let head = document::read_text(path).ok().and_then(|old| Head::split(&old).0);
         document::write_text(path, &(head.map(|head| format!("{head}\n")).unwrap_or_default() + &self.text()))
     }
 

@@ -21,7 +21,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use directory::{Head, Signed, Version, Voters};
-use wire::Identity;
+use wire::{Identity, PublicKey};
 
 pub use self::edition::Edition;
 use self::proposal::{Attempt, Proposal};
@@ -176,4 +176,9 @@ pub(crate) fn provisional_for(path: &Path, listing: &Listing) -> Result<String, 
 
 fn publisher(path: &Path) -> Result<Identity, Problem> {
     secrets::read(&path.with_file_name(KEY_FILE)).map(|secret| Identity::new(&secret))
+}
+
+/// The key in `publisher.pub`, beside the directory at `path`.
+pub(crate) fn public_key(path: &Path) -> Option<PublicKey> {
+    document::read_text(&path.with_file_name("publisher.pub")).ok()?.trim().parse().ok()
 }

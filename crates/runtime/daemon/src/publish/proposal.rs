@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -78,9 +77,7 @@ impl<'a> Proposal<'a> {
         if change.amendment.is_none() {
             Listing::check_portable(&draft.file)?;
         }
-        let earlier = fs::read_to_string(path.with_file_name("publisher.pub")).ok();
-        let earlier = earlier.and_then(|text| PublicKey::try_from(text.trim().to_owned()).ok());
-        let keys = [publisher.signing_key()].into_iter().chain(earlier).collect();
+        let keys = [publisher.signing_key()].into_iter().chain(super::public_key(path)).collect();
         let named = change.to.iter().map(|url| url.trim_end_matches('/').into()).collect();
         let urls = Urls { listed: draft.listing.admin.clone(), named };
         Ok(Self { path, change, spent, confirmed, demoted, publisher, keys, draft, urls })

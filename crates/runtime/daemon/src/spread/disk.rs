@@ -26,8 +26,7 @@ pub fn read(document: &Document, config: &Config) -> Result<Signed, Problem> {
         return Err(document.problem("publishers", "with no publisher, no directory is believed", remedy));
     }
     let open = |path: &Path| {
-        let file =
-            fs::read_to_string(path).map_err(|error| format!("cannot read {}: {error}", path.display()))?;
+        let file = document::read_text(path).map_err(|problem| problem.to_string())?;
         Signed::open(&file, &config.publishers).map_err(|why| format!("{} is refused: {why}", path.display()))
     };
     match (open(&config.directory), open(&document.path.with_file_name(DIRECTORY_FILE))) {

@@ -1,6 +1,5 @@
 //! The `[turn]` table, and the files that it names.
 
-use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio_rustls::rustls::ServerConfig;
 use turn::Rules;
 
-use crate::document::Document;
+use crate::document::{self, Document};
 use crate::{Certificate, Problem};
 
 /// Limit on the realm (RFC 8489, section 14.9), counted in bytes so that challenges stay small.
@@ -115,7 +114,7 @@ impl TurnConfig {
 }
 
 fn read_secret(path: &Path) -> Result<String, Problem> {
-    match fs::read_to_string(path).map_err(|error| Problem::io("read", path, &error))?.trim() {
+    match document::read_text(path)?.trim() {
         "" => Err(Problem::new(format!("{} is empty", path.display()), "put the secret in it")),
         secret => Ok(secret.into()),
     }

@@ -65,8 +65,8 @@ impl Entry<'_> {
             None if fleet.listing.directory.member(id).is_none() => {
                 // The operator's file may have taken out the last relay of a site that the fleet still has.
                 merge::restore_site(&mut listing.directory, id.site, &fleet.listing.directory);
-                let line = merge::add(listing, id, self.host, &Secret([0; 32]), &defaults, self.given);
-                for cell in self.cells(id, fleet, &record, &defaults) {
+                let line = merge::add(listing, id, self.host, &Secret([0; 32]), &defaults)?;
+                for cell in self.cells(id, fleet, &record, &defaults)? {
                     listing.directory.cells.entry(cell).and_modify(|it| it.proxies.push(id));
                 }
                 line
@@ -108,14 +108,20 @@ impl Entry<'_> {
     }
 
     /// The cells of which the new relay `id` becomes a proxy. The `fleet` alone decides, since its folder is made for that.
-    fn cells(&self, id: RelayId, fleet: &Edition, record: &Record, defaults: &Defaults) -> Vec<CellId> {
+    fn cells(
+        &self,
+        id: RelayId,
+        fleet: &Edition,
+        record: &Record,
+        defaults: &Defaults,
+    ) -> Result<Vec<CellId>, Problem> {
         let (mut listing, draft) = (fleet.listing.clone(), self.draft.0);
-        merge::add(&mut listing, id, self.host, &Secret([0; 32]), defaults, self.given);
+        merge::add(&mut listing, id, self.host, &Secret([0; 32]), defaults)?;
         cells::add_proxies_where_short(&mut listing.directory, &[id], record);
         // One that waits in the operator's file has its folder already.
         let suits =
             |cell: &CellId| draft.member(id).is_none() || cells::served_by(id, draft).any(|it| it == *cell);
-        cells::served_by(id, &listing.directory).filter(suits).collect()
+        Ok(cells::served_by(id, &listing.directory).filter(suits).collect())
     }
 
     fn id(&self, fleet @ (directory, record): (&Directory, &Record)) -> Result<RelayId, Problem> {
