@@ -38,7 +38,7 @@ async def churn(fleet, per_s, requests):
 
 async def turn_churn(testbed):
     """It names many far addresses in each round, and later uses up ports. It sends no media."""
-    async with testbed.fleet("--turn", "--link-mbps", "20", relays={"paris": 4}) as (fleet, loadgen):
+    async with testbed.fleet("--turn", "--unsigned-names", "--link-mbps", "20", relays={"paris": 4}) as (fleet, loadgen):
         await fleet.start_all()
         calls = [await loadgen.place("bystander", "london", "paris", video=True) for _ in range(4)]
         await asyncio.sleep(2)
@@ -61,7 +61,7 @@ async def turn_churn(testbed):
 
 async def turn_backlog(testbed):
     """A user ends the far halves of its own calls, and sends to them amid a burst in which the worker falls behind."""
-    async with testbed.fleet("--turn", relays_per_site=1) as (fleet, loadgen):
+    async with testbed.fleet("--turn", "--unsigned-names", relays_per_site=1) as (fleet, loadgen):
         await fleet.start_all()
         await StockCall.by_turn(loadgen, "bystander", list(fleet.hosts), "P101")
         for _ in range(5):
@@ -84,7 +84,7 @@ async def turn_backlog(testbed):
 
 async def turn_on_four_lanes(testbed):
     """Honest users talk to a peer outside the fleet, which sends each packet back. A crash here is a race, so one pass proves little."""
-    async with testbed.fleet("--turn", "--lanes", "4", sites=["london"], relays_per_site=1) as (fleet, _):
+    async with testbed.fleet("--turn", "--unsigned-names", "--lanes", "4", sites=["london"], relays_per_site=1) as (fleet, _):
         fleet.configure(["london/0"], allow_peers='["127.97.0.1/32"]')
         await fleet.start_all()
         echoed = []

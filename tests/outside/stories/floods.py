@@ -119,7 +119,7 @@ async def page_floods(testbed):
 
 async def tcp_floods(testbed):
     """Many addresses open connections that say nothing, begin TLS, or repeat one good check. Honest calls use the same port."""
-    async with testbed.fleet("--turn", relays_per_site=1, extra=f"tcp={PORT}") as (fleet, loadgen):
+    async with testbed.fleet("--turn", "--unsigned-names", relays_per_site=1, extra=f"tcp={PORT}") as (fleet, loadgen):
         await fleet.start_all()
         host, calls = fleet.hosts["london/0"][0], await background(loadgen, 2)
 

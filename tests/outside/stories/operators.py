@@ -59,7 +59,7 @@ async def stands(testbed, loadgen, user, confirmed, why):
 
 async def returning_alone(testbed):
     """A user and a call are denied while a relay is down. It returns with its old disk: once cut off from all others, and once while they are paused."""
-    async with testbed.fleet("--turn", sites=["london", "paris", "amsterdam"]) as (fleet, loadgen):
+    async with testbed.fleet("--turn", "--unsigned-names", sites=["london", "paris", "amsterdam"]) as (fleet, loadgen):
         await fleet.start_all()
         await background(loadgen)
         first, relay = directory(fleet), "london/1"

@@ -82,7 +82,7 @@ def hold_still(thread, for_s):
 
 async def stuck_threads(testbed):
     """One relay's lane stops turning, and then another's TURN worker."""
-    async with testbed.fleet("--turn") as (fleet, loadgen):
+    async with testbed.fleet("--turn", "--unsigned-names") as (fleet, loadgen):
         await fleet.start_all()
         for _ in range(4):
             await loadgen.place("stuck", "london", "paris", about="P127")

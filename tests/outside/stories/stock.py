@@ -63,7 +63,7 @@ async def stale_standby(testbed):
 
 async def paused_edges(testbed):
     """Promise 2. Each site has one relay, which its parties can't leave, and London's is paused again and again."""
-    async with testbed.fleet("--turn", relays_per_site=1, extra="tcp=7443") as (fleet, loadgen):
+    async with testbed.fleet("--turn", "--unsigned-names", relays_per_site=1, extra="tcp=7443") as (fleet, loadgen):
         await fleet.start_all()
         relays, calls = list(fleet.hosts), []
         for protocol in ("udp", "udp", "udp", "udp", "tcp"):
@@ -83,7 +83,7 @@ async def paused_edges(testbed):
 
 async def own_turn_server(testbed):
     """A TURN client's own server is paused. Its sibling works, so promise 1 stands, though the documents narrow it."""
-    async with testbed.fleet("--turn") as (fleet, loadgen):
+    async with testbed.fleet("--turn", "--unsigned-names") as (fleet, loadgen):
         await fleet.start_all()
         await StockCall.by_turn(loadgen, "own-server", ["london/0", "paris/0"], "P13")
         await fleet.pause(["london/0"], 3)
@@ -117,7 +117,7 @@ async def address_reused(testbed):
 
 async def turn_drain(testbed):
     """A TURN server is told to stop. It keeps its allocation until that is released, and makes no other."""
-    async with testbed.fleet("--turn") as (fleet, loadgen):
+    async with testbed.fleet("--turn", "--unsigned-names") as (fleet, loadgen):
         await fleet.start_all()
         call = await StockCall.by_turn(loadgen, "drained", ["london/0", "paris/0"], "P85")
         (relay := fleet.running.pop("london/0")).send_signal(signal.SIGTERM)

@@ -75,6 +75,22 @@ impl Policy {
         trunk::Settings { repair: self.repair, margin }
     }
 
+    /// The first key whose value gives up a promise, and how. Such values are only for comparisons in tests.
+    pub fn broken_promise(&self) -> Option<(&'static str, &'static str)> {
+        /// A failure is noticed after the margin, and may have to be noticed on both sides of a link.
+        const WIDEST_MARGIN_MS: f64 = 250.0;
+        let kept = [
+            ("steering", self.steering == Steering::Reserved, "admits calls with no reservation"),
+            ("most_busy", self.most_busy <= 1.0, "admits more calls than a lane has time for"),
+            (
+                "margin_ms",
+                self.margin_ms.is_none_or(|it| it <= WIDEST_MARGIN_MS),
+                "notices failures too late",
+            ),
+        ];
+        kept.into_iter().find(|&(_, is_kept, _)| !is_kept).map(|(key, _, harm)| (key, harm))
+    }
+
     pub(crate) fn makes_detours(&self) -> bool {
         self.steering != Steering::Direct && self.protection != Protection::DualAudio
     }

@@ -30,6 +30,9 @@ pub struct Args {
     /// Have new relays serve STUN and TURN at port 3478, with the shared secret in OUT/turn.secret
     #[arg(long)]
     turn: bool,
+    /// Have their TURN take unsigned user names too, as from a backend for coturn. A stolen relay can mint those
+    #[arg(long)]
+    unsigned_names: bool,
     /// Where new relays keep the files that they write, such as /var/lib/meshline [default: their own folders]
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
@@ -43,6 +46,7 @@ impl Args {
             lanes: self.lanes,
             open_admin: self.open_admin,
             turn: self.turn,
+            unsigned_names: self.unsigned_names,
             state: self.state.clone(),
             asks_relays: true,
         }

@@ -50,6 +50,10 @@ pub struct Config {
     /// Routing and loss-repair policy. The default is not written out, so that an upgrade can improve it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub policy: relay::Policy,
+    /// Allows a policy that [breaks a promise](relay::Policy::broken_promise). Only the lab and the benchmarks set it, to
+    /// measure what a mechanism gains. See `journal/decisions/operations/safe-defaults-and-typed-files.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_test_rig: bool,
     /// The stores of the mailbox cells for which this relay is a proxy.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mailbox: Vec<Proxy>,
@@ -118,6 +122,7 @@ impl Config {
             log: LogFormat::default(),
             admin: AdminConfig::default(),
             policy: relay::Policy::default(),
+            is_test_rig: false,
             mailbox: Vec::new(),
             tcp: None,
             turn: None,

@@ -138,6 +138,7 @@ impl Settings {
                 .map_err(|problem| document.problem(key, problem, "name a file that `meshline keygen` wrote"))
         };
         let optional = |key, path: &Option<PathBuf>| path.as_ref().map(|path| secret(key, path)).transpose();
+        check_policy(&document, &config)?;
         check_mailboxes(&document, &config)?;
         let fleet_secrets = config.fleet_secret_files.iter().map(|path| secret("fleet_secret_files", path));
         Self {
@@ -290,6 +291,13 @@ fn lets_one_node_decide(endpoints: &[String]) -> bool {
     endpoints.len() == 1 || BTreeSet::from_iter(endpoints).len() < endpoints.len()
 }
 
+fn check_policy(document: &Document, config: &Config) -> Result<(), Problem> {
+    config.policy.broken_promise().filter(|_| !config.is_test_rig).map_or(Ok(()), |(key, harm)| {
+        let what = format!("with this `{key}` a relay {harm}");
+        Err(document.problem(&format!("policy.{key}"), what, "take it out: it is only for scenarios"))
+    })
+}
+
 fn check_mailboxes(document: &Document, config: &Config) -> Result<(), Problem> {
     for (place, Proxy { cell, store }) in config.mailbox.iter().enumerate() {
         let key = format!("mailbox.{place}.cell");
@@ -342,6 +350,10 @@ mod tests {
             ("127.0.0.1:9400", "0.0.0.0:9400", "anyone could use the admin API"),
             ("log = ", "spare_ports = [7400]\nlog = ", "`listen` has port 7400 already"),
             ("log = ", "tcp.listen = [\"0.0.0.0:9400\"]\nlog = ", "`admin.listen` has port 9400 already"),
+            ("log = ", "policy.steering = \"naive\"\nlog = ", "admits calls with no reservation"),
+            ("log = ", "policy.steering = \"direct\"\nlog = ", "admits calls with no reservation"),
+            ("log = ", "policy.most_busy = nan\nlog = ", "more calls than a lane has time for"),
+            ("log = ", "policy.margin_ms = 1000\nlog = ", "notices failures too late"),
             ("log = ", "logs = ", "unknown field `logs`"),
         ];
         for (right, wrong, expected) in mistakes {

@@ -84,7 +84,7 @@ impl Fleet {
         let mut config = Config::new(self.directory.relay_name(relay), self.address(relay), publisher);
         (config.key_file, config.admin.listen) = (file.with_extension("key"), self.address(relay));
         // A limit is found by going beyond it, which a relay would not let happen.
-        config.policy.most_busy = f64::INFINITY;
+        (config.policy.most_busy, config.is_test_rig) = (f64::INFINITY, true);
         config.turn = self.serves_turn.then(|| turn_config(self.turn_address(relay)));
         secrets::write(&config.key_file, &secret(&self.root, relay))?;
         config.write(&file)?;

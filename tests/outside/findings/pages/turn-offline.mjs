@@ -6,7 +6,7 @@ import fs from "node:fs";
 import { CASE, Fleet, PACKAGE, Tab, isControl, main, need, sleep, until } from "./lib.mjs";
 import { browser } from "./web.mjs";
 main(async () => {
-  const { OWN_IP } = await import(`${PACKAGE}/test/nat.mjs`), fleet = await Fleet.start({ stores: 0, flags: ["--turn"] });
+  const { OWN_IP } = await import(`${PACKAGE}/test/nat.mjs`), fleet = await Fleet.start({ stores: 0, flags: ["--turn", "--unsigned-names"] });
   let cut = [];
   /** Firefox sends nothing to 127/8, so each server is behind a port forwarder. */
   async function server(relay, user) {

@@ -116,7 +116,7 @@ const cases = {
 };
 
 main(async () => {
-  const fleet = await Fleet.start({ stores: 0, relays: 3, flags: ["--turn", ...(CASE === "mute-costs-video" ? ["--link-mbps", process.env.LINK ?? "5.5"] : [])] });
+  const fleet = await Fleet.start({ stores: 0, relays: 3, flags: ["--turn", "--unsigned-names", ...(CASE === "mute-costs-video" ? ["--link-mbps", process.env.LINK ?? "5.5"] : [])] });
   const tab = await Tab.open(await chromium(), "page");
   return cases[CASE](fleet, tab.page);
 });

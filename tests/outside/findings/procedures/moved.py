@@ -4,7 +4,7 @@ N = "london/0", "paris/0", "rome/0"
 
 
 def moved(folder, names):
-    f = fleet(folder, "--turn", names=N); o = office(f, "o")
+    f = fleet(folder, "--turn", "--unsigned-names", names=N); o = office(f, "o")
     for i, n in enumerate(() if CONTROL else names):
         old, new = f.hosts[n][0], f"{f.network}.{77 + i}"; f.stop(n); shutil.rmtree(f.home(n))
         for file in (f.out / "directory.toml", f.out / n.replace("/", "-") / "relay.toml"): f.edit(lambda t: t.replace(old + ":", new + ":"), file)

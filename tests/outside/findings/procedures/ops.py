@@ -48,7 +48,7 @@ def listed(f):
 
 def old_secrets(folder):
     """The fleet secret and the TURN secret are rotated as after a theft. A host then joins through an older folder."""
-    f = fleet(folder, "--turn")
+    f = fleet(folder, "--turn", "--unsigned-names")
     older, stolen = office(f, "older"), (f.out / "turn.secret").read_text().strip()
     ice = f.run("keygen", "--kind", "fleet", "next.key").stdout
     f.run("keygen", "--kind", "shared", "next.secret")
@@ -105,7 +105,7 @@ def denied_record(folder):
 
 def replace_with_old_secrets(folder):
     """The TURN secret is replaced. A relay's key is then changed through an older folder, whose directory is the newest."""
-    f = fleet(folder, "--turn")
+    f = fleet(folder, "--turn", "--unsigned-names")
     older = office(f, "older")
     for home in [f.out, *map(f.home, NAMES)]:
         (home / "turn.secret").write_text("the new secret\n")
@@ -237,7 +237,7 @@ def old_status(folder):
 
 def check(folder):
     """TURN over TLS is given the port that `tcp=` has."""
-    f = Fleet(folder, flags=("--turn",))
+    f = Fleet(folder, flags=("--turn", "--unsigned-names"))
     f.add("london/0", "london tcp=4430")
     f.write()
     also = f'also_listen = ["{f.hosts["london/0"][0]}:{5349 if CONTROL else 4430}"]'

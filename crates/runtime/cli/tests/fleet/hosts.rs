@@ -139,6 +139,27 @@ fn a_cell_that_was_never_published_is_added_again_with_the_same_files() {
 }
 
 #[test]
+fn turn_demands_signed_names_unless_the_fleet_was_told_not_to() {
+    for (options, is_demanded) in [("--turn", true), ("--turn --unsigned-names", false)] {
+        let fleet = plan(THREE, options);
+        edit_hosts(&fleet, |hosts| hosts + "192.0.2.4 rome\n");
+        fleet.run("fleet hosts --turn");
+        for relay in ["london/0", "rome/0"] {
+            assert_eq!(config(&fleet, relay).turn.unwrap().rules.signed_names, is_demanded, "{options}");
+        }
+    }
+}
+
+#[test]
+fn ufrags_must_be_signed_unless_the_directory_says_otherwise() {
+    let fleet = plan(THREE, "");
+    edit(&fleet, "signed_ufrags = true", "signed_ufrags = false");
+    assert!(!fleet.listing().directory.signed_ufrags);
+    edit(&fleet, "signed_ufrags = false", "");
+    assert!(fleet.listing().directory.signed_ufrags);
+}
+
+#[test]
 fn a_new_relay_gets_a_turn_secret_of_any_text() {
     let fleet = plan(THREE, "--turn");
     fs::write(fleet.shared("turn.secret"), "from another server\n").unwrap();

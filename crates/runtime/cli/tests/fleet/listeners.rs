@@ -61,7 +61,7 @@ fn cpu_ns(fleet: &Deployment, prefix: &str) -> u64 {
 
 #[test]
 fn one_address_gets_only_so_many_tls_handshakes() {
-    let (_fleet, config) = start("--turn");
+    let (_fleet, config) = start("--turn --unsigned-names");
     let (server, hello, began) = (config.turn.unwrap().listen, client_hello(), Instant::now());
     let answered = (0..1_500).filter(|_| is_answered(&hello, 1, server)).count();
     let allowed = 201.0 + 100.0 * began.elapsed().as_secs_f64();
@@ -71,7 +71,7 @@ fn one_address_gets_only_so_many_tls_handshakes() {
 
 #[test]
 fn tls_handshakes_from_many_addresses_leave_the_media_thread_idle() {
-    let (fleet, config) = start("--turn");
+    let (fleet, config) = start("--turn --unsigned-names");
     let (server, hello) = (config.turn.unwrap().listen, client_hello());
     assert!((0..1_000).all(|n| is_answered(&hello, 1 + (n % 200) as u8, server)));
     let (media, all) = (cpu_ns(&fleet, "turn-streams"), cpu_ns(&fleet, "turn"));

@@ -21,7 +21,7 @@ struct Site {
 
 impl Site {
     fn start(allow_peers: &[&str]) -> Self {
-        let mut fleet = Deployment::plan(&["london", "london"], ipv4, "--lanes 2 --turn");
+        let mut fleet = Deployment::plan(&["london", "london"], ipv4, "--lanes 2 --turn --unsigned-names");
         let directory = fleet.listing().directory;
         let ip = directory.member(directory.relay_named(RELAY).unwrap()).unwrap().address.ip();
         fleet.configure(RELAY, |config| {

@@ -59,7 +59,7 @@ fn health(fleet: &Deployment, relay: &str) -> u16 {
 
 #[test]
 fn a_stuck_lane_or_turn_worker_fails_the_health_check_and_ends_its_relay() {
-    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "--turn");
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "--turn --unsigned-names");
     fleet.start();
     let stuck = [("london/0", "turn"), ("paris/0", "lane-0")].map(|(relay, thread)| {
         eventually("it is healthy", || health(&fleet, relay) == 200);
@@ -76,7 +76,7 @@ fn a_stuck_lane_or_turn_worker_fails_the_health_check_and_ends_its_relay() {
 /// The main thread stands still too, as it would if it needed a lock that the lane holds.
 #[test]
 fn a_stuck_lane_ends_its_relay_even_if_nothing_else_can_run() {
-    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "--turn");
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "--turn --unsigned-names");
     fleet.start();
     let lane = Stopped::new(&fleet, "paris/0", "lane-0");
     let main = Pid::from_raw(fleet.pid("paris/0").to_string().parse().unwrap());
@@ -88,7 +88,7 @@ fn a_stuck_lane_ends_its_relay_even_if_nothing_else_can_run() {
 
 #[test]
 fn a_pause_of_the_whole_process_or_a_very_slow_lane_does_not_end_a_relay() {
-    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "--turn");
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "--turn --unsigned-names");
     fleet.start();
     fleet.signal("london/0", SIGSTOP);
     for _ in 0..5 {

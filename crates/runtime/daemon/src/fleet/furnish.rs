@@ -64,7 +64,8 @@ fn furnish(
         // It may be any text.
         let secret = Document::read(&out.join("turn.secret"))?.text;
         secrets::write_durably(&folder.join("turn.secret"), secret.strip_suffix('\n').unwrap_or(&secret))?;
-        config.turn = Some(TurnConfig::new((config.listen.ip(), TURN_PORT).into(), "turn.secret"));
+        let turn = config.turn.insert(TurnConfig::new((config.listen.ip(), TURN_PORT).into(), "turn.secret"));
+        turn.rules.signed_names = options.signed_names == Some(true);
     }
     let mailboxes =
         cells::served_by(id, directory).map(|cell| mailbox(out, directory, (id, cell), record, &state));

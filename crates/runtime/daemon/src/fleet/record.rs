@@ -39,6 +39,8 @@ pub(super) struct Defaults {
     pub lanes: Option<u8>,
     pub open_admin: bool,
     pub turn: bool,
+    /// TURN's `rules.signed_names`. A fleet that got TURN from `61ee3f41` has none, and its backend may not sign.
+    pub signed_names: Option<bool>,
     pub state: Option<PathBuf>,
     /// Names the last few sets of changes that `meshline fleet` made in this file, or in those that it was made from.
     pub draft: Option<String>,
@@ -137,7 +139,9 @@ impl Defaults {
     pub fn under(&self, given: &Options) -> Self {
         let Options { relay_rate, lanes, open_admin, turn, .. } = *given;
         let (relay_mbps, state) = (relay_rate.map(Rate::as_mbps), given.state.clone());
-        self.with(&Self { relay_mbps, lanes, open_admin, turn, state, draft: None })
+        let signed_names =
+            if given.unsigned_names { Some(false) } else { (turn && !self.turn).then_some(true) };
+        self.with(&Self { relay_mbps, lanes, open_admin, turn, signed_names, state, draft: None })
     }
 
     /// These, with each option that the `other` sets.
@@ -147,6 +151,7 @@ impl Defaults {
             lanes: other.lanes.or(self.lanes),
             open_admin: other.open_admin || self.open_admin,
             turn: other.turn || self.turn,
+            signed_names: other.signed_names.or(self.signed_names),
             state: other.state.clone().or(self.state.clone()),
             draft: self.draft.clone(),
         }
@@ -171,6 +176,7 @@ impl Defaults {
             lanes: self.lanes.filter(|_| self.lanes != other.lanes),
             open_admin: self.open_admin && !other.open_admin,
             turn: self.turn && !other.turn,
+            signed_names: self.signed_names.filter(|_| self.signed_names != other.signed_names),
             state: self.state.clone().filter(|_| self.state != other.state),
             draft: None,
         }

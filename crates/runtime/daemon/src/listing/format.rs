@@ -8,12 +8,17 @@ use wire::{CellId, PublicKey, RelayId, SiteId};
 
 use super::Listing;
 
+fn yes() -> bool {
+    true
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct File {
     pub issuers: Vec<PublicKey>,
     pub audience: Option<String>,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// It is always written, since `61ee3f41` takes a file without it for one that says `false`.
+    #[serde(default = "yes")]
     pub signed_ufrags: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub denied_calls: Vec<String>,

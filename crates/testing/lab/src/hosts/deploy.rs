@@ -106,6 +106,7 @@ impl Deployment<'_> {
         config.tcp = Some(TcpConfig { listen: vec![self.addresses.web(relay)], tls: None });
         config.turn = Some(turn::config(self.addresses.turn(relay)));
         config.policy = emulation::policy(self.scenario).context("in the scenario's [policy]")?;
+        config.is_test_rig = config.policy.broken_promise().is_some();
         let cells = self.fleet.directory.cells.iter().filter(|(_, cell)| cell.proxies.contains(&relay));
         config.mailbox = cells.map(|(&cell, _)| self.proxy(cell, relay.site, recipe)).collect();
         Ok(config)
