@@ -9,6 +9,7 @@ mod confirming;
 mod conversation;
 mod deployment;
 mod floods;
+mod formats;
 mod grafana;
 mod hosts;
 mod joining;

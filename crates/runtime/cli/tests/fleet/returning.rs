@@ -37,8 +37,11 @@ fn page_is_served(credential: &Credential) -> bool {
 
 #[test]
 fn a_site_that_returns_to_silence_serves_nobody_on_any_port_until_it_is_answered() {
-    let mut fleet =
-        Deployment::plan(&["london tcp=7443", "london", "paris", "paris", "paris"], ipv4, "--turn --unsigned-names");
+    let mut fleet = Deployment::plan(
+        &["london tcp=7443", "london", "paris", "paris", "paris"],
+        ipv4,
+        "--turn --unsigned-names",
+    );
     let (london, paris) = (["london/0", "london/1"], ["paris/0", "paris/1", "paris/2"]);
     fleet.start();
     london.iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));

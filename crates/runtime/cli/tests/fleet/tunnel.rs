@@ -18,7 +18,8 @@ const RELAY: &str = "london/0";
 const PORT: u16 = 7443;
 
 fn start() -> (Deployment, SocketAddr) {
-    let mut fleet = Deployment::plan(&[&format!("london tcp={PORT}")[..]; 2], ipv4, "--lanes 3 --turn --unsigned-names");
+    let mut fleet =
+        Deployment::plan(&[&format!("london tcp={PORT}")[..]; 2], ipv4, "--lanes 3 --turn --unsigned-names");
     fleet.start();
     let directory = fleet.listing().directory;
     let ip = directory.member(directory.relay_named(RELAY).unwrap()).unwrap().address.ip();
