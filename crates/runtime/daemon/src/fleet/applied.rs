@@ -18,7 +18,6 @@ use wire::{CellId, Directory, PublicKey, RelayId};
 use super::hosts::{self, Host};
 use super::record::{Defaults, Record};
 use super::{at_address, folder, with_key};
-use crate::config::DIRECTORY_FILE;
 use crate::document::{self, Document};
 use crate::publish::{Edition, preamble};
 use crate::{Listing, Problem};
@@ -172,11 +171,16 @@ impl Line {
 }
 
 impl Applied {
+    /// That of a list with these `lines`. If it `is_whole` it had no others, and `link` is what `--link-mbps` said.
+    pub fn of(lines: Vec<Line>, is_whole: bool, link: Option<Word>) -> Self {
+        Self { lines, is_whole, link, ..Self::default() }
+    }
+
     /// That of the fleet in `out`, whose directory has this `listing` and `record`.
     pub fn read(out: &Path, listing: &Listing, record: &Record) -> Result<Self, Problem> {
         match Self::stored(out)? {
             Some(this) => Ok(this),
-            None if record.options.is_none() => Ok(Self::of_an_earlier_version(out, &listing.directory)),
+            None if record.options.is_none() => Ok(super::older_folders::applied(out, &listing.directory)),
             // Nothing shows that a folder's limits are newer than the record's, so they lower none.
             None => Ok(Self {
                 limits: super::cells::limits_within(record, &listing.directory, out),
@@ -190,30 +194,6 @@ impl Applied {
         let damaged = |error| Problem::new(format!("{} is damaged: {error}", path.display()), "delete it");
         let read = || serde_json::from_str(&Document::read(&path)?.text).map_err(damaged);
         path.exists().then(read).transpose()
-    }
-
-    /// Earlier versions made the whole directory from the list, and left a copy in each folder that has a key. Failing
-    /// that, only the folders show which relays had a line.
-    fn of_an_earlier_version(out: &Path, directory: &Directory) -> Self {
-        let folders = || directory.relays().map(|id| (id, folder(out, directory, id)));
-        // A relay that runs from its folder keeps the fleet's newest directory there.
-        let has_run =
-            folders().any(|(_, it)| it.join(DIRECTORY_FILE).with_added_extension("promise").exists());
-        let mut keyed = folders().filter(|(_, it)| !has_run && it.join("relay.key").exists());
-        let line = |id, directory: &Directory| Line::new(&Host::of(directory, id), id, directory);
-        match keyed.find_map(|(_, it)| Listing::read(&it.join(DIRECTORY_FILE)).ok()) {
-            Some(Listing { directory, .. }) => Self {
-                is_whole: true,
-                link: Some(Word::new(directory.link_rate.as_mbps().to_string())),
-                lines: directory.relays().map(|id| line(id, &directory)).collect(),
-                ..Self::default()
-            },
-            None => {
-                let lines = folders().filter(|(_, it)| it.exists()).map(|(id, _)| line(id, directory));
-                let lines = lines.map(|line| Line { words: BTreeMap::new(), ..line }).collect();
-                Self { lines, ..Self::default() }
-            }
-        }
     }
 
     /// Notes the date of the `list`, and refuses one that is older than the last. It would look like an edit.

@@ -300,19 +300,6 @@ pub(super) fn is_one_file(id: CellId, directory: &Directory, out: &Path) -> bool
         || proxies_settings(id, directory, out).any(|it| matches!(it.backend, Backend::Redb { .. }))
 }
 
-/// Has the `new` directory say which cells are files, if an earlier version wrote the `old` one, and returns a note for each.
-pub(super) fn mark_files(old: &Directory, new: &mut Directory, out: &Path) -> Vec<String> {
-    let files = old.cells.keys().filter(|&&id| is_one_file(id, old, out) && new.one_file.insert(id));
-    let note = |id: &CellId| {
-        format!(
-            "Cell {} now says `one_file`, so that new calls have messages while it is down. \
-             Relays of 84367a9 refuse that, so publish it once all are upgraded.",
-            id.0
-        )
-    };
-    files.map(note).collect()
-}
-
 /// A cell's settings, in the folders of those of its proxies that have one.
 fn proxies_settings(id: CellId, directory: &Directory, out: &Path) -> impl Iterator<Item = mailbox::Config> {
     let proxies = directory.cells.get(&id).into_iter().flat_map(|cell| &cell.proxies);

@@ -1,7 +1,6 @@
 //! Gives new sites and relays their numbers, which are never used again, and chooses each site's neighbours.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
 
 use wire::{Directory, RelayId, SiteId, Span};
@@ -11,9 +10,6 @@ use crate::Problem;
 
 /// How far light gets in a millisecond, in a cable 1.5 times as long as the great circle.
 const KM_PER_MS: f64 = 135.5;
-
-/// Where earlier versions noted the id after the highest that a site has had.
-const NEXT_SITE_FILE: &str = "next-site-id";
 
 /// An id for a new relay at `site`, which none of these `directories` has used. The first has the last word on sites.
 /// Relays that an earlier version removed are known by their folders.
@@ -38,7 +34,7 @@ pub(super) fn unused(
 
 /// Tokens and LSAs may still name a removed site, so its id is reused last.
 fn unused_site(directories: &[(&Directory, &Record)], out: &Path) -> Option<SiteId> {
-    let noted = fs::read_to_string(out.join(NEXT_SITE_FILE)).ok().and_then(|text| text.trim().parse().ok());
+    let noted = super::older_folders::next_site(out);
     let used =
         directories.iter().flat_map(|(it, record)| it.sites.keys().copied().chain(record.used_sites()));
     let next = used.max().map_or(0, |last| last.0.wrapping_add(1)).max(noted.unwrap_or(0));

@@ -1,7 +1,7 @@
 //! What the directory records for the commands alone: removed relays, the fleet's options, and its cells' stores.
 //!
-//! It is TOML in the comments of the [preamble](crate::publish::preamble), since a relay of an earlier version refuses a
-//! key that it does not know.
+//! It is TOML in the comments of the [preamble](crate::publish::preamble), since a relay refuses a key that it does not
+//! know, and the commands may be upgraded first.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -11,10 +11,10 @@ use mailbox::Limits;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Directory, PublicKey, Rate, SiteId};
 
-use super::{Options, folder};
+use super::Options;
 use crate::admin::fingerprints;
 use crate::publish::{Edition, preamble};
-use crate::{Config, Listing, Problem, secrets};
+use crate::{Listing, Problem, secrets};
 
 pub(super) const MAKE_A_NEW_KEY: &str = "delete the host's relay.key, and let it join with a new one";
 
@@ -117,20 +117,8 @@ impl Record {
     }
 
     /// The fleet's options. If they were never recorded, they are those that its relays were written with.
-    pub fn defaults(&self, Listing { directory, admin }: &Listing, out: &Path) -> Defaults {
-        self.options.clone().unwrap_or_else(|| {
-            let config = |id| Config::read(&folder(out, directory, id).join("relay.toml")).ok();
-            let Some(config) = directory.relays().find_map(config) else {
-                let is_far = |&id| directory.member(id).is_some_and(|it| !it.address.ip().is_loopback());
-                return Defaults { open_admin: admin.keys().any(is_far), ..Defaults::default() };
-            };
-            Defaults {
-                open_admin: config.admin.token_file.is_some(),
-                turn: config.turn.is_some(),
-                state: config.directory.parent().filter(|it| *it != Path::new("")).map(Into::into),
-                ..Defaults::default()
-            }
-        })
+    pub fn defaults(&self, listing: &Listing, out: &Path) -> Defaults {
+        self.options.clone().unwrap_or_else(|| super::older_folders::defaults(listing, out))
     }
 }
 
