@@ -36,7 +36,6 @@ pub struct Status {
     #[serde(default)]
     pub missing: Missing,
     /// In an announcement, when its sender began to doubt its directory. A reply repeats that, and so shows that it is later.
-    /// Older programs send none.
     #[serde(default)]
     pub asked: Option<Instant>,
 }

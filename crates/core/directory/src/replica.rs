@@ -326,11 +326,11 @@ impl Replica {
         match message {
             Message::Announce(status) => {
                 let asked = status.asked;
-                self.handle_status(from, status, asked.is_none());
+                self.handle_status(from, status, false);
                 self.send(from, &Message::Reply(Status { asked, ..self.told_status(now) }));
             }
             Message::Reply(status) => {
-                let is_fresh = status.asked.is_none() || status.asked == self.doubted;
+                let is_fresh = status.asked == self.doubted;
                 self.handle_status(from, status, is_fresh)
             }
             Message::Want(names) => {

@@ -14,25 +14,13 @@ pub struct Rogue {
     pub access: Option<Peer>,
     /// Every payload that has come.
     pub heard: Vec<Vec<u8>>,
-    /// Which callers' greetings it answers.
-    pub accepts: fn(&[u8]) -> bool,
-    /// How many it has not answered.
-    pub refused: usize,
     pub(crate) now: Instant,
     pub(crate) epoch: Epoch,
 }
 
 impl Rogue {
     pub(crate) fn new(now: Instant, endpoint: Endpoint, access: Option<Peer>, incarnation: u32) -> Self {
-        Self {
-            endpoint,
-            access,
-            heard: Vec::new(),
-            accepts: |_| true,
-            refused: 0,
-            now,
-            epoch: Epoch { incarnation, moves: 0 },
-        }
+        Self { endpoint, access, heard: Vec::new(), now, epoch: Epoch { incarnation, moves: 0 } }
     }
 
     pub(crate) fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
@@ -44,10 +32,7 @@ impl Rogue {
     pub(crate) fn advance(&mut self, now: Instant, out: &mut Outbox) {
         self.endpoint.advance(now, out);
         while let Some(event) = self.endpoint.poll_event() {
-            let Event::Greeted { id, greeting } = event else { continue };
-            if !(self.accepts)(&greeting) {
-                self.refused += 1;
-            } else {
+            if let Event::Greeted { id, .. } = event {
                 self.endpoint.accept(now, id);
                 self.access = Some(Peer::Access(id));
             }

@@ -359,7 +359,6 @@ fn a_ticket_is_dated_by_the_clock_of_its_writer() {
     }
 }
 
-/// A relay of an earlier version can't read a greeting that has one.
 #[test]
 fn the_removal_of_another_issuer_draws_no_voucher() {
     let mut world = three_sites(100.0);
@@ -482,30 +481,6 @@ fn known_issue_the_ticket_of_a_party_that_was_offline_at_a_step_of_the_clocks_ha
             assert!(is_whole, "an admitted call was degraded");
         }
     }
-}
-
-/// A relay of an earlier version can read only a greeting that has no voucher.
-#[test]
-#[should_panic(expected = "it is greeted without a voucher")]
-fn known_issue_a_party_with_a_voucher_is_slow_to_reach_an_earlier_relay() {
-    let (mut world, edge) = (World::new(attack::directory(&[1], 100.0)), attack::relay(0, 0));
-    let call = world.call(VideoRate::NONE, [0, 0]);
-    remove_issuer(&mut world);
-    world.kill(call[1]);
-    world.kill(address(edge));
-    world.run(Span::from_secs(3));
-    let earlier = world.pose(edge, &attack::identity(edge));
-    world.rogue(earlier).accepts = |greeting| wire::access::Greeting::parse(greeting).voucher.is_none();
-    let mut tenths = 0;
-    while world.rogue(earlier).access.is_none() {
-        world.run(ms(100));
-        tenths += 1;
-        assert!(tenths < 300, "it never came");
-    }
-    assert!(
-        world.rogue(earlier).refused == 0,
-        "it is greeted without a voucher, and not after {tenths}00 ms"
-    );
 }
 
 #[test]

@@ -270,7 +270,7 @@ fn a_join_follows_the_fleets_record_and_lists_no_host_that_it_can_not_furnish() 
     assert!(config.turn.is_some() && config.mailbox[0].store.limits.retention_s == 86_400);
 }
 
-/// As when a command of an earlier version has published last.
+/// As in a directory that `857a11e` published, which kept no record.
 fn remove_a_host_and_drop_the_record() -> (Deployment, String) {
     let fleet = start(&["london", "paris", "rome"]);
     let line = format!("{} london", ipv4());
@@ -283,16 +283,6 @@ fn remove_a_host_and_drop_the_record() -> (Deployment, String) {
     fleet.admin("london/0").publish(&signed.file()).unwrap().unwrap();
     eventually("it is in force", || fleet.names().iter().all(|it| in_force(&fleet, it) == signed.file()));
     (fleet, line)
-}
-
-#[test]
-#[should_panic(expected = "a removed key stays out")]
-fn known_issue_a_removed_host_that_has_kept_only_its_key_joins_once_the_record_is_gone() {
-    let (fleet, line) = remove_a_host_and_drop_the_record();
-    let home = fleet.folder.path().join("bare");
-    fs::create_dir(&home).unwrap();
-    fs::copy(fleet.folder.path().join("stolen/relay.key"), home.join("relay.key")).unwrap();
-    assert!(!join(&fleet, "bare", &line).status.success(), "a removed key stays out");
 }
 
 #[test]

@@ -317,31 +317,6 @@ fn no_later_command_vouches_for_a_relay_that_was_overruled() {
     }
 }
 
-/// In a fleet that an earlier version founded, it may be of that version, and have no lease.
-#[test]
-fn a_silent_relay_is_vouched_for_only_once_every_voter_has_been_seen_to_vote() {
-    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
-    let path = fleet.shared("directory.toml");
-    let text = fs::read_to_string(&path).unwrap();
-    assert!(text.contains("# fleet.voters."));
-    fs::write(&path, String::from_iter(text.split_inclusive('\n').filter(|it| !it.starts_with("# fleet."))))
-        .unwrap();
-    daemon::publish::sign(&path, None).unwrap();
-    fleet.names().iter().for_each(|it| _ = fs::copy(&path, fleet.file(it, "directory.toml")).unwrap());
-    fleet.start();
-    fleet.stop("rome/0", SIGKILL);
-    let said = fleet.run("deny --user eve");
-    assert!(said.contains("NOT in force"), "{said}");
-
-    fleet.start();
-    eventually("all have voted", || {
-        fleet.attempt("publish").status.success() && in_force(&fleet, "london/0").contains("# fleet.voters.")
-    });
-    fleet.stop("rome/0", SIGKILL);
-    let said = fleet.run("deny --user mallory");
-    assert!(said.contains("start no calls") && !said.contains("NOT in force"), "{said}");
-}
-
 #[test]
 fn a_relay_whose_directory_is_deleted_stores_it_again() {
     let fleet = start(&["london"]);
@@ -361,29 +336,6 @@ fn a_denial_reaches_relays_that_the_operators_file_has_yet_to_move() {
     assert!(!fleet.attempt("publish").status.success(), "the old hosts have voted for the new ones");
     fleet.run("deny --user eve");
     eventually("it is in force", || denies(london.directory(Default::default()).unwrap().unwrap(), "eve"));
-}
-
-/// It is of a version that knows neither ballots nor leases, and has refused the directory.
-#[test]
-fn a_denial_fails_while_a_relay_that_can_not_vote_shows_an_older_directory() {
-    let mut fleet = start(&["london", "paris", "rome"]);
-    let shown = std::sync::Arc::new(std::sync::Mutex::new(in_force(&fleet, "rome/0")));
-    fleet.stop("rome/0", SIGKILL);
-    let server = tiny_http::Server::http(fleet.url("rome/0").trim_start_matches("http://")).unwrap();
-    let served = shown.clone();
-    std::thread::spawn(move || {
-        for request in server.incoming_requests() {
-            let is_known = (request.method(), request.url()) == (&tiny_http::Method::Get, "/v1/directory");
-            let response = tiny_http::Response::from_string(&*served.lock().unwrap());
-            request.respond(response.with_status_code(if is_known { 200 } else { 404 })).ok();
-        }
-    });
-    let denied = fleet.attempt("deny --user eve");
-    let said = String::from_utf8_lossy(&denied.stderr);
-    assert!(!denied.status.success() && said.contains("NOT"), "{said}");
-
-    *shown.lock().unwrap() = in_force(&fleet, "london/0");
-    assert!(!fleet.run("deny --user eve").contains("not reached"));
 }
 
 #[test]

@@ -90,6 +90,6 @@ fn the_cell_of_each_release_gets_a_new_proxy_from_its_authority() {
             )
         });
         assert!(old == new && old.0.len() == 1, "{commit}");
-        fleet.run("store --check --config fleet/store-0-0/store.toml");
+        assert!(mailbox::store::Config::read(&fleet.shared("store-0-0/store.toml")).unwrap().tls.is_some());
     }
 }

@@ -126,12 +126,6 @@ impl Client {
         self.read(self.dress(self.agent.post(url)).content_type("application/json").send(body))
     }
 
-    /// Whether the relay is of a version that has no path for ballots. Later ones object only to the method.
-    pub(crate) fn predates_ballots(&self) -> bool {
-        let status = self.get("/v1/directory/vote").call().map(|response| response.status());
-        matches!(status, Ok(StatusCode::NOT_FOUND | StatusCode::UNAUTHORIZED))
-    }
-
     /// Gives the relay a directory to spread. The outer error is that it gave no verdict, and the inner its refusal.
     pub fn publish(&self, file: &str) -> Result<Result<(), Problem>, Problem> {
         self.put_directory(file, "")

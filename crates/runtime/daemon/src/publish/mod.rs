@@ -75,7 +75,7 @@ pub struct Confirmed {
 pub struct Unreached {
     /// Those that start no calls until they have it.
     pub voters: usize,
-    /// Those that were overruled, now or earlier, or are not known to have voted. They may keep a lease, or need none.
+    /// Those that are no voters, or were overruled. They may keep a lease by a directory of their own.
     pub others: usize,
 }
 

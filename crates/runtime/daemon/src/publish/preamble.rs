@@ -21,8 +21,7 @@ const RECORD: &str = "# fleet.";
 /// What those keys begin with. Any other such line is an operator's comment, as on the file `fleet.key`.
 const RECORD_TABLES: [&str; 5] = ["cell", "former_publisher", "options", "removed", "voters"];
 
-/// The record's key for the fact that no voter is left from before there were ballots and leases. It sorts last, so earlier
-/// commands take it for a comment after the preamble.
+/// The record's key for the fact that every voter keeps a lease. All do, but the commands of `61ee3f41` look for it.
 const HAVE_LEASES: &str = "voters.have_leases";
 
 /// Only the operator's file has such lines. Each names a directory that has an amendment which was also made in the file.
@@ -83,12 +82,7 @@ pub(crate) fn removals(old: &Directory, new: &Directory) -> Vec<(String, String)
     old.relays().filter_map(|id| entry(old, id).filter(|it| entry(new, id).as_ref() != Some(it))).collect()
 }
 
-/// Whether the record in `file` says that every voter keeps a lease.
-pub(super) fn voters_have_leases(file: &str) -> bool {
-    record(file).get(HAVE_LEASES).is_some_and(|it| it == "true")
-}
-
-/// The `file`, with a record that says so.
+/// The `file`, with [`HAVE_LEASES`] in its record.
 pub(crate) fn with_leases(file: &str) -> String {
     with_record(file, [(HAVE_LEASES.into(), "true".into())])
 }

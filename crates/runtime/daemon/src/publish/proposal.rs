@@ -1,7 +1,7 @@
 //! One attempt to replace the fleet's directory: learn the newest, get promises, publish, and wait for disks.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -138,10 +138,7 @@ impl<'a> Proposal<'a> {
                 && voters.present.iter().all(|id| is_listed(&newest, id))
                 && self.change.amendment.is_none();
         let mut next = self.noting_the_former_key(if demotes { newest.clone() } else { next }, &newest);
-        // A relay that can vote also keeps a lease, and none becomes a voter from now on without voting.
-        if voters.all().iter().all(|id| votes.cast.contains_key(id)) {
-            next.file = preamble::with_leases(&next.file);
-        }
+        next.file = preamble::with_leases(&next.file);
         let signed = self.sign([&newest, &next], &voters, known, rival);
         let (version, answered) = (signed.version(), self.urls.of(&votes));
         let ballot = Ballot::new(version, &self.publisher);
@@ -256,10 +253,7 @@ impl<'a> Proposal<'a> {
             let leases_end = old.max(new) + relay::CHANGE_OF_LEADER + LEASE;
             match self.outwait_leases(signed, &running, &answered, voters, leases_end.into()) {
                 Ok(unreached) => {
-                    let mut voted = if overrules { BTreeSet::new() } else { newest.voters().all() };
-                    if !preamble::voters_have_leases(&newest.file) {
-                        voted.retain(|id| votes.cast.contains_key(id));
-                    }
+                    let voted = if overrules { BTreeSet::new() } else { newest.voters().all() };
                     let voters = unreached.intersection(&voted).count();
                     confirmed.unreached = Unreached { voters, others: unreached.len() - voters };
                 }
@@ -517,17 +511,12 @@ impl<'a> Proposal<'a> {
         loop {
             let is_last = began.elapsed() >= leases_end;
             let votes = answered.ask(&ballot, self.timeout());
-            let mut unreached = running - &votes.iter().filter(|it| has_it(it)).map(|it| it.relay).collect();
-            // A relay that is too old to vote has no lease either.
-            let silent = unreached.iter().filter(|it| is_last && !votes.cast.contains_key(it));
-            let shown = self.shown_without_a_vote(silent.copied());
-            unreached.retain(|relay| shown.get(relay).is_none_or(|&it| it < version));
+            let unreached = running - &votes.iter().filter(|it| has_it(it)).map(|it| it.relay).collect();
             // The others have had their time to hear of it only if most voters have had it all along.
             let is_known = votes.short_of_quorum(voters, has_it).is_none();
-            // In an earlier version, a relay that has it and can't read it keeps its lease.
-            let is_refused = votes.count(running, |it| it.has_caught_up && it.held >= version && !has_it(it))
-                > 0
-                || shown.values().any(|&it| it < version);
+            // One that holds it and can't read it starts no calls, but the operator must hear of that.
+            let is_refused =
+                votes.count(running, |it| it.has_caught_up && it.held >= version && !has_it(it)) > 0;
             if unreached.is_empty() || is_last && is_known && !is_refused {
                 return Ok(unreached);
             }
@@ -547,19 +536,6 @@ impl<'a> Proposal<'a> {
             }
             sleep(POLL.max(began.elapsed() / 8));
         }
-    }
-
-    /// The directory in force at each of the `relays` that is too old to vote. One that it does not show counts as none.
-    fn shown_without_a_vote(&self, relays: impl Iterator<Item = RelayId>) -> BTreeMap<RelayId, Version> {
-        let timeout = self.timeout();
-        let ask = |(relay, url): (RelayId, &String)| {
-            let client =
-                Some(Client::new(url, None).with_timeout(timeout)).filter(Client::predates_ballots)?;
-            let file = client.with_timeout(FILE_TIMEOUT).directory(Version::default()).ok().flatten();
-            Some((relay, file.and_then(|it| Some(Head::split(&it).0?.version)).unwrap_or_default()))
-        };
-        let urls = relays.filter_map(|relay| Some((relay, self.urls.listed.get(&relay)?)));
-        in_parallel(urls.collect(), ask).into_iter().flatten().collect()
     }
 }
 
