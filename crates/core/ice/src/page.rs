@@ -51,6 +51,15 @@ impl Agent {
         self.sessions[self.sessions.of(leg)?].election.lead()
     }
 
+    /// Whether its [`Self::lead`] is stale: that names this relay, which is not the edge, or an edge that has not answered
+    /// a whole round of offers.
+    pub fn has_no_edge(&self, leg: Leg) -> bool {
+        self.sessions.of(leg).map(|slot| &self.sessions[slot].election).is_some_and(|election| {
+            let names_me = election.lead().is_some_and(|lead| lead.edge == self.shared.me);
+            election.offers_in_vain() || names_me && !election.is_edge()
+        })
+    }
+
     /// Whether this relay is a candidate for the party, or its edge.
     pub fn has_session(&self, leg: Leg) -> bool {
         self.sessions.of(leg).is_some()
@@ -73,7 +82,11 @@ impl Agent {
             .of(claims.leg)
             .unwrap_or_else(|| self.sessions.insert(now, |slot| Session::new(now, slot, claims, key())));
         self.with(Some(slot), |session, shared| {
-            (session.wanted, session.is_standing_by) = (now, true);
+            // An edge's session lasts only while the party itself is heard, or a page could keep an ended call admitted.
+            if !session.election.is_edge() {
+                session.wanted = now;
+            }
+            session.is_standing_by = true;
             session.stand_by(now, shared);
         });
     }

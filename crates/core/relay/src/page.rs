@@ -75,14 +75,23 @@ impl Relay {
         self.parts.webrtc.agent.let_wait(now, leg, until);
     }
 
-    /// Notes the good `token` that a page has shown. If its call is admitted, the relay will vouch for it. It also
-    /// gives the page a voucher to keep, since all the relays that know of the call may restart together.
+    /// Notes the good `token` that a page has shown. If its call is admitted, the relay will vouch for it.
+    ///
+    /// The edge that carries the call also gives the page a voucher to keep, since all the relays that know of the call may
+    /// restart together. A standby gives none, since it is not told when the call ends.
     pub fn note_page_token(&mut self, now: Instant, leg: Leg, token: &[u8]) -> Option<Voucher> {
-        let lead = self.parts.webrtc.agent.lead(leg)?;
-        matches!(lead.admission, Admission::Admitted(..)).then(|| {
-            self.edge.note_page(now, leg, token);
-            self.edge.page_voucher(now, token)
-        })
+        let lead = self.current_lead(leg).filter(|lead| matches!(lead.admission, Admission::Admitted(..)))?;
+        let is_edge = lead.edge == self.parts.view.me;
+        self.edge.note_page(now, leg, token);
+        is_edge.then(|| self.edge.page_voucher(now, token))
+    }
+
+    /// What the edge of `leg` last said, unless it has stopped answering and nobody has taken over.
+    fn current_lead(&self, leg: Leg) -> Option<&ice::Lead> {
+        let agent = &self.parts.webrtc.agent;
+        agent
+            .lead(leg)
+            .filter(|lead| matches!(lead.admission, Admission::Refused(_)) || !agent.has_no_edge(leg))
     }
 
     /// Whether a relay of this fleet gave that `voucher` for a page's `token`, no longer ago than a ticket lasts.
@@ -111,7 +120,7 @@ impl Relay {
     /// Where the call of `leg` stands.
     pub fn page_status(&self, now: Instant, leg: Leg) -> PageStatus {
         let status = PageStatus { is_cut_off: self.isolation.is_cut_off(), ..PageStatus::default() };
-        let Some(lead) = self.parts.webrtc.agent.lead(leg) else { return status };
+        let Some(lead) = self.current_lead(leg) else { return status };
         match lead.admission {
             Admission::Waiting => status,
             Admission::Refused(refusal) => PageStatus { refusal: Some(refusal), ..status },

@@ -9,6 +9,7 @@ mod clock;
 mod config;
 mod document;
 pub mod fleet;
+mod hang_ups;
 mod lanes;
 mod listing;
 mod log;

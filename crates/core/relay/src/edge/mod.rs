@@ -57,7 +57,7 @@ mod startup_copies;
 mod stretch_end;
 mod succession;
 mod ticket;
-mod vouching;
+pub(crate) mod vouching;
 mod way_back;
 mod webrtc;
 

@@ -5,7 +5,8 @@
 //! token on each new socket, and is treated alike. It may have only one socket, so its edge also tells its other candidates.
 //!
 //! Those edges may all restart, or give a silent caller up. So they also give it a voucher, to show with its token.
-//! That outlasts a hang-up, so the caller's edges remember those. The token then only opens the mailbox, like an expired one.
+//! That outlasts a hang-up, so the caller's edges remember those, also on disk. The token then only opens the mailbox, like an
+//! expired one.
 //!
 //! A stolen relay can vouch for anything, so the token must also bear the signature of a former issuer.
 
@@ -51,6 +52,14 @@ impl TokenDigest {
     }
 }
 
+/// A hang-up that must be remembered across a restart, since its voucher is still good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HangUp {
+    token: TokenDigest,
+    /// In seconds since 1970.
+    date: u64,
+}
+
 /// The tokens that this relay has asked about, and those that were vouched for; each until when.
 #[derive(Default)]
 pub(super) struct Vouched {
@@ -60,6 +69,8 @@ pub(super) struct Vouched {
     pages: BTreeMap<Leg, (TokenDigest, Instant)>,
     /// The tokens whose holders have hung up, and the date of that.
     ended: BTreeMap<TokenDigest, (u64, Instant)>,
+    /// Whether those have changed since the shell last took them.
+    has_unsaved: bool,
     next_sweep: Instant,
 }
 
@@ -96,6 +107,7 @@ impl Vouched {
     fn note_ended(&mut self, now: Instant, token: TokenDigest, date: u64) {
         if self.ended.get(&token).map_or(self.ended.len() < MOST_ENDED, |&(known, _)| known <= date) {
             self.ended.insert(token, (date, now + ENDED_FOR));
+            self.has_unsaved = true;
         }
     }
 
@@ -169,6 +181,25 @@ fn other_edges(
 ) -> BTreeSet<RelayId> {
     let homes = homes.into_iter().filter(|it| directory.sites.contains_key(it));
     homes.flat_map(|home| directory.edges_for(home, leg.call)).filter(|&edge| edge != me).collect()
+}
+
+impl crate::Relay {
+    /// All the hang-ups that it remembers, if there are new ones since the last call. The shell saves them.
+    pub fn take_hang_ups(&mut self) -> Option<Vec<HangUp>> {
+        let Vouched { ended, has_unsaved, .. } = &mut self.edge.edge_state.vouched;
+        std::mem::take(has_unsaved)
+            .then(|| ended.iter().map(|(&token, &(date, _))| HangUp { token, date }).collect())
+    }
+
+    /// Takes up those that an earlier run has `saved`, unless their vouchers have run out.
+    pub fn restore_hang_ups(&mut self, now: Instant, saved: &[HangUp]) {
+        let today = self.edge.wall_clock().unix_time(now);
+        for it in
+            saved.iter().filter(|it| today.saturating_sub(it.date) <= ENDED_FOR.0 / Span::from_secs(1).0)
+        {
+            self.edge.on_ended(now, it.token, it.date);
+        }
+    }
 }
 
 impl Edge {

@@ -165,6 +165,31 @@ fn edges_vouch_for_the_token_of_a_page_only_if_its_call_is_admitted() {
     assert!(is_vouched_for(&mut world, &admitted, &admitted.token));
 }
 
+/// A page goes on asking every candidate for its status, and to stand by, after both browsers have gone.
+#[test]
+fn only_the_edge_gives_a_page_a_voucher_and_no_standby_outlasts_the_call() {
+    let mut world = three_sites(100.0);
+    let ([page, _], parties) = call(&mut world, VideoRate::NONE);
+    let claims = wire::Claims::peek(&page.token).unwrap();
+    let ask_for = |world: &mut World, seconds| {
+        let mut totals = (0, 0);
+        for _ in 0..seconds {
+            world.run(Span::from_secs(1));
+            totals = (0, 0);
+            for edge in &page.edges {
+                let (now, relay) = (world.now, world.relay(edge.id));
+                relay.stand_by_for_page(now, &claims);
+                totals.0 += relay.note_page_token(now, claims.leg(), page.token.as_bytes()).iter().count();
+                totals.1 += usize::from(relay.page_status(now, claims.leg()).is_admitted);
+            }
+        }
+        totals
+    };
+    assert_eq!(ask_for(&mut world, 20), (1, page.edges.len()));
+    parties.into_iter().for_each(|it| world.kill(it));
+    assert_eq!(ask_for(&mut world, 100), (0, 0));
+}
+
 /// A page in Chromium has one socket, at its edge. Each relay that it turns to is restarted in its turn.
 #[test]
 fn the_token_of_a_page_outlives_the_only_relay_that_it_was_shown_to() {
@@ -449,13 +474,24 @@ fn parties_that_resume_in_vain_are_told_that_they_are_refused() {
     }
 }
 
+/// Restarts every relay, with the hang-ups that it has saved if it `has_its_disk`.
+fn restart_all(world: &mut World, has_its_disk: bool) {
+    for id in relays(world) {
+        let (saved, now) = (world.relay(id).take_hang_ups().filter(|_| has_its_disk), world.now);
+        world.start(id);
+        world.relay(id).restore_hang_ups(now, &saved.unwrap_or_default());
+    }
+}
+
 #[test]
-#[should_panic(expected = "its tokens are void")]
-fn known_issue_it_does_if_every_relay_has_restarted_since() {
-    assert!(
-        !is_revived(75, |world, _| relays(world).into_iter().for_each(|it| world.start(it))),
-        "its tokens are void"
-    );
+fn nor_does_it_if_every_relay_has_restarted_since() {
+    assert!(!is_revived(75, |world, _| restart_all(world, true)), "its tokens are void");
+}
+
+#[test]
+fn relays_that_have_also_lost_their_disks_take_it_for_five_minutes_at_most() {
+    assert!(is_revived(75, |world, _| restart_all(world, false)));
+    assert!(!is_revived(305, |world, _| restart_all(world, false)));
 }
 
 #[test]
