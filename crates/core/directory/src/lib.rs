@@ -26,5 +26,5 @@ pub use message::{Message, Stage, Status};
 pub use pieces::Hash;
 pub use replica::{Counters, Event, PAUSE, Replica, time_to_announce};
 pub use signed::Signed;
-pub use vote::{Ballot, Vote};
+pub use vote::{Ballot, Fingerprints, Vote};
 pub use voters::{Missing, Voters};

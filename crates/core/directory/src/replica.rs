@@ -14,7 +14,7 @@ use wire::{Advertised, Bucket, Instant, PublicKey, Rate, RelayId, Span};
 use crate::fetch::Fetch;
 use crate::peer::Peer;
 use crate::pieces::MAX_PIECE;
-use crate::{Ballot, Message, Missing, Signed, Stage, Status, Version, Vote, Voters};
+use crate::{Ballot, Fingerprints, Message, Missing, Signed, Stage, Status, Version, Vote, Voters};
 
 /// The rate at which a replica asks for pieces, and its burst. The largest directories take under a second.
 const FETCH_RATE: Rate = Rate::from_kbps(32_000);
@@ -115,6 +115,7 @@ pub struct Replica {
     kept: Version,
     promised: Ballot,
     stored_promise: Version,
+    secrets: Fingerprints,
     fetch: Option<Fetch>,
     fetch_pace: Bucket,
     /// The bytes in which the directory differs from the one before, which is what a neighbour is likely to fetch.
@@ -149,6 +150,7 @@ impl Replica {
             in_force: Version::default(),
             kept: Version::default(),
             stored_promise: Version::default(),
+            secrets: Fingerprints::new(),
             promised: Ballot::default(),
             fetch,
             fetch_pace,
@@ -245,6 +247,11 @@ impl Replica {
         self.stored_promise = version;
     }
 
+    /// Sets the fingerprints that its votes carry.
+    pub fn set_secrets(&mut self, secrets: Fingerprints) {
+        self.secrets = secrets;
+    }
+
     /// Notes the directory that is both in force and on disk.
     pub fn set_kept(&mut self, version: Version) {
         self.kept = version;
@@ -272,6 +279,7 @@ impl Replica {
             promised: self.promised.clone(),
             stored_promise: self.stored_promise.max(self.kept),
             in_force: self.in_force,
+            secrets: self.secrets.clone(),
         })
     }
 

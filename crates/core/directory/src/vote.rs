@@ -5,6 +5,8 @@
 //! most have it on disk and have promised nothing newer. The two sets overlap, so whoever publishes a newer one has been
 //! told of it. A relay that restarts learns the promises again as it catches up.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use wire::{Identity, PublicKey, RelayId};
 
@@ -35,6 +37,9 @@ fn statement(Version { serial, digest }: Version) -> Vec<u8> {
     [b"meshline ballot", &serial.to_be_bytes()[..], &digest].concat()
 }
 
+/// Fingerprints of secrets, by the name of their file in the operator's folder.
+pub type Fingerprints = BTreeMap<String, Vec<String>>;
+
 /// A relay's answer to a [`Ballot`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
@@ -54,6 +59,9 @@ pub struct Vote {
     /// The newest directory that is in force, whether or not it is on its disk.
     #[serde(default)]
     pub in_force: Version,
+    /// Which secrets it has. A relay of `61ee3f41` names none.
+    #[serde(default)]
+    pub secrets: Fingerprints,
 }
 
 impl Vote {

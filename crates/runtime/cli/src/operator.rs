@@ -1,16 +1,13 @@
 //! What `status`, `route`, `trace` and `dashboard` share: finding a fleet, and showing a path.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use daemon::admin::{Client, Console, Report};
-use daemon::{Listing, Problem};
+use daemon::Problem;
+use daemon::admin::Console;
 use relay::{Hop, LinkStatus};
-use wire::{RelayId, SiteId};
+use wire::SiteId;
 
 use crate::arguments::USUAL_DIRECTORY;
-
-type Reports = BTreeMap<RelayId, Result<Report, Problem>>;
 
 #[derive(clap::Args)]
 pub struct Whereabouts {
@@ -30,17 +27,43 @@ impl Whereabouts {
         self.dir.as_ref().map_or(self.directory.clone(), |lab| lab.join("directory.toml"))
     }
 
+    /// The fleet, by its own directory if the file is behind. Also says whether it is known to lack no relay.
+    fn current_console(&self) -> Result<(Console, bool), Problem> {
+        let path = self.directory();
+        let mut console = Console::open(&path, self.token_file.as_deref())?;
+        let outcome = console.catch_up(&path);
+        match &outcome {
+            Ok(false) => {}
+            Ok(true) => eprintln!("{} is behind, so this goes by the fleet's directory.", path.display()),
+            Err(problem) => eprintln!("{}", problem.in_full()),
+        }
+        name_the_moved(&console);
+        Ok((console, outcome.is_ok()))
+    }
+
     pub fn console(&self) -> Result<Console, Problem> {
-        Console::open(&self.directory(), self.token_file.as_deref())
+        self.current_console().map(|(console, _)| console)
     }
 
     /// That of the fleet whose directory is this `file`, with the relays at these `tunnels`.
     pub fn console_of(&self, file: String, tunnels: &[String]) -> Result<Console, Problem> {
-        let secret = Console::secret(&self.directory(), self.token_file.as_deref())?;
-        let listing =
-            Listing::parse(self.directory(), file)?.with_urls_of(&Listing::read(&self.directory())?);
-        Ok(Console::through(tunnels, listing, secret))
+        Console::after_publishing(&self.directory(), file, tunnels, self.token_file.as_deref())
+            .inspect(name_the_moved)
     }
+}
+
+fn name_the_moved(console: &Console) {
+    for &relay in &console.moved {
+        eprintln!("{}: {}", console.listing.directory.relay_name(relay), has_moved().in_full());
+    }
+}
+
+/// Why a relay in [`Console::moved`] is not asked.
+pub fn has_moved() -> Problem {
+    Problem::new(
+        "the fleet's directory gives it another admin URL, so it is sent no token",
+        "fetch a relay's /v1/directory, and check that URL",
+    )
 }
 
 /// A fleet to report on.
@@ -58,22 +81,9 @@ impl Fleet {
         self.whereabouts.console()
     }
 
-    /// The reports of the relays at the sites with these `names`, or of all. If the file lacks relays, the `console` is
-    /// given the fleet's directory. Also says whether it is known to lack none.
-    pub fn reports(&self, console: &mut Console, names: &[String]) -> Result<(Reports, bool), Problem> {
-        let (path, reports) =
-            (self.whereabouts.directory(), console.ask_all(&sites(console, names)?, Client::status));
-        match console.catch_up(&path, &reports) {
-            Ok(false) => Ok((reports, true)),
-            Ok(true) => {
-                eprintln!("{} is behind, so this goes by the fleet's directory.", path.display());
-                Ok((console.ask_all(&sites(console, names)?, Client::status), true))
-            }
-            Err(problem) => {
-                eprintln!("{}", problem.in_full());
-                Ok((reports, false))
-            }
-        }
+    /// The same, and whether it is known to lack no relay.
+    pub fn current_console(&self) -> Result<(Console, bool), Problem> {
+        self.whereabouts.current_console()
     }
 }
 

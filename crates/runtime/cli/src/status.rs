@@ -1,10 +1,10 @@
 //! `meshline status`
 
 use daemon::Problem;
-use daemon::admin::Report;
+use daemon::admin::{Client, Report};
 use serde_json::json;
 
-use crate::operator::{Fleet, sites};
+use crate::operator::{Fleet, has_moved, sites};
 use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
@@ -17,14 +17,20 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let mut console = self.fleet.console()?;
-        let (mut answers, is_whole) = self.fleet.reports(&mut console, &self.sites)?;
+        let (console, is_whole) = self.fleet.current_console()?;
         let (sites, directory) = (sites(&console, &self.sites)?, &console.listing.directory);
-        let unlisted =
-            || Err(Problem::new("its admin API is not listed", "give it an `admin` URL in the directory"));
+        let mut answers = console.ask_all(&sites, Client::status);
+        // A relay may have been configured for a cell that was then dropped from the draft.
+        for report in answers.values_mut().flatten() {
+            report.stores_out.retain(|(cell, _)| directory.cells.contains_key(cell));
+        }
+        let unasked = |id| match console.moved.contains(&id) {
+            true => has_moved(),
+            false => Problem::new("its admin API is not listed", "give it an `admin` URL in the directory"),
+        };
         let relays = directory.relays().filter(|id| sites.is_empty() || sites.contains(&id.site));
         let answers: Vec<_> = relays
-            .map(|id| (directory.relay_name(id), answers.remove(&id).unwrap_or_else(unlisted)))
+            .map(|id| (directory.relay_name(id), answers.remove(&id).unwrap_or_else(|| Err(unasked(id)))))
             .collect();
         let ready = answers
             .iter()

@@ -46,8 +46,7 @@ impl Args {
     }
 
     fn ask_relays(&self, call: &str) -> Outcome {
-        let mut console = self.fleet.console()?;
-        self.fleet.reports(&mut console, &self.site)?;
+        let console = self.fleet.console()?;
         let sites = sites(&console, &self.site)?;
         let mut legs = Vec::new();
         for answer in console.ask_all(&sites, |relay| relay.call(call)).into_values() {

@@ -78,7 +78,7 @@ fn an_old_list_of_hosts_undoes_nothing_and_a_removed_key_and_name_stay_out() {
     let mut fleet = start(&["london", "london", "paris"]);
     copy_the_folder(&fleet, "other");
     let hosts = fs::read_to_string(fleet.folder.path().join("hosts")).unwrap();
-    let stolen = hosts.lines().nth(1).unwrap();
+    let stolen = hosts.lines().filter(|it| !it.starts_with('#')).nth(1).unwrap();
     fs::write(fleet.folder.path().join("theirs"), hosts.replace(stolen, &format!("{} rome", ipv4())))
         .unwrap();
     fleet.run("fleet theirs --out other");

@@ -1,7 +1,6 @@
 //! The changes of docs/operate/runbook.md, made while a call goes on.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -9,6 +8,7 @@ use daemon::secrets;
 use nix::sys::signal::Signal::{SIGHUP, SIGKILL, SIGTERM};
 use wire::{Credential, Identity, Issuer};
 
+use crate::confirming::{edit_hosts, hosts};
 use crate::conversation::Conversation;
 use crate::deployment::{Deployment, PATIENCE, eventually, ipv4};
 
@@ -29,12 +29,11 @@ fn a_site_joins_and_leaves_with_no_signal_and_no_loss() {
     let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
     fleet.start();
     let call = Conversation::start(fleet.mint("london", "paris"));
-    let hosts = fleet.folder.path().join("hosts");
-    let before = fs::read_to_string(&hosts).unwrap();
+    let before = hosts(&fleet);
     let knows_toronto =
         |fleet: &Deployment| ["london/0", "paris/0"].map(|name| fleet.admin(name).route("toronto").is_ok());
 
-    writeln!(File::options().append(true).open(&hosts).unwrap(), "{} toronto", ipv4()).unwrap();
+    edit_hosts(&fleet, |hosts| format!("{hosts}{} toronto\n", ipv4()));
     fleet.run("fleet hosts");
     fleet.run("publish");
     eventually("the others know the new site", || knows_toronto(&fleet) == [true; 2]);
@@ -42,7 +41,7 @@ fn a_site_joins_and_leaves_with_no_signal_and_no_loss() {
     assert_eq!(Conversation::start(fleet.mint("toronto", "london")).finish().lost, 0);
 
     assert!(fleet.stop("toronto/0", SIGTERM));
-    fs::write(&hosts, before).unwrap();
+    edit_hosts(&fleet, |_| before);
     fleet.run("fleet hosts");
     fleet.run("publish");
     eventually("they have forgotten it", || knows_toronto(&fleet) == [false; 2]);
@@ -289,11 +288,10 @@ fn siblings_move_to_the_private_addresses_that_they_are_given() {
     eventually("both run", || !trunks("london/0").is_empty() && !trunks("london/1").is_empty());
     assert_eq!(trunks("london/0")[0].health, "down");
 
-    let hosts = fleet.folder.path().join("hosts");
-    let before = fs::read_to_string(&hosts).unwrap();
+    let before = hosts(&fleet);
     let lines =
         before.lines().zip(private).map(|(line, address)| format!("{line} private={}\n", address.ip()));
-    fs::write(hosts, lines.collect::<String>()).unwrap();
+    edit_hosts(&fleet, |_| lines.collect());
     fleet.run("fleet hosts");
     fleet.names().iter().for_each(|name| drop(fleet.run(&format!("publish --to {}", fleet.url(name)))));
     eventually("they hear each other", || trunks("london/0")[0].health == "good");

@@ -32,9 +32,20 @@ pub fn copy_the_folder(fleet: &Deployment, to: &str) {
     succeed(Command::new("cp").args(["-rT", "fleet", to]).current_dir(&fleet.folder));
 }
 
+/// The line of the list that names its serial, and the hosts' lines.
+fn split_the_list(fleet: &Deployment) -> (String, String) {
+    let text = fs::read_to_string(fleet.folder.path().join("hosts")).unwrap();
+    text.split_inclusive('\n').partition(|line| line.starts_with("# meshline-hosts"))
+}
+
+pub fn hosts(fleet: &Deployment) -> String {
+    split_the_list(fleet).1
+}
+
+/// Edits the hosts' lines, and keeps the serial.
 pub fn edit_hosts(fleet: &Deployment, edit: impl FnOnce(String) -> String) {
-    let hosts = fleet.folder.path().join("hosts");
-    fs::write(&hosts, edit(fs::read_to_string(&hosts).unwrap())).unwrap();
+    let (serial, hosts) = split_the_list(fleet);
+    fs::write(fleet.folder.path().join("hosts"), serial + &edit(hosts)).unwrap();
 }
 
 fn shows(fleet: &Deployment, problem: &str) {

@@ -197,31 +197,47 @@ fn a_new_proxy_gets_limits_that_were_set_only_on_a_running_one() {
     assert_eq!(config(&fleet, "london/2").mailbox[0].store.limits.retention_s, 86_400);
 }
 
-/// Adds a host, puts the list back as it was, and runs the command again.
-fn restore_the_list_alone(keeps_its_date: bool) {
+/// Adds a host, puts the list back as it was typed, and runs the command again. That list names no serial.
+fn restore_the_list_alone(keeps_its_date: bool) -> (usize, String) {
     let fleet = plan(THREE, "");
     edit_hosts(&fleet, |hosts| hosts + "192.0.2.4 rome\n");
     fleet.run("fleet hosts");
-    edit_hosts(&fleet, |_| THREE.into());
+    let path = fleet.folder.path().join("hosts");
+    fs::write(&path, THREE).unwrap();
     if keeps_its_date {
-        fs::File::open(fleet.folder.path().join("hosts"))
-            .unwrap()
-            .set_modified(std::time::UNIX_EPOCH)
-            .unwrap();
+        fs::File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     }
-    run(&fleet, "");
-    assert_eq!(fleet.names().len(), 4, "an old list removes nobody");
+    let said = run(&fleet, "").1;
+    (fleet.names().len(), said)
 }
 
 #[test]
 fn a_list_that_is_older_than_the_last_is_refused() {
-    restore_the_list_alone(true);
+    assert_eq!(restore_the_list_alone(true).0, 4);
+}
+
+/// A program that writes the list afresh removes a host in just this way.
+#[test]
+fn a_list_with_no_serial_and_a_new_date_is_an_edit_whose_changes_are_printed() {
+    let (relays, said) = restore_the_list_alone(false);
+    assert!(relays == 3 && said.contains("Changed:") && said.contains("rome"), "{said}");
 }
 
 #[test]
-#[should_panic(expected = "an old list removes nobody")]
-fn known_issue_an_old_list_with_a_new_date_is_taken_for_an_edit() {
-    restore_the_list_alone(false);
+fn the_serial_is_written_through_a_link_and_keeps_the_lists_permissions() {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+    let fleet = Deployment::empty();
+    let [link, real] = ["hosts", "real"].map(|name| fleet.folder.path().join(name));
+    fs::write(&real, THREE).unwrap();
+    fs::set_permissions(&real, fs::Permissions::from_mode(0o640)).unwrap();
+    symlink(&real, &link).unwrap();
+    (0..2).for_each(|_| _ = fleet.run("fleet hosts"));
+    let text = fs::read_to_string(&real).unwrap();
+    assert!(
+        text.starts_with("# meshline-hosts serial=1 ") && text.split_once('\n').unwrap().1 == THREE,
+        "{text}"
+    );
+    assert!(link.is_symlink() && real.metadata().unwrap().permissions().mode() & 0o777 == 0o640);
 }
 
 fn cells_of(fleet: &Deployment, relay: &str) -> Vec<u32> {

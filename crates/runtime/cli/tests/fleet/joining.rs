@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use nix::sys::signal::Signal::SIGKILL;
 
+use crate::confirming::hosts;
 use crate::conversation::Conversation;
 use crate::deployment::{Deployment, eventually, ipv4};
 
@@ -103,7 +104,7 @@ fn an_old_folder_that_gives_the_only_relay_a_new_key_undoes_no_denial() {
 
     fleet.stop("london/0", SIGKILL);
     fs::remove_file(home.join("relay.key")).unwrap();
-    let (registrar, line) = (Registrar::start(&fleet), fs::read_to_string(fleet.shared("../hosts")).unwrap());
+    let (registrar, line) = (Registrar::start(&fleet), hosts(&fleet));
     let join = format!("{} --replace --out {} {line}", registrar.1, home.display());
     assert!(!fleet.attempt(&join).status.success(), "a directory without the denial was confirmed");
     fleet.spawn("london/0");
@@ -175,7 +176,7 @@ fn a_host_that_replaces_another_is_given_no_key_that_has_since_been_changed() {
             fs::remove_file(fleet.shared(name)).unwrap();
             daemon::secrets::create(&fleet.shared(name)).unwrap()
         });
-    let line = fs::read_to_string(fleet.folder.path().join("hosts")).unwrap();
+    let line = hosts(&fleet);
     let registrar = Registrar::start(&fleet);
     // No relay runs to confirm the directory, so the exit status says nothing.
     assert_eq!(fleet.attempt(&format!("{} --replace --out new {line}", registrar.1)).stdout, b"london/0\n");

@@ -1,8 +1,12 @@
 //! Commands that are run from a folder which has missed a colleague's changes.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+use daemon::admin::Client;
 use daemon::secrets;
+use nix::sys::signal::Signal::SIGKILL;
 
 use crate::confirming::{copy_the_folder, edit_hosts, in_force, start};
 use crate::deployment::{Deployment, eventually, ipv4};
@@ -25,6 +29,7 @@ fn no_host_is_given_a_secret_that_has_been_rotated() {
     copy_the_folder(&fleet, "old");
     files.iter().for_each(|file| rotate(&fleet, file, &["london/0"]));
     fleet.start();
+    fleet.run("publish");
     let registrar = Registrar::with(&fleet, "");
     let join = format!("{} --out new {} paris", registrar.1, ipv4());
     edit_hosts(&fleet, |hosts| format!("{hosts}{} rome\n", ipv4()));
@@ -44,17 +49,86 @@ fn no_host_is_given_a_secret_that_has_been_rotated() {
     fleet.run("fleet hosts");
 }
 
+/// No command has run since the rotation, and the relays are reached only through a tunnel.
 #[test]
-#[should_panic(expected = "it has the present secret")]
-fn known_issue_a_rotation_is_not_noticed_if_no_relay_can_be_asked() {
-    let fleet = Deployment::plan(&["london"], ipv4, "");
+fn a_rotation_is_learnt_from_the_votes() {
+    let fleet = start(&["london", "paris", "rome"]);
+    let mut listing = fleet.listing();
+    let tunnel = std::mem::take(&mut listing.admin).into_values().next().unwrap();
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    fleet.run(&format!("publish --to {tunnel}"));
     copy_the_folder(&fleet, "old");
-    rotate(&fleet, "fleet.key", &["london/0"]);
-    edit_hosts(&fleet, |hosts| format!("{hosts}{} rome\n", ipv4()));
+    rotate(&fleet, "fleet.key", &["london/0", "paris/0"]);
+    let before = fs::read_to_string(fleet.shared("directory.toml")).unwrap();
+    let refuses = |command: &str, file: &str| {
+        let said = fleet.attempt(command);
+        !said.status.success() && String::from_utf8_lossy(&said.stderr).contains(file)
+    };
+
+    // The old file can't know of it, so the new relay's folder is written. It is not published.
+    edit_hosts(&fleet, |hosts| format!("{hosts}{} oslo\n", ipv4()));
     fleet.run("fleet hosts --out old");
-    let [given, present] =
-        ["../old/rome-0/fleet.key", "fleet.key"].map(|it| secrets::read(&fleet.shared(it)).unwrap());
-    assert!(given == present, "it has the present secret");
+    for relay in ["london/0", "paris/0"] {
+        eventually("it has reloaded", || fleet.log(relay).contains("reloaded"));
+    }
+    assert!(refuses(&format!("publish --to {tunnel} --directory old/directory.toml"), "oslo-0/fleet.key"));
+
+    // Any command records the present secret, whichever folder it is run from.
+    fleet.run(&format!("deny --user eve --to {tunnel} --directory old/directory.toml"));
+    let published = Client::new(&tunnel, None).directory(Default::default()).unwrap().unwrap();
+    let secrets = |file: &str| file.lines().find(|it| it.starts_with("# fleet.secret.")).unwrap().to_owned();
+    assert_ne!(secrets(&published), secrets(&before));
+    for folder in ["old", "fleet"] {
+        fs::write(fleet.shared(&format!("../{folder}/directory.toml")), &published).unwrap();
+    }
+    assert!(refuses("fleet hosts --out old", "old/fleet.key"));
+    fleet.run("fleet hosts");
+    fleet.run(&format!("publish --to {tunnel}"));
+}
+
+#[test]
+fn a_join_gives_out_no_secret_that_was_rotated_after_the_last_command() {
+    let fleet = start(&["london"]);
+    fleet.run("publish");
+    let old = fs::read(fleet.shared("fleet.key")).unwrap();
+    rotate(&fleet, "fleet.key", &["london/0"]);
+    eventually("it has reloaded", || fleet.report("london/0").reloads.accepted > 0);
+    let present = fs::read(fleet.shared("fleet.key")).unwrap();
+    let registrar = Registrar::with(&fleet, "");
+    let joins = [old, present].map(|secret| {
+        fs::write(fleet.shared("fleet.key"), secret).unwrap();
+        fleet.attempt(&format!("{} --out new {} paris", registrar.1, ipv4())).status.success()
+    });
+    assert_eq!(joins, [false, true]);
+}
+
+/// Each copy is restored by itself, and gets a new date.
+#[test]
+fn an_old_list_of_hosts_undoes_no_confirmed_change() {
+    let fleet = start(&["london"]);
+    let hosts = fleet.folder.path().join("hosts");
+    let add_a_line = || {
+        edit_hosts(&fleet, |hosts| format!("{hosts}{} rome\n", ipv4()));
+        fleet.run("fleet hosts");
+        fleet.run("publish");
+    };
+    let join = || {
+        let registrar = Registrar::with(&fleet, "");
+        fleet.run(&format!("{} --out new {} paris", registrar.1, ipv4()));
+    };
+    for change in [&add_a_line as &dyn Fn(), &join] {
+        let old = fs::read(&hosts).unwrap();
+        change();
+        let (present, names) = (fs::read(&hosts).unwrap(), fleet.names());
+        fs::write(&hosts, old).unwrap();
+        let said = fleet.attempt("fleet hosts");
+        assert!(
+            String::from_utf8_lossy(&said.stderr).contains("is older than") && fleet.names() == names,
+            "{said:?}"
+        );
+        fs::write(&hosts, present).unwrap();
+        fleet.run("fleet hosts");
+    }
 }
 
 #[test]
@@ -78,6 +152,8 @@ fn the_status_has_the_relays_that_the_file_lacks() {
     let status = || fleet.attempt("status --directory old/directory.toml");
     eventually("it has them", || String::from_utf8(status().stdout).unwrap().contains("rome/0"));
     assert!(!status().status.success());
+    let said = fleet.attempt("status rome --directory old/directory.toml");
+    assert!(String::from_utf8_lossy(&said.stdout).contains("rome/0"), "{said:?}");
 
     // No token is sent to a URL that nothing vouches for.
     fs::remove_file(fleet.shared("../old/publisher.pub")).unwrap();
@@ -99,14 +175,54 @@ fn the_status_shows_a_relay_that_still_takes_an_old_secret() {
     });
 }
 
+/// Listens at `address`, as a host's next owner might, and counts the requests that bear a token.
+fn count_tokens(address: &str) -> Arc<AtomicUsize> {
+    let (server, tokens) = (tiny_http::Server::http(address).unwrap(), Arc::new(AtomicUsize::new(0)));
+    let counter = tokens.clone();
+    std::thread::spawn(move || {
+        for request in server.incoming_requests() {
+            counter.fetch_add(
+                request.headers().iter().filter(|it| it.field.equiv("authorization")).count(),
+                SeqCst,
+            );
+            request.respond(tiny_http::Response::empty(304)).ok();
+        }
+    });
+    tokens
+}
+
+/// The relay may have left the old URL, and a thief of the publisher's key may have published the new one.
 #[test]
-fn a_relay_is_asked_at_the_files_url_whatever_has_been_published() {
-    let fleet = start(&["london"]);
+fn no_token_goes_to_a_url_that_has_changed_until_the_directory_is_fetched() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "--open-admin");
+    fleet.start();
     copy_the_folder(&fleet, "old");
-    let url = fleet.url("london/0");
-    crate::amending::edit(&fleet, &url, &format!("http://{}:9400", ipv4().ip()));
-    fleet.run(&format!("publish --to {url}"));
-    let succeeds = |it| fleet.attempt(&format!("{it} --directory old/directory.toml")).status.success();
-    eventually("it is found", || succeeds("status"));
-    assert!(succeeds("deny --user eve --wait"));
+    let (old, new) = (fleet.url("rome/0"), format!("http://{}:9400", ipv4().ip()));
+    fleet.stop("rome/0", SIGKILL);
+    crate::amending::edit(&fleet, &old, &new);
+    fleet.run("publish");
+    let tokens = [old, new].map(|url| count_tokens(url.trim_start_matches("http://")));
+    for command in ["status", "route rome london", "trace call", "deny --user eve --wait"] {
+        let said = fleet.attempt(&format!("{command} --directory old/directory.toml"));
+        assert!(
+            String::from_utf8_lossy(&said.stderr).contains("rome/0: the fleet's directory gives it"),
+            "{said:?}"
+        );
+    }
+    fs::remove_file(fleet.shared("../old/publisher.pub")).unwrap();
+    fleet.attempt("status --directory old/directory.toml");
+    assert_eq!(tokens.each_ref().map(|it| it.load(SeqCst)), [0, 0]);
+    fleet.attempt("status");
+    assert_eq!(tokens.map(|it| it.load(SeqCst)), [0, 1]);
+}
+
+/// The listed URLs are out of reach, and the tunnel's relay wants a token.
+#[test]
+fn a_wait_through_a_tunnel_goes_by_the_votes() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "--open-admin");
+    fleet.start();
+    let (tunnel, mut listing) = (fleet.url("london/0"), fleet.listing());
+    listing.admin.values_mut().for_each(|url| *url = format!("http://{}:9400", ipv4().ip()));
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    assert!(fleet.run(&format!("publish --wait --to {tunnel}")).contains("in force at 3 of 3"));
 }

@@ -52,14 +52,6 @@ impl Client {
         self.read(self.get("/v1/status").call())
     }
 
-    /// The same, or `None` if it refuses the token.
-    pub(super) fn status_if_authorised(&self) -> Result<Option<Report>, Problem> {
-        match self.get("/v1/status").call() {
-            Ok(response) if response.status() == StatusCode::UNAUTHORIZED => Ok(None),
-            outcome => self.read(outcome).map(Some),
-        }
-    }
-
     /// The relay's view of the links out of the site named `from`, or of all links.
     pub fn links(&self, from: Option<&str>) -> Result<Vec<Hop>, Problem> {
         self.read(self.get("/v1/links").query_pairs(from.map(|from| ("from", from))).call())
@@ -111,6 +103,16 @@ impl Client {
                 body.read_to_string().map(Some).map_err(|error| self.unanswered(&error))
             }
         }
+    }
+
+    /// The serial of that directory, which its entity tag begins with.
+    pub(super) fn directory_serial(&self, known: Version) -> Option<u64> {
+        let request = self.dress(self.agent.head(format!("{}/v1/directory", self.url)));
+        let response = request.header("if-none-match", publication::tag(known)).call().ok()?;
+        if response.status() == StatusCode::NOT_MODIFIED {
+            return Some(known.serial);
+        }
+        response.headers().get("etag")?.to_str().ok()?.trim_matches('"').split('-').next()?.parse().ok()
     }
 
     /// The file of the newest directory that the relay has, even if that is not in force.

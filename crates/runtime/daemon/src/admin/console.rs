@@ -1,17 +1,21 @@
 //! Queries the admin APIs of a whole fleet, at the URLs in its directory.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
-use directory::{Head, Signed};
+use directory::Signed;
 use relay::CallRecord;
+use ureq::http::Uri;
 use wire::{RelayId, Secret, SiteId};
 
-use super::{Client, Report, token_of};
+use super::{Client, token_of};
 use crate::document::Document;
+use crate::publish::{self, Edition};
 use crate::{Listing, Problem, secrets};
 
 /// Most concurrent requests. At 300 ms each, 8,400 relays take 20 s.
@@ -21,12 +25,17 @@ const AT_ONCE: usize = 128;
 const SOURCES: usize = 3;
 const FILE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a relay has to say which directory it has. Every command waits this long if one is silent.
+const SERIAL_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// An operator's view of a fleet.
 pub struct Console {
     /// The fleet's directory file.
     pub listing: Listing,
     /// The operator's secret, from which each relay's token is derived.
     secret: Option<Secret>,
+    /// The relays whose URL in the operator's file is out of date. They are not asked.
+    pub moved: BTreeSet<RelayId>,
 }
 
 impl Console {
@@ -37,14 +46,26 @@ impl Console {
             let remedy = "give its relays `admin` URLs, as `meshline fleet --open-admin` does";
             return Err(Problem::new(format!("{} lists no admin API", directory.display()), remedy));
         }
-        Ok(Self { listing, secret: Self::secret(directory, token_file)? })
+        Ok(Self { listing, secret: Self::secret(directory, token_file)?, moved: BTreeSet::new() })
     }
 
-    pub(super) fn of(listing: Listing, secret: Option<Secret>) -> Self {
-        Self { listing, secret }
+    /// Opens the fleet of a `file` that has just been confirmed from the directory at `path`, [through](Self::through)
+    /// these `tunnels`.
+    pub fn after_publishing(
+        path: &Path,
+        file: String,
+        tunnels: &[String],
+        token_file: Option<&Path>,
+    ) -> Result<Self, Problem> {
+        let (own, published) =
+            (Edition::parse(path, Document::read(path)?.text)?, Edition::parse(path, file)?);
+        let moved = moved(path, &own, &published);
+        let mut listing = published.listing.with_urls_of(&own.listing);
+        listing.admin.retain(|id, _| !moved.contains(id));
+        Ok(Self { moved, ..Self::through(tunnels, listing, Self::secret(path, token_file)?) })
     }
 
-    /// Opens the fleet of a `listing` that has just been confirmed. Relays whose API it does not list are sought at `tunnels`.
+    /// The fleet of a `listing`. Relays whose API it does not list are sought at `tunnels`.
     pub fn through(tunnels: &[String], mut listing: Listing, secret: Option<Secret>) -> Self {
         for url in tunnels {
             let report = Client::new(url, None).status().ok();
@@ -52,7 +73,7 @@ impl Console {
                 listing.admin.entry(relay).or_insert(url.clone());
             }
         }
-        Self { listing, secret }
+        Self { listing, secret, moved: BTreeSet::new() }
     }
 
     /// The admin secret in `token_file`, or else in `admin.key` beside the `directory`, if that is there.
@@ -61,35 +82,55 @@ impl Console {
         token_file.or(usual.exists().then_some(&usual)).map(secrets::read).transpose()
     }
 
-    /// If the `reports` show a directory that is newer than the file at `path` and has other relays, goes by that one, and
-    /// says so. Tokens are sent to the URLs of its new relays, so the key in `publisher.pub` must have signed it.
-    pub fn catch_up(
-        &mut self,
-        path: &Path,
-        reports: &BTreeMap<RelayId, Result<Report, Problem>>,
-    ) -> Result<bool, Problem> {
-        let own = Head::split(&Document::read(path)?.text).0.map(|it| it.version).unwrap_or_default();
-        let serials = reports.iter().filter_map(|(&id, it)| Some((it.as_ref().ok()?.directory_serial, id)));
-        let mut ahead: Vec<_> = serials.filter(|&(serial, _)| serial > own.serial).collect();
-        ahead.sort();
-        let key = crate::publish::public_key(path);
-        for &(serial, relay) in ahead.iter().rev().take(SOURCES) {
-            let fetch = |it: Client| it.with_timeout(FILE_TIMEOUT).directory(own).ok().flatten();
-            let Some(file) = self.client(relay).and_then(fetch) else { continue };
-            let is_signed = Signed::open(&file, key.as_slice()).is_ok_and(|it| it.version().serial >= serial);
-            let Ok(newer) = Listing::parse(path, file) else { continue };
-            let newer = newer.with_urls_of(&self.listing);
-            if newer.admin == self.listing.admin
-                && newer.directory.relays().eq(self.listing.directory.relays())
-            {
+    /// Goes by the fleet's directory from now on, if that is newer than the file at `path`, and says whether it differs in
+    /// its relays or cells. Call this before anything that sends a token: it sends none itself.
+    ///
+    /// Tokens are sent to the URLs of new relays, so the key in `publisher.pub` must have signed that directory. A relay
+    /// whose URL has changed gets none: its old host may have a new owner, and a thief of that key may have published the new.
+    pub fn catch_up(&mut self, path: &Path) -> Result<bool, Problem> {
+        let (own, key) = (Edition::parse(path, Document::read(path)?.text)?, publish::public_key(path));
+        let mut urls = Vec::from_iter(&self.listing.admin);
+        urls.sort_by_key(|(relay, _)| relay.index);
+        let clients = urls
+            .into_iter()
+            .take(AT_ONCE)
+            .map(|(_, url)| Client::new(url, None).with_timeout(SERIAL_TIMEOUT));
+        let answers = in_parallel(clients.collect(), |it| Some((it.directory_serial(own.version)?, it)));
+        let (mut ahead, others): (Vec<_>, Vec<_>) =
+            answers.into_iter().flatten().partition(|it| it.0 > own.version.serial);
+        ahead.sort_by_key(|&(serial, _)| Reverse(serial));
+        let mut unverified = None;
+        for (serial, client) in ahead.iter().take(SOURCES) {
+            let Ok(Some(file)) = client.clone().with_timeout(FILE_TIMEOUT).directory(own.version) else {
+                continue;
+            };
+            let Some(newer) = Edition::parse(path, file).ok().filter(|it| it.version.serial >= *serial)
+            else {
+                continue;
+            };
+            let (moved, is_signed) =
+                (moved(path, &own, &newer), Signed::open(&newer.file, key.as_slice()).is_ok());
+            let mut listing = newer.listing.with_urls_of(&own.listing);
+            listing.admin.retain(|id, _| !moved.contains(id));
+            let (old, new) = (&own.listing.directory, &listing.directory);
+            let differs = listing.admin != own.listing.admin
+                || !new.relays().eq(old.relays())
+                || !new.cells.keys().eq(old.cells.keys());
+            if is_signed {
+                (self.listing, self.moved) = (listing, moved);
+                return Ok(differs);
+            }
+            unverified = Some((moved, differs));
+        }
+        // The publisher's key may have been replaced. What most relays say is then enough to hold a token back.
+        if let Some((moved, differs)) = unverified.filter(|_| ahead.len() > others.len()) {
+            self.listing.admin.retain(|id, _| !moved.contains(id));
+            self.moved = moved;
+            if !differs {
                 return Ok(false);
             }
-            if is_signed {
-                self.listing = newer;
-                return Ok(true);
-            }
         }
-        ahead.last().map_or(Ok(false), |(serial, _)| {
+        ahead.first().map_or(Ok(false), |(serial, _)| {
             let what =
                 format!("{} is behind the fleet's directory {serial}, and may lack relays", path.display());
             Err(Problem::new(
@@ -151,6 +192,23 @@ impl Console {
         let clients = directory.relays_at(site).filter_map(|relay| self.client(relay));
         clients.fold(unlisted, |answer, client| answer.or_else(|_| question(&client)))
     }
+}
+
+/// The relays to which a `newer` directory gives another URL than the operator's `own` file at `path` has. The operator may
+/// have put a tunnel in its place, which is good while the relay keeps its address.
+fn moved(path: &Path, own: &Edition, newer: &Edition) -> BTreeSet<RelayId> {
+    let (old, new) = (&own.listing, &newer.listing);
+    let is_edited = Signed::open(&own.file, publish::public_key(path).as_slice()).is_err();
+    let has_moved = |id: RelayId| {
+        let known = old.directory.relay_named(&new.directory.relay_name(id))?;
+        let url = old.admin.get(&known).filter(|&url| new.admin.get(&id) != Some(url))?;
+        let (was, host) = (old.directory.member(known)?, url.parse::<Uri>().ok());
+        let ip = host.and_then(|it| it.host()?.trim_matches(['[', ']']).parse::<IpAddr>().ok());
+        let is_its_own =
+            ip.is_some() && [Some(was.address.ip()), was.private, was.ipv6.map(Into::into)].contains(&ip);
+        Some(!is_edited || is_its_own || was.address != new.directory.member(id)?.address)
+    };
+    new.directory.relays().filter(|&id| newer.version > own.version && has_moved(id) == Some(true)).collect()
 }
 
 /// Makes a `request` for each of `targets`, many at once. The answers are in no order.

@@ -1,21 +1,14 @@
 //! Fingerprints of the secrets that relays share. They show whether a relay or an operator's folder has missed a rotation.
 
-use std::collections::BTreeMap;
-use std::path::Path;
-
 use serde::{Deserialize, Serialize};
 
-use super::{Console, Report};
-use crate::publish::Edition;
-use crate::publish::preamble::{self, short_hash};
-use crate::{Problem, Settings, secrets};
-
-/// How many voters are asked. All are asked at once.
-const ASKED: usize = 32;
+use super::Report;
+use crate::Settings;
+use crate::publish::preamble::short_hash;
 
 /// Those of the secrets that a relay has in force, by the name of their file in the operator's folder.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Fingerprints(BTreeMap<String, Vec<String>>);
+pub struct Fingerprints(directory::Fingerprints);
 
 impl Fingerprints {
     pub(super) fn of(settings: &Settings) -> Self {
@@ -38,43 +31,19 @@ impl Fingerprints {
         unshared.map(|(file, _)| file.as_str())
     }
 
-    /// `None` if the relay has no such secret, or is of a version that does not say.
+    /// `None` if the relay has no such secret.
     fn has(&self, file: &str, fingerprint: &str) -> Option<bool> {
         Some(self.0.get(file)?.iter().any(|it| it == fingerprint))
     }
 }
 
-/// Refuses any of the `files` in the folder `out` whose secret most of the `fleet`'s voters say that they lack. A stolen one
-/// may say anything.
-pub(crate) fn check_folder<'a>(
-    fleet: &Edition,
-    out: &Path,
-    files: impl Iterator<Item = &'a str>,
-) -> Result<(), Problem> {
-    let console = Console::of(fleet.listing.clone(), secrets::read(&out.join("admin.key")).ok());
-    let mut voters = Vec::from_iter(preamble::voters(&fleet.file, &fleet.listing.directory).present);
-    voters.sort_by_key(|it| it.index);
-    voters.truncate(ASKED);
-    let answers = console.ask_each(voters, |relay| relay.status_if_authorised().ok());
-    for file in files {
-        let path = out.join(file);
-        let own = fingerprint(crate::document::read_text(&path).unwrap_or_default().trim());
-        let has_it = |report: &Option<Report>| match file {
-            "admin.key" => Some(report.is_some()),
-            _ => report.as_ref()?.secrets.has(file, &own),
-        };
-        let (with, without) = tally(answers.values().flatten().filter_map(has_it));
-        if without > with {
-            return Err(Problem::new(
-                format!("{} is not the secret that the running relays have", path.display()),
-                "get the present one from whoever rotated it; if this is the new one, first give it to those relays",
-            ));
-        }
-    }
-    Ok(())
+/// The same, and that of the relay's own admin token.
+pub(crate) fn for_a_vote(settings: &Settings) -> directory::Fingerprints {
+    let token = settings.admin_token.map(|it| ("admin.key".into(), vec![fingerprint(&String::from(it))]));
+    Fingerprints::of(settings).0.into_iter().chain(token).collect()
 }
 
-fn fingerprint(secret: &str) -> String {
+pub(crate) fn fingerprint(secret: &str) -> String {
     short_hash(&format!("meshline fingerprint {secret}"))
 }
 

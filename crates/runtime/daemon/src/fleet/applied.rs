@@ -17,7 +17,7 @@ use wire::{CellId, Directory, PublicKey, RelayId};
 
 use super::hosts::{self, Host};
 use super::record::{Defaults, Record};
-use super::{at_address, folder, with_key};
+use super::{at_address, folder, list_serial, with_key};
 use crate::document::{self, Document};
 use crate::publish::{Edition, preamble};
 use crate::{Listing, Problem};
@@ -34,6 +34,11 @@ pub(super) struct Applied {
     /// The hash of its text. A backup may give it back with a less exact date.
     #[serde(default)]
     hash: Option<String>,
+    /// Its [serial](list_serial), and the one that it had when a change of it was last confirmed.
+    #[serde(default)]
+    serial: u64,
+    #[serde(default)]
+    confirmed_serial: u64,
     /// What `--link-mbps` said.
     pub link: Option<Word>,
     pub lines: Vec<Line>,
@@ -196,26 +201,35 @@ impl Applied {
         path.exists().then(read).transpose()
     }
 
-    /// Notes the date of the `list`, and refuses one that is older than the last. It would look like an edit.
-    pub fn dated(mut self, list: &Document) -> Result<Self, Problem> {
-        if self.is_newer_than(list) {
-            let what = format!("{} is older than the list that was last applied", list.path.display());
-            return Err(Problem::new(what, "bring it up to date, or `touch` it if you mean its differences"));
-        }
-        self.note_date(list);
-        Ok(self)
-    }
-
-    /// Whether the list that was applied is another than this `list`, and a later one.
-    pub fn is_newer_than(&self, list: &Document) -> bool {
+    /// Refuses a `list` that is an old copy, by its serial or else by its date. It would look like an edit.
+    pub fn check_age(&self, list: &Document) -> Result<(), Problem> {
+        let (serial, text) = list_serial::split(&list.text);
         // A date that is yet to come was that of a wrong clock.
         let noted = self.modified.filter(|&it| it <= SystemTime::now());
-        modified(&list.path) < noted && self.hash != Some(preamble::short_hash(&list.text))
+        let (than, how) = match serial {
+            _ if self.hash == Some(preamble::short_hash(&text)) => return Ok(()),
+            Some(serial) if serial < self.confirmed_serial => {
+                ("one that has been published", "delete its serial's line")
+            }
+            _ if modified(&list.path) < noted => ("the list that was last applied", "`touch` it"),
+            _ => return Ok(()),
+        };
+        let what = format!("{} is older than {than}", list.path.display());
+        Err(Problem::new(what, format!("bring it up to date, or {how} if you mean its differences")))
     }
 
-    pub fn note_date(&mut self, list: &Document) {
-        let date = modified(&list.path).filter(|&it| it <= SystemTime::now());
-        (self.modified, self.hash) = (date, Some(preamble::short_hash(&list.text)));
+    /// Notes that this `list` is the one that has been applied, and gives it the next serial if it has changed.
+    pub fn note_list(&mut self, list: &Document) {
+        let (serial, text) = list_serial::split(&list.text);
+        let hash = Some(preamble::short_hash(&text));
+        self.serial = self.serial.max(serial.unwrap_or(0)).saturating_add((hash != self.hash).into());
+        list_serial::write(&list.path, &list.text, self.serial);
+        (self.modified, self.hash) = (modified(&list.path).filter(|&it| it <= SystemTime::now()), hash);
+    }
+
+    /// Notes that the fleet has confirmed a change of the list, which any earlier copy lacks.
+    pub fn note_confirmed(&mut self) {
+        self.confirmed_serial = self.serial;
     }
 
     /// Renames the folder of each unpublished relay whose name the `directory` gives to another host.
@@ -359,7 +373,12 @@ pub fn note_published(path: &Path, file: &str) -> Result<(), Problem> {
     let (directory, record) = (Listing::parse(path, file.into())?.directory, Record::read(file)?);
     applied.remember_removals(file);
     applied.forget_undone(&directory, &record);
+    let waiting = |it: &Applied| it.lines.iter().filter(|line| !line.is_settled()).count();
+    let before = waiting(&applied);
     applied.settle(&directory, &record);
+    if waiting(&applied) < before {
+        applied.note_confirmed();
+    }
     applied.write(out)
 }
 

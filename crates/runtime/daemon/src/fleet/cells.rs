@@ -115,7 +115,9 @@ pub(super) fn ask_for_limits(record: &mut Record, new: &Directory, newcomers: &[
     let gains =
         |id: &CellId| new.cells.get(id).is_some_and(|it| it.proxies.iter().any(|it| newcomers.contains(it)));
     for (id, store) in record.cell.iter_mut().filter(|(id, _)| gains(id)) {
-        let Ok(console) = Console::open(&out.join(DIRECTORY_FILE), None) else { return };
+        let path = out.join(DIRECTORY_FILE);
+        let Ok(mut console) = Console::open(&path, None) else { return };
+        console.catch_up(&path).ok();
         let proxies =
             console.listing.directory.cells.get(id).map(|it| it.proxies.clone()).unwrap_or_default();
         let reports = console.ask_each(proxies, Client::status).into_values().flatten();

@@ -12,8 +12,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Directory, PublicKey, Rate, SiteId};
 
 use super::Options;
-use crate::admin::fingerprints;
-use crate::publish::{Edition, preamble};
+use crate::publish::{Edition, preamble, rotation};
 use crate::{Listing, Problem, secrets};
 
 pub(super) const MAKE_A_NEW_KEY: &str = "delete the host's relay.key, and let it join with a new one";
@@ -194,9 +193,9 @@ impl Defaults {
         })
     }
 
-    /// Checks that the running `fleet` has not rotated them.
+    /// Checks that the `fleet`'s directory does not show them to have been rotated.
     pub fn check_rotation(&self, fleet: &Edition, out: &Path) -> Result<(), Problem> {
-        fingerprints::check_folder(fleet, out, self.secrets().chain(["fleet.key"]))
+        rotation::check(fleet, out, self.secrets().chain(["fleet.key"]))
     }
 }
 

@@ -46,7 +46,12 @@ impl Edition {
     pub(super) fn succeeding(self, old: &Self) -> Self {
         let removals = preamble::removals(&old.listing.directory, &self.listing.directory);
         let record = preamble::record(&old.file).into_iter().chain(preamble::record(&self.file));
-        Self { file: preamble::with_record(&self.file, record.chain(removals)), ..self }
+        self.with_record(record.chain(removals))
+    }
+
+    /// This, with these `entries` in its record.
+    pub(super) fn with_record(self, entries: impl IntoIterator<Item = (String, String)>) -> Self {
+        Self { file: preamble::with_record(&self.file, entries), ..self }
     }
 
     /// Whether this is the `earlier` file of the operator's, with no more than edits.

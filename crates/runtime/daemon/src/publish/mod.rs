@@ -6,12 +6,14 @@
 //! - `proposal`: one attempt to replace the fleet's directory
 //! - `edition`: one version of a directory's file
 //! - `voting`: asking the relays
+//! - `rotation`: which secrets the fleet has
 //! - `unconfirmed`: the directories that were sent from the file since
 //! - `preamble`: what a directory says of the one before it, and of who votes
 
 mod edition;
 pub(crate) mod preamble;
 mod proposal;
+pub(crate) mod rotation;
 mod unconfirmed;
 mod voting;
 
@@ -25,6 +27,7 @@ use wire::{Identity, PublicKey};
 
 pub use self::edition::Edition;
 use self::proposal::{Attempt, Proposal};
+pub use self::voting::Poll;
 use crate::document::{self, Document};
 use crate::{Listing, Problem, secrets};
 
@@ -68,6 +71,8 @@ pub struct Confirmed {
     pub voters: usize,
     /// The relays that were not seen to have it in force.
     pub unreached: Unreached,
+    /// How to ask them again.
+    pub poll: Poll,
 }
 
 /// How many relays were not seen to have a directory in force.

@@ -19,7 +19,10 @@ const FORMER_ISSUERS: &str = "# former-issuers ";
 const RECORD: &str = "# fleet.";
 
 /// What those keys begin with. Any other such line is an operator's comment, as on the file `fleet.key`.
-const RECORD_TABLES: [&str; 5] = ["cell", "former_publisher", "options", "removed", "voters"];
+const RECORD_TABLES: [&str; 6] = ["cell", "former_publisher", "options", "removed", "secret", "voters"];
+
+/// What the keys for the fleet's [secrets](super::rotation) begin with.
+pub(super) const SECRET: &str = "secret.";
 
 /// The record's key for the fact that every voter keeps a lease. All do, but the commands of `61ee3f41` look for it.
 const HAVE_LEASES: &str = "voters.have_leases";
@@ -114,9 +117,10 @@ pub(super) fn with_unconfirmed(file: &str, version: Version) -> String {
     format!("{start}{UNCONFIRMED}{}\n{body}", version.in_full())
 }
 
-/// The operator's `file`, under the head and the preamble of one that was `published`.
+/// The operator's `file`, under the head and the preamble of one that was `published`, which knows the secrets better.
 pub(super) fn rebase(file: &str, published: &str) -> String {
-    with_record(&(split(published).0.to_owned() + &without_record(split(file).1)), record(file))
+    let own = record(file).into_iter().filter(|(key, _)| !key.starts_with(SECRET));
+    with_record(&(split(published).0.to_owned() + &without_record(split(file).1)), own)
 }
 
 fn fields<'a>(file: &'a str, name: &'a str) -> impl Iterator<Item = &'a str> {

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use directory::{Ballot, Head, Signed, Version, Vote, Voters};
 use wire::{Directory, Identity, PublicKey, RelayId};
 
-use super::voting::{Urls, Votes};
-use super::{Change, Confirmed, Edition, PATIENCE, Unreached, preamble, unconfirmed};
+use super::voting::{Poll, Urls, Votes};
+use super::{Change, Confirmed, Edition, PATIENCE, Unreached, preamble, rotation, unconfirmed};
 use crate::admin::{Client, Console, in_parallel};
 use crate::document::{self, Document};
 use crate::spread::lease::LEASE;
@@ -120,16 +120,7 @@ impl<'a> Proposal<'a> {
             return Ok(Attempt::Again(contended()));
         }
 
-        let base = self.base(&newest, is_shown)?;
-        // Whoever stole a key that has been replaced may have denied anybody. And an older directory may have denials that were undone.
-        let is_foreign = overrules
-            && (newest.version < self.draft.version || Signed::open(&newest.file, &self.keys[..1]).is_err());
-        let fleet = if self.change.amendment.is_some() || is_foreign { base } else { &newest };
-        let next = base.amended(self.change, fleet)?.succeeding(&newest);
-        if !overrules {
-            keeps_cells(&newest.listing.directory, &next.listing.directory)?;
-            keeps_trunks(&newest.listing.directory, &next.listing.directory, &votes, self.path)?;
-        }
+        let [fleet, next] = self.next_edition(&newest, is_shown, &votes)?;
         let voters = self.next_voters(&newest, &old_voters, &next, &votes);
         // A relay that is no longer listed has neither trunks nor a URL, so its vote must not be needed by then.
         let is_listed = |it: &Edition, id: &RelayId| it.listing.directory.member(*id).is_some();
@@ -156,7 +147,29 @@ impl<'a> Proposal<'a> {
         }
         // A file that lacks somebody else's change keeps its old head, so that it still can't be published.
         let takes_head = !is_behind || self.change.amendment.is_none();
-        self.deliver(&signed, [&newest, fleet, &next], &voters, &votes, (takes_head, demotes))
+        self.deliver(&signed, [&newest, &fleet, &next], &voters, &votes, (takes_head, demotes))
+    }
+
+    /// The directory that stands for the fleet's, with the secrets that the `votes` name, and the one that is to follow it.
+    fn next_edition(&self, newest: &Edition, is_shown: bool, votes: &Votes) -> Result<[Edition; 2], Problem> {
+        let overrules = self.change.serial.is_some();
+        let base = self.base(newest, is_shown)?;
+        // Whoever stole a key that has been replaced may have denied anybody. And an older directory may have denials that were undone.
+        let is_foreign = overrules
+            && (newest.version < self.draft.version || Signed::open(&newest.file, &self.keys[..1]).is_err());
+        let fleet = if self.change.amendment.is_some() || is_foreign { base } else { newest };
+        let out = document::folder_of(self.path);
+        let secrets = rotation::entries(fleet, votes, out);
+        let fleet = fleet.clone().with_record(secrets.clone());
+        let next = base.amended(self.change, &fleet)?.succeeding(newest).with_record(secrets);
+        if !overrules && self.change.amendment.is_none() {
+            rotation::check_new_relays(newest, &next, out)?;
+        }
+        if !overrules {
+            keeps_cells(&newest.listing.directory, &next.listing.directory)?;
+            keeps_trunks(&newest.listing.directory, &next.listing.directory, votes, self.path)?;
+        }
+        Ok([fleet, next])
     }
 
     /// Refuses to sign with a key that has been replaced. The relays are about to stop believing it, and could not restart.
@@ -176,7 +189,7 @@ impl<'a> Proposal<'a> {
             |key: &&PublicKey| Head::split(&newest.file).0.is_some_and(|it| it.is_signed_by(&[**key]));
         let former = self.keys.iter().filter(|&&it| it != self.keys[0]).filter(is_signer);
         let entries = former.map(|&key| (preamble::former_publisher(key), "true".into()));
-        Edition { file: preamble::with_record(&next.file, entries), ..next }
+        next.with_record(entries)
     }
 
     /// What the next directory is made from. An amendment takes no edit from the operator's file.
@@ -468,6 +481,11 @@ impl<'a> Proposal<'a> {
                         disks,
                         voters,
                         unreached: Unreached::default(),
+                        poll: Poll {
+                            urls: self.urls.of(&votes),
+                            ballot: Ballot::new(Version::default(), &self.publisher),
+                            timeout: self.timeout(),
+                        },
                     },
                     is_joint,
                 );

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use directory::{Ballot, Vote, Voters};
+use directory::{Ballot, Version, Vote, Voters};
 use wire::RelayId;
 
 use crate::Problem;
@@ -25,6 +25,20 @@ pub(super) struct Votes {
     pub cast: BTreeMap<RelayId, (Vote, String)>,
     /// Why one of the others did not.
     pub problem: Option<Problem>,
+}
+
+/// Asks the relays that have voted, by the same ways, which directory they have in force. That takes no token.
+pub struct Poll {
+    pub(super) urls: Urls,
+    pub(super) ballot: Ballot,
+    pub(super) timeout: Duration,
+}
+
+impl Poll {
+    /// The answers of those that answer now.
+    pub fn in_force(&self) -> BTreeMap<RelayId, Version> {
+        self.urls.ask(&self.ballot, self.timeout).iter().map(|vote| (vote.relay, vote.in_force)).collect()
+    }
 }
 
 impl Urls {

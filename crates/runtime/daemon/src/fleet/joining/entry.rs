@@ -22,8 +22,6 @@ pub(super) struct Entry<'a> {
     pub line: Option<Line>,
     /// The operator's file, whose unpublished relays keep their names, and its record.
     pub draft: (&'a Directory, &'a Record),
-    /// That file, for its admin URLs.
-    pub own: &'a Listing,
     /// The host's folder for the files that its relay writes.
     pub state: Option<&'a Path>,
     pub given: &'a Options,
@@ -99,11 +97,7 @@ impl Entry<'_> {
         let defaults = before.under(self.given);
         let defaults = Defaults { state: self.state.map(Into::into).or(defaults.state), ..defaults };
         defaults.make_secrets(&before, self.out).and_then(|()| defaults.check_secrets(self.out))?;
-        // The relays are asked only before the first amendment.
-        if self.given.asks_relays && self.outcome.borrow().is_none() {
-            let listing = fleet.listing.clone().with_urls_of(self.own);
-            before.check_rotation(&Edition { listing, ..fleet.clone() }, self.out)?;
-        }
+        before.check_rotation(fleet, self.out)?;
         Ok((record, defaults))
     }
 
