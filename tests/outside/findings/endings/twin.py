@@ -51,7 +51,7 @@ async def strike(W):
     await paused
 async def main(out):
     f = globals()[sys.argv[1]]; sites = ["london", "paris"]
-    async with (Loopback(M, out / "w", dict(sites=sites + ["frankfurt"], relays_per_site=3, stores=0), "--turn") if f is turn else World(M, out / "w", dict(sites=sites + ["new-york"], relays_per_site=3, relay_mbps=200, link_mbps=100))) as W:
+    async with (Loopback(M, out / "w", dict(sites=sites + ["frankfurt"], relays_per_site=3, stores=0), "--turn", "--unsigned-names") if f is turn else World(M, out / "w", dict(sites=sites + ["new-york"], relays_per_site=3, relay_mbps=200, link_mbps=100))) as W:
         if f is turn: await W.start_all()
         await sleep(3); p = asyncio.create_task(pump())
         s = f is turn and asyncio.create_task(strike(W)); bad = await asyncio.gather(*(f(W, n) for n in range(8 if f is record else 32 if f is twin else 16)))

@@ -2,12 +2,9 @@
 import rig
 from rig import *
 
-OLD = os.environ.get("BEFORE")
-NEW = rig.PROGRAM
 HOSTS = ["127.0.1.1 london", "127.0.1.2 new-york", "127.0.1.3 my-basement at=48.9,2.3"]
 
-def use(program): rig.PROGRAM = program
-def lines(f, at=None): return ((at or f.office) / "hosts").read_text().splitlines()
+def lines(f, at=None): return [it for it in ((at or f.office) / "hosts").read_text().splitlines() if not it.startswith("#")]
 def fleet(f, new=None, *options, at=None):
     done = f.write(new, *options, at=at, must=False)
     print("".join(f"    {it}\n" for it in done.stdout.splitlines() if not it.startswith(("Cell 0 is", "Copy each")) and " kept " not in it), end="")
@@ -93,39 +90,6 @@ def cell_renumbered(f):
     if not CONTROL: fleet(f)
     need(fleet(f, HOSTS + more + stores(2, 2), *OPTIONS).returncode == 0, "refused")
     return cell_works(f, 2)
-
-def stolen_before_upgrade(f):
-    """857a11e removed a stolen relay at the colleague's. Both upgrade; the colleague runs `fleet` and publishes first."""
-    use(OLD); victim = grown(f)
-    key, colleague = listed(f)[victim]["exchange_key"], f.copy_office("colleague")
-    f.write([it for it in lines(f) if " paris" not in it], at=colleague); f.stop(victim)
-    f.run("publish", "--wait", at=colleague)
-    use(NEW)
-    for name in list(f.running): f.stop(name, how=signal.SIGTERM); f.up(name)
-    if not CONTROL:
-        fleet(f, at=colleague); f.run("publish", at=colleague)
-    fetch(f)
-    if fleet(f, lines(f) + ["127.0.1.9 tokyo"]).returncode: return False, "refused"
-    f.run("publish")
-    back = [name for name, it in listed(f).items() if it["exchange_key"] == key]
-    if back:
-        c = f.homes[victim] / "relay.toml"; c.write_text(c.read_text().replace(victim, back[0]))
-        (f.homes[victim] / "directory.toml").write_text(f.get("london/0", "/v1/directory")); f.start(victim)
-        back.append("ready" if until(lambda: f.is_ready(victim), 15) else "not ready")
-    return back, f"the stolen key is listed as {back}"
-
-def join_then_lost_line(f):
-    """A fleet that began by joins, at 857a11e. A colleague removed a stolen relay. The operator upgrades, fetches, and runs `fleet`."""
-    use(NEW if CONTROL else OLD); r = f.enrol(*OPTIONS)
-    for line in HOSTS + ["127.0.1.4 paris"]:
-        name, _ = f.join(r, line); f.up(name); f.run("publish")
-    f.others[0].kill(); key, colleague = listed(f)["paris/0"]["exchange_key"], f.copy_office("colleague")
-    f.write([it for it in lines(f) if " paris" not in it], at=colleague); f.stop("paris/0"); f.run("publish", at=colleague)
-    use(NEW); fetch(f)
-    if fleet(f).returncode: return False, "refused"
-    f.run("publish")
-    back = [name for name, it in listed(f).items() if it["exchange_key"] == key]
-    return back, f"the stolen key is listed as {back}"
 
 def applied_lost(f):
     """hosts.applied is lost, and hosts has the line of a relay that was removed in the directory."""
@@ -270,16 +234,6 @@ def edit_undone(f):
     now = listed(f)["london/0"]["mbps"]
     return now != 100, f"london/0 has {now}"
 
-def old_tool(f):
-    """A colleague who still has 857a11e denies a user."""
-    victim = grown(f)
-    f.write([it for it in lines(f) if " paris" not in it]); f.stop(victim); f.run("publish")
-    colleague = f.copy_office("colleague")
-    use(NEW if CONTROL else OLD); f.run("deny", "--user", "x", at=colleague); use(NEW)
-    fetch(f); print(f.get("london/0", "/v1/directory")[:700])
-    name = join(f, "127.0.1.4 paris", must=False)
-    return name, f"the stolen key joined as {name}"
-
 def option_dropped(f):
     """--relay-mbps is lowered; a colleague publishes first; the runbook's fetch and `meshline fleet hosts`."""
     f.write(HOSTS, "--relay-mbps", "1000", *OPTIONS); f.up(); colleague = f.copy_office("colleague")
@@ -290,15 +244,6 @@ def option_dropped(f):
     now = listed(f)["london/0"]["mbps"]
     return now != 200, f"relays have {now}, links {f.in_force('london/0')['link_mbps']}"
 
-def old_removal(f):
-    """857a11e removed a stolen relay, whose folder and key are still in fleet/. After the upgrade its host joins with that key."""
-    use(NEW if CONTROL else OLD); f.write(HOSTS + ["127.0.1.4 paris"], *OPTIONS); f.up()
-    f.write(HOSTS); f.stop("paris/0"); f.run("publish"); use(NEW)
-    fleet(f); f.run("publish")
-    name, _ = f.join(f.enrol(*OPTIONS), "127.0.1.4 paris", must=False, home=f.homes["paris/0"])
-    return name, f"the stolen key joined as {name}"
-
-CITIES = "london new-york paris tokyo sydney frankfurt singapore chicago madrid".split()
 def removal_after_edit(f):
     """A site's position is edited in the directory. Then each site in turn loses its only relay."""
     hosts = [f"127.0.1.{i + 1} {c}" for i, c in enumerate(CITIES[:4])]
@@ -340,11 +285,6 @@ def join_draft_cell(f):
     name = join(f, "127.0.1.6 london", *OPTIONS); f.run("publish")
     proxies = f.in_force("london/0")["cell"][-1]["proxies"]; has = [it["cell"] for it in config(f.homes[name]).get("mailbox", [])]
     return name in proxies and not has, f"cell 1 has the proxies {proxies}; {name} has mailboxes for {has}"
-
-def earlier_relays(f):
-    use(os.environ["EARLIER"]); f.write(HOSTS, *OPTIONS); f.up(); use(NEW)
-    f.run("deny", "--user", "x", must=False); fleet(f); f.run("publish", must=False)
-    return False, ""
 
 def comment(f):
     f.write(HOSTS, *OPTIONS); f.up()

@@ -3,7 +3,7 @@ from fleet_rig import *
 import store_rig
 HOSTS = ["127.0.1.1 london", "127.0.1.2 london", "127.0.1.3 new-york", "127.0.1.4 paris"]
 
-def lines(f, at=None): return ((at or f.office) / "hosts").read_text().splitlines()
+def lines(f, at=None): return [it for it in ((at or f.office) / "hosts").read_text().splitlines() if not it.startswith("#")]
 def fleet(f, new=None, *options, at=None):
     done = f.write(new, *options, at=at, must=False)
     print("".join(f"    {it}\n" for it in done.stdout.splitlines() if not it.startswith(("Cell 0 is", "Copy each")) and " kept " not in it), end="")

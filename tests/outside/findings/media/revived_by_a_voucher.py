@@ -1,5 +1,5 @@
 """A call's issuer is removed, and the call hangs up. 75 s later both parties start from copies of their state files, and are admitted.
-The control's copies are from before the removal."""
+With `restart`, every relay is killed and restarted meanwhile. The control's copies are from before the removal."""
 import re
 from rig import *
 
@@ -24,7 +24,12 @@ def story():
     CONTROL or copy()
     a.tell(hangup=True)
     until(lambda: a.got("ended") and b.got("ended"), 20, "the end")
-    time.sleep(75)
+    time.sleep(60)
+    if "restart" in sys.argv:
+        for name in list(fleet.relays):
+            fleet.kill(name)
+        fleet.start_all()
+    time.sleep(15)
     since = time.time()
     for party in (a, b):
         party.start("--state", party.credential + ".copy")

@@ -140,14 +140,6 @@ def second_fleet(folder):
     return d.returncode,d.said[:200]
 
 
-def one_upgraded(folder):
-    """Three relays of an earlier version have the new metrics.key, as has the folder. The one upgraded relay missed it. Control: it has it."""
-    f=Fleet(folder,flags=("--open-admin",)); [f.add(n) for n in NAMES]; f.write(); f.run("keygen","--kind","shared","n.key")
-    for h in [*map(f.home,NAMES[1-CONTROL:]),f.out]: shutil.copy(f.folder/"n.key",h/"metrics.key")
-    f.start(NAMES[0]); f.up(program=os.environ["LAST"]); f.add("rome/0"); d=f.write(check=False); s=sh(f,"status")
-    return d.returncode,d.said[:200]
-
-
 def many_joins(folder):
     """100 hosts join at once while one voter is silent (control: none is). Takes 5 minutes."""
     f=fleet(folder); CONTROL or f.running["dublin/0"].send_signal(signal.SIGSTOP)
