@@ -1,6 +1,6 @@
 # A leader that can send only probes stops new calls wherever its site's votes are needed
 
-Status: open
+Status: partly mended
 
 **Found by** a tester.
 
@@ -11,3 +11,5 @@ Status: open
 **Fix.** None has been tried. Siblings could pass over a leader whose LSAs have stopped. The rule was kept, since without it a confirmed denial does not hold under the same fault. Stopping that leader ends the harm.
 
 **Tests.** Expected to fail: `upkeep/one_narrow_leader_stops_the_rest.py`.
+
+**Since `61ee3f41`.** [Neighbours count by their probes](../../decisions/operations/what-renews-a-lease-names-the-directory.md), so the case passes, as does `a_leader_that_can_send_only_probes_costs_no_other_relay_its_lease`. That leader is still not replaced. So calls that need its reservations are refused, and voters of its site still do not count at relays that have no trunk to them.

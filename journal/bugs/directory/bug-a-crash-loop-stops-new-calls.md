@@ -1,6 +1,6 @@
 # One relay in a crash loop stops new calls, even between other sites
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -15,3 +15,5 @@ A relay that was down for under about 0.7 s still took the lead back, since a su
 **What is left.** Neither does anything while the site has [a relay of an earlier version](../admission/bug-a-rollback-overbooked-a-link.md), which would not go along.
 
 **Tests.** `a_leader_that_fails_again_and_again_stops_no_new_calls`, `a_leader_in_a_quick_crash_loop_stops_no_new_calls` and `a_relay_that_fails_again_and_again_does_not_take_the_lead`. Among [the findings' cases](../../../tests/outside/findings/README.md): `relays/no_answer.py crash`, also with `1 0.2`, and `relays/no_answer.py pause`.
+
+**Since `61ee3f41`.** Relays from before that release may not run beside this one, so nothing is left.

@@ -1,6 +1,6 @@
 # A host was given secrets that had been rotated
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -13,3 +13,5 @@ Status: partly mended
 **What is left.** Nothing is noticed if no relay can be asked: without `--open-admin`, or while all are down. Relays of earlier versions show only an old `admin.key`. The directory could record the fingerprints, but no command takes part in a rotation, so none knows which are the present ones. That was not tried.
 
 **Tests.** `no_host_is_given_a_secret_that_has_been_rotated`, `the_status_shows_a_relay_that_has_missed_a_rotation`, `the_status_shows_a_relay_that_still_takes_an_old_secret` and `known_issue_a_rotation_is_not_noticed_if_no_relay_can_be_asked`; the cases `ops.py old-secrets` and `replace-with-old-secrets`, and `undoing.py missed-last-step`.
+
+**Since `61ee3f41`.** [Votes name the secrets, and the directory lists them](../../decisions/operations/an-old-folder-is-not-trusted.md#secrets): `a_rotation_is_learnt_from_the_votes` and `a_join_gives_out_no_secret_that_was_rotated_after_the_last_command`.

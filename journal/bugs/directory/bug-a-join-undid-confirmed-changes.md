@@ -1,6 +1,6 @@
 # An unrelated join undid confirmed changes
 
-Status: mended, but for an old `hosts` with a new date, for which no fix is possible
+Status: mended, for a list that keeps its serial
 
 **Found by** a tester.
 
@@ -18,3 +18,5 @@ Refusing every list that was applied before was tried. It stops this case, but a
 
 **Tests.** In `cli/tests/fleet/amending.rs`: `a_join_undoes_no_published_edit_and_publishes_no_other`, `an_old_list_of_hosts_undoes_nothing_…`, `a_join_that_is_refused_…` and `a_change_of_the_list_is_made_again_…`. In `hosts.rs`: the first three.
 `operators.rs` has two operators act at random against a model. It found that a `meshline fleet` which was killed between its two writes took its change for published (`a_run_that_stopped_halfway_…`).
+
+**Since `61ee3f41`.** [`hosts` names its serial](../../decisions/operations/an-old-folder-is-not-trusted.md#the-list-of-hosts) (`an_old_list_of_hosts_undoes_no_confirmed_change`). One with no serial and a new date is an edit, whose changes are printed.

@@ -11,3 +11,5 @@ Status: open
 **Fix.** None has been tried. An LSA could go to every relay that claims to lead the site.
 
 **Tests.** Expected to fail: `upkeep/split_site_in_a_ring.py`.
+
+**Since `61ee3f41`.** [Only neighbours are excused now](../../decisions/operations/what-renews-a-lease-names-the-directory.md), and not their whole sites. So it also shows where most voters are at linked sites of more than four relays.

@@ -1,6 +1,6 @@
 # `publish --wait --to TUNNEL` fails in a fleet with `--open-admin`
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -11,3 +11,5 @@ Status: open
 **Fix.** None has been tried. The wait could use the URLs by which the votes came. It works if the tunnels are the `admin` URLs in the operator's file.
 
 **Tests.** Expected to fail: the case `undoing.py wait-tunnel-token`.
+
+**Since `61ee3f41`.** [The wait goes by votes](../../decisions/operations/an-old-folder-is-not-trusted.md#tokens) where it can read no status. The case passes, as does `a_wait_through_a_tunnel_goes_by_the_votes`.

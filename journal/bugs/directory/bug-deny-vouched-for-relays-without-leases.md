@@ -1,6 +1,6 @@
 # During an upgrade, `deny` vouched for relays that have no lease
 
-Status: mended, but for a relay that is rolled back, for which no fix is possible
+Status: mended
 
 **Found by** a tester.
 
@@ -19,3 +19,5 @@ Taking the vote from each relay that is silent at a fleet's first ballot would c
 **Cost.** A command waits a second longer for relays that do not answer.
 
 **Tests.** `a_denial_fails_while_a_relay_that_can_not_vote_shows_an_older_directory` and `a_silent_relay_is_vouched_for_only_once_every_voter_has_been_seen_to_vote` (fleet), and `upkeep/denial_beside_a_cut_off_old_relay.py` among [the findings' cases](../../../tests/outside/findings/README.md). Expected to fail: its case `rolled-back`.
+
+**Since `61ee3f41`.** Programs from before that release may not run beside this one, so this no longer arises. The code and the tests for it were deleted.

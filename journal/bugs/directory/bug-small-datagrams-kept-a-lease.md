@@ -1,6 +1,6 @@
 # A relay that got only small datagrams kept its lease, and missed a denial
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -16,3 +16,5 @@ So can a leader whose site has half of the voters, if only datagrams of 44 to 48
 **Cost.** A command waits 5 s for relays that it does not reach, where it waited 4 s. A site that sends no LSA for 5 s has no votes towards a lease, which [can stop new calls](../admission/bug-a-starved-leader-stops-new-calls.md).
 
 **Tests.** `a_relay_that_gets_only_small_datagrams_keeps_no_lease_without_a_change` and the four after it (relay), of which `known_issue_it_keeps_one_if_a_sibling_is_down_too` is expected to fail. `upkeep/split_site_loses_leases.py` and `upkeep/denial_behind_small_datagrams.py` among [the findings' cases](../../../tests/outside/findings/README.md).
+
+**Since `61ee3f41`.** [Probes name the directory](../../decisions/operations/what-renews-a-lease-names-the-directory.md). Both cases pass, as do `nor_does_it_if_a_sibling_is_down_too` and `nor_does_a_leader_that_gets_little_more_than_probes`.

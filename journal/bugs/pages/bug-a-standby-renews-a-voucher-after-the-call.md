@@ -1,6 +1,6 @@
 # A standby renews a page's voucher after its call has ended
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -11,3 +11,5 @@ Status: open
 **A fix that has not been tried.** Vouch only at the edge, or let a standby's lead lapse.
 
 **Tests.** Expected to fail: `pages/endless-voucher.mjs` among [the findings' cases](../../../tests/outside/findings/README.md).
+
+**Since `61ee3f41`.** Only the edge gives a voucher. That alone was not enough: a test that asked *every* candidate found that `stand_by` kept the edge's own session alive, vouchers and all. So it no longer does. And a standby stops saying `is_admitted`, which renews a page's right to wait, once a whole round of offers has found no edge. The case passes, as does `only_the_edge_gives_a_page_a_voucher_and_no_standby_outlasts_the_call`.

@@ -1,6 +1,6 @@
 # A voucher lets a call that has hung up be admitted again
 
-Status: mended, unless its edges restart
+Status: mended, unless an edge never heard of the hang-up or has lost its disk
 
 **Found by** a tester.
 
@@ -13,3 +13,5 @@ Status: mended, unless its edges restart
 **What is left.** An edge that has restarted since, or missed the signal, still admits it. So does any edge if the caller's library is too old to [say that it had a goodbye](bug-a-lost-call-was-taken-for-a-hang-up.md). Refusing every lapsed ticket instead would need no memory, but would end honest calls that have given way or meet a wrong clock, so that was not built.
 
 **Tests.** `a_voucher_does_not_bring_back_a_call_that_has_hung_up` (relay), and `media/revived_by_a_voucher.py` among [the findings' cases](../../../tests/outside/findings/README.md). Expected to fail: `known_issue_it_does_if_every_relay_has_restarted_since`.
+
+**Since `61ee3f41`.** A relay keeps those hang-ups in `directory.toml.hang-ups`, within 250 ms, and reads them before it serves. `nor_does_it_if_every_relay_has_restarted_since` and the case `revived_by_a_voucher.py restart` pass. `relays_that_have_also_lost_their_disks_take_it_for_five_minutes_at_most` bounds the rest.

@@ -1,6 +1,6 @@
 # After an issuer's removal, callers were slow to reach a relay of an earlier version
 
-Status: mended for other issuers and for failovers; open for a party that no relay answers
+Status: mended
 
 **Found by** a tester.
 
@@ -15,3 +15,5 @@ Status: mended for other issuers and for failovers; open for a party that no rel
 **What is left.** A party that has a voucher, and has been offline for over 2.5 s, can take 5 s more to reach a relay of an earlier version. To try: send both forms of hello at once.
 
 **Tests.** `the_removal_of_another_issuer_draws_no_voucher` (relay). Expected to fail: `known_issue_a_party_with_a_voucher_is_slow_to_reach_an_earlier_relay`.
+
+**Since `61ee3f41`.** Programs from before that release may not run beside this one, so this no longer arises. The code and the tests for it were deleted.

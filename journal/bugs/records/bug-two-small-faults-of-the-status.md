@@ -1,6 +1,6 @@
 # Two small faults of `status`
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -11,3 +11,5 @@ Status: open
 **Fix.** None has been tried. Fetch the directory, or take that section out of their configurations.
 
 **Tests.** Expected to fail: the cases `undoing.py new-site-status` and `drop-cell`.
+
+**Since `61ee3f41`.** Commands take the fleet's directory before they look a site up, and `status` leaves out the stores of a cell that it does not list. Both cases pass.
