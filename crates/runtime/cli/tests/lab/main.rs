@@ -13,5 +13,6 @@ mod pages;
 mod readers;
 mod records;
 mod run;
+mod starved;
 mod up;
 mod webrtc;

@@ -137,7 +137,7 @@ fn last_miles_and_dead_flows_are_emulated() {
 }
 
 /// The lab starts its callers' threads at time 0.
-fn await_time_zero(lab: &Running) {
+pub fn await_time_zero(lab: &Running) {
     let threads = || std::fs::read_dir(format!("/proc/{}/task", lab.0.id())).unwrap().flatten();
     let is_loadgen = |name| std::fs::read_to_string(name).is_ok_and(|name| name == "loadgen\n");
     eventually("time 0", || threads().map(|thread| thread.path().join("comm")).any(is_loadgen).then_some(()));
