@@ -6,9 +6,9 @@
 
 use wire::{Instant, Leg, Path, Rate, RelayId, Route, SiteId, VideoRate};
 
-use crate::Relay;
 use crate::links::{Offload, Trust};
 use crate::parts::Parts;
+use crate::{Counters, Relay};
 
 /// What an edge would write in the header of each of a leg's packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +46,11 @@ impl Forwarding {
 }
 
 impl Relay {
+    /// Its running totals, from which a model can work out what its work has cost.
+    pub fn counters(&self) -> &Counters {
+        &self.parts.out.counters
+    }
+
     /// Where the media of an admitted `leg` goes now. It changes only when the caller is sent a new status.
     pub fn dispatch(&self, leg: Leg) -> Option<Dispatch> {
         self.edge.dispatch(&self.parts, leg)
