@@ -22,3 +22,20 @@ fn carries_a_few_calls(role: Role) {
     let reading = rig.read(Span::from_secs(3)).unwrap();
     assert!(reading.tally.loss() < 0.5 && reading.cores > 0.0, "{role:?}: {reading:?}");
 }
+
+#[test]
+fn a_row_finds_its_own_peak_and_says_when_it_is_not_at_it() {
+    let out = tempfile::tempdir().unwrap();
+    let row = |flags: &[&str]| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_meshline"));
+        command.args(["bench", "peak", "two-crash", "--sim", "0.05", "--out"]).arg(out.path());
+        let output = command.args(flags).output().unwrap();
+        (output.status.code(), String::from_utf8(output.stdout).unwrap())
+    };
+    let (status, table) = row(&[]);
+    assert!(table.contains("valid, met") || table.contains("valid, MISSED"), "{table}");
+    assert_eq!(status, Some(table.contains("MISSED").into()));
+
+    let (status, table) = row(&["--calls", "4"]);
+    assert!(status == Some(2) && table.contains("NOT AT PEAK"), "{table}");
+}
