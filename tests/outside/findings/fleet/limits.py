@@ -1,5 +1,5 @@
 """Each function that takes `f` is a case."""
-from two_versions import *
+from two_operators import *
 def stores(n): return [f"127.0.2.{i} london store={n}" for i in (1, 2, 3)]
 def retention(home): return tomllib.loads((home / "relay.toml").read_text())["mailbox"][0]["limits"]["retention_s"]
 def recorded(f): return int(re.search(r"retention_s = (\d+)", f.get("london/0", "/v1/directory"))[1])
