@@ -2,6 +2,7 @@
 """moved:  A carries the call over to a device that is nearer another site. The first process ends `superseded`. 20 s later the overlay cuts the call for 4 s, and later A hangs up.
         Control: the first process is killed as the second starts.
 forgot: the overlay loses all that goes to A for 4 s. Later A is killed, and resumes from its state. Control: A is not restarted."""
+import sys
 from wan import *
 sys.path.append("tests/outside/findings")
 import call_records

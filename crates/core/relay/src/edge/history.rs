@@ -83,11 +83,7 @@ impl Recorder {
 
     /// Notes that the last change of edge was for a failure.
     pub fn note_failover(&mut self) {
-        let arrival = self
-            .history
-            .moves
-            .iter_mut()
-            .rfind(|it| matches!(it.cause, Cause::EdgeChanged | Cause::EdgeFailed));
+        let arrival = self.history.moves.iter_mut().rfind(|it| it.cause.is_of_edge());
         if let Some(arrival) = arrival {
             (arrival.cause, self.history.is_hit, self.history.has_lost_edge) =
                 (Cause::EdgeFailed, true, true);

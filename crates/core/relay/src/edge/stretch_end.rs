@@ -4,6 +4,7 @@
 //! its edge notes when the party was last there, and whether the far edge still answered when the media stopped.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use ice::{Message, Watched};
 use wire::access::Isolation;
@@ -23,7 +24,7 @@ const SILENT: Span = Span::from_millis(1_500);
 const PINGS: (Span, Span) = (Span::from_millis(400), Span::from_secs(2));
 
 /// A TURN server sends a note each second. One that has sent none for this long is dead, or cut off.
-const NOTES_MISSED: Span = Span::from_secs(3);
+const NOTE_MISSED: Span = Span::from_millis(1_200);
 
 /// A muted Opus sender sends a packet every 400 ms.
 const PAUSE: Span = Span::from_millis(500);
@@ -40,8 +41,8 @@ const CATCHING_UP: Span = Span::from_secs(3);
 /// A page's last packets may come this long after its goodbye.
 const LAST_PACKETS: Span = Span::from_secs(2);
 
-/// A change of the far edge that left a gap of three packets was a failover. A planned move leaves none.
-const FAILOVER_GAP_MS: u32 = 3 * PACKET_MS;
+/// A change of the far edge with such a gap was a failover. A planned move leaves none, and an absence a longer one.
+const FAILOVER_GAP_MS: Range<u32> = 3 * PACKET_MS..3_000;
 
 /// What an edge has noted about how a leg may end.
 #[derive(Default)]
@@ -56,6 +57,8 @@ pub(super) struct Signs {
     far_edge: Option<RelayId>,
     has_far_edge_changed: bool,
     far_silence: FarSilence,
+    /// The longest that the party has talked on after the overlay had cut off the other's media.
+    unanswered: Span,
 }
 
 /// Why nothing comes from the other party.
@@ -123,6 +126,7 @@ impl CallLeg {
             self.recorder.signs.heard = self.last_heard(cx);
         }
         self.recorder.signs.far_silence = self.explain_far_silence(cx);
+        self.recorder.signs.unanswered = self.unanswered(cx);
     }
 
     /// When the party's last media came, or else when this edge took it.
@@ -146,14 +150,12 @@ impl CallLeg {
             return state;
         };
         let (silence, far_edge) = (cx.now - port.last_packet.max(self.started), peer.location.edge);
-        if silence < SILENT || far_edge == cx.view.me {
+        if silence < SILENT || far_edge == cx.view.me || port.is_embedded {
             return FarSilence::None;
         }
         let talks_on = self.last_sent(cx) >= port.last_packet + TALKS_ON;
         let since = match state {
-            FarSilence::None if !peer.is_admitted() => return state,
-            FarSilence::None if port.is_embedded && silence >= NOTES_MISSED => return FarSilence::OfOverlay,
-            FarSilence::None if !port.is_embedded && talks_on => cx.now,
+            FarSilence::None if peer.is_admitted() && talks_on => cx.now,
             FarSilence::Asking(since) => since,
             _ => return state,
         };
@@ -169,6 +171,20 @@ impl CallLeg {
             cx.out.signal_of_call(far_edge.site, Address::Relay(far_edge.index), ping, false);
         }
         FarSilence::Asking(since)
+    }
+
+    /// See [`Signs::unanswered`]. No meter sees that gap, unless the media comes back.
+    fn unanswered(&self, cx: &Context) -> Span {
+        let signs = &self.recorder.signs;
+        let present = cx.ports.get(&self.pass.leg).and_then(|port| {
+            let is_cut = match port.is_embedded {
+                true => cx.now >= port.last_packet + NOTE_MISSED && self.contact.peer?.is_admitted(),
+                false => signs.far_silence == FarSilence::OfOverlay,
+            };
+            let last_media = cx.now - port.meter.as_ref().filter(|_| is_cut)?.meter.idle(cx.now)?;
+            (last_media + PAUSE >= port.last_packet).then(|| self.last_sent(cx) - port.last_packet)
+        });
+        signs.unanswered.max(present.unwrap_or_default())
     }
 
     /// Stops measuring, and logs the stretch.
@@ -189,18 +205,17 @@ impl CallLeg {
             && Span::from_millis(u64::from(audio.received) * u64::from(PACKET_MS)) >= TALKS_ON;
         let (ending, left) = self.explain_ending(cx, ending, is_stranded, port.is_embedded);
 
-        // The media broke off, and the party talked on. For one that says what it missed, that counts instead.
-        let was_flowing = far_idle.is_some_and(|idle| cx.now - idle + PAUSE >= port.last_packet);
-        let is_cut = recorder.signs.far_silence == FarSilence::OfOverlay && was_flowing && ending.is_final();
-        let unanswered = self.last_sent(cx) - port.last_packet;
-        if is_cut && recorder.at_party.is_none() {
+        // An edge that lost its party may itself have been the one that was cut off.
+        let unanswered = if ending.is_final() { self.unanswered(cx) } else { Span::ZERO };
+        if recorder.at_party.is_none() {
             audio.note_gap(unanswered);
-        } else if ending == Ending::Stranded {
+        }
+        if ending == Ending::Stranded {
             audio.note_gap(Span::from_millis(u64::from(audio.received) * u64::from(PACKET_MS)));
         }
-        is_hit |= is_cut && unanswered >= wire::STALL
-            || ending == Ending::Stranded
-            || recorder.signs.has_far_edge_changed && audio.worst_gap_ms >= FAILOVER_GAP_MS;
+        is_hit |= unanswered >= wire::STALL || ending == Ending::Stranded;
+        let may_be_far_failover =
+            recorder.signs.has_far_edge_changed && FAILOVER_GAP_MS.contains(&audio.worst_gap_ms);
 
         let missed = recorder.at_party.unwrap_or_default().final_silence();
         let (end, directory) = ((ending, cx.unix_time()), &cx.view.directory);
@@ -213,6 +228,7 @@ impl CallLeg {
             missed_ms: as_ms(missed),
             missed_at_edge_ms: as_ms(far_idle.unwrap_or(missed).min(missed)),
             is_hit,
+            may_be_far_failover,
             carried,
             at_party: recorder.at_party.map(|it| wire::reception::Reception { final_silence_ms: 0, ..it }),
             ..Stretch::of_history(self.pass.leg, self.epoch, &recorder.history, end, directory)

@@ -40,7 +40,11 @@ pub fn merge<'a>(stretches: impl IntoIterator<Item = &'a Stretch>) -> Vec<CallRe
 /// The record of one call, which has at least one stretch.
 pub(super) fn record_of(stretches: &[&Stretch]) -> CallRecord {
     let began = stretches.iter().map(|it| it.admitted).min().unwrap_or_default();
-    let [a, b] = [Party::A, Party::B].map(|party| LegTotals::of(&in_order(stretches, party), began));
+    let mut legs = [Party::A, Party::B].map(|party| LegTotals::of(&in_order(stretches, party), began));
+    if let [Some(only), None] | [None, Some(only)] = &mut legs {
+        only.is_hit |= stretches.iter().any(|it| it.may_be_far_failover);
+    }
+    let [a, b] = legs;
     let directions = [(&a, &b), (&b, &a)].into_iter();
     let (legs, parties): (Vec<_>, Vec<_>) = directions
         .filter_map(|(own, other)| own.as_ref().map(|own| (own, judge(own.clone(), other.as_ref()))))

@@ -89,3 +89,10 @@ pub enum Cause {
     /// There was a better path, or one of the parties had changed site.
     PathChanged,
 }
+
+impl Cause {
+    /// Whether the party came from another edge.
+    pub(crate) fn is_of_edge(self) -> bool {
+        matches!(self, Self::EdgeFailed | Self::EdgeChanged)
+    }
+}

@@ -45,6 +45,9 @@ pub struct Stretch {
     pub missed_at_edge_ms: u32,
     /// A failure in the overlay has touched the leg since its admission.
     pub is_hit: bool,
+    /// The other party changed edge, and there was a gap. It counts as a hit only where that party's stretches are missing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_far_failover: bool,
     /// One of its edges has failed.
     pub has_lost_edge: bool,
     /// Its first edge and path, and its latest few.
@@ -103,13 +106,14 @@ impl Stretch {
             admitted: history.began,
             began: history.began,
             ended,
-            cause: Cause::Admitted,
+            cause: history.moves.iter().map(|it| it.cause).rfind(|it| it.is_of_edge()).unwrap_or_default(),
             ending,
             gone_ms: 0,
             idle_ms: None,
             missed_ms: 0,
             missed_at_edge_ms: 0,
             is_hit: history.is_hit,
+            may_be_far_failover: false,
             has_lost_edge: history.has_lost_edge,
             placements,
             moves: history.move_count,

@@ -264,7 +264,7 @@ fn a_webrtc_party_that_was_away_and_leaves_last_does_not_shorten_its_call() {
     world.run(Span::from_secs(25));
     let record = logged(&world).unwrap();
     assert_eq!(
-        (record.seconds.abs_diff(43) <= 1, record.blame),
+        (record.seconds.abs_diff(43) <= 1 && !record.is_hit, record.blame),
         (true, Some(Blame::LastMile(Party::A))),
         "{record:#?}"
     );
@@ -286,6 +286,20 @@ fn a_webrtc_call_that_ended_just_before_an_edge_died_has_a_whole_record() {
         assert_eq!((record.is_complete, record.blame), (true, None));
         assert!((3..=7).contains(&record.seconds), "{record:#?}");
     }
+}
+
+#[test]
+fn a_standbys_line_says_that_the_edge_before_had_failed() {
+    let (mut world, _, [a, b], [edge, _]) = webrtc_call([0, 1]);
+    world.pause(address(edge));
+    world.run(Span::from_secs(4));
+    world.wake(address(edge));
+    world.run(Span::from_secs(10));
+    let successor = edge_of(&mut world, a);
+    [a, b, address(successor)].into_iter().for_each(|it| world.kill(it));
+    world.run(Span::from_secs(25));
+    let causes = world.stretches.iter().filter(|it| it.written_by.is_some()).map(|it| it.cause);
+    assert_eq!(Vec::from_iter(causes), [meshline_relay::Cause::EdgeFailed]);
 }
 
 #[test]

@@ -1320,3 +1320,16 @@ fn a_call_that_outlives_a_long_cut_has_one_record_which_blames_the_overlay() {
     assert_eq!((record.is_complete, record.is_hit, record.blame), (true, true, Some(relay::Blame::Overlay)));
     assert!((29..=33).contains(&record.seconds), "{record:#?}");
 }
+
+#[test]
+fn a_call_whose_clients_give_up_during_a_short_cut_is_blamed_on_the_overlay() {
+    let (mut world, mut call) = far_call(100.0);
+    call.talk(&mut world, &[AUDIO], 3);
+    world.cut.extend([[LONDON.site, NEW_YORK.site], [PARIS.site, NEW_YORK.site]]);
+    call.talk(&mut world, &[AUDIO], 2);
+    world.run(Span::from_secs(1));
+    world.cut.clear();
+    world.run(Span::from_secs(65));
+    let [record] = &relay::merge(&world.stretches)[..] else { panic!("{:#?}", world.stretches) };
+    assert_eq!((record.is_hit, record.blame), (true, Some(relay::Blame::Overlay)));
+}
