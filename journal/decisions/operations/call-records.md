@@ -1,5 +1,7 @@
 # A record of each call
 
+**Since replaced in part:** [there are no keepers now](records-without-keepers.md). The ticket and the three points stand.
+
 **The problem.** Each edge logged a line when a leg left it. A killed edge logged nothing, a call that moved left several lines on several
 hosts, and none of them said what the receiver got. So the fleet could not compute its own main number. [The documents](../../../docs/operate/records.md) describe the result.
 
