@@ -68,6 +68,16 @@ groups:
         labels: { severity: page }
         annotations: { summary: "No proxy of cell {{ $labels.cell }} is ready" }
 
+      - alert: MeshlineCellInDoubt
+        expr: max by (cell) (meshline_mailbox_in_doubt) == 1
+        labels: { severity: page }
+        annotations: { summary: "Cell {{ $labels.cell }} may have lost mail, and acknowledges none until it is renewed" }
+
+      - alert: MeshlineTokensUndated
+        expr: sum by (cell) (increase(meshline_mailbox_undated_total[10m])) > 0
+        labels: { severity: warning }
+        annotations: { summary: "Cell {{ $labels.cell }} can't acknowledge mail whose tokens have no `since`" }
+
       # The cell serves with one store out, but then has none to spare.
       - alert: MeshlineStoreOut
         expr: min by (cell) (meshline_mailbox_stores_out) > 0

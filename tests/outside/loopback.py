@@ -141,6 +141,10 @@ class Loopback(World):
     async def mint(self, *words):
         await self.run("mint", "--directory", self.backend, *words)
 
+    async def renew(self):
+        """What the operator does when a cell may have lost mail."""
+        await self.run("renew", "--directory", self.backend, "--wait")
+
 
 async def nft(script):
     if not shutil.which("nft") or not os.environ.get("OUTSIDE_OWN_NETWORK"):

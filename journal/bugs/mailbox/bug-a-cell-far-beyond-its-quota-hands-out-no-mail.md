@@ -1,6 +1,8 @@
 # A cell that is far beyond its quota hands out no mail
 
-Status: open
+Status: mended
+
+**Since this was written.** etcd now has [no quota of its own](../../decisions/mailbox/an-epoch-in-place-of-a-date.md#etcds-quota). Test: `a_cell_far_beyond_its_quota_…` (store).
 
 **Found by** a tester.
 

@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+**Since this was written.** A database that is ahead never overrules two fit disks, and programs before `61ee3f41` no longer run beside this one. It is still believed if no other store can copy its log and start. The cell is then in doubt.
+
 **Found by** a tester.
 
 **How it showed.** One store had been off for over ten minutes. The other two lost power, and one bit of the leader's `consistent_index` flipped. The sound disks were set aside, and in 5 runs of 8 the receiver got one of two acknowledged messages, and was told of a loss. With the flip in the store that had been off, a loss was invented.

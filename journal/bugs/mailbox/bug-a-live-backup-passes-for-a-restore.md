@@ -1,6 +1,8 @@
 # A live backup makes sound stores report a loss
 
-Status: partly mended
+Status: mended
+
+**Since this was written.** [An epoch](../../decisions/mailbox/an-epoch-in-place-of-a-date.md) has replaced the tests of files' times. Test: `no_clock_and_no_copying_of_files_invents_a_loss` (store).
 
 **Found by** a tester.
 

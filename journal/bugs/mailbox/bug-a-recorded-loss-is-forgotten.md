@@ -1,6 +1,8 @@
 # A recorded loss is forgotten after clocks were wrong
 
-Status: partly mended
+Status: mended
+
+**Since this was written.** [An epoch](../../decisions/mailbox/an-epoch-in-place-of-a-date.md) has replaced the date, and no clock brings it back. Test: `no_clock_hides_a_loss_or_outlasts_a_renewal` (store).
 
 **Found by** a tester.
 

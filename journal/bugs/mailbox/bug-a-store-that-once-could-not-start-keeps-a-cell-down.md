@@ -1,6 +1,8 @@
 # A store that once could not start keeps a cell with one garbled disk down
 
-Status: open
+Status: mended
+
+**Since this was written.** [The host now starts alone first](../../decisions/mailbox/a-host-starts-alone-first.md), and a disk that fails stands down however many others have.
 
 **Found by** a tester.
 

@@ -1,6 +1,8 @@
 # A backend whose clock was ahead hid a store's loss
 
-Status: partly mended. It is mended as long as two of the stores' clocks are right, or the first proxy's.
+Status: mended
+
+**Since this was written.** [An epoch](../../decisions/mailbox/an-epoch-in-place-of-a-date.md) has replaced the date. Test: `no_clock_hides_a_loss_or_outlasts_a_renewal` (store).
 
 **How it showed.** A token's `since` was an hour ahead. Its fragment was acknowledged, and then the cell lost its disks. The receiver was told, with full assurance, that there was no mail.
 A token without `since` that lasts over a day looks the same to a store.

@@ -1,6 +1,8 @@
 # A store of the last version reports a loss that did not happen
 
-Status: partly mended
+Status: mended
+
+**Since this was written.** Programs before `61ee3f41` no longer run beside this one, and the disguises for them are gone.
 
 **Found by** a tester, with random faults on stores of two versions.
 

@@ -2,6 +2,8 @@
 
 Status: no fix is possible
 
+**Since this was written.** [An epoch](../../decisions/mailbox/an-epoch-in-place-of-a-date.md) has replaced ages and files' times, so a restore of any age is told. That entry has what is left.
+
 **How it shows.** Two nodes of a cell acknowledge a message while the third lags. Its sender leaves, and both disks are lost. Or all three go back to a backup. The message is never delivered.
 
 **Why there is no fix.** No copy is left. More copies would only raise the number of disks that it takes.

@@ -1,6 +1,8 @@
 # Raising `memory_s` hid a loss
 
-Status: mended, as far as is possible
+Status: mended
+
+**Since this was written.** What was left needed proxies from before `61ee3f41`, which no longer run beside this one.
 
 **Found by** a tester.
 

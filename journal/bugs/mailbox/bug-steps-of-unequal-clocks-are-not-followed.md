@@ -1,6 +1,8 @@
 # Slow clocks that are set right still hide a loss, if they differed or were very slow
 
-Status: open
+Status: mended
+
+**Since this was written.** [An epoch](../../decisions/mailbox/an-epoch-in-place-of-a-date.md) has replaced the date, so no step is followed.
 
 **Found by** a tester.
 

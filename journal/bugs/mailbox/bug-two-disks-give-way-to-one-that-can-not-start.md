@@ -1,6 +1,8 @@
 # Two usable disks are set aside for a host that can't start
 
-Status: open
+Status: mended
+
+**Since this was written.** [The host now starts alone first](../../decisions/mailbox/a-host-starts-alone-first.md). Test: `no_disk_is_set_aside_for_a_host_that_can_not_start` (store).
 
 **Found by** a tester.
 

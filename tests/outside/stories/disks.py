@@ -125,6 +125,7 @@ async def another_history(testbed):
         for name in fleet.stores:
             (fleet.home(name) / "served").unlink()
         await fleet.start_all()
+        await fleet.renew()
 
         def restore_backup(disk, _):
             shutil.rmtree(disk)
@@ -153,5 +154,6 @@ async def restored(testbed):
             await back_up(to)
         await asyncio.gather(*(copy(fleet.home(name) / "earlier", fleet.home(name) / "data") for name in fleet.stores))
         await fleet.start_all()
+        await fleet.renew()
         for together in (True, False):
             await strike(testbed, fleet, loadgen, later_backup, together)

@@ -11,11 +11,10 @@ from calls import PromptReader, until
 from conversation import A, B, Conversation
 from host import copy
 from judge import AFTERMATH_S
-from loopback import replace
 from stories.readers import SlowReader, pipe
 from stories.runbook import crash
 
-OUTAGE_S = 60  # In place of ten minutes.
+OUTAGE_S = 60
 
 
 async def background(loadgen, count=4, **options):
@@ -296,6 +295,7 @@ async def lost_disks(testbed):
         await asyncio.gather(*map(fleet.stop, fleet.stores))
         await asyncio.gather(*(copy(disk.with_name("backup"), disk) for disk in disks))
         await fleet.start_all()
+        await fleet.renew()
         await fetch([earlier, later])
 
         await fleet.stop(fleet.stores[2])
@@ -397,21 +397,21 @@ async def histories(testbed):
 
 
 async def all_goes_back(testbed):
-    """Every disk of the fleet goes back to a backup, with the witnesses and the proxies' marks. One backup is older than `longest_outage_s`, and one is younger."""
+    """Every disk of the fleet goes back to a backup, with the witnesses and the proxies' marks. One backup is a minute old, and one only seconds."""
     async with testbed.fleet(stores=3) as (fleet, loadgen):
-        for file in map(fleet.configuration, fleet.stores):
-            replace(file, f"longest_outage_s = {OUTAGE_S}\n{file.read_text()}")
         await fleet.start_all()
         for age, wait_s in (("old", OUTAGE_S), ("young", 0)):
             earlier = await left(testbed, loadgen, f"before-the-{age}-backup", "P9")
             await asyncio.gather(*map(fleet.stop, list(fleet.hosts)))
             await asyncio.gather(*(copy(fleet.home(name), fleet.home(name).with_suffix(".backup")) for name in fleet.hosts))
             await fleet.start_all()
-            (later := await left(testbed, loadgen, f"after-the-{age}-backup", "P135" * (age == "old"))).is_recoverable = False
+            await fleet.renew()
+            (later := await left(testbed, loadgen, f"after-the-{age}-backup", "P135")).is_recoverable = False
             await asyncio.sleep(wait_s)
             await asyncio.gather(*map(fleet.stop, list(fleet.hosts)))
             for home in map(fleet.home, fleet.hosts):
                 shutil.rmtree(home)
                 home.with_suffix(".backup").rename(home)
             await fleet.start_all()
+            await fleet.renew()
             await fetch([earlier, later])

@@ -105,6 +105,8 @@ async def blackouts(testbed):
             await asyncio.gather(*map(fleet.stop, names))
             await asyncio.gather(*(life.kill() for life in lives), talking, *(asyncio.to_thread(unplug, name) for name in names))
             await start(names)
+            if len(names) == len(fleet.hosts):
+                await fleet.renew()
             fleet.note(Fault(f"{' '.join(names)} lost power", since, time.time(), single=len(set(names) & set(relays)) < 2))
             await asyncio.sleep(AFTERMATH_S)
             testbed.verdicts.expect("P102: a sound fleet confirms a denial", confirmed, turn)

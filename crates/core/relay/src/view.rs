@@ -116,7 +116,7 @@ impl View {
 
     /// The store proxy of `cell` to use: the nearest at first, and then each in turn.
     pub fn store_proxy(&mut self, cell: CellId, call: CallId, attempt: u8) -> Option<RelayId> {
-        let mut proxies = self.directory.cells.get(&cell)?.proxies.clone();
+        let mut proxies = self.directory.cells.get(&self.directory.cell_named(cell).0)?.proxies.clone();
         let paths = self.signal_paths();
         proxies.retain(|proxy| paths.cost_to(proxy.site).is_some());
         proxies.sort_by_key(|proxy| (paths.cost_to(proxy.site), proxy.weight(call.0)));

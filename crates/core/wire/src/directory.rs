@@ -45,6 +45,8 @@ pub struct Directory {
     pub retiring: BTreeSet<CellId>,
     /// The cells that are one file, and so acknowledge nothing.
     pub one_file: BTreeSet<CellId>,
+    /// The cells that were given another number after a possible loss. All else here knows a cell by its first.
+    pub renewals: BTreeMap<CellId, Renewal>,
 }
 
 /// A place with relays.
@@ -92,6 +94,31 @@ pub struct Member {
 pub struct Cell {
     /// The relays that are connected to it. The others reach it through them, over the overlay.
     pub proxies: Vec<RelayId>,
+}
+
+/// A cell's later numbers. Each tells the calls that began after a possible loss of mail from those before.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Renewal {
+    /// The number that new calls get.
+    pub number: CellId,
+    /// The cell's own name for the time since that loss.
+    pub epoch: u64,
+    /// The numbers that it has had in between.
+    pub superseded: Vec<CellId>,
+}
+
+/// Which of a cell's numbers a token has.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Numbering {
+    /// The one that it was founded under.
+    First,
+    /// One from a renewal that another has followed.
+    Superseded,
+    /// The one from its last renewal.
+    Renewed {
+        /// See [`Renewal::epoch`].
+        epoch: u64,
+    },
 }
 
 impl Site {
@@ -142,7 +169,23 @@ impl Directory {
             cells: BTreeMap::new(),
             retiring: BTreeSet::new(),
             one_file: BTreeSet::new(),
+            renewals: BTreeMap::new(),
         }
+    }
+
+    /// The first number of the cell that a token calls `number`, and which of its numbers that is.
+    pub fn cell_named(&self, number: CellId) -> (CellId, Numbering) {
+        let numbering = |it: &Renewal| match it.number == number {
+            true => Some(Numbering::Renewed { epoch: it.epoch }),
+            false => it.superseded.contains(&number).then_some(Numbering::Superseded),
+        };
+        let renewed = self.renewals.iter().find_map(|(&first, renewal)| Some((first, numbering(renewal)?)));
+        renewed.unwrap_or((number, Numbering::First))
+    }
+
+    /// The number that new calls get for the cell with this `first` one.
+    pub fn present_number(&self, first: CellId) -> CellId {
+        self.renewals.get(&first).map_or(first, |renewal| renewal.number)
     }
 
     /// The claims of a token that one of its issuers signed for this fleet.

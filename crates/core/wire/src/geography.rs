@@ -37,7 +37,7 @@ impl Directory {
         let open = || self.cells.keys().filter(|cell| !self.retiring.contains(cell));
         let nearest = open().map(km).reduce(f64::min)?;
         let near = open().filter(|cell| km(cell) <= nearest + REGION_KM);
-        near.copied().max_by_key(|cell| mix(call.0, cell.0.into()))
+        near.map(|&cell| self.present_number(cell)).max_by_key(|cell| mix(call.0, cell.0.into()))
     }
 }
 

@@ -35,7 +35,7 @@ pub use bucket::Bucket;
 pub use credential::{Credential, Invitation, Issuer};
 pub use datagram::{BASE_DATAGRAM, IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PAYLOAD, MAX_SEALED, Purpose};
 pub use denied::{Denied, UserId};
-pub use directory::{Cell, Directory, EDGES_AT_HOME, EdgeHint, Member, Site};
+pub use directory::{Cell, Directory, EDGES_AT_HOME, EdgeHint, Member, Numbering, Renewal, Site};
 pub use geography::distance_km;
 pub use ice::{IceClaims, IceCredential, IceKey};
 pub use ids::{

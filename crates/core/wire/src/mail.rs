@@ -61,11 +61,6 @@ impl Request {
         }
     }
 
-    /// Whether a library's request is a put of the former version. See [`FIRST_NUMBER`].
-    pub fn is_former(&self) -> bool {
-        matches!(self, Self::Put(fragment, _) if (1..FIRST_NUMBER).contains(&fragment.number))
-    }
-
     /// A fetch from the nearest copy.
     pub fn fetch(from: u64) -> Self {
         Self::Fetch { from, copy: 0 }
@@ -203,7 +198,7 @@ pub enum Assurance {
     Replicated,
     /// The store has one disk, which can't tell that it is old. It has acknowledged nothing, and never will.
     OneCopy,
-    /// The store was emptied, replaced or restored after the call began. What it lacks may have been acknowledged.
+    /// The store may have been emptied, replaced or restored after the call began. What it lacks may have been acknowledged.
     Unknown,
 }
 
@@ -234,7 +229,7 @@ pub struct Validity {
 }
 
 impl Validity {
-    /// The `since` of a put whose token has none, or that [is former](Request::is_former). It is in the future, so the put is not acknowledged.
+    /// The `since` of a put whose token has none. Such a put is not acknowledged. To a proxy of `61ee3f41` it is in the future.
     pub const UNDATED: u64 = u32::MAX as u64;
 }
 

@@ -114,7 +114,7 @@ pub struct Term {
 impl Term {
     /// What a store is told with a `request` that is made at `unix_time`.
     pub fn validity(self, request: &Request, unix_time: u64) -> Validity {
-        // An undated token that is minted again looks like a newer call's, whose holder could not be told of a loss.
+        // An undated token that is minted again looks like a newer call's, whose holder could not be told that mail has expired.
         let is_unsafe = !self.is_dated && matches!(request, Request::Put(..));
         let since = if is_unsafe { Validity::UNDATED } else { self.since };
         Validity { since, lasts_s: self.lasts_s, overdue_s: unix_time.saturating_sub(self.first_exp) }

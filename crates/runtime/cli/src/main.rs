@@ -26,6 +26,7 @@ mod mint;
 mod netem;
 mod publish;
 mod relay;
+mod renew;
 mod route;
 #[cfg(feature = "test-rigs")]
 mod sim;
@@ -72,6 +73,8 @@ enum Command {
     Publish(publish::Command),
     /// End calls and shut users out, by publishing a directory that lists them
     Deny(deny::Args),
+    /// Have a mailbox cell that may have lost mail acknowledge new calls again, by publishing another number for it
+    Renew(renew::Args),
     /// Write the two parties' credentials for a new call
     Mint(mint::Args),
     /// Join a call, and carry datagrams between local ports and the other party
@@ -132,6 +135,7 @@ fn main() -> ExitCode {
         Command::Join(args) => args.run(),
         Command::Publish(args) => args.run(),
         Command::Deny(args) => args.run(),
+        Command::Renew(args) => args.run(),
         Command::Mint(args) => args.run(),
         Command::Connect(args) => args.run(),
         Command::Status(args) => args.run(),

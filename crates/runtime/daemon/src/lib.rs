@@ -15,6 +15,7 @@ mod listing;
 mod log;
 mod node;
 mod problem;
+mod proxy;
 pub mod publish;
 pub mod records;
 mod reload;
@@ -32,6 +33,7 @@ mod web;
 pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Proxy};
 pub use listing::Listing;
 pub use problem::Problem;
+pub use proxy::CellEpoch;
 pub use run::{check, run};
 pub use settings::Settings;
 

@@ -63,7 +63,7 @@ impl Node {
         OptionFuture::from(self.turn.as_ref().map(|turn| turn.follow(&settings))).await;
         self.tls.send_replace(settings.tls.clone());
         for (&cell, mailbox) in &self.services.mailboxes {
-            mailbox.remember_in(crate::spread::disk::mark_file(&settings.config.directory, cell));
+            mailbox.take_role(crate::proxy::role(&settings, cell));
         }
         self.memory().settings = Arc::new(settings);
         self.spread.follow(self).await;

@@ -134,7 +134,8 @@ impl Embedded {
     }
 
     fn finish(&self, job: &mut Job, replies: Vec<Reply>) {
-        job.finish(job.assurance(Assurance::OneCopy, self.made).qualify(replies));
+        let is_earlier = job.validity.is_some_and(|token| token.since < self.made);
+        job.finish(if is_earlier { Assurance::Unknown } else { Assurance::OneCopy }.qualify(replies));
     }
 
     /// Commits and answers the puts among `jobs`.
@@ -313,6 +314,7 @@ mod tests {
             asker: Leg { call: CallId(wire::mix(call, 1)), party: Party::A },
             request: Request::put(MessageFragment { number: 1, body: vec![7; 1_100] }),
             validity: None,
+            numbering: wire::Numbering::First,
             due: tokio::time::Instant::now(),
             doubts: 0,
             tally: tally.clone(),

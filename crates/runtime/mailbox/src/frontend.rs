@@ -9,11 +9,11 @@ use serde::Serialize;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use wire::mail::{Reply, Request, Validity};
-use wire::{Leg, mix};
+use wire::{Leg, Numbering, mix};
 
 use crate::embedded::Embedded;
 use crate::job::{Job, REQUEST_TIMEOUT, Tally};
-use crate::{Backend, Config, Error, etcd, rules};
+use crate::{Backend, Config, Error, History, etcd, rules};
 
 /// Most queued requests: two seconds of a cell at its rated 8,000 a second, and 20 MB at most.
 const BACKLOG: usize = 16_384;
@@ -25,9 +25,29 @@ pub struct Mailbox(Arc<Frontend>);
 struct Frontend {
     queues: Vec<mpsc::Sender<Job>>,
     tally: Arc<Tally>,
-    watermark: watch::Sender<Option<PathBuf>>,
-    terms: watch::Receiver<etcd::Terms>,
+    role: watch::Sender<Role>,
+    news: News,
     backend: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+/// What the backend has last seen of its cell.
+struct News {
+    terms: watch::Receiver<etcd::Terms>,
+    history: watch::Receiver<Option<History>>,
+}
+
+/// A proxy's place among those of its etcd cell. It can change while the proxy runs.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Role {
+    /// The file in which it remembers how far the cell had come, to notice if that is restored or replaced.
+    pub mark: Option<PathBuf>,
+    /// How many proxies vote after a cold start, if this is one of them.
+    pub voters: Option<usize>,
+}
+
+impl Role {
+    /// The only proxy of its cell, with no disk.
+    pub const ALONE: Self = Self { mark: None, voters: Some(1) };
 }
 
 /// Counters of requests, by outcome.
@@ -35,6 +55,8 @@ struct Frontend {
 pub struct Counters {
     /// Puts that were acknowledged, repeats included.
     pub stored: u64,
+    /// Puts to a cell that it could not acknowledge, since their token has no `since`.
+    pub undated: u64,
     /// Puts that were refused.
     pub rejected: u64,
     /// Fetches that were answered.
@@ -46,37 +68,39 @@ pub struct Counters {
 impl Mailbox {
     /// Opens the file, or starts to connect to the cell. Either is tried again for as long as it fails.
     pub fn open(config: &Config) -> Result<Self, Error> {
-        Self::open_remembering(config, None)
+        Self::open_as(config, Role::ALONE)
     }
 
-    /// The same, with a file in which to remember how far an etcd cell had come, to notice if it is restored or replaced.
-    pub fn open_remembering(config: &Config, watermark: Option<PathBuf>) -> Result<Self, Error> {
+    /// The same, in this `role`.
+    pub fn open_as(config: &Config, role: Role) -> Result<Self, Error> {
         config.check()?;
-        let (watermark, file) = watch::channel(watermark);
-        let (news, terms) = watch::channel(Vec::new());
+        let (role, roles) = watch::channel(role);
+        let ((send_terms, terms), (send_history, history)) =
+            (watch::channel(Vec::new()), watch::channel(None));
+        let news = News { terms, history };
         match &config.backend {
             Backend::Redb { path } => {
                 let embedded = Embedded::open(path, config.limits);
-                Self::start(1, watermark, terms, |mut queues| embedded.serve(queues.remove(0)))
+                Self::start(1, role, news, |mut queues| embedded.serve(queues.remove(0)))
             }
             Backend::Etcd { endpoints, tls } => {
                 let endpoints = etcd::endpoints(endpoints, tls.as_ref())?;
-                Self::start(etcd::WORKERS, watermark, terms, |queues| {
-                    etcd::serve(endpoints, config.limits, file, news, queues)
+                Self::start(etcd::WORKERS, role, news, |queues| {
+                    etcd::serve(endpoints, config.limits, roles, (send_terms, send_history), queues)
                 })
             }
         }
     }
 
-    /// Remembers in another `file` from now on.
-    pub fn remember_in(&self, file: PathBuf) {
-        self.0.watermark.send_replace(Some(file));
+    /// Takes another `role` from now on.
+    pub fn take_role(&self, role: Role) {
+        self.0.role.send_replace(role);
     }
 
     fn start<F>(
         workers: usize,
-        watermark: watch::Sender<Option<PathBuf>>,
-        terms: watch::Receiver<etcd::Terms>,
+        role: watch::Sender<Role>,
+        news: News,
         serve: impl FnOnce(Vec<mpsc::Receiver<Job>>) -> F,
     ) -> Result<Self, Error>
     where
@@ -93,22 +117,25 @@ impl Mailbox {
         };
         let thread = thread::Builder::new().name("mailbox".into()).spawn(run);
         let backend = Some((stop, thread.map_err(Error::system("start the mailbox's thread"))?));
-        Ok(Self(Arc::new(Frontend { queues, tally: Arc::default(), watermark, terms, backend })))
+        Ok(Self(Arc::new(Frontend { queues, tally: Arc::default(), role, news, backend })))
     }
 
     /// Carries out `asker`'s request, without blocking. `then` is called once, as a rule on the mailbox's
     /// thread. It gets no replies if the store is down or too far behind; a put may then be stored or not.
     ///
+    /// Its token names the cell by the number that has this `numbering`.
     /// Without the `validity` of the asker's token, its call is taken to be new, and gets only the plain retention.
     pub fn ask(
         &self,
         asker: Leg,
+        numbering: Numbering,
         validity: Option<Validity>,
         request: Request,
         then: impl FnOnce(Vec<Reply>) + Send + 'static,
     ) {
         let (then, due) = (Some(Box::new(then) as _), Instant::now() + REQUEST_TIMEOUT);
-        let mut job = Job { asker, request, validity, due, doubts: 0, tally: self.0.tally.clone(), then };
+        let mut job =
+            Job { asker, request, validity, numbering, due, doubts: 0, tally: self.0.tally.clone(), then };
         if let Request::Put(fragment, _) = &job.request
             && let Err(why) = rules::check_size(fragment)
         {
@@ -122,13 +149,18 @@ impl Mailbox {
     /// [`Mailbox::ask`], without a token, as a future for any executor.
     pub async fn answer(&self, asker: Leg, request: Request) -> Vec<Reply> {
         let (sender, replies) = oneshot::channel();
-        self.ask(asker, None, request, |replies| _ = sender.send(replies));
+        self.ask(asker, Numbering::First, None, request, |replies| _ = sender.send(replies));
         replies.await.unwrap_or_default()
     }
 
     /// How many of the cell's stores do not serve, as far as this proxy can tell. A file has none.
     pub fn stores_out(&self) -> usize {
-        self.0.terms.borrow().iter().filter(|term| term.is_none()).count()
+        self.0.news.terms.borrow().iter().filter(|term| term.is_none()).count()
+    }
+
+    /// What the cell had recorded of its losses, when this proxy last saw it. There is nothing for a file, or while the proxies vote.
+    pub fn history(&self) -> Option<History> {
+        *self.0.news.history.borrow()
     }
 
     /// Counters of the requests so far.
@@ -136,6 +168,7 @@ impl Mailbox {
         let tally = &self.0.tally;
         Counters {
             stored: tally.stored.load(Relaxed),
+            undated: tally.undated.load(Relaxed),
             rejected: tally.rejected.load(Relaxed),
             fetches: tally.fetches.load(Relaxed),
             unanswered: tally.unanswered.load(Relaxed),

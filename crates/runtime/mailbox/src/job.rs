@@ -5,8 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use wire::Leg;
-use wire::mail::{Assurance, Claim, MessageFragment, Reply, Request, Validity};
+use wire::mail::{Claim, MessageFragment, Reply, Request, Validity};
+use wire::{Leg, Numbering};
+
+use crate::etcd::history::date_of_loss;
+use crate::unix_time;
 
 /// Request timeout. It outlasts a leader election, and requesters have retried by then.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -17,6 +20,7 @@ type Then = Box<dyn FnOnce(Vec<Reply>) + Send>;
 #[derive(Default)]
 pub struct Tally {
     pub stored: AtomicU64,
+    pub undated: AtomicU64,
     pub rejected: AtomicU64,
     pub fetches: AtomicU64,
     pub unanswered: AtomicU64,
@@ -31,6 +35,8 @@ pub struct Job {
     pub request: Request,
     /// What the requester's token says, if that is known.
     pub validity: Option<Validity>,
+    /// By which of its numbers that token names the cell.
+    pub numbering: Numbering,
     /// The request's deadline.
     pub due: Instant,
     /// How many nodes have given an answer that could not be relied on.
@@ -60,15 +66,19 @@ impl Job {
         }
     }
 
-    /// What a store can promise this requester, if it has been `usual` since that time and knows nothing of before.
-    pub fn assurance(&self, usual: Assurance, since: u64) -> Assurance {
-        if self.validity.is_some_and(|token| token.since < since) { Assurance::Unknown } else { usual }
-    }
-
     /// How many seconds to add to the retention, so that what is stored outlasts the requester's token. It is rounded
     /// up, so that many fragments can expire together.
     pub fn token_s(&self) -> u64 {
-        self.validity.map_or(0, |token| u64::from(token.lasts_s).next_power_of_two())
+        let lifetime = |token: Validity| {
+            // A backend whose clock is ahead mints tokens that are good for that much longer.
+            let ahead_s = if token.since == Validity::UNDATED {
+                0
+            } else {
+                token.since.saturating_sub(date_of_loss(unix_time()))
+            };
+            (u64::from(token.lasts_s) + ahead_s.min(u32::MAX.into())).next_power_of_two()
+        };
+        self.validity.map_or(0, lifetime)
     }
 
     /// Which replica of the store to use, counted from the nearest.

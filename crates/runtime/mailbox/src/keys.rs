@@ -3,23 +3,21 @@
 //! ```text
 //! m <call> <party>            the sender's ledger
 //! m <call> <party> <number>   a fragment
-//! m <call> <party + 128>      in etcd, a copy of the record in that ledger
+//! m <call> <party + 128>      in etcd, a copy of the record in that ledger, which only `61ee3f41` wrote
 //! g <group>                   in etcd, the countdown of a group of keys that expire together
 //! x <group> <key>             in etcd, the mark that a key was written in that group, with its checksum
 //! f <reason>                  in etcd, empty: the cell is full
-//! h                           in etcd, the time since which the cell has lost nothing
-//! a                           in etcd, the age of that time, until a proxy has compared it with its clock
+//! h                           in etcd, the date of the cell's history
 //! d                           in etcd, a copy of that, which shows if it is damaged
-//! c <store or call>           in etcd, a time before which that is not to be brought back
-//! e <store>                   in etcd, a time that it is to return to, if two stores say so
-//! e date                      in etcd, the last such time that a store has disputed, until it has come
-//! e clocks                    in etcd, empty: a proxy asks each store to write its clock
-//! e step <store>              in etcd, the date of a new history by that store's clock, once that has been stepped
+//! e epoch                     in etcd, the name of the present epoch
+//! e epoch check               in etcd, the proxies' votes after a cold start, until they have decided
 //! e memory <seconds>          in etcd, when the latest call began that had a ledger written under that `memory_s`
 //! w                           in etcd, the name of the proxy that wrote last
 //! w <name>                    in etcd, empty: written with each of that proxy's batches
 //! q                           empty; in etcd, written where nodes might else disagree on whether anything was
 //! ```
+//!
+//! `61ee3f41` also left `a`, and other keys that begin with `c` or `e`. Nothing reads them.
 //!
 //! A sender's keys are neighbours, with the ledger first, so one short scan finds it and counts them.
 
@@ -35,13 +33,11 @@ pub const QUOTA_CHECK: &[u8] = b"q";
 pub const FULL_QUOTA: &[u8] = b"f quota";
 pub const FULL_FILE_SYSTEMS: &[u8] = b"f file systems";
 
-/// The key of the cell's [history](crate::etcd::history).
-pub const HISTORY: &[u8] = b"h";
-
-pub const HISTORY_AGE: &[u8] = b"a";
-pub const HISTORY_COPY: &[u8] = b"d";
-pub const DISPUTED_DATE: &[u8] = b"e date";
-pub const CLOCKS_WANTED: &[u8] = b"e clocks";
+/// The keys of the cell's [history](crate::etcd::history).
+pub const DATE: &[u8] = b"h";
+pub const DATE_COPY: &[u8] = b"d";
+pub const EPOCH: &[u8] = b"e epoch";
+pub const CHECK: &[u8] = b"e epoch check";
 
 /// The key that says whose [stamp](crate::etcd::watermark) is the latest.
 pub const LAST_WRITER: &[u8] = b"w";
@@ -56,7 +52,8 @@ pub enum Kind<'a> {
     Countdown {
         group: u64,
     },
-    History,
+    Date,
+    Epoch,
     Stamp,
     Other,
     /// No version writes such a key.
@@ -69,40 +66,16 @@ pub fn kind(key: &[u8]) -> Kind<'_> {
         ([MAIL, ..], _) => Kind::Mail,
         ([b'x', ..], Some((group, of @ [MAIL, ..]))) => Kind::Mark { group, of },
         ([b'g', ..], Some((group, []))) => Kind::Countdown { group },
-        (HISTORY | HISTORY_COPY, _) => Kind::History,
+        (DATE | DATE_COPY, _) => Kind::Date,
+        (EPOCH, _) => Kind::Epoch,
         ([b'w', ..], _) => Kind::Stamp,
-        (HISTORY_AGE | QUOTA_CHECK | FULL_QUOTA | FULL_FILE_SYSTEMS | [b'c' | b'e', _, ..], _) => Kind::Other,
+        (b"a" | QUOTA_CHECK | FULL_QUOTA | FULL_FILE_SYSTEMS | [b'c' | b'e', _, ..], _) => Kind::Other,
         _ => Kind::Unknown,
     }
 }
 
 pub fn stamp(writer: u64) -> Vec<u8> {
     [LAST_WRITER, &writer.to_be_bytes()].concat()
-}
-
-/// Where the store at `place` disputes the history's date.
-pub fn clock(place: usize) -> Vec<u8> {
-    vec![b'c', place as u8]
-}
-
-/// Where it votes for a date that was brought back to be restored.
-pub fn former_date(place: usize) -> Vec<u8> {
-    vec![b'e', place as u8]
-}
-
-/// Where it dates a new history again, after its clock was stepped.
-pub fn stepped_date(place: usize) -> Vec<u8> {
-    [&b"e step"[..], &[place as u8]].concat()
-}
-
-/// Says that a call which claims to have begun at `since` may have lost mail.
-pub fn lost_call(since: u64) -> Vec<u8> {
-    [&b"c"[..], &since.to_be_bytes()].concat()
-}
-
-/// The range of each [`clock`] and [`lost_call`].
-pub fn clocks() -> [Vec<u8>; 2] {
-    [b"c".into(), b"d".into()]
 }
 
 pub fn memory(memory_s: u64) -> Vec<u8> {

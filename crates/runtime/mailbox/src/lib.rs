@@ -20,7 +20,8 @@ use std::io;
 use std::path::PathBuf;
 
 pub use config::{Backend, Config, Limits};
-pub use frontend::{Counters, Mailbox};
+pub use etcd::history::{Epoch, History};
+pub use frontend::{Counters, Mailbox, Role};
 pub use memory::MemoryStore;
 pub use tls::Tls;
 pub use wire::mail::FETCH_LIMIT;

@@ -41,11 +41,6 @@ impl Ledger {
         (crc32c::crc32c(body).to_le_bytes() == *checksum).then(|| wire::decode(body).ok())?
     }
 
-    /// What is kept apart, to [mend](Self::mend) this ledger with.
-    pub fn copy_of_record(&self) -> Self {
-        Self { runs: Vec::new(), ..self.clone() }
-    }
-
     /// Whether a proxy of `84367a9` has written this ledger back without its record, which that version does not know.
     pub fn has_lost_record(&self) -> bool {
         self.record.is_none() && self.contains(RECORD)

@@ -368,7 +368,9 @@ async fn a_full_cell_says_so_keeps_what_it_has_and_reopens_as_fragments_expire()
 async fn a_store_that_is_down_answers_nothing_and_queues_only_so_much() {
     let mailbox = Mailbox::open(&Config::etcd(vec!["127.0.0.1:1".into()])).unwrap();
     for call in 0..20_000 {
-        mailbox.ask(sender(call), None, Request::fetch(1), |replies| assert_eq!(replies, []));
+        mailbox.ask(sender(call), wire::Numbering::First, None, Request::fetch(1), |replies| {
+            assert_eq!(replies, [])
+        });
     }
     assert!(mailbox.counters().unanswered >= 3_000, "the overflow is turned away at once");
     let began = Instant::now();
@@ -414,7 +416,9 @@ async fn insist_with(mailbox: &Mailbox, asker: Leg, token: Validity, request: Re
     let began = Instant::now();
     loop {
         let (sender, answer) = tokio::sync::oneshot::channel();
-        mailbox.ask(asker, Some(token), request.clone(), |replies| _ = sender.send(replies));
+        mailbox.ask(asker, wire::Numbering::First, Some(token), request.clone(), |replies| {
+            _ = sender.send(replies)
+        });
         match answer.await.unwrap() {
             replies if replies.is_empty() => assert!(began.elapsed() < AGES, "the store never answered"),
             replies => return replies,

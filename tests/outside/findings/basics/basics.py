@@ -3,7 +3,7 @@
 
     basics.py outage_live | outage_rerun | edits_undone | binary_message  [--control] [--defaults]
 
-The outages last 22 s, with `longest_outage_s = 10`. With --defaults they last 610 s and no setting is changed.
+The outages last 22 s, or 610 s with --defaults. The cell is then in doubt, with all of its mail.
 """
 import ctypes, os, re, subprocess, sys, time, tomllib, urllib.request
 from rig import IS_CONTROL, PROGRAM, Fleet, Party, SetupFailed, kill, main, wait_for
@@ -13,10 +13,13 @@ OUTAGE_S = 3 if IS_CONTROL else 610 if HAS_DEFAULTS else 22
 
 
 def fleet_with_a_cell():
-    fleet = Fleet(["london", "london", "paris", "paris", *["london store=0"] * 3])
-    for name in fleet.stores if not HAS_DEFAULTS else []:
-        fleet.homes[name].write_text("longest_outage_s = 10\n" + fleet.homes[name].read_text())
-    return fleet
+    return Fleet(["london", "london", "paris", "paris", *["london store=0"] * 3])
+
+
+def start_in_doubt(fleet, names):
+    for name in names * (not IS_CONTROL):
+        (fleet.homes[name].parent / "data/lost").touch()  # The gate's own mark of a loss.
+    fleet.start(*names)
 
 
 def have_acknowledged(fleet, count):
@@ -48,7 +51,7 @@ def outage_live():
         time.sleep(OUTAGE_S / 2)
         b = Party(fleet, "b.json", "--state", "b.state")
         time.sleep(OUTAGE_S / 2)
-        fleet.start(*fleet.stores[:2])
+        start_in_doubt(fleet, fleet.stores[:2])
         a.say(send="message 4")
         wait_for(None, lambda: len(b.of("control")) >= 4, 25)
         return verdict(a, [b], 3)
@@ -63,7 +66,7 @@ def outage_rerun():
         a.say(hangup=True)
         wait_for("A to end", lambda: a.of("ended"))
         time.sleep(max(0, began + OUTAGE_S - time.time()))
-        fleet.start(*fleet.stores[:2])
+        start_in_doubt(fleet, fleet.stores[:2])
         time.sleep(3)
         a = Party(fleet, "a.json", "--state", "a.state", "--linger", 5)
         wait_for(None, lambda: a.of("ended"), 20)

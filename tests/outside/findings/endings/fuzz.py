@@ -78,6 +78,7 @@ def faults(f):
     if MODE in ("doubt", "wipe"):
         f.kill(*f.stores); time.sleep(11)
         for name in f.stores * (MODE == "wipe"): shutil.rmtree(f.folder(name) + "/data"); os.remove(f.folder(name) + "/served")
+        for name in f.stores * (MODE == "doubt"): open(f.folder(name) + "/data/lost", "w").close()
         f.start(*f.stores); until(f.is_ready, 40)
     if has("relays") or has("upgrade"):
         f.env.pop("program", None)
@@ -86,8 +87,6 @@ def faults(f):
 def story():
     f = Fleet([site + " tcp=8443 web=ws://{ip}:8443" for site in ("london", "london", "paris", "paris")], cell=MODE != "file", start=False)
     if has("upgrade"): f.env["program"] = OLD
-    for name in f.stores * (MODE == "doubt"):
-        text = re.sub(r"(?m)^longest_outage_s.*\n", "", open(f.config(name)).read()); open(f.config(name), "w").write("longest_outage_s = 5\n" + text)
     f.up(); threading.Thread(target=faults, args=[f], daemon=True).start()
     out = together(lambda k: call(f, k), range(4 if has("pages") else 14))
     return any(b for _, b in out), f"{sum(t for t, _ in out)} acknowledged, {sum(b for _, b in out)} of {len(out)} calls flagged"

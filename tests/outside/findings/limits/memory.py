@@ -20,14 +20,10 @@ def memory_raised_and_forgotten():
     """The same as below, but the proxies lose their notes."""
     return memory_raised(forgets=True)
 
-def memory_raised_at_the_upgrade():
-    """The same as below, but the proxies have $BEFORE until then."""
-    return memory_raised(earlier=os.environ["BEFORE"])
-
-def memory_raised(forgets=False, earlier=None):
+def memory_raised(forgets=False):
     """Acknowledged mail and its ledger expire. `memory_s` is then raised at both proxies, and the receiver's token is minted again. Control: it is not raised."""
     with Fleet(limits={"retention_s": 2, "memory_s": 4}) as f:
-        f.start(*f.stores); f.start(*f.relays, program=earlier); need(f.serving(), "no start"); time.sleep(3)
+        f.start(*f.stores); f.start(*f.relays); need(f.serving(), "no start"); time.sleep(3)
         a, b = f.mint("--valid-s", "4"); sender = f.join(a); sender.send(["hello"]); need(until(sender.told, 10), "no ack"); sender.kill()
         need(until(lambda: not f.keys(f.leader()), 60, 1), "it did not expire")
         for it in f.relays:

@@ -1,7 +1,7 @@
-"""Stores and proxies are killed, paused, emptied (one at a time) and switched between $BEFORE and $MESHLINE under ringing calls. No loss may be told. SEED picks the faults."""
+"""Stores and proxies are killed, paused, emptied (one at a time) and switched between $RELEASED and $MESHLINE (unless --pure) under ringing calls. No loss may be told. SEED picks the faults."""
 from rig import *
 def chaos():
-    dice, before = random.Random(os.environ.get("SEED", "1")), os.environ["BEFORE"]
+    dice, before = random.Random(os.environ.get("SEED", "1")), os.environ.get("RELEASED")
     mix = "--pure" not in sys.argv
     with Fleet(store_keys={"election_ms": 300}) as fleet:
         def start(*names):

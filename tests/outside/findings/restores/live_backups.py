@@ -32,7 +32,7 @@ def tar_then_replace():
     with Fleet() as f:
         f.start_all(); leave_mail(f)
         if "--long" in sys.argv: fill(f, f.leader(), 11000)
-        tar_and_restore(f, float(os.environ.get("PAUSE", 0.1))); need(f.serving(None, 200), "the cell did not return"); time.sleep(4)
+        tar_and_restore(f, float(os.environ.get("PAUSE", 0.1))); need(f.serving(None, 200), "the cell did not return"); time.sleep(4); f.renew()
         say("keys and revisions after the restore:", state(f))
         mails = [leave_mail(f) for _ in range(5)]; first = collect(f, *mails.pop()); say("a new call:", first, state(f)); seen = []
         for it in f.stores:
@@ -52,7 +52,7 @@ def tar_stays_down():
 def tar_then_one():
     """As tar-then-replace, but only one store is replaced, and the cell is then left alone. `election_ms = 100` only hastens the comparison. Control: the database first."""
     with Fleet(store_keys={"election_ms": 100}) as f:
-        f.start_all(); leave_mail(f); tar_and_restore(f, 0.06); need(f.serving(None, 200), "the cell did not return"); time.sleep(4)
+        f.start_all(); leave_mail(f); tar_and_restore(f, 0.06); need(f.serving(None, 200), "the cell did not return"); time.sleep(4); f.renew()
         mails = [leave_mail(f) for _ in range(3)]; need(collect(f, *mails.pop()) == (3, [], True), "a new call is not well"); time.sleep(15); say(state(f))
         it = max(f.stores, key=lambda it: len(f.keys(it)))
         stop(f, it); shutil.rmtree(f.data(it)); f.start(it); need(f.serving(None, 90), f"{it} did not return"); say("replaced", it, state(f))
@@ -64,7 +64,7 @@ def tar_then_one():
 def tar_no_spare():
     """That restore, in a cell with a long log. Later one store is stopped. Control: the database first."""
     with Fleet() as f:
-        f.start_all(); leave_mail(f); fill(f, f.leader(), 11000); tar_and_restore(f, 0.15); need(f.serving(None, 200), "the cell did not return"); time.sleep(4)
+        f.start_all(); leave_mail(f); fill(f, f.leader(), 11000); tar_and_restore(f, 0.15); need(f.serving(None, 200), "the cell did not return"); time.sleep(4); f.renew()
         mail = leave_mail(f); say(state(f)); stop(f, max(f.stores, key=lambda it: len(f.keys(it)))); time.sleep(3)
         sender = f.join(f.mint()[0]); sender.send(["x"]); is_acked = bool(until(sender.told, 15)); got = collect(f, *mail)
         return got[0] != 3 or not is_acked, f"{sum(map(f.serves, f.stores))} stores serve; a new message is acknowledged: {is_acked}; waiting mail, errors, settled: {got}"
@@ -72,7 +72,7 @@ def tar_no_spare():
 def tar_then_silent():
     """After that restore, one store is replaced, and later one proxy. Control: the database first."""
     with Fleet() as f:
-        f.start_all(); leave_mail(f); tar_and_restore(f, 0.08); need(f.serving(None, 200), "the cell did not return"); time.sleep(4)
+        f.start_all(); leave_mail(f); tar_and_restore(f, 0.08); need(f.serving(None, 200), "the cell did not return"); time.sleep(4); f.renew()
         mails = [leave_mail(f) for _ in range(2)]; say(state(f)); it = max(f.stores, key=lambda it: len(f.keys(it)))
         stop(f, it); shutil.rmtree(f.data(it)); up(f, it); say("replaced", it, state(f))
         it = f.relays[0]; stop(f, it); (f.home(it) / "cell-0.mark").unlink(); up(f, it)

@@ -1,7 +1,6 @@
 """inside   etcd's files are copied back INTO the `member` folder that is there (cp -a backup/member/* data/member/). No witness is set up, and the proxies lose
          their marks. longest_outage_s = 5, and the backup is older. The control copies the `member` folder itself back.
 aside    The documented way to get mail back from a disk that was set aside.
-mixed    Half-way through an upgrade from $BEFORE: the upgraded store's database is damaged, and the power is cut. The control upgrades all three.
 """
 from rig import *
 sh = lambda command, cwd: subprocess.run(command, shell=True, check=True, cwd=cwd)
@@ -39,22 +38,7 @@ def aside():
         sh("mv before/aside/1 data", fleet.home(c))
         fleet.start(*fleet.stores); up = fleet.serving(); time.sleep(4)
         got, errors, settled = collect(fleet, bodies, credential)
-        bodies, credential = leave_mail(fleet); later = collect(fleet, bodies, credential)
+        fleet.renew(); bodies, credential = leave_mail(fleet); later = collect(fleet, bodies, credential)
         return not up or got < 3 or settled or later != (3, [], True), f"up {up}, got {got}, {errors}, settled={settled}; a new call {later}"
 
-def mixed():
-    before = os.environ["BEFORE"]
-    with Fleet() as fleet:
-        first, *rest = fleet.stores
-        def start():
-            fleet.start(first), fleet.start(*rest, program=None if CONTROL else before)
-        start(); fleet.start(*fleet.relays); need(fleet.serving(), "no fleet"); time.sleep(2.1)
-        bodies, credential = leave_mail(fleet); time.sleep(6)
-        fleet.kill(*fleet.stores)
-        with open(fleet.data(first) / "member/snap/db", "r+b") as file: file.write(b"\xff" * 8192)
-        start()
-        up = fleet.serving(fleet.stores, 100)
-        last = {name: [line[28:150] for line in fleet.log(name).splitlines() if line.startswith("20") and "meshline" in line or "INFO" in line][-1:] for name in fleet.stores}
-        return not up, f"the cell {'came back' if up else 'stayed down for 100 s'}; {fleet.log(first).count('etcd exited')} exits; {last}"
-
-main({"inside": inside, "aside": aside, "mixed": mixed})
+main({"inside": inside, "aside": aside})

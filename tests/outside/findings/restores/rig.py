@@ -143,6 +143,10 @@ class Fleet:
         self.run("mint", "--directory", self.out / "directory.toml", "--from", site, "--to", site, *flags, *files)
         return files
 
+    def renew(self):
+        """What the operator does when the cell may have lost mail."""
+        return self.run("renew", "--directory", self.out / "directory.toml", "--wait")
+
     def join(self, credential, *flags, state=False):
         party = Party(credential, [*flags, *["--state", f"{credential}.state"] * state])
         self.parties.append(party)

@@ -1,108 +1,15 @@
-"""The stores beside an earlier version, with a clock that jumps, with a snapshot of damage, and with a copy of a log that is cut off."""
+"""The stores with a clock that jumps, with a snapshot of damage, and with a copy of a log that is cut off."""
 from rig import *
-OLD = os.environ.get("BEFORE")
 
 def cp(a, b): shutil.rmtree(b, ignore_errors=True); subprocess.run(["cp", "-a", "--sparse=always", a, b], check=True)
 def show(f, n=8):
     for name in f.stores: say(name, *[it[11:170] for it in f.log(name).splitlines() if re.match(r"\d{4}-.*(WARN|INFO)", it)][-n:], sep="\n    ")
 def port_taken(f, name): return socket.create_server((f.address[name], 2380))
-def roll(f, names, program=None):
+def roll(f, names):
     for name in names:
-        f.signal(name, signal.SIGTERM); f.running[name].wait(90); f.kill(name); f.start(name, program=program)
+        f.signal(name, signal.SIGTERM); f.running[name].wait(90); f.kill(name); f.start(name)
         need(f.serving(), f"{name} did not return"); time.sleep(1.5)
-def dates(f): return {key: f.keys(f.stores[0], key.encode()).get(key.encode()) for key in "ha"}
-
-def age_rollback():
-    """New stores found a cell behind old proxies, and are rolled back one by one. Later a proxy is upgraded. No fault. Control: the stores were old all along."""
-    with Fleet() as f:
-        f.start(*f.stores, program=OLD if CONTROL else None); f.start(*f.relays, program=OLD); need(f.serving(), "no start"); time.sleep(3)
-        roll(f, f.stores, OLD); time.sleep(10)
-        mail = leave_mail(f); time.sleep(25); say(dates(f))
-        roll(f, f.relays); say(dates(f))
-        got = collect(f, *mail)
-        return got != (3, [], True), f"messages, errors, settled: {got}"
-
-def age_outage():
-    """New stores, old proxies. The stores lose power for 30 s, and keep their disks. Then the proxies are upgraded. Control: old stores."""
-    with Fleet() as f:
-        stores = OLD if CONTROL else None
-        f.start(*f.stores, program=stores); f.start(*f.relays, program=OLD); need(f.serving(), "no start"); time.sleep(3)
-        mail = leave_mail(f); f.kill(*f.stores); time.sleep(30); f.start(*f.stores, program=stores); need(f.serving(), "no return"); say(dates(f))
-        roll(f, f.relays); say(dates(f))
-        got = collect(f, *mail)
-        return got != (3, [], True), f"messages, errors, settled: {got}"
-
-def mixed_deadlock():
-    """Mid-upgrade: the leader is old, the others new. The followers lose power a moment before the leader, which logs one unacknowledged write.
-    One follower's disk is stale (moved with cp -a; with --long-outage all are, by their age). For ten seconds the leader's etcd can't start. Control: all are old."""
-    is_long = "--long-outage" in sys.argv
-    with Fleet(store_keys={"longest_outage_s": 5} if is_long else {}) as f:
-        f.start(*f.address, program=OLD); need(f.serving(), "no start"); time.sleep(2.1)
-        mail = leave_mail(f); a, _ = f.mint(); sender = f.join(a); sender.send(["first"]); need(until(sender.told, 20), "no ack"); time.sleep(4)
-        leader = f.leader(); others = [it for it in f.stores if it != leader]
-        [f.signal(it, signal.SIGKILL) for it in others]; f.kill(*others)
-        with contextlib.suppress(OSError): urllib.request.urlopen(f"http://{f.address[leader]}:2379/v3/kv/put", b'{"key":"cQ=="}', timeout=0.3)
-        f.kill(leader); sender.kill()
-        if is_long: time.sleep(6)
-        else: cp(f.data(others[0]), f.folder / "copy"); cp(f.folder / "copy", f.data(others[0]))
-        with port_taken(f, leader):
-            f.start(leader, program=None if {"--all-new", "--reverse"} & {*sys.argv} else OLD); f.start(*others, program=OLD if CONTROL or "--reverse" in sys.argv else None); time.sleep(10)
-        up = f.serving(None, 60); show(f)
-        return not up, f"the cell {'serves: ' + str(collect(f, *mail)) if up else 'is still down 60 s after the cause has gone'}"
-
-def mixed_last_write():
-    """As `gate.py silent-loss`, in a cell of two versions. The store with the last write is the earlier one, or with --holder-new the
-    only later one. With --garbled its database is, and it is upgraded if the log says so. --before takes $BEFORE for $LAST. Control: its etcd can start."""
-    earlier, is_garbled = OLD if "--before" in sys.argv else os.environ.get("LAST"), "--garbled" in sys.argv and not CONTROL
-    with Fleet() as f:
-        holder, empty, behind = f.stores
-        old = [empty, behind] if "--holder-new" in sys.argv else [holder, behind] if "--one-new" in sys.argv else [holder]
-        start = lambda: [f.start(it, program=earlier if it in old else None) for it in f.address]
-        start(); need(f.serving(), "no start"); time.sleep(2.1); f.kill(behind); time.sleep(4)
-        a, b = f.mint(); sender = f.join(a); sender.send(["first"])
-        need(until(lambda: sender.told() == 1, 20), "not acknowledged"); time.sleep(5); sender.send(["last"])
-        need(until(lambda: sender.told() == 2, 20, 0.001), "not acknowledged")
-        f.kill(*f.address); sender.kill(); shutil.rmtree(f.data(empty))
-        if is_garbled: (f.data(holder) / "member/snap/db").write_bytes(b"\7" * 65536)
-        with contextlib.nullcontext() if CONTROL or is_garbled else port_taken(f, holder): start(); time.sleep(15)
-        if is_garbled and "upgrade that store" in f.log(empty): f.kill(holder); f.start(holder)
-        up = f.serving(None, 90); time.sleep(5); show(f, 14); got = collect(f, ["first", "last"], b, 10)
-        return got != (2, [], True), f"2 were acknowledged; the cell serves: {bool(up)}; messages, errors, settled: {got}"
-
-def mixed_false_loss():
-    """As `gate.py false-loss`, and the store that then hosts has $LAST. No write is at risk. With --one-new so has the one with the old disk. Control: it has this version."""
-    with Fleet() as f:
-        unfit, host, old = f.stores
-        f.start_all(); cp(f.data(old), f.folder / "backup"); mail = leave_mail(f); time.sleep(5)
-        f.kill(*f.stores); cp(f.folder / "backup", f.data(old))
-        with port_taken(f, unfit): f.start(unfit); f.start(old, program=os.environ.get("LAST") if "--one-new" in sys.argv else None); f.start(host, program=None if CONTROL else os.environ.get("LAST")); time.sleep(10)
-        need(f.serving(None, 90), "the cell did not return"); show(f); got = collect(f, *mail)
-        return got != (3, [], True), f"messages, errors, settled: {got}"
-
-def full_upgrade():
-    """An old cell is beyond etcd's own quota (`quota_mib` was lowered). Its stores are restarted with the new program. Control: with the old."""
-    expires = "--expires" in sys.argv
-    with Fleet(limits={"retention_s": 70} if expires else {}) as f:
-        f.start(*f.address, program=OLD); need(f.serving(), "no start"); time.sleep(2.1); mail = leave_mail(f)
-        used = lambda: f.report(f.leader())["store_status"]["used_bytes"]
-        senders, deadline = [f.join(f.mint(*["--valid-s", "40"] * expires)[0]) for _ in range(30)], time.time() + 90
-        sent = [0] * len(senders)
-        while used() < 20 << 20:
-            need(time.time() < deadline, "the cell did not fill")
-            for n, sender in enumerate(senders):
-                if sent[n] - sender.told() < 4: sender.send(["x" * 16_000] * 2); sent[n] += 2
-            time.sleep(0.2)
-        for sender in senders: sender.kill()
-        for name in f.stores: f.configure(name, quota_mib=1)
-        f.kill(*f.stores); f.start(*f.stores, program=OLD); need(f.serving(), "the old cell does not serve when full"); time.sleep(3)
-        program = OLD if CONTROL else None
-        if "--rolling" in sys.argv:
-            for name in f.stores[:2]:
-                f.kill(name); f.start(name, program=program); say(name, "serves:", f.serving([name], 30))
-        else: f.kill(*f.stores); f.start(*f.stores, program=program)
-        up = f.serving(f.stores, 200 if expires else 45); show(f); serving = sum(map(f.serves, f.stores))
-        got = collect(f, *mail)
-        return not up, f"{serving} stores serve; messages, errors, settled: {got}"
+def dates(f): return {key: f.keys(f.stores[0], key.encode()).get(key.encode()) for key in "h"}
 
 def clocks(f):
     import struct

@@ -25,7 +25,7 @@ def aside_deleted():
         mail = leave_mail(f); body = need([v for k, v in fragments(f).items() if k not in before], "no new fragment")[0]
         stop(f, *f.stores)
         for it in f.stores: (f.home(it) / part).rename(f.folder / f"{it}.kept"); cp(f.folder / f"{it}.backup", f.home(it) / part)
-        up(f, *f.stores); time.sleep(3); [leave_mail(f) for _ in range(3)]
+        up(f, *f.stores); time.sleep(3); f.renew(); [leave_mail(f) for _ in range(3)]
         for it in f.stores:
             stop(f, it); shutil.rmtree(f.home(it) / part); (f.folder / f"{it}.kept").rename(f.home(it) / part)
             need(it in f.holders(body), "it is not on that disk"); up(f, it); time.sleep(4)

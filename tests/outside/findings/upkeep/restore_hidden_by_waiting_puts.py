@@ -42,8 +42,6 @@ def story(folder):
             home = fleet.home(name)
             shutil.rmtree(home)
             shutil.move(fleet.folder / "backup" / name, home)
-            if "snapshot" in sys.argv and name.startswith("store"):  # As a snapshot of the whole disk would be, so that only a proxy can tell.
-                (home / "data/origin").unlink(), [it.touch() for it in [*home.glob("data/member/wal/*"), home / "data/held"]]
         for talker in talkers * (not CONTROL):
             talker.write(send="are you there?")
         warnings = lambda: sum(fleet.log(name).count("may have lost mail") for name in fleet.hosts)
@@ -59,6 +57,7 @@ def story(folder):
         seen.append(ended["settled"] and not b.got())
         for talker in talkers:
             talker.kill()
+        fleet.renew()
     return any(seen), f"in {sum(seen)} of {len(seen)} restores the receiver ended settled without its acknowledged message"
 
 

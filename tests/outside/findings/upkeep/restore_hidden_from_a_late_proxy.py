@@ -27,7 +27,7 @@ def story(folder):
     fleet.stop(*restored)
     for name in restored:
         shutil.copytree(fleet.home(name), fleet.folder / "backup" / name)
-    fleet.up(*restored)
+    fleet.up(*restored), fleet.renew()
     file_b = leave_mail("lost")
     time.sleep(2)
 
@@ -35,9 +35,7 @@ def story(folder):
     for name in restored:
         shutil.rmtree(home := fleet.home(name))
         shutil.move(fleet.folder / "backup" / name, home)
-        if "snapshot" in sys.argv and name.startswith("store"):  # As a snapshot of the whole disk would be, so that only a proxy can tell.
-            (home / "data/origin").unlink(), [it.touch() for it in [*home.glob("data/member/wal/*"), home / "data/held"]]
-    fleet.up(*restored)
+    fleet.up(*restored), fleet.renew()
     for number in range(3 * (not CONTROL)):
         leave_mail(f"new-{number}")
     fleet.up("london/1")

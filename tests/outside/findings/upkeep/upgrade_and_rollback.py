@@ -1,8 +1,8 @@
-"""From $BEFORE to this program and back and forth, one host at a time and then all stores at once, while ringing calls talk. No loss may be reported."""
+"""From $RELEASED to this program and back and forth, one host at a time, and then a crash of all stores, while ringing calls talk. No loss may be reported."""
 from rig import *
-BEFORE = os.environ["BEFORE"]
+RELEASED = os.environ["RELEASED"]
 def story(folder):
-    fleet = Fleet(folder, BEFORE)
+    fleet = Fleet(folder, RELEASED)
     for name in ("london/0", "london/1", "paris/0", "paris/1"):
         fleet.add(name)
     fleet.add_cell(0, "london"); fleet.write(); fleet.up(); time.sleep(2)
@@ -14,12 +14,10 @@ def story(folder):
         for a in senders: a.write(send=f"message {sent}")
         need(until(lambda: all(a.acked() == sent for a in senders), 40), f"not acknowledged: {senders[0].events[-3:]}")
     talk()
-    for program in (NEW, BEFORE, NEW):
+    for program in (NEW, RELEASED, NEW):
         for name in fleet.stores() + ["london/0", "london/1"]:
             fleet.stop(name); fleet.up(name, program=program); talk()
-    for program in (NEW, BEFORE, NEW):
-        fleet.kill(*fleet.stores()); time.sleep(3); fleet.up(*fleet.stores(), program=program); talk()
-    fleet.kill("london/0", "london/1", *fleet.stores()); fleet.up(program=NEW); talk()
+    fleet.kill(*fleet.stores()); time.sleep(3); fleet.up(*fleet.stores(), program=NEW); talk()
     for a in senders: a.kill()
     receivers = [Party(b) for _, b in files]
     until(lambda: all(len(b.got()) == sent for b in receivers), 30)

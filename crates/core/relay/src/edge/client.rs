@@ -494,10 +494,7 @@ impl ClientSession {
         if let Some((cell, term)) = self.pass.cell.filter(|_| is_parting || !self.is_void(cx))
             && let Some(proxy) = cx.view.store_proxy(cell, self.pass.leg.call, attempt)
         {
-            let validity = term.validity(&request, cx.unix_time());
-            // That library would take the store's word, though a later one had hung up or could not read it all.
-            let since = if request.is_former() { mail::Validity::UNDATED } else { validity.since };
-            let validity = Some(mail::Validity { since, ..validity });
+            let validity = Some(term.validity(&request, cx.unix_time()));
             cx.out.tell(proxy, Signal::Mail { cell, leg: self.pass.leg, request, validity, is_own: false });
         }
     }

@@ -93,21 +93,6 @@ fn a_caller_that_polls_an_empty_mailbox_is_always_answered() {
     assert_eq!(world.rogue(caller).messages().filter(|down| matches!(down, Down::Mail(_))).count(), 100);
 }
 
-/// The store only carries an undated put. The last two of the former version's numbers are after restarts.
-#[test]
-fn mail_of_the_librarys_former_version_is_not_acknowledged() {
-    let mut world = World::new(fleet());
-    let [credential, _] = world.mint(VideoRate::NONE, [0, 1]);
-    let caller = world.intrude(credential.edges[0].id, &credential.token);
-    let is_undated = [1, (1 << 32) + 2, 100 << 32, RECORD, (1 << 44) + 1].map(|number| {
-        let (fragment, claim) = (MessageFragment { number, body: vec![OPEN] }, Claim { stream: 1, after: 0 });
-        world.rogue(caller).tell(&Up::Mail { attempt: 0, request: Request::Put(fragment, Some(claim)) });
-        world.run(ms(200));
-        world.mail.pop().unwrap().1.validity.unwrap().since == wire::mail::Validity::UNDATED
-    });
-    assert_eq!(is_undated, [true, true, true, false, false]);
-}
-
 /// Whether a party whose home relays are all gone reaches its mailbox, after the directory has had this `change`.
 fn reaches_its_mailbox_after(change: impl FnOnce(&mut Directory)) -> bool {
     let mut fleet = directory(&[1, 1, 1], 1_000.0);

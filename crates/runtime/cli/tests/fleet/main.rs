@@ -21,6 +21,7 @@ mod operators;
 mod pages;
 mod procedures;
 mod publishing;
+mod renewing;
 mod returning;
 mod tunnel;
 mod turn;

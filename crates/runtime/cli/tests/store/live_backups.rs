@@ -3,7 +3,8 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use super::losses::{ROTTEN, committed_database, flip_its_key_in, quick};
+use super::calls::{collect, quick, ring};
+use super::damage::{ROTTEN, committed_database, flip_its_key_in};
 use super::sound_disks::{file, lengthen_log, log, rig};
 use super::*;
 
@@ -51,7 +52,7 @@ fn assert_sound(rig: &mut Rig, mut fragments: Fragments, place: usize) {
 fn three_databases_that_are_ahead_of_their_logs_give_three_sound_stores() {
     let mut rig = Rig::serving(quick);
     let fragments = back_up_logs_first(&rig, &[2, 1, 0]);
-    rig.restart_all([Disk::Copied; 3]);
+    rig.restart_all([Disk::Old; 3]);
     assert_sound(&mut rig, fragments, 0);
 }
 
@@ -59,7 +60,8 @@ fn three_databases_that_are_ahead_of_their_logs_give_three_sound_stores() {
 fn a_database_that_is_ahead_of_every_log_is_kept_aside_if_another_disk_can_host() {
     let mut rig = Rig::serving(quick);
     let fragments = back_up_logs_first(&rig, &[0]);
-    rig.restart_all([Disk::Copied; 3]);
+    rig.restart_all([Disk::Old; 3]);
+    let _checks_the_cell = rig.proxy(0, 3);
     wait_until("the disk to be judged", || log(&rig, 0).contains("a disk that was set aside"));
     assert!(file(&rig, 0, "aside/1/member/snap/db").exists(), "it has the only copy of call 10");
     assert_sound(&mut rig, fragments, 1);
@@ -70,9 +72,11 @@ fn one_such_backup_beside_two_sound_disks_is_no_loss() {
     let mut rig = Rig::serving(quick);
     let mut fragments = back_up_logs_first(&rig, &[0]);
     fragments.insert((10, 1));
-    rig.restart_all([Disk::Copied, Disk::Kept, Disk::Kept]);
+    let proxy = rig.proxy(0, 3);
+    let token = ring(&proxy, 4);
+    rig.restart_all([Disk::Old, Disk::Kept, Disk::Kept]);
     wait_until("the disk to go", || log(&rig, 0).contains("so that is deleted"));
-    assert!((0..3).all(|place| !log(&rig, place).contains("disks were lost")));
+    assert_eq!(collect(&proxy, 4, token), (true, wire::mail::Assurance::Replicated));
     assert_eq!(count_lost(&rig.proxy(0, 1), &fragments), 0);
 }
 
@@ -86,13 +90,31 @@ fn flip_the_index_beside_a_store_that_lags() -> (Rig, Fragments) {
     store(&rig.proxy(0, 3), &[(2, 1)].into());
     fragments.insert((2, 1));
     [0, 2].into_iter().for_each(|place| rig.crash(place, Disk::Kept));
+    flip_the_index(&database);
+    (rig, fragments)
+}
+
+fn flip_the_index(database: &std::path::Path) {
     const KEY: &[u8] = b"consistent_index";
-    let bytes = fs::read(&database).unwrap();
+    let bytes = fs::read(database).unwrap();
     let database = fs::File::options().write(true).open(database).unwrap();
     for at in (0..bytes.len()).filter(|&at| bytes[at..].starts_with(KEY)).map(|at| at + KEY.len() + 5) {
         database.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
     }
-    (rig, fragments)
+}
+
+/// The log is too long to be copied. The first two databases claim more than it has, and nothing shows that the third is garbled.
+#[test]
+fn no_disk_is_set_aside_for_a_host_that_can_not_start() {
+    let (mut rig, fragments) = (Rig::serving(quick), [(1, 1)].into());
+    lengthen_log(&rig, 0, 10_500);
+    store(&rig.proxy(0, 3), &fragments);
+    let databases = [0, 1].map(|place| committed_database(&rig, place));
+    (0..3).rev().for_each(|place| rig.crash(place, Disk::Kept));
+    databases.iter().for_each(|database| flip_the_index(database));
+    fs::write(file(&rig, 2, "member/snap/db"), [7; 65_536]).unwrap();
+    rig.restart_all([Disk::Kept; 3]);
+    assert_eq!(count_lost(&rig.proxy(0, 3), &fragments), 0);
 }
 
 #[test]
@@ -124,14 +146,14 @@ fn the_log_of_a_store_with_a_flipped_index_is_asked_for_again() {
 
 #[test]
 fn logs_that_name_a_later_snapshot_than_their_databases_have_are_replayed() {
-    let mut rig = rig(600);
+    let mut rig = rig();
     lengthen_log(&rig, 0, 400);
     (0..3).for_each(|place| rig.back_up(place));
     let fragments = [(1, 1)].into();
     store(&rig.proxy(0, 3), &fragments);
     lengthen_log(&rig, 0, 700);
     (0..3).for_each(|place| back_up_again(&rig, place, "wal"));
-    rig.restart_all([Disk::Copied; 3]);
+    rig.restart_all([Disk::Old; 3]);
     assert_sound(&mut rig, fragments, 0);
 }
 
@@ -161,7 +183,7 @@ fn torn_databases_are_made_again_from_logs_that_are_whole() {
         rig.back_up(place);
         tear(&rig, place);
     }
-    rig.restart_all([Disk::Copied; 3]);
+    rig.restart_all([Disk::Old; 3]);
     assert_sound(&mut rig, fragments, 0);
 }
 

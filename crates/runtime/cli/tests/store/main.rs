@@ -1,6 +1,9 @@
 //! `meshline store` under faults, with real etcd processes.
 
+mod calls;
+mod damage;
 mod forgetful_quorum;
+mod formats;
 mod full_disks;
 mod hung_node;
 mod lifecycle;
@@ -32,10 +35,8 @@ const AGES: Duration = Duration::from_secs(60);
 enum Disk {
     Kept,
     Empty,
-    /// An earlier snapshot of its whole file system, whose files show no sign of having been copied.
+    /// An earlier copy.
     Old,
-    /// Earlier files, which were copied back.
-    Copied,
 }
 
 /// A cell, and the folder that it lives in.
@@ -94,13 +95,8 @@ impl Rig {
         if disk != Disk::Kept {
             std::fs::remove_dir_all(data_dir).unwrap();
         }
-        if matches!(disk, Disk::Old | Disk::Copied) {
-            run(Command::new("cp").arg("-a").args([&self.old_disk(place), data_dir]));
-        }
         if disk == Disk::Old {
-            _ = std::fs::remove_file(data_dir.join("origin"));
-            let log = std::fs::read_dir(data_dir.join("member/wal")).into_iter().flatten().flatten();
-            run(Command::new("touch").arg("-c").args(log.map(|file| file.path())).arg(data_dir.join("held")));
+            run(Command::new("cp").arg("-a").args([&self.old_disk(place), data_dir]));
         }
     }
 
@@ -148,7 +144,7 @@ fn fragment(call: u64, number: u64) -> MessageFragment {
 fn ask_all(proxy: &Mailbox, requests: impl IntoIterator<Item = (Leg, Request)>) -> Vec<Vec<Reply>> {
     let ask = |(asker, request)| {
         let (sender, answer) = mpsc::channel();
-        proxy.ask(asker, None, request, move |replies| _ = sender.send(replies));
+        proxy.ask(asker, wire::Numbering::First, None, request, move |replies| _ = sender.send(replies));
         answer
     };
     let pending: Vec<_> = requests.into_iter().map(ask).collect();

@@ -7,12 +7,12 @@ use std::os::unix::fs::FileExt;
 use std::process::{Child, Stdio};
 use std::thread::{scope, sleep};
 
-use super::losses::{ROTTEN, committed_database, flip_its_key_in};
+use super::damage::{ROTTEN, committed_database, flip_its_key_in};
 use super::*;
 
-pub fn rig(longest_outage_s: u64) -> Rig {
+pub fn rig() -> Rig {
     let etcd = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/troubled-etcd");
-    Rig::serving(|config| Config { etcd: etcd.into(), election_ms: 200, longest_outage_s, ..config })
+    Rig::serving(|config| Config { etcd: etcd.into(), election_ms: 200, ..config })
 }
 
 pub fn file(rig: &Rig, place: usize, name: &str) -> PathBuf {
@@ -71,7 +71,7 @@ fn start_all(rig: &mut Rig) {
 
 #[test]
 fn a_slow_etcd_after_a_long_power_cut_costs_no_disk() {
-    let mut rig = rig(2);
+    let mut rig = rig();
     let fragments = leave_mail(&rig);
     cut_power(&mut rig, 3);
     (0..3).for_each(|place| _ = File::create(order(&rig, place, "slow")).unwrap());
@@ -82,7 +82,7 @@ fn a_slow_etcd_after_a_long_power_cut_costs_no_disk() {
 
 #[test]
 fn a_garbled_host_after_a_long_power_cut_costs_only_its_own_disk() {
-    let mut rig = rig(2);
+    let mut rig = rig();
     let fragments = leave_mail(&rig);
     cut_power(&mut rig, 3);
     fs::write(file(&rig, 0, "member/snap/db"), [7; 65_536]).unwrap();
@@ -93,7 +93,7 @@ fn a_garbled_host_after_a_long_power_cut_costs_only_its_own_disk() {
 
 #[test]
 fn an_etcd_that_is_killed_again_and_again_keeps_its_disk() {
-    let mut rig = rig(600);
+    let mut rig = rig();
     leave_mail(&rig);
     cut_power(&mut rig, 0);
     File::create(order(&rig, 0, "killed")).unwrap();
@@ -107,7 +107,7 @@ fn an_etcd_that_is_killed_again_and_again_keeps_its_disk() {
 /// The third store has no vote, so the cell needs this one, whose peer port is taken.
 #[test]
 fn an_etcd_that_can_not_start_for_a_while_sets_one_disk_aside_at_most() {
-    let mut rig = rig(600);
+    let mut rig = rig();
     let fragments = leave_mail(&rig);
     rig.crash(2, Disk::Kept);
     File::create(order(&rig, 2, "killed")).unwrap();
@@ -127,7 +127,7 @@ fn an_etcd_that_can_not_start_for_a_while_sets_one_disk_aside_at_most() {
 /// The disk is from a later founding at the same addresses. Its mail is then got back as the manual says.
 #[test]
 fn a_younger_cells_disk_is_outvoted_and_kept_aside() {
-    let mut rig = rig(600);
+    let mut rig = rig();
     let (ours, theirs) = (leave_mail(&rig), [(2, 1)].into());
     (1..3).for_each(|place| rig.back_up(place));
     sleep(Duration::from_secs(1));
@@ -147,8 +147,41 @@ fn a_younger_cells_disk_is_outvoted_and_kept_aside() {
 }
 
 #[test]
+fn while_etcd_starts_from_no_disk_none_is_changed_and_the_operator_is_asked() {
+    let mut rig = rig();
+    let fragments = leave_mail(&rig);
+    cut_power(&mut rig, 0);
+    let taken =
+        [0, 1, 2].map(|place| std::net::TcpListener::bind(rig.cell.config(place).listen.peer).unwrap());
+    start_all(&mut rig);
+    wait_until("a store to ask", || (0..3).any(|place| log(&rig, place).contains("so no disk is changed")));
+    wait_until("many tries", || {
+        (0..3).map(|place| log(&rig, place).matches("etcd exited").count()).sum::<usize>() > 9
+    });
+    assert_eq!(kept(&rig), [true; 3]);
+    drop(taken);
+    rig.settle();
+    assert_eq!(count_lost(&rig.proxy(0, 3), &fragments), 0);
+}
+
+#[test]
+fn no_empty_cell_is_founded_beside_a_disk_that_was_set_aside() {
+    let mut rig = rig();
+    leave_mail(&rig);
+    rig.back_up(1);
+    (0..3).for_each(|place| rig.crash(place, Disk::Empty));
+    fs::create_dir_all(file(&rig, 1, "aside")).unwrap();
+    fs::rename(rig.old_disk(1), file(&rig, 1, "aside/1")).unwrap();
+    start_all(&mut rig);
+    let says = |place| log(&rig, place).contains("mail may be only on a disk that was set aside");
+    wait_until("all to say so", || (0..3).all(says));
+    fs::rename(file(&rig, 1, "aside/1"), rig.old_disk(1)).unwrap();
+    rig.settle();
+}
+
+#[test]
 fn a_store_with_no_room_waits_and_deletes_only_what_the_cell_has() {
-    let mut rig = rig(600);
+    let mut rig = rig();
     let fragments = leave_mail(&rig);
     rig.crash(2, Disk::Kept);
     // Nothing can be shown of a database without its log.
@@ -199,7 +232,7 @@ fn damage_the_leader(rig: &mut Rig, leave: impl Fn(&mut Rig, usize)) -> [usize; 
 
 #[test]
 fn a_store_that_was_off_for_long_does_not_copy_the_leaders_damage() {
-    let mut rig = rig(600);
+    let mut rig = rig();
     let [_, away, _] = damage_the_leader(&mut rig, |rig, away| rig.crash(away, Disk::Kept));
     rig.start(away);
     assert_eq!(count_lost(&rig.proxy(away, 1), &[(1, 1)].into()), 0);
@@ -215,7 +248,7 @@ fn pause_for_long(rig: &mut Rig, away: usize) {
 /// neither is the better.
 #[test]
 fn a_snapshot_and_its_sender_do_not_outvote_the_sound_copy() {
-    let mut rig = rig(600);
+    let mut rig = rig();
     let [damaged, away, sound] = damage_the_leader(&mut rig, pause_for_long);
     flip(&rig, sound, 2);
     rig.cell.resume(away);
@@ -242,7 +275,7 @@ fn leave_behind(rig: &Rig, places: usize) -> usize {
 
 #[test]
 fn a_sound_copy_does_not_give_way_to_a_damaged_ledger() {
-    let (rig, fragments) = (rig(600), [(ROTTEN, 1)].into());
+    let (rig, fragments) = (rig(), [(ROTTEN, 1)].into());
     store(&rig.proxy(0, 3), &fragments);
     let away = leave_behind(&rig, 1);
     let follows = |&place: &usize| place != away && !rig.cell.store_status(place).leader;
@@ -261,7 +294,7 @@ fn a_sound_copy_does_not_give_way_to_a_damaged_ledger() {
 
 #[test]
 fn a_copy_of_a_damaged_leader_is_replaced_by_one_of_the_sound_store() {
-    let mut rig = rig(600);
+    let mut rig = rig();
     let [damaged, away, sound] = damage_the_leader(&mut rig, pause_for_long);
     rig.cell.resume(away);
     // An election on a busy machine may have the sound store send the first snapshot.
@@ -280,7 +313,7 @@ fn a_copy_of_a_damaged_leader_is_replaced_by_one_of_the_sound_store() {
 /// etcd 3.7 refuses writes after a snapshot, until it has applied another entry.
 #[test]
 fn a_proxy_passes_over_a_store_that_refuses_writes() {
-    let rig = rig(600);
+    let rig = rig();
     let fragments = leave_mail(&rig);
     let away = leave_behind(&rig, 1);
     // The last compaction is an entry too.
@@ -294,7 +327,7 @@ fn a_proxy_passes_over_a_store_that_refuses_writes() {
 
 #[test]
 fn a_store_rejoins_beside_one_that_refuses_writes() {
-    let mut rig = rig(600);
+    let mut rig = rig();
     let fragments = leave_mail(&rig);
     let away = leave_behind(&rig, 2);
     sleep(Duration::from_secs(5));
@@ -309,7 +342,7 @@ fn a_store_rejoins_beside_one_that_refuses_writes() {
 
 #[test]
 fn the_mark_of_a_loss_that_was_recorded_is_not_another_loss() {
-    let mut rig = rig(600);
+    let mut rig = rig();
     leave_mail(&rig);
     rig.back_up(2);
     File::create(rig.old_disk(2).join("lost")).unwrap();
@@ -321,8 +354,8 @@ fn the_mark_of_a_loss_that_was_recorded_is_not_another_loss() {
 }
 
 #[test]
-fn a_cell_beyond_its_quota_comes_back_from_a_long_power_cut() {
-    let mut rig = rig(2);
+fn a_cell_far_beyond_its_quota_comes_back_and_takes_the_records_that_let_its_mail_out() {
+    let mut rig = rig();
     store(&rig.proxy(0, 3), &(0..14_000).map(|call| (call, 1)).collect());
     wait_until("it to pass the quota below", || rig.cell.store_status(0).used_bytes > 17 << 20);
     cut_power(&mut rig, 3);
@@ -330,14 +363,23 @@ fn a_cell_beyond_its_quota_comes_back_from_a_long_power_cut() {
     rig.cell = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), configs);
     start_all(&mut rig);
     rig.settle();
-    assert_eq!(count_lost(&rig.proxy(0, 3), &[(1, 1)].into()), 0);
+    let proxy = rig.proxy(0, 3);
+    assert_eq!(count_lost(&proxy, &[(1, 1)].into()), 0);
+    let answer = |asker, request: &Request| ask_all(&proxy, [(asker, request.clone())]).concat();
+    let (mail, full) = (Request::put(fragment(1, 2)), wire::mail::Rejection::DiskFull);
+    wait_until("mail to be refused", || answer(sender(1), &mail) == [Reply::Rejected(2, full)]);
+    let record = MessageFragment { number: 0, body: b"a record".into() };
+    let write = Request::Put(record.clone(), Some(wire::mail::Claim { stream: 7, after: 0 }));
+    wait_until("the receiver's record to be taken", || {
+        answer(sender(1).other(), &write) == [record.stored()]
+    });
 }
 
 /// Whole disks are restored, which only a proxy notices, and a former folder is then put back. The cell's log has become
 /// longer than its own.
 #[test]
 fn a_folder_from_before_a_restore_is_kept_aside() {
-    let mut rig = rig(600);
+    let mut rig = rig();
     leave_mail(&rig);
     (0..3).for_each(|place| rig.back_up(place));
     let proxy = rig.proxy(0, 3);
@@ -360,40 +402,11 @@ fn a_folder_from_before_a_restore_is_kept_aside() {
     assert!(!log(&rig, 0).contains("so that is deleted"), "the last copy is kept");
 }
 
-/// A cell whose quota was lowered below what it holds, in keys that begin with `z`.
-fn beyond_its_quota() -> Rig {
-    let mut rig = rig(600);
-    leave_mail(&rig);
-    let (address, megabyte) = (rig.cell.config(0).listen.client, "AAAA".repeat(350_000));
-    for key in 'a'..='t' {
-        let json = format!(r#"{{"key":"enp{key}","value":"{megabyte}"}}"#);
-        wait_until("a write", || post(address, "put", &json).is_some());
-    }
-    wait_until("the files to grow", || (0..3).all(|place| rig.cell.store_status(place).bytes > 18 << 20));
-    cut_power(&mut rig, 0);
-    let configs = [0, 1, 2].map(|place| Config { quota_mib: 1, ..rig.cell.config(place).clone() });
-    rig.cell = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), configs);
-    start_all(&mut rig);
-    rig.settle();
-    rig
-}
-
-/// Nothing is written meanwhile, so no alarm is raised again once the first store has cleared them all.
-#[test]
-fn every_store_shrinks_its_file_once_a_cell_beyond_its_quota_has_been_emptied() {
-    let rig = beyond_its_quota();
-    let (address, all) = (rig.cell.config(0).listen.client, r#"{"key":"eg==","range_end":"ew=="}"#);
-    assert_eq!(post(address, "put", r#"{"key":"cQ=="}"#), None, "it is full");
-    wait_until("the deletion", || post(address, "deleterange", all).is_some());
-    let has_shrunk = |place| (1..12 << 20).contains(&rig.cell.store_status(place).bytes);
-    wait_until("all files to shrink", || (0..3).all(has_shrunk));
-}
-
 /// The log is too long to be copied, and each of the other two databases has damage of its own.
 #[test]
 #[should_panic(expected = "a store with an empty disk rejoins")]
 fn known_issue_a_store_that_needs_a_snapshot_stays_out_beside_two_damaged_databases() {
-    let mut rig = rig(600);
+    let mut rig = rig();
     store(&rig.proxy(0, 3), &[(1, 1), (2, 1)].into());
     rig.crash(2, Disk::Empty);
     lengthen_log(&rig, 0, 10_500);
@@ -520,7 +533,7 @@ fn random_faults_cost_no_sound_copy() {
         state = mix(state, seed);
         (state % below) as usize
     };
-    let mut rig = rig(2);
+    let mut rig = rig();
     leave_mail(&rig);
     rig.crash(0, Disk::Kept);
     fs::rename(file(&rig, 0, ""), rig.dir.path().join("foreign")).unwrap();

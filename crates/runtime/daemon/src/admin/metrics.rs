@@ -45,6 +45,15 @@ pub(super) fn render(
     for &(cell, count) in &report.stores_out {
         family.with_label_values(&[cell.0.to_string()]).set(count as f64);
     }
+    let family = page.family(
+        "mailbox_in_doubt",
+        "Whether the cell acknowledges nothing until it is renewed.",
+        &["cell"],
+    );
+    for cell in mailboxes.keys() {
+        let is_in_doubt = report.epochs.iter().any(|it| it.cell == *cell && it.is_in_doubt);
+        family.with_label_values(&[cell.0.to_string()]).set(is_in_doubt.into());
+    }
     // Every relay names every cell, so that one whose proxies are all down does not vanish with them.
     let family =
         page.family("mailbox_proxy", "Whether this relay is ready, and a proxy of the cell.", &["cell"]);

@@ -36,6 +36,9 @@ pub struct Report {
     /// How many stores of each of those cells do not serve it.
     #[serde(default)]
     pub stores_out: Vec<(wire::CellId, usize)>,
+    /// The epoch of each of those cells, if it has seen one.
+    #[serde(default)]
+    pub epochs: Vec<crate::CellEpoch>,
     /// Which of the fleet's shared secrets it has.
     #[serde(default)]
     pub secrets: super::fingerprints::Fingerprints,

@@ -108,6 +108,7 @@ async fn status(State(node): Shared) -> Answer<Json<Report>> {
         directory: node.spread.report(&node.settings()),
         limits: node.settings().config.mailbox.iter().map(|it| (it.cell, it.store.limits)).collect(),
         stores_out: node.services.mailboxes.iter().map(|(&cell, it)| (cell, it.stores_out())).collect(),
+        epochs: crate::proxy::epochs(&node.settings(), &node.services.mailboxes),
         secrets: Fingerprints::of(&node.settings()),
     }))
 }

@@ -386,6 +386,8 @@ impl ListedCell<'_> {
             let mut config = store::Config::new(cell, &name, "data", listen, nodes.clone());
             config.witness = Some("served".into());
             make_folder(&folder)?;
+            let in_folder = store::Config { data_dir: folder.join(&config.data_dir), ..config.clone() };
+            in_folder.mark_as_new().map_err(|error| Problem::io("create", &in_folder.data_dir, &error))?;
             let certify = |authority: &Authority| authority.certify_node(&name, host.address.ip(), &folder);
             config.tls = authority.as_ref().map(certify).transpose()?;
             crate::document::write_text(&path, &toml::to_string(&config).expect("it is plain data"))?;

@@ -168,9 +168,10 @@ impl Lane {
     /// Passes a request to its cell's mailbox. If there is no store or a queue is full, it is dropped and the caller
     /// retries.
     fn post(&self, MailJob { cell, leg, request, validity, reply_to }: MailJob) {
+        let (cell, numbering) = self.plan.directory.cell_named(cell);
         let Some(mailbox) = self.services.mailboxes.get(&cell) else { return };
         let lane_handle = self.lane_handles[usize::from(self.me.index())].clone();
-        mailbox.ask(leg, validity, request, move |replies| {
+        mailbox.ask(leg, numbering, validity, request, move |replies| {
             lane_handle.offer(move |lane, now| {
                 replies.into_iter().for_each(|reply| lane.relay.handle_mail(now, reply_to, reply))
             });

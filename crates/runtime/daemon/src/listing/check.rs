@@ -279,11 +279,32 @@ impl Reader<'_> {
                 "list the relays that have its [[mailbox]]",
             );
         }
-        self.directory.retiring.extend(cell.retiring.then_some(cell.id));
-        self.directory.one_file.extend(cell.one_file.then_some(cell.id));
-        if self.directory.cells.insert(cell.id, Cell { proxies }).is_some() {
+        let directory = &self.directory;
+        let is_taken = |&number| directory.cells.contains_key(&directory.cell_named(number).0);
+        if cell.former.iter().chain([&cell.id]).any(is_taken) || cell.former.contains(&cell.id) {
             return self.refuse(key, "id", "another cell has this id", "give each cell its own id");
         }
+        let epoch = cell.epoch.as_deref().map(|epoch| u64::from_str_radix(epoch, 16));
+        let first = match (cell.former.split_first(), epoch) {
+            (None, None) => cell.id,
+            (Some((&first, superseded)), Some(Ok(epoch))) => {
+                let renewal = wire::Renewal { number: cell.id, epoch, superseded: superseded.into() };
+                self.directory.renewals.insert(first, renewal);
+                first
+            }
+            _ => {
+                let remedy = "put back what `meshline renew` wrote";
+                return self.refuse(
+                    key,
+                    "epoch",
+                    "a renewed cell needs both `former` and a hexadecimal `epoch`",
+                    remedy,
+                );
+            }
+        };
+        self.directory.retiring.extend(cell.retiring.then_some(first));
+        self.directory.one_file.extend(cell.one_file.then_some(first));
+        self.directory.cells.insert(first, Cell { proxies });
         Ok(())
     }
 

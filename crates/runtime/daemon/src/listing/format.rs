@@ -82,6 +82,12 @@ pub struct Cell {
     pub retiring: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub one_file: bool,
+    /// The numbers that it had before it was renewed, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former: Vec<CellId>,
+    /// The epoch that `id` is good for, if it was renewed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<String>,
 }
 
 impl From<&Listing> for File {
@@ -122,7 +128,9 @@ impl From<&Listing> for File {
             risks: directory.risks_of(a, b).map(str::to_owned).collect(),
         });
         let cells = directory.cells.iter().map(|(&id, cell)| Cell {
-            id,
+            id: directory.present_number(id),
+            former: directory.renewals.get(&id).map_or(Vec::new(), |it| [&[id], &it.superseded[..]].concat()),
+            epoch: directory.renewals.get(&id).map(|it| format!("{:016x}", it.epoch)),
             proxies: cell.proxies.iter().map(|&proxy| directory.relay_name(proxy)).collect(),
             retiring: directory.retiring.contains(&id),
             one_file: directory.one_file.contains(&id),

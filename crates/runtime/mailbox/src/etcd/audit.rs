@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tonic::Status;
 use wire::mail::FETCH_LIMIT;
 
+use super::history::Epoch;
 use super::proto::{KeyValue, Operation, Range, Txn};
 use super::watermark::Stamp;
 use super::{Client, expiry};
@@ -96,7 +97,7 @@ async fn losses_at<D: Database>(nodes: [&D; 2], key: &[u8]) -> Result<[bool; 2],
     if both().await? != before {
         return Ok([false; 2]);
     }
-    let matters = key == keys::HISTORY || key.first() == Some(&keys::MAIL);
+    let matters = [keys::DATE, keys::EPOCH].contains(&key) || key.first() == Some(&keys::MAIL);
     Ok([0, 1].map(|node| match are_intact {
         [true, true] => matters && revision(entries[node]) <= revision(entries[1 - node]),
         _ => !are_intact[node] && are_intact[1 - node],
@@ -127,15 +128,14 @@ async fn is_intact(node: &impl Database, key: &[u8]) -> Result<bool, Status> {
                 node.read(vec![Range { end, limit: 1, ..Range::of(key) }]).await?.is_empty()
             }
         },
-        keys::Kind::History => {
-            match (get(node, keys::HISTORY).await?, get(node, keys::HISTORY_COPY).await?) {
-                (Some(history), Some(copy)) => {
-                    history.key == keys::HISTORY
-                        && (copy.mod_revision < history.mod_revision || copy.value == history.value)
-                }
-                (history, _) => history.is_some(),
+        keys::Kind::Epoch => entry.is_none_or(|it| Epoch::parse(&it.value).is_some()),
+        keys::Kind::Date => match (get(node, keys::DATE).await?, get(node, keys::DATE_COPY).await?) {
+            (Some(history), Some(copy)) => {
+                history.key == keys::DATE
+                    && (copy.mod_revision < history.mod_revision || copy.value == history.value)
             }
-        }
+            (history, _) => history.is_some(),
+        },
         keys::Kind::Stamp => match get(node, keys::LAST_WRITER).await?.as_ref().map(Stamp::parse) {
             Some(Some(stamp)) => get(node, &stamp.key()).await?.is_some(),
             last_writer => last_writer.is_none(),
@@ -152,7 +152,7 @@ async fn is_mail_intact(node: &impl Database, key: &[u8]) -> Result<bool, Status
     let marks =
         node.read(groups.map(|it| Range::of(keys::mark(keys::number(&it.key), key))).collect()).await?;
     let Some(entry) = entry else { return Ok(marks.is_empty()) };
-    // A proxy of `84367a9` gives its keys a lease instead.
+    // Mail that `84367a9` stored has a lease instead.
     if entry.lease == 0 && !marks.iter().any(|mark| expiry::vouches_for(mark, &entry)) {
         return Ok(false);
     }
@@ -223,7 +223,7 @@ mod tests {
 
     fn sound() -> Keys {
         let mut keys = Keys::default();
-        for (revision, key) in [(2, keys::HISTORY), (3, keys::HISTORY_COPY)] {
+        for (revision, key) in [(2, keys::DATE), (3, keys::DATE_COPY)] {
             let put = crate::etcd::proto::Put { key: key.into(), value: b"1700000000".into() };
             keys.apply(revision, [Operation::Put(put)]);
         }
@@ -241,7 +241,7 @@ mod tests {
         for (key, entry) in &sound.0 {
             for bit in 0..8 * (key.len() + entry.value.len()) {
                 let verdicts = verdicts(&sound.flipped(key, bit), &sound).await;
-                let is_harmless = [keys::HISTORY_COPY, keys::LAST_WRITER].contains(&&key[..]) && bit < 8;
+                let is_harmless = [keys::DATE_COPY, keys::LAST_WRITER].contains(&&key[..]) && bit < 8;
                 assert!(
                     verdicts == [Some(0), Some(1)] || is_harmless && verdicts == [None; 2],
                     "{key:?} {bit}"
@@ -256,7 +256,7 @@ mod tests {
         let mut ahead = behind.clone();
         ahead.store(5, 2, 1);
         assert_eq!(verdicts(&behind, &ahead).await, [Some(0), Some(1)]);
-        assert_eq!(verdicts(&behind, &ahead.flipped(keys::HISTORY, 0)).await, [None; 2]);
+        assert_eq!(verdicts(&behind, &ahead.flipped(keys::DATE, 0)).await, [None; 2]);
     }
 
     #[tokio::test]

@@ -90,10 +90,6 @@ impl Client {
         self.call("/etcdserverpb.Maintenance/Alarm", request).await.map(|list: Alarms| list.alarms)
     }
 
-    pub async fn defragment(&self) -> Result<Nothing, Status> {
-        self.call("/etcdserverpb.Maintenance/Defragment", Nothing {}).await
-    }
-
     /// The members, as far as this node has applied its log.
     pub async fn members(&self) -> Result<Vec<Member>, Status> {
         self.call("/etcdserverpb.Cluster/MemberList", Nothing {}).await.map(|list: Members| list.members)

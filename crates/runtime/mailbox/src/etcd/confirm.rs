@@ -25,7 +25,7 @@ pub struct Reading<const N: usize> {
 impl<const N: usize> From<Transacted> for Reading<N> {
     fn from(answer: Transacted) -> Self {
         let mut ranges: Vec<_> = answer.outcomes.into_iter().filter_map(|outcome| outcome.range).collect();
-        let last = ranges.split_off(ranges.len().saturating_sub(3));
+        let last = ranges.split_off(ranges.len().saturating_sub(Position::RANGES));
         let position = last.first_chunk().map(|it| Position::new(&answer.header, it)).unwrap_or_default();
         let mut ranges = ranges.into_iter();
         let items = std::iter::from_fn(|| ranges.by_ref().take(N).collect::<Vec<_>>().try_into().ok());

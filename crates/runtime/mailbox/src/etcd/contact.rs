@@ -90,9 +90,7 @@ pub fn watch_for_hangs(client: Client) -> watch::Receiver<bool> {
     tokio::spawn(async move {
         while !news.is_closed() {
             let next = Instant::now() + PROBE;
-            news.send_replace(
-                timeout(REQUEST_TIMEOUT, client.range(Range::of(keys::HISTORY))).await.is_err(),
-            );
+            news.send_replace(timeout(REQUEST_TIMEOUT, client.range(Range::of(keys::DATE))).await.is_err());
             sleep_until(next).await;
         }
     });

@@ -90,7 +90,7 @@ fn checksum(key: &[u8], value: &[u8]) -> [u8; 4] {
     crc32c::crc32c_append(crc32c::crc32c(key), value).to_le_bytes()
 }
 
-/// Whether `mark` was written together with this very `entry`. The marks of earlier proxies have no checksum.
+/// Whether `mark` was written together with this very `entry`. Marks from before `61ee3f41` have no checksum.
 pub(super) fn vouches_for(mark: &KeyValue, entry: &KeyValue) -> bool {
     mark.mod_revision == entry.mod_revision
         && mark.key.ends_with(&entry.key)

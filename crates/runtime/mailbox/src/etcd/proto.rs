@@ -289,7 +289,6 @@ pub struct AlarmRequest {
 }
 
 impl AlarmRequest {
-    pub const RAISE: i32 = 1;
     pub const DISARM: i32 = 2;
 }
 

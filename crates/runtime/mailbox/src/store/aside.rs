@@ -18,7 +18,7 @@ const MOST: usize = 4;
 /// The space that a new log takes: etcd allocates one file of 64 MB, and the next.
 const NEW_LOG: u64 = 128 << 20;
 /// The gate's own files that say what a disk is, and so go with it.
-const LABELS: [&str; 3] = ["history", "lost", "held"];
+const LABELS: [&str; 2] = ["history", "lost"];
 
 impl Config {
     /// The disks that were set aside, each as this store would be if it ran from there.

@@ -31,10 +31,9 @@ pub struct Config {
     /// the three has one, three empty disks are treated as data loss and not as a new cell.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub witness: Option<PathBuf>,
-    /// If two stores were off for this long, their disks may have been restored meanwhile. Calls from before are
-    /// then told that mail may be lost.
-    #[serde(default = "default_longest_outage_s", skip_serializing_if = "is_default_outage")]
-    pub longest_outage_s: u64,
+    /// Has no effect. A file of `61ee3f41` may have it.
+    #[serde(default, skip_serializing)]
+    pub longest_outage_s: Option<u64>,
     /// Where this node listens.
     pub listen: Listen,
     /// Mutual TLS, on all three of its ports.
@@ -87,15 +86,6 @@ fn default_quota_mib() -> u64 {
     8_192
 }
 
-/// Machines start again in less, and a backup is seldom so young.
-fn default_longest_outage_s() -> u64 {
-    600
-}
-
-fn is_default_outage(seconds: &u64) -> bool {
-    *seconds == default_longest_outage_s()
-}
-
 impl Config {
     /// A node with the default settings.
     pub fn new(
@@ -113,7 +103,7 @@ impl Config {
             election_ms: default_election_ms(),
             quota_mib: default_quota_mib(),
             witness: None,
-            longest_outage_s: default_longest_outage_s(),
+            longest_outage_s: None,
             listen,
             tls: None,
             allow_plaintext: false,

@@ -57,7 +57,7 @@ pub fn last_mail(member_dir: &Path, count: usize) -> Option<Vec<Vec<u8>>> {
 pub fn is_torn(member_dir: &Path, has_history: bool) -> bool {
     let Some(database) = Database::open(member_dir) else { return false };
     // Each value is a message whose first field is the key, under its revision.
-    let history = [&[0x0a, keys::HISTORY.len() as u8], keys::HISTORY].concat();
+    let history = [&[0x0a, keys::DATE.len() as u8], keys::DATE].concat();
     let (mut revision, mut lacks_history) = (0, has_history);
     let mail = database.walk_bucket(b"key", &mut |key, value| {
         revision = bytes_at(key, 0).map_or(0, u64::from_be_bytes);

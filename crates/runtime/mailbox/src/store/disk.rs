@@ -19,7 +19,6 @@ use tokio_rustls::TlsConnector;
 use tonic::Status;
 use tracing::warn;
 
-use super::age::Hold;
 use super::report::Report;
 use super::{Config, janitor, port};
 use crate::etcd::Client;
@@ -34,28 +33,19 @@ const LEAST_FREE: u64 = 256 << 20;
 const LOOK: Duration = Duration::from_millis(250);
 const LONGEST_ROUND: Duration = Duration::from_secs(10);
 
-/// Keeps the reserve, and notes on the disk that it is in use, for ever.
+/// Keeps the reserve, for ever.
 pub async fn watch(config: Config, report: watch::Sender<Report>) {
-    let mut hold = Hold::default();
     loop {
-        let (config, before) = (config.clone(), report.borrow().clone());
-        let (is_stale, visit) = (before.is_stale, before.visit());
+        let data_dir = config.data_dir.clone();
         let look = tokio::task::spawn_blocking(move || {
-            let hold = if is_stale { Some(Hold::default()) } else { hold.renew(&config, visit.is_some()) };
-            let is_short = is_short_of_space(&config.data_dir).unwrap_or(false);
+            let is_short = is_short_of_space(&data_dir).unwrap_or(false);
             if !is_short {
                 // There may be no database yet, or the file system may be unable to.
-                _ = allocate_database(&config.data_dir);
+                _ = allocate_database(&data_dir);
             }
-            (hold, is_short)
+            is_short
         });
-        let (renewed, is_short) = look.await.unwrap_or((Some(hold), false));
-        hold = renewed.unwrap_or(hold);
-        // A store that has left the gate meanwhile may have put those files there itself.
-        if renewed.is_none() && report.borrow().visit() == visit {
-            warn!("this store's files were replaced while it ran, so its disk may be a backup");
-            report.send_modify(|report| report.is_stale = true);
-        }
+        let is_short = look.await.unwrap_or(false);
         if is_short && !report.borrow().is_short_of_space {
             warn!("the store's file system is nearly full");
         }

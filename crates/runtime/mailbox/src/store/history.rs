@@ -1,16 +1,49 @@
 //! What a store keeps beside etcd's data, to tell whether its cell has lost mail. See [`crate::etcd::history`].
 //!
-//! A history is named by the time at which it began. A cell begins one when it is founded, and when it starts from
-//! disks that may lack acknowledged writes. A disk of an earlier history then counts as empty, however high its log.
+//! A disk's *history* is a number that rises when its cell is founded, and when the gates find a loss. A disk of an earlier
+//! history then counts as empty, however high its log.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use super::Config;
+use super::wal::Log;
 use crate::note;
 
+fn end_of(log: &Log) -> [u64; 3] {
+    [log.cluster, log.term, log.index]
+}
+
 impl Config {
+    fn new_mark(&self) -> PathBuf {
+        self.data_dir.join("new")
+    }
+
+    /// Says that this store's cell has never served. A cell that is founded without that on all three disks may have lost them.
+    pub fn mark_as_new(&self) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.data_dir)?;
+        File::create(self.new_mark()).map(drop)
+    }
+
+    /// Whether it has that mark. One that was copied over a store that has served does not count.
+    pub(super) fn is_new(&self) -> bool {
+        self.new_mark().exists() && self.progress().is_empty() && !self.has_witness()
+    }
+
+    /// Takes that mark away, before the store first serves.
+    pub(super) fn mark_as_used(&self) -> io::Result<()> {
+        if !self.new_mark().exists() {
+            return Ok(());
+        }
+        fs::remove_file(self.new_mark()).and_then(|()| File::open(&self.data_dir)?.sync_all())
+    }
+
+    pub(super) fn has_witness(&self) -> bool {
+        self.witness.as_ref().is_some_and(|file| file.exists())
+    }
+
     /// The history that the disk is of, or 0 if it does not say.
     pub(super) fn history(&self) -> u64 {
         note::read(&self.data_dir.join("history")).map_or(0, |[history, _]| history)
@@ -38,8 +71,8 @@ impl Config {
 
     /// Notes in etcd's folder the `date` that the cell has for its history. The file `history` stays behind if that
     /// folder is moved, and knows nothing of a loss that a proxy has recorded.
-    pub(super) fn label_data(&self, date: Option<u64>) {
-        _ = note::update(&self.member_dir().join("served"), [date.unwrap_or(u64::MAX)]);
+    pub(super) fn label_data(&self, date: u64) {
+        _ = note::update(&self.member_dir().join("served"), [date]);
     }
 
     /// Whether etcd's folder may have served under this `date`. An earlier version did not note that.
@@ -60,9 +93,24 @@ impl Config {
     /// Further witnesses, which need no setting. One outlives a restore of etcd's own folder. The other is in memory, if
     /// systemd has given the store a folder there, and outlives any restore that needs no reboot.
     fn progress_notes(&self) -> impl Iterator<Item = PathBuf> {
-        let in_memory = std::env::var_os("RUNTIME_DIRECTORY").map(PathBuf::from);
-        let in_memory = in_memory.map(|folder| folder.join(format!("{}.reached", self.listen.gate)));
-        in_memory.into_iter().chain([self.data_dir.join("reached")])
+        self.in_memory("reached").into_iter().chain([self.data_dir.join("reached")])
+    }
+
+    fn in_memory(&self, name: &str) -> Option<PathBuf> {
+        let folder = PathBuf::from(std::env::var_os("RUNTIME_DIRECTORY")?);
+        Some(folder.join(format!("{}.{name}", self.listen.gate)))
+    }
+
+    /// Tells this store's next process, unless the machine is rebooted first, where its etcd has left its `log`.
+    pub(super) fn note_stop(&self, log: &Log) {
+        self.in_memory("stopped").iter().for_each(|file| _ = note::update(file, end_of(log)));
+    }
+
+    /// Whether the last process left this very `log`. It says so only once, since the log is about to grow.
+    pub(super) fn was_stopped_at(&self, log: Option<&Log>) -> bool {
+        let Some(file) = self.in_memory("stopped") else { return false };
+        let noted = note::read(&file);
+        fs::remove_file(file).is_ok() && noted.is_some() && noted == log.map(end_of)
     }
 
     /// What those say: etcd's identifier of a cell, its history, and a commit index that it has reached.

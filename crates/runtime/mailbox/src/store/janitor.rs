@@ -13,31 +13,21 @@ use crate::etcd::proto::{Alarm, AlarmRequest, Delete, Operation, Put, Range, Txn
 use crate::etcd::{Client, expiry};
 use crate::keys;
 
-/// The least time between two runs of either task.
+/// The least time between two runs of a task.
 const REST: Duration = Duration::from_secs(2);
-/// Timeout of either task: long enough to compact or defragment a file of the largest size.
+/// Timeout of a compaction: long enough for a file of the largest size.
 const LONGEST_CHORE: Duration = Duration::from_secs(600);
 /// A compaction is followed by a rest this many times as long, so followers keep up even if slower.
 const REST_PER_COMPACTION: u32 = 3;
 /// How often the cell's size is compared with its quota.
 const LOOK: Duration = Duration::from_millis(100);
-/// The least space beyond the quota: for records, and for what arrives before the cell says that it is full.
-const LEAST_RESERVED: u64 = 16 << 20;
-/// More than etcd allows in one request.
-const LARGEST_WRITE: u64 = 2 << 20;
-
-/// The size at which etcd itself refuses every write, in a cell that refuses mail at `quota`.
-pub fn hard_quota(quota: u64) -> u64 {
-    quota + LEAST_RESERVED.max(quota / 2)
-}
-
 /// Maintains the node that `own` connects to, for ever.
 pub async fn tend(own: Client, quota: u64, gates: [String; 2], tls: Option<TlsConnector>) {
     let second = SecondClock::default();
     let reopening = async {
         loop {
             sleep(REST).await;
-            _ = timeout(LONGEST_CHORE, reopen(&own, hard_quota(quota))).await;
+            _ = timeout(REST, reopen(&own)).await;
         }
     };
     let limiting = async {
@@ -57,11 +47,8 @@ async fn follow_clock(gates: &[String; 2], tls: Option<&TlsConnector>, second: &
         loop {
             sleep(expiry::LOOK).await;
             let Ok((report, _)) = port::ask(gate, tls).await else { break };
-            second.advance(match report.uptime_ms {
-                Some(now) => Duration::from_millis(now.saturating_sub(last.replace(now).unwrap_or(now))),
-                // A gate of an earlier version shows no clock.
-                None => expiry::LOOK,
-            });
+            let now = report.uptime_ms;
+            second.advance(Duration::from_millis(now.saturating_sub(last.replace(now).unwrap_or(now))));
         }
     }
 }
@@ -110,36 +97,13 @@ async fn compact(own: &Client) {
     }
 }
 
-/// Clears etcd's own no-space alarm, once there is space below its `quota`.
-async fn reopen(own: &Client, quota: u64) -> Result<(), Status> {
-    // With less than a quarter free, the cell would be full again before the defragmentation had paid off.
-    let comfortable = quota / 4 * 3;
+/// Clears etcd's own no-space alarm, which a store of `61ee3f41` may have left in the cell.
+async fn reopen(own: &Client) -> Result<(), Status> {
     let status = own.status().await?;
-    // Another store may have cleared the alarm already, and this one's file would raise it again with the next write.
-    let is_full = !status.complaints.is_empty() || status.file_bytes + LARGEST_WRITE > quota;
-    if !status.is_serving() || !is_full {
-        return Ok(());
-    }
-    if status.used_bytes > comfortable {
-        return if status.complaints.is_empty() { Ok(()) } else { recount(own).await };
-    }
-    // The quota applies to the file's size, which only defragmentation reduces.
-    if status.file_bytes > comfortable {
-        own.defragment().await?;
-    }
-    disarm(own).await
+    if status.is_serving() && !status.complaints.is_empty() { disarm(own).await } else { Ok(()) }
 }
 
-/// Has each node commit to its database, since it counts freed pages as used until then. Under an alarm nothing else may
-/// be left to write, so this raises and clears another, for no member.
-async fn recount(own: &Client) -> Result<(), Status> {
-    for action in [AlarmRequest::RAISE, AlarmRequest::DISARM] {
-        own.alarm(AlarmRequest { action, member: 0, kind: Alarm::NO_SPACE }).await?;
-    }
-    Ok(())
-}
-
-/// Clears the no-space alarms, also of other members, which may be gone. One that is still full raises its alarm again.
+/// Clears the no-space alarms, also of other members, which may be gone.
 pub async fn disarm(own: &Client) -> Result<(), Status> {
     for Alarm { member, kind } in own.alarm(AlarmRequest::default()).await? {
         if kind == Alarm::NO_SPACE {

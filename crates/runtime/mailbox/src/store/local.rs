@@ -9,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use nix::sys::prctl::set_pdeathsig;
-use nix::sys::signal::{Signal, killpg};
+use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
 
 use super::{Config, Listen, Node, StoreStatus, inquire};
@@ -22,7 +22,7 @@ pub struct LocalCell {
 }
 
 impl Config {
-    /// A cell whose nodes keep their data under `dir`, on a loopback address drawn at random.
+    /// A new cell whose nodes keep their data under `dir`, on a loopback address drawn at random.
     pub fn local(dir: &Path) -> [Self; 3] {
         let host =
             Ipv4Addr::new(127, rand::random_range(128..255), rand::random(), rand::random_range(1..255));
@@ -39,7 +39,10 @@ impl Config {
         });
         [0, 1, 2].map(|place| {
             let name = &nodes[place].name;
-            Self::new("local", name, dir.join(name), listen[place], nodes.clone())
+            let config = Self::new("local", name, dir.join(name), listen[place], nodes.clone());
+            // A folder that can't be written is reported when its store starts.
+            _ = config.mark_as_new();
+            config
         })
     }
 }
@@ -81,6 +84,14 @@ impl LocalCell {
             _ = store.wait();
             // etcd holds this lock until it has exited.
             _ = File::open(self.configs[place].data_dir.join("lock")).and_then(|lock| lock.lock());
+        }
+    }
+
+    /// Stops the store at `place`, as its unit would.
+    pub fn stop(&mut self, place: usize) {
+        if let Some(mut store) = self.stores[place].take() {
+            _ = kill(Pid::from_raw(store.id() as i32), Signal::SIGTERM);
+            _ = store.wait();
         }
     }
 

@@ -9,7 +9,6 @@
 //!
 //! Either way, the gate first copies the entries that its log lacks from another gate (`copy`).
 
-mod age;
 mod aside;
 mod backlog;
 mod config;

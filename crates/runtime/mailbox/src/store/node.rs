@@ -26,7 +26,7 @@ const LAST_WORDS: Duration = Duration::from_secs(3);
 /// the environment, so that a wrapper can change it.
 pub const SNAPSHOT_COUNT: u64 = 5_000;
 
-/// A quota that etcd takes for none.
+/// A quota that etcd takes for none. The cell has its own, and at etcd's it could not even write the records that let mail out.
 const NO_QUOTA: i64 = -1;
 
 /// The state from which etcd starts.
@@ -43,6 +43,14 @@ pub enum Start {
         /// The index of a node that has no membership at present.
         without: Option<usize>,
     },
+}
+
+/// Whom etcd answers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Access {
+    Anyone,
+    /// The cell has yet to record what its cold start has shown.
+    GatesOnly,
 }
 
 /// A data folder, and the etcd that runs on it, if any.
@@ -72,7 +80,13 @@ impl Etcd {
         Ok(Self { lock, process: None })
     }
 
-    pub fn start(&mut self, config: &Config, place: usize, start: Start) -> Result<(), Error> {
+    pub fn start(
+        &mut self,
+        config: &Config,
+        place: usize,
+        start: Start,
+        access: Access,
+    ) -> Result<(), Error> {
         // The program may have been replaced since the last start.
         let version = Version::of(config)?;
         if start != Start::Resume {
@@ -84,7 +98,7 @@ impl Etcd {
         }
         let mut command = Command::new(&config.etcd);
         command
-            .args(flags(config, place, start))
+            .args(flags(config, place, start, access))
             .args(version.flags)
             .env("ETCD_SNAPSHOT_COUNT", SNAPSHOT_COUNT.to_string());
         command.stdin(self.lock.try_clone().map_err(Error::file(&config.data_dir))?).stdout(Stdio::null());
@@ -129,7 +143,7 @@ impl Etcd {
     }
 }
 
-fn flags(config: &Config, place: usize, start: Start) -> Vec<String> {
+fn flags(config: &Config, place: usize, start: Start, access: Access) -> Vec<String> {
     let members =
         config.nodes.iter().enumerate().filter(|&(other, _)| start != Start::Blank { without: Some(other) });
     let cell: Vec<_> = members.map(|(_, node)| format!("{}={}", node.name, config.url(&node.peer))).collect();
@@ -154,14 +168,11 @@ fn flags(config: &Config, place: usize, start: Start) -> Vec<String> {
     set("pre-vote", &true);
     // This check holds up every rejoin for 5 s or more. The gate makes a stricter one: a committed write.
     set("strict-reconfig-check", &false);
-    let mut quota = super::janitor::hard_quota(config.quota_bytes()) as i64;
-    if config.loss_mark().exists() {
-        // A cell that is full must still record its loss. It takes no mail meanwhile.
-        quota = NO_QUOTA;
+    if access == Access::GatesOnly {
         // Every request of a proxy for a caller has more operations than this.
         set("max-txn-ops", &1);
     }
-    set("quota-backend-bytes", &quota);
+    set("quota-backend-bytes", &NO_QUOTA);
     set("logger", &"zap");
     set("log-level", &"error");
     if let Some(tls) = &config.tls {

@@ -36,8 +36,17 @@ pub struct Disk<'a> {
     pub log: Option<&'a Log>,
     /// The last history that its log has served in.
     pub history: u64,
-    /// Whether etcd can't start from it.
-    pub is_unfit: bool,
+    pub fitness: Fitness,
+}
+
+/// How well etcd can start from a disk, best first.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub enum Fitness {
+    Fit,
+    /// Its database is ahead of its log, so it can start only as the host, and the other two must give their disks up.
+    NeedsPadding,
+    /// etcd has exited by itself so many times. Such disks take turns as the host, since the cause may be outside them.
+    Failed(u32),
 }
 
 /// The logs that a start may rest on. Any other counts as an empty disk, though it is kept if the host's continues it.
@@ -54,29 +63,27 @@ pub fn candidates(mut disks: [Disk<'_>; 3]) -> [Option<&Log>; 3] {
     let latest = used.map(|disk| disk.history).max().unwrap_or(0);
     let mut logs = disks.map(|disk| disk.log.filter(|_| disk.history >= latest));
 
-    // If etcd starts from neither of two disks, the cause is likely not in them.
-    let unfit: Vec<_> = (0..3).filter(|&place| disks[place].is_unfit).collect();
-    for &place in &unfit {
-        // That of a database which only claims to be ahead is.
-        let Some(log) = logs[place].filter(|log| unfit.len() == 1 || log.has_all_mail_from.is_some()) else {
+    // A disk stands down for a fitter one that has all of it.
+    let (present, unfit) = (logs, disks.iter().filter(|disk| disk.fitness != Fitness::Fit).count());
+    for (place, disk) in disks.iter().enumerate() {
+        let Some(log) = present[place] else { continue };
+        // Two databases with more mail than their logs are no accident, so that mail is kept.
+        if disk.fitness == Fitness::NeedsPadding && log.has_all_mail_from.is_none() && unfit > 1 {
             continue;
-        };
+        }
         // Its last entry may have been acknowledged, and another log may only seem to be the second disk that has it.
         let can_stand_in = |other: &Log| {
-            other.voters.contains(&other.member) && other.term >= log.term && other.index >= log.index
+            let end =
+                if other.has_all_mail_from.is_none() { other.index.max(other.applied) } else { other.index };
+            other.voters.contains(&other.member) && other.term >= log.term && end >= log.index
         };
-        if others(place).iter().any(|&other| !disks[other].is_unfit && logs[other].is_some_and(can_stand_in))
+        let is_fitter = |other: usize| disks[other].fitness < disk.fitness;
+        if others(place).into_iter().any(|other| is_fitter(other) && present[other].is_some_and(can_stand_in))
         {
             logs[place] = None;
         }
     }
     logs
-}
-
-/// Whether the node at `place` must not show its log. An earlier gate knows of no unfit disks, and would wait for it.
-pub fn must_hide(disks: [Disk<'_>; 3], place: usize) -> bool {
-    let has_earlier_gate = disks.iter().filter_map(|disk| disk.log).any(|log| log.cluster == 0);
-    has_earlier_gate && disks[place].is_unfit && candidates(disks)[place].is_none()
 }
 
 /// The plan for these three disks, after `failures` failed attempts. The host depends on the disks alone, so all three
@@ -241,8 +248,12 @@ mod tests {
 
     /// Which of these logs count, in such histories, if etcd can't start from the `unfit` ones.
     fn counted(logs: [Option<&Log>; 3], histories: [u64; 3], unfit: &[usize]) -> [bool; 3] {
-        let disk =
-            |place| Disk { log: logs[place], history: histories[place], is_unfit: unfit.contains(&place) };
+        let fitness = |place: usize| match logs[place] {
+            _ if unfit.contains(&place) => Fitness::Failed(1),
+            Some(log) if log.is_overtaken() => Fitness::NeedsPadding,
+            _ => Fitness::Fit,
+        };
+        let disk = |place| Disk { log: logs[place], history: histories[place], fitness: fitness(place) };
         candidates([0, 1, 2].map(disk)).map(|log| log.is_some())
     }
 
@@ -257,14 +268,33 @@ mod tests {
     fn a_flipped_index_stands_down_for_a_fit_disk_though_the_third_is_unfit() {
         let [level, behind] = [50, 49].map(|index| log(2, (2, index), &[1, 2, 3], &[]));
         let flipped = Log { member: 1, applied: 999, has_all_mail_from: Some(1), ..level.clone() };
-        assert_eq!(counted([&flipped, &level, &level].map(Some), [1; 3], &[0, 1]), [false, true, true]);
-        assert_eq!(counted([&flipped, &level, &behind].map(Some), [1; 3], &[0, 1]), [true; 3]);
+        assert_eq!(counted([&flipped, &level, &level].map(Some), [1; 3], &[1]), [false, false, true]);
+        assert_eq!(counted([&flipped, &level, &behind].map(Some), [1; 3], &[1]), [true, false, true]);
+    }
+
+    #[test]
+    fn databases_that_are_ahead_stand_down_only_until_the_third_disk_has_failed_to_start() {
+        let [a, b, third] = [1, 2, 3].map(|id| log(id, (2, 50), &[1, 2, 3], &[]));
+        let [a, b] = [a, b].map(|log| Log { applied: 60, has_all_mail_from: Some(1), ..log });
+        assert_eq!(counted([&a, &b, &third].map(Some), [1; 3], &[]), [false, false, true]);
+        assert_eq!(counted([&a, &b, &third].map(Some), [1; 3], &[2]), [true, true, false]);
+    }
+
+    #[test]
+    fn of_disks_that_have_all_failed_the_one_that_was_tried_least_is_next() {
+        let logs = [1, 2, 3].map(|id| log(id, (2, 50), &[1, 2, 3], &[]));
+        let disks = [0, 1, 2].map(|place| Disk {
+            log: Some(&logs[place]),
+            history: 1,
+            fitness: Fitness::Failed([2, 2, 1][place]),
+        });
+        assert_eq!(candidates(disks).map(|log| log.is_some()), [false, false, true]);
     }
 
     #[test]
     fn an_unfit_disk_stands_down_only_for_one_that_has_its_mail() {
-        let [unfit, level, close, behind] = [(1, 50), (2, 50), (2, 49), (3, 20)]
-            .map(|(id, index)| Log { committed: (2, index - 1), ..log(id, (2, index), &[1, 2, 3], &[]) });
+        let [unfit, level, close, behind] =
+            [(1, 50), (2, 50), (2, 49), (3, 20)].map(|(id, index)| log(id, (2, index), &[1, 2, 3], &[]));
         let counts = |others: [_; 2], which| counted([Some(&unfit), others[0], others[1]], [1; 3], which)[0];
         assert!(!counts([Some(&level), Some(&behind)], &[0]));
         assert!(!counts([Some(&level), None], &[0]));
@@ -274,18 +304,6 @@ mod tests {
         for third in [None, Some(&behind)] {
             assert!(counts([Some(&close), third], &[0]), "its last entry may have been acknowledged");
         }
-    }
-
-    #[test]
-    fn an_unfit_disk_that_stands_down_hides_its_log_from_earlier_gates() {
-        let own = Log { cluster: 7, committed: (2, 49), ..log(1, (2, 50), &[1, 2, 3], &[]) };
-        let hides = |is_unfit, cluster, index| {
-            let other = Log { cluster, ..log(2, (2, index), &[1, 2, 3], &[]) };
-            let disk = |log, is_unfit| Disk { log: Some(log), history: 1, is_unfit };
-            must_hide([disk(&own, is_unfit), disk(&other, false), disk(&other, false)], 0)
-        };
-        assert!(hides(true, 0, 50));
-        assert!(!hides(true, 0, 49) && !hides(true, 7, 50) && !hides(false, 0, 50));
     }
 
     #[test]

@@ -1,9 +1,10 @@
 //! A gate's TCP port. Whoever connects gets a report, as one line of JSON, and may then request the log.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -20,6 +21,9 @@ const SLOWEST_REPORT: Duration = Duration::from_secs(3);
 /// client that reads until the connection closes is still in time.
 const SLOWEST_REQUEST: Duration = Duration::from_secs(2);
 
+/// Timeout for the answer of an etcd on this machine. One that is still loading its disk is asked again.
+const SLOWEST_VERSION: Duration = Duration::from_secs(1);
+
 /// Gives the current report to everyone who connects, and passes those who then request the log to the `lender`.
 pub async fn publish(
     listener: TcpListener,
@@ -35,10 +39,7 @@ pub async fn publish(
             sleep(SLOWEST_REPORT).await;
             continue;
         };
-        let report = Report {
-            uptime_ms: Some(began.elapsed().as_millis() as u64),
-            ..report.borrow().clone().told_at(Instant::now())
-        };
+        let report = Report { uptime_ms: began.elapsed().as_millis() as u64, ..report.borrow().clone() };
         let (tls, lender) = (tls.clone(), lender.clone());
         readers.spawn(async move {
             let mut reader = timeout(SLOWEST_REPORT, greet(stream, tls, &report)).await??;
@@ -64,15 +65,30 @@ async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, report: &Report) -> 
 /// connection.
 pub async fn ask(address: &str, tls: Option<&TlsConnector>) -> io::Result<(Report, Connection)> {
     let exchange = async {
-        let stream = TcpStream::connect(address).await?;
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-        let mut gate = Connection::new(match tls {
-            Some(tls) => {
-                Box::new(tls.connect(host.to_owned().try_into().map_err(io::Error::other)?, stream).await?)
-            }
-            None => Box::new(stream),
-        });
-        Ok((read_line::<Report>(&mut gate).await?.without_disguise(), gate))
+        let mut gate = secure(TcpStream::connect(address).await?, address, tls).await?;
+        Ok((read_line(&mut gate).await?, gate))
     };
     timeout(SLOWEST_REPORT, exchange).await?
+}
+
+/// Whether an etcd answers on the peer port at `address`, which the other nodes call `name`.
+pub async fn is_etcd(address: SocketAddr, name: &str, tls: Option<&TlsConnector>) -> bool {
+    let exchange = async {
+        let (mut etcd, mut status) = (secure(TcpStream::connect(address).await?, name, tls).await?, [0; 12]);
+        etcd.write_all(b"GET /version HTTP/1.0\r\n\r\n").await?;
+        etcd.flush().await?;
+        etcd.read_exact(&mut status).await.map(|_| status.ends_with(b" 200"))
+    };
+    matches!(timeout(SLOWEST_VERSION, exchange).await, Ok(Ok(true)))
+}
+
+/// Adds `tls` to a connection with the host of this `address`.
+async fn secure(stream: TcpStream, address: &str, tls: Option<&TlsConnector>) -> io::Result<Connection> {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    Ok(Connection::new(match tls {
+        Some(tls) => {
+            Box::new(tls.connect(host.to_owned().try_into().map_err(io::Error::other)?, stream).await?)
+        }
+        None => Box::new(stream),
+    }))
 }

@@ -1,10 +1,9 @@
-//! What a gate tells the others about itself.
+//! What a gate tells the others about itself. Gates of `61ee3f41` read it too, so fields are only added.
 
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use super::node::Start;
-use super::plan::Disk;
+use super::plan::{Disk, Fitness};
 use super::wal::Log;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,13 +18,21 @@ pub struct Report {
     /// Whether its disk has a log that it could not read, and that `phase` therefore omits.
     #[serde(default)]
     pub unreadable: bool,
-    /// Whether etcd has exited by itself again and again, so that its database is taken to be damaged. A store
-    /// also says so to keep an earlier gate from standing down.
+    /// Whether etcd can't start from its disk as it is: it has `exits`, or its database is ahead of its log.
     #[serde(default)]
     pub is_unfit: bool,
-    /// Whether its version lends the whole log of such a disk, and copies it from another.
+    /// How often its etcd has exited by itself since it last started.
+    #[serde(default)]
+    pub exits: u32,
+    /// Always true. A gate of `61ee3f41` would else take this one for an older one.
     #[serde(default)]
     pub can_salvage: bool,
+    /// Whether its disk is [marked as new](super::Config::mark_as_new).
+    #[serde(default)]
+    pub is_new: bool,
+    /// Whether it keeps a disk [aside](super::aside).
+    #[serde(default)]
+    pub has_disk_aside: bool,
     /// Whether it has left the gate, and is fetching what it needs before it can take part in an election.
     #[serde(default)]
     pub copying: bool,
@@ -46,16 +53,10 @@ pub struct Report {
     pub clock: u64,
     /// Its monotonic clock, as it answers.
     #[serde(default)]
-    pub uptime_ms: Option<u64>,
-    /// What gates of earlier versions are told while it waits. There is none unless its last look found all three waiting.
-    #[serde(skip)]
-    pub decision: Option<Decision>,
-    /// The truth, if `history`, `is_stale` or the log in `phase` is disguised for those gates. It is set only on the wire.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub undisguised: Option<(u64, bool, Phase)>,
-    /// Whether its disk [may be a backup](super::age), and it has not served since.
-    #[serde(default)]
-    pub is_stale: bool,
+    pub uptime_ms: u64,
+    /// Whether nothing in memory shows that its disk is as its etcd left it.
+    #[serde(default, rename = "is_stale")]
+    pub may_be_backup: bool,
     /// Whether its file system is nearly full.
     #[serde(default)]
     pub is_short_of_space: bool,
@@ -75,25 +76,6 @@ pub enum Phase {
     Waiting { visit: u64, log: Option<Log> },
 }
 
-/// What a waiting gate has decided to show to gates of earlier versions, beside the two disks that it saw.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Decision {
-    pub disguise: Option<Disguise>,
-    /// When it lapses, if other disks could make it wrong. A paused gate's port answers before that gate looks again.
-    pub until: Option<Instant>,
-}
-
-/// A way to make a gate of an earlier version come to the right plan.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Disguise {
-    /// It leaves the log out.
-    NoLog,
-    /// The same, but the disk still counts as one that is no backup.
-    EarlierHistory,
-    /// It takes a disk that may be a backup for one that is not.
-    Fresh,
-}
-
 /// The host's permission for one waiting node to start with it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Invitation {
@@ -103,12 +85,12 @@ pub struct Invitation {
     /// The history that the two start in.
     #[serde(default)]
     pub history: u64,
-    /// When that begins by the latest of the three clocks, if the other two are well behind it. Otherwise 0.
-    #[serde(default)]
-    pub latest_start: u64,
     /// Whether that begins with a loss.
     #[serde(default)]
     pub is_loss: bool,
+    /// Whether the proxies must [check](crate::etcd::check) the cell before it answers callers.
+    #[serde(default)]
+    pub is_unchecked: bool,
 }
 
 /// The status of a store node.
@@ -125,31 +107,6 @@ pub struct StoreStatus {
 }
 
 impl Report {
-    /// What goes on the wire `now`.
-    ///
-    /// No version hosts until two polls give the same reports. So while there is no decision, no two are alike. Those gates
-    /// still see that this one waits, and so come to the gate themselves.
-    pub fn told_at(mut self, now: Instant) -> Self {
-        let truth = (self.history, self.is_stale, self.phase.clone());
-        let Phase::Waiting { log: shown @ Some(_), .. } = &mut self.phase else { return self };
-        match self.decision.filter(|it| it.until.is_none_or(|until| now < until)).map(|it| it.disguise) {
-            None => shown.iter_mut().for_each(|log| _ = log.strangers.insert(rand::random())),
-            Some(None) => return self,
-            Some(Some(Disguise::EarlierHistory)) if self.history > 0 => self.history -= 1,
-            Some(Some(Disguise::EarlierHistory | Disguise::NoLog)) => *shown = None,
-            Some(Some(Disguise::Fresh)) => self.is_stale = false,
-        }
-        Self { undisguised: Some(truth), ..self }
-    }
-
-    /// The report that a gate has [told](Self::told_at) as this one.
-    pub fn without_disguise(mut self) -> Self {
-        if let Some(truth) = self.undisguised.take() {
-            (self.history, self.is_stale, self.phase) = truth;
-        }
-        self
-    }
-
     /// Its visit, if it is waiting.
     pub fn visit(&self) -> Option<u64> {
         match self.phase {
@@ -166,17 +123,18 @@ impl Report {
     }
 
     pub fn disk(&self) -> Disk<'_> {
-        Disk { log: self.log(), history: self.history, is_unfit: self.is_unfit }
+        let is_ahead = self.exits == 0 && self.log().is_some_and(Log::is_overtaken);
+        let fitness = match (self.is_unfit, is_ahead) {
+            (false, _) => Fitness::Fit,
+            (true, true) => Fitness::NeedsPadding,
+            (true, false) => Fitness::Failed(self.exits),
+        };
+        Disk { log: self.log(), history: self.history, fitness }
     }
 
-    /// Whether it last left the gate as the host.
-    pub fn is_host(&self) -> bool {
-        matches!(self.phase, Phase::Inside { invitation: Some(_) })
-    }
-
-    /// Whether it lends its log beyond what that knows to be committed: etcd can't start from it, and it waits or hosts.
+    /// Whether it lends its log beyond what that knows to be committed: etcd can't start from it, and it waits.
     pub fn lends_all(&self) -> bool {
-        self.is_unfit && (self.visit().is_some() || self.is_host())
+        self.is_unfit && self.visit().is_some()
     }
 
     /// The latest history, and commit index, that it has seen the cell of `log` reach.

@@ -20,6 +20,7 @@ use super::rejoin::step;
 use super::report::Report;
 use super::wal::Wal;
 use super::{Config, copy, port};
+use crate::etcd::history::Recorded;
 use crate::etcd::proto::{Operation, Range, Txn};
 use crate::etcd::{Client, audit, history};
 use crate::job::REQUEST_TIMEOUT;
@@ -55,8 +56,8 @@ impl Scrubber {
         let (received, mut snapshots) = watch::channel(0);
         let comparing = async {
             _ = snapshots.changed().await;
-            let Report { is_copy, is_stale, .. } = *self.report.borrow();
-            let is_urgent = is_copy || is_stale || !self.config.disks_aside().is_empty();
+            let Report { is_copy, may_be_backup, .. } = *self.report.borrow();
+            let is_urgent = is_copy || may_be_backup || !self.config.disks_aside().is_empty();
             let mut rest = if is_urgent { 0 } else { FIRST };
             loop {
                 _ = timeout(self.config.election() * rest, snapshots.changed()).await;
@@ -85,6 +86,10 @@ impl Scrubber {
                     if *snapshots.borrow() == received {
                         _ = note::update(&self.copy_note(), [received, received]);
                         self.report.send_modify(|report| report.is_copy = false);
+                    }
+                    // Until the proxies have checked the cell, a disk may have mail that no log shows to be missing.
+                    while !self.config.disks_aside().is_empty() && checked_date(&self.own).await.is_none() {
+                        sleep(self.config.election()).await;
                     }
                     self.delete_what_the_cell_has(read(&self.config).await.as_ref()).await;
                     return None;
@@ -314,7 +319,7 @@ impl Scrubber {
                 continue;
             }
             // Within one history nothing acknowledged is lost. After a loss, any entry may be one that was.
-            let date = step(history::date(node)).await.ok().flatten();
+            let date = checked_date(node).await;
             let is_of_history = disk.history() == report.history && disk.may_have_served_under(date);
             let is_behind = disk.blank_mark().exists() || cell.is_some_and(|cell| cell.descends_from(&wal));
             let landmark = if is_of_history { wal.landmark() } else { wal.last_landmark() };
@@ -331,11 +336,17 @@ impl Scrubber {
     }
 }
 
+/// The date of the cell's history, unless a check is open. It changes with each loss.
+async fn checked_date(node: &Client) -> Option<u64> {
+    let Recorded::History(history) = step(history::read(node)).await.ok()? else { return None };
+    history.check.is_none().then_some(history.date)
+}
+
 /// Whether two nodes have made different revisions of the same log. If not, no read shows a lower one than the last.
 async fn is_out_of_step(one: &Client, other: &Client) -> Result<bool, Status> {
     let mut revisions = Vec::new();
     for node in [one, other, one] {
-        let read = Txn::new(None, [Operation::Range(Range::of(keys::HISTORY))]);
+        let read = Txn::new(None, [Operation::Range(Range::of(keys::DATE))]);
         revisions.push(node.transact(read).await?.header.revision);
     }
     Ok(!revisions.is_sorted())

@@ -19,7 +19,7 @@ const TESTED: [Version; 2] = [
     Version {
         number: "3.7.5",
         flags: &[
-            // Without this, each election starts every lease afresh. Proxies of earlier versions use leases.
+            // Without this, each election starts every lease afresh. Mail that `84367a9` stored has leases.
             "--feature-gates=LeaseCheckpoint=true,LeaseCheckpointPersist=true",
             // A compaction visits every live key, with a sync and a 10 ms pause after each batch of them.
             "--compaction-batch-limit=5000",

@@ -76,7 +76,9 @@ impl Deployment<'_> {
             cells.flat_map(|(cell, sites)| (0..sites.len()).map(move |node| StoreNode { cell, node }));
         let start = |node| {
             let recipe = self.recipe("store", &self.store_name(node))?;
-            fs::write(recipe.config(), toml::to_string(&self.store_config(node, recipe.disk()))?)?;
+            let config = self.store_config(node, recipe.disk());
+            config.mark_as_new()?;
+            fs::write(recipe.config(), toml::to_string(&config)?)?;
             Ok((node, Host::start(self.store_name(node), recipe)?))
         };
         nodes.map(start).collect()

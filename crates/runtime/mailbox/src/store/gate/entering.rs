@@ -52,9 +52,6 @@ impl StartupGate {
 
     /// Prepares to `start` as the guest of `host`.
     pub(super) async fn enter_as_guest(&self, host: usize, start: Start) -> io::Result<Entry> {
-        // An earlier gate does not know that such a disk can't be resumed.
-        let is_refused = start == Start::Resume && self.read_log()?.log.is_overtaken();
-        let start = if is_refused { Start::Blank { without: None } } else { start };
         self.while_inside(&[host], async {
             match start {
                 Start::Found(_) => {}

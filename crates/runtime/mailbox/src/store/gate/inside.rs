@@ -10,9 +10,10 @@ use tracing::{info, warn};
 use super::patience::Patience;
 use super::{Entry, GLANCE, LOOK, StartupGate};
 use crate::Error;
-use crate::etcd::history;
+use crate::etcd::check;
+use crate::etcd::history::{self, Recorded};
 use crate::etcd::proto::NodeStatus;
-use crate::store::node::Start;
+use crate::store::node::{Access, Start};
 use crate::store::report::{Report, StoreStatus};
 use crate::store::wal::Wal;
 use crate::store::{backlog, janitor, rejoin};
@@ -24,10 +25,11 @@ impl StartupGate {
     /// Runs etcd until it exits, or until the cell needs this node back at the gate.
     pub(super) async fn run(&mut self, entry: &Entry) -> Result<(), Error> {
         let start = entry.start();
-        info!(role = entry.role(), ?start, "starting etcd");
-        self.etcd.start(&self.config, self.place, start)?;
-        self.doubts_disk = false;
-        let mut exits = std::mem::take(&mut self.exits);
+        // The host has started its own already.
+        if !matches!(entry, Entry::Host { .. }) {
+            self.start_etcd(entry)?;
+        }
+        self.exits = 0;
         let mut promotion = JoinSet::new();
         if let Entry::Learner(learner, _) = entry {
             promotion
@@ -51,9 +53,12 @@ impl StartupGate {
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
             if !has_history && status.as_ref().is_some_and(NodeStatus::is_serving) {
-                has_history = rejoin::step(self.record_history(start)).await.is_ok();
+                has_history = rejoin::step(self.record_history()).await.is_ok();
             }
-            if has_history && self.report.borrow().is_loss_untold {
+            if has_history {
+                self.config.mark_as_used().map_err(Error::file(&self.config.data_dir))?;
+            }
+            if has_history && self.access() == Access::GatesOnly {
                 self.let_proxies_in().await?;
                 patience = Patience::new(self.config.election(), self.failures);
                 back_by = Instant::now() + patience.to_start();
@@ -65,7 +70,7 @@ impl StartupGate {
             let is_serving = status.is_some_and(|status| status.is_serving());
             if is_serving {
                 patience.note_serving();
-                (self.failures, self.failures_as_host, exits, back_by) = (0, 0, 0, Instant::now());
+                (self.failures, self.failures_as_host, back_by) = (0, 0, Instant::now());
             } else if self.is_needed_at_gate(entry, &mut patience).await {
                 warn!("the cell can't commit, so all three stores come to the gate");
                 return Ok(());
@@ -77,12 +82,10 @@ impl StartupGate {
             }
             if !self.etcd.is_running() {
                 if !(patience.is_early() && self.has_asked_too_soon(entry)) {
-                    warn!("etcd exited");
-                    self.doubts_disk = self.etcd.has_failed();
-                    self.exits = exits + u32::from(self.doubts_disk);
+                    self.note_exit();
                     return Ok(());
                 }
-                self.etcd.start(&self.config, self.place, start)?;
+                self.restart_etcd(start)?;
             }
             if matches!(catching_up.try_join_next(), Some(Ok(true))) && fresh_starts.next().is_some() {
                 if !self.start_afresh(entry).await? {
@@ -94,31 +97,32 @@ impl StartupGate {
         }
     }
 
-    /// Has the cell record its loss, or else its founding, if it has yet to.
-    async fn record_history(&mut self, start: Start) -> Result<(), Status> {
+    /// Has the cell record its founding if it has yet to, and what its cold start has shown.
+    async fn record_history(&self) -> Result<(), Status> {
         let (own, is_loss) = (&self.clients[self.place], self.report.borrow().is_loss_untold);
-        if is_loss {
+        if self.access() == Access::GatesOnly {
             janitor::disarm(own).await?;
-            history::record_loss(own, self.next_history, self.latest_start, self.invited).await?;
         }
-        if is_loss || history::found(own, self.next_history, self.invited).await? {
-            self.ageing = JoinSet::from_iter([history::keep_age(own.clone(), self.invited)]);
+        if is_loss {
+            history::record_loss(own).await?;
+        } else {
+            history::found(own, self.next_history).await?;
         }
-        if is_loss || matches!(start, Start::Found(_)) {
-            self.stepping =
-                JoinSet::from_iter([history::follow_steps(own.clone(), self.place, self.next_history)]);
+        if self.must_open_check {
+            check::open(own).await?;
         }
-        self.config.label_data(history::date(own).await?);
+        if let Recorded::History(history) = history::read(own).await? {
+            self.config.label_data(history.date);
+        }
         Ok(())
     }
 
-    /// Starts etcd again without the limit that kept proxies out, now that the cell has recorded its loss.
+    /// Starts etcd again without the limit that kept proxies out, now that the cell has that record.
     async fn let_proxies_in(&mut self) -> Result<(), Error> {
-        history::wait_for(self.next_history).await;
         self.etcd.kill().await;
         self.set_history(self.next_history, false).map_err(Error::file(&self.config.data_dir))?;
-        self.report.send_modify(|report| report.is_stale = false);
-        self.etcd.start(&self.config, self.place, Start::Resume)
+        self.must_open_check = false;
+        self.restart_etcd(Start::Resume)
     }
 
     /// Whether this is a guest whose etcd has yet to learn its membership and open its log. Its host must wait for that:
@@ -148,7 +152,7 @@ impl StartupGate {
         if matches!(entry, Entry::Learner(..)) && self.borrow_the_rest().await {
             return Ok(false);
         }
-        self.etcd.start(&self.config, self.place, Start::Resume).map(|()| true)
+        self.restart_etcd(Start::Resume).map(|()| true)
     }
 
     /// Tries to copy the rest of the log, now that etcd has received part of it. Returns whether that worked.
@@ -197,31 +201,24 @@ impl StartupGate {
         if store_status.serving && !self.report.borrow().store_status.serving {
             info!(leader = store_status.leader, "serving");
             _ = (fs::remove_file(self.config.rejoining_mark()), fs::remove_file(self.config.blank_mark()));
-            self.report.send_modify(|report| {
-                (report.rejoining, report.is_stale, report.is_unfit) = Default::default()
-            });
-            self.restraint = Default::default();
+            self.report.send_modify(|report| (report.rejoining, report.may_be_backup) = (false, false));
+            self.note_start();
         }
         if let Some(status) = status.filter(|_| store_status.serving) {
             let history = self.report.borrow().history;
             self.config.note_progress([status.header.cluster, history, status.committed]);
+            self.remembered = Some((status.header.cluster, status.committed));
             self.bear_witness(status.committed);
         }
         self.report.send_modify(|report| report.store_status = store_status);
     }
 
-    /// Updates the witness. While that fails nothing would show a restore, so the disk counts as one that may be a backup.
     fn bear_witness(&mut self, committed: u64) {
         let outcome = self.config.bear_witness(self.report.borrow().history, committed);
-        let was_behind = std::mem::replace(&mut self.is_witness_behind, outcome.is_err());
-        if was_behind || outcome.is_err() {
-            self.report.send_modify(|report| report.is_stale = outcome.is_err());
-        }
-        if let Err(error) = outcome {
-            self.config.forget_age();
-            if !was_behind {
-                warn!(%error, file = ?self.config.witness, "the witness can't be written, so this disk will be taken for a backup");
-            }
+        if let (false, Err(error)) =
+            (std::mem::replace(&mut self.is_witness_behind, outcome.is_err()), outcome)
+        {
+            warn!(%error, file = ?self.config.witness, "the witness can't be written");
         }
     }
 }

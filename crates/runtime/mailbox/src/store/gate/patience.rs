@@ -13,7 +13,7 @@ const TO_ELECT: u32 = 3;
 /// How long a node that has just started may be without a leader, in election timeouts. It must first load its disk.
 const TO_START: u32 = 6;
 /// How long a guest may take to copy the store, in election timeouts: ten minutes by default. This is a last resort.
-const TO_COPY: u32 = 600;
+pub const TO_COPY: u32 = 600;
 /// Exponential backoff: the last two timeouts double with each failed start, up to 64 times, to allow for any disk.
 const MOST_DOUBLINGS: u32 = 6;
 

@@ -53,13 +53,9 @@ pub struct Log {
     /// Members that the other disks at the gate have, and that this log has never heard of.
     #[serde(default)]
     pub strangers: BTreeSet<u64>,
-    /// etcd's identifier for the cell, which is new at each founding. An earlier gate reports 0.
+    /// etcd's identifier for the cell, which is new at each founding.
     #[serde(default)]
     pub cluster: u64,
-    /// How far another log must go for an earlier gate to do without this one. Such a gate reports the last entry that it
-    /// knows to be committed. This version reports the last of all, which may have been acknowledged too.
-    #[serde(default)]
-    pub committed: (u64, u64),
     /// The last index that the database beside it has applied, or 0 if that is not known.
     #[serde(default)]
     pub applied: u64,
@@ -153,7 +149,6 @@ impl Wal {
 
     fn summarise(mut self, member_dir: &Path) -> io::Result<Option<Self>> {
         self.find_members(member_dir)?;
-        self.log.committed = self.log.end();
         // `etcdutl snapshot restore` puts a full database beside a log that has only the founders, and a snapshot there.
         if self.log.index <= LAST_INDEX_WITHOUT_FRAGMENTS && self.snapshots.iter().any(|mark| mark.term == 1)
         {

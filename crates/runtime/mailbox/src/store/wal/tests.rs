@@ -49,7 +49,6 @@ fn a_later_leader_overwrites_entries_and_their_changes() {
             voters: [1, 2].into(),
             learners: [4].into(),
             cluster: 9,
-            committed: (3, 6),
             ..Log::default()
         }
     );

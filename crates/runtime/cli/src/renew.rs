@@ -1,0 +1,124 @@
+//! `meshline renew`
+
+use std::collections::BTreeMap;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use daemon::admin::{Client, Console, Report};
+use daemon::{CellEpoch, Listing, Problem};
+use wire::{CellId, Directory, Renewal};
+
+use crate::{Exit, Outcome, publish};
+
+/// New numbers are drawn from here on, and leave the lower ones to the cells that operators add.
+const LOWEST_NUMBER: u16 = 1_000;
+
+/// How long a cell that has just started is waited for. Its proxies may vote for 10 s.
+const PATIENCE: Duration = Duration::from_secs(20);
+const POLL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+#[group(id = "renew")]
+pub struct Args {
+    #[command(flatten)]
+    publish: publish::Args,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let (seen, unseen) = self.ask_proxies()?;
+        let in_doubt = seen.iter().filter(|it| it.is_in_doubt);
+        let epochs: BTreeMap<_, _> =
+            in_doubt.filter_map(|it| Some((it.cell, u64::from_str_radix(&it.epoch, 16).ok()?))).collect();
+        let mut exit = Exit::OK;
+        if !epochs.is_empty() {
+            // A directory that was restored has forgotten its later numbers, so the next in order may be in tokens.
+            let seed = rand::random();
+            exit = self.publish.publish(Some(&|fleet, listing| {
+                listing.directory.renewals = renewed(&fleet.listing.directory, &epochs, seed);
+                Ok(())
+            }))?;
+        } else if unseen.is_none() {
+            println!("no cell is in doubt");
+        }
+        let Some(cell) = unseen else { return Ok(exit) };
+        let what = format!("no proxy that answers has seen cell {} serve", cell.0);
+        Err(Problem::new(
+            what,
+            "start its stores and proxies, or name a tunnel to a proxy with --to, and run this again",
+        )
+        .into())
+    }
+
+    /// Asks those whose admin URLs are listed, and any at the tunnels that `--to` names.
+    fn ask_proxies(&self) -> Result<(Vec<CellEpoch>, Option<CellId>), Problem> {
+        let (whereabouts, tunnels) = (&self.publish.whereabouts, &self.publish.to);
+        let console = match whereabouts.console() {
+            Ok(console) => console,
+            Err(problem) if tunnels.is_empty() => return Err(problem),
+            Err(_) => Console::through(tunnels, Listing::read(&whereabouts.directory())?, None),
+        };
+        let directory = &console.listing.directory;
+        let ask = || {
+            let proxies = directory.cells.values().flat_map(|cell| cell.proxies.clone()).collect();
+            let listed = console.ask_each(proxies, Client::status).into_values();
+            listed.chain(tunnels.iter().map(|url| Client::new(url, None).status())).flatten().collect()
+        };
+        Ok(wait_for_epochs(directory, ask))
+    }
+}
+
+/// The latest epoch that a proxy has seen of each cell that takes new calls, and one such cell that none has seen.
+fn wait_for_epochs(directory: &Directory, ask: impl Fn() -> Vec<Report>) -> (Vec<CellEpoch>, Option<CellId>) {
+    let began = Instant::now();
+    let is_wanted = |id: &CellId| !directory.one_file.contains(id) && !directory.retiring.contains(id);
+    loop {
+        let mut seen: Vec<_> = ask().into_iter().flat_map(|report| report.epochs).collect();
+        seen.sort_by_key(|it| (it.epoch.clone(), it.is_in_doubt));
+        let latest: BTreeMap<_, _> = seen.into_iter().map(|it| (it.cell, it)).collect();
+        let unseen = directory.cells.keys().copied().find(|id| is_wanted(id) && !latest.contains_key(id));
+        if unseen.is_none() || began.elapsed() > PATIENCE {
+            return (latest.into_values().collect(), unseen);
+        }
+        sleep(POLL);
+    }
+}
+
+/// The `fleet`'s renewals, with a number for each of these `epochs` that has none yet.
+fn renewed(fleet: &Directory, epochs: &BTreeMap<CellId, u64>, seed: u64) -> BTreeMap<CellId, Renewal> {
+    let mut next = fleet.clone();
+    for (&cell, &epoch) in epochs {
+        let last = fleet.renewals.get(&cell);
+        if last.is_none_or(|last| last.epoch != epoch) {
+            let draws = (0..).map(|draw| CellId(wire::mix(seed, draw) as u16));
+            let mut free =
+                draws.filter(|&it| it.0 >= LOWEST_NUMBER && !next.cells.contains_key(&next.cell_named(it).0));
+            let number = free.next().expect("the draws never end");
+            let superseded = last.map_or(Vec::new(), |last| [&last.superseded[..], &[last.number]].concat());
+            next.renewals.insert(cell, Renewal { number, epoch, superseded });
+        }
+    }
+    next.renewals
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Cell, Numbering, Rate};
+
+    use super::*;
+
+    #[test]
+    fn each_epoch_gets_one_number_that_no_other_has_had() {
+        let (mut fleet, cell) = (Directory::new(BTreeMap::new(), Rate::ZERO), CellId(3));
+        fleet.cells.insert(cell, Cell { proxies: Vec::new() });
+        let numbers = [7, 7, 8].map(|epoch| {
+            fleet.renewals = renewed(&fleet, &[(cell, epoch)].into(), 1);
+            fleet.present_number(cell)
+        });
+        assert!(numbers[0] == numbers[1] && numbers[1] != numbers[2]);
+        assert_eq!(
+            [cell, numbers[0], numbers[2]].map(|number| fleet.cell_named(number)),
+            [Numbering::First, Numbering::Superseded, Numbering::Renewed { epoch: 8 }].map(|it| (cell, it))
+        );
+    }
+}

@@ -1,0 +1,60 @@
+//! A cell that may have lost mail, and `meshline renew`.
+
+use mailbox::store::{Config, LocalCell};
+use nix::sys::signal::Signal::SIGKILL;
+use sdk::{Call, Event};
+use wire::Claims;
+
+use crate::admin::fetch;
+use crate::deployment::{Deployment, PATIENCE, eventually, ipv4};
+
+/// The cell's number in a new call's token, and whether the mailbox acknowledges a message for a party who is away.
+fn ring(fleet: &Deployment) -> (u16, bool) {
+    let [credential, _] = fleet.mint("london", "london");
+    let call = Call::join(&credential, sdk::Config::default()).unwrap();
+    call.try_send_message(b"ring").unwrap();
+    let verdict = |event| match event {
+        Event::Acked(_) => Some(true),
+        Event::ControlFailed(_) => Some(false),
+        _ => None,
+    };
+    let is_acked = std::iter::from_fn(|| call.next_event(Some(PATIENCE))).find_map(verdict);
+    (Claims::peek(&credential.token).unwrap().cell.unwrap().0, is_acked.expect("the mailbox answers"))
+}
+
+#[test]
+fn after_each_power_cut_of_everything_one_command_has_the_cell_acknowledge_again() {
+    let hosts = ["london", "london", "london store=0", "london store=0", "london store=0"];
+    let mut fleet = Deployment::plan(&hosts, ipv4, "");
+    let config = |place| Config::read(&fleet.shared(&format!("store-0-{place}/store.toml"))).unwrap();
+    let mut cell = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), [0, 1, 2].map(config));
+    let start = |fleet: &mut Deployment, cell: &mut LocalCell| {
+        (0..3).for_each(|place| cell.start(place).unwrap());
+        cell.settle(3 * PATIENCE).unwrap();
+        fleet.start();
+    };
+    let shows_doubt = |fleet: &Deployment| {
+        fetch("GET", &format!("{}/metrics", fleet.url("london/0"))).contains("in_doubt{cell=\"0\"} 1")
+    };
+    start(&mut fleet, &mut cell);
+    assert!(fleet.run("renew").contains("no cell is in doubt"));
+    assert_eq!(ring(&fleet), (0, true));
+
+    let mut numbers = vec![0];
+    for tunnel in [String::new(), format!("--to {}", fleet.url("london/1"))] {
+        (0..3).for_each(|place| cell.crash(place));
+        fleet.names().iter().for_each(|name| _ = fleet.stop(name, SIGKILL));
+        start(&mut fleet, &mut cell);
+        eventually("the alert is raised", || shows_doubt(&fleet));
+        assert_eq!(ring(&fleet), (numbers[numbers.len() - 1], false));
+
+        fleet.run(&format!("renew --wait {tunnel}"));
+        let (number, is_acked) = ring(&fleet);
+        assert!(is_acked && !numbers.contains(&number) && !shows_doubt(&fleet));
+        numbers.push(number);
+    }
+    // The list of hosts still calls it cell 0.
+    fleet.run("fleet hosts");
+    fleet.run("publish --wait");
+    assert_eq!(ring(&fleet), (numbers[2], true));
+}

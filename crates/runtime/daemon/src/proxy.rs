@@ -1,0 +1,53 @@
+//! A relay as the proxy of mailbox cells.
+
+use std::collections::BTreeMap;
+
+use mailbox::{Mailbox, Role};
+use serde::{Deserialize, Serialize};
+use wire::CellId;
+
+use crate::Problem;
+use crate::config::Proxy;
+use crate::settings::Settings;
+use crate::spread::disk::mark_file;
+
+/// What a proxy has last seen of a cell's losses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CellEpoch {
+    /// The cell, by its first number.
+    pub cell: CellId,
+    /// The name of its epoch, in 16 hexadecimal digits. That of a later epoch sorts later.
+    pub epoch: String,
+    /// Whether it tells even new calls that it may have lost mail, until `meshline renew` is run.
+    pub is_in_doubt: bool,
+}
+
+pub(crate) fn open_mailboxes(settings: &Settings) -> Result<BTreeMap<CellId, Mailbox>, Problem> {
+    let open = |Proxy { cell, store }: &Proxy| {
+        let what = |error| format!("cannot open the mailbox of cell {}: {error}", cell.0);
+        let mailbox = Mailbox::open_as(store, role(settings, *cell))
+            .map_err(|error| Problem::new(what(error), "check its [[mailbox]] table"))?;
+        Ok((*cell, mailbox))
+    };
+    settings.config.mailbox.iter().map(open).collect()
+}
+
+pub(crate) fn role(settings: &Settings, cell: CellId) -> Role {
+    let listed = settings.listing.directory.cells.get(&cell).filter(|it| it.proxies.contains(&settings.id));
+    Role {
+        mark: Some(mark_file(&settings.config.directory, cell)),
+        voters: listed.map(|it| it.proxies.len()),
+    }
+}
+
+pub(crate) fn epochs(settings: &Settings, mailboxes: &BTreeMap<CellId, Mailbox>) -> Vec<CellEpoch> {
+    let directory = &settings.listing.directory;
+    let epoch = |(&cell, mailbox): (&CellId, &Mailbox)| {
+        let history = mailbox.history().filter(|_| directory.cells.contains_key(&cell))?;
+        // A cell that is retiring gets no new calls, and so needs no renewal.
+        let is_in_doubt = history.is_in_doubt(directory.cell_named(directory.present_number(cell)).1)
+            && !directory.retiring.contains(&cell);
+        Some(CellEpoch { cell, epoch: format!("{:016x}", history.epoch.0), is_in_doubt })
+    };
+    mailboxes.iter().filter_map(epoch).collect()
+}

@@ -1,0 +1,151 @@
+//! A proxy and a real cell, whose keys the tests read and write directly.
+
+use wire::mail::Claim;
+use wire::{CallId, Numbering, Party};
+
+use super::*;
+use crate::job::REQUEST_TIMEOUT;
+use crate::{Config, Mailbox, store};
+
+/// A cell, a client of its first node, and a proxy.
+fn cell(dir: &tempfile::TempDir) -> (JoinSet<impl Sized + use<>>, Client, Mailbox) {
+    let stores = store::Config::local(dir.path());
+    let addresses = stores[0].nodes.clone().map(|node| node.client);
+    let client = Client::new(&endpoints(&addresses, None).unwrap()[0]);
+    let proxy = Mailbox::open(&Config::etcd(addresses.into())).unwrap();
+    (stores.into_iter().map(store::serve).collect(), client, proxy)
+}
+
+/// Tries `step` until it gives something.
+async fn insist<T>(step: impl AsyncFn() -> Option<T>) -> T {
+    for _ in 0..600 {
+        if let Ok(Some(outcome)) = timeout_at(Instant::now() + 2 * REQUEST_TIMEOUT, step()).await {
+            return outcome;
+        }
+        sleep(5 * PACE).await;
+    }
+    panic!("the cell never answered");
+}
+
+#[tokio::test]
+async fn a_ledger_that_was_stored_without_its_record_gets_it_back_from_the_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, client, proxy) = cell(&dir);
+    let leg = Leg { call: CallId(1), party: Party::A };
+    let ask =
+        async |leg, request: Request| insist(async || proxy.answer(leg, request.clone()).await.pop()).await;
+    let overwrite = async |key: Vec<u8>, value: Vec<u8>| {
+        let put = Operation::Put(Put { key, value });
+        insist(async || client.transact(Txn::new(None, [put.clone()])).await.ok()).await
+    };
+    let (record, claim) =
+        (MessageFragment { number: RECORD, body: vec![0, 1] }, Claim { stream: 7, after: 0 });
+    assert_eq!(ask(leg, Request::Put(record.clone(), Some(claim))).await, record.stored());
+    // `61ee3f41` kept a copy of the ledger, and `84367a9` took a record for a fragment like any other.
+    let ledger = insist(async || client.range(Range::of(keys::ledger(leg))).await.ok()?.found.pop()).await;
+    overwrite(keys::record_copy(leg), ledger.value).await;
+    let mut earlier = Account::default();
+    earlier.admit(&record, None, None, 1).unwrap();
+    let strip = async || overwrite(keys::ledger(leg), earlier.ledger.encode()).await;
+    let told = async || match ask(leg.other(), Request::fetch(1)).await {
+        Reply::Fetched { records, assurance, .. } => {
+            (records.theirs.map(|it| (it.version, it.body)), assurance)
+        }
+        other => panic!("{other:?}"),
+    };
+    strip().await;
+    assert_eq!(told().await, (Some((1, record.body.clone())), Assurance::Replicated));
+    let message = MessageFragment { number: 1 << 44, body: vec![2] };
+    assert_eq!(ask(leg, Request::Put(message.clone(), Some(claim))).await, message.stored());
+    assert_eq!(told().await, (Some((1, record.body.clone())), Assurance::Replicated));
+
+    // A proxy that keeps no copy wrote a later record.
+    overwrite(keys::fragment(leg, RECORD), vec![0, 2]).await;
+    strip().await;
+    assert_eq!(told().await, (None, Assurance::Unknown));
+}
+
+#[tokio::test]
+async fn a_new_proxy_judges_a_call_by_the_memory_that_its_ledger_was_written_under() {
+    let dir = tempfile::tempdir().unwrap();
+    let stores = store::Config::local(dir.path());
+    let config = Config::etcd(stores[0].nodes.clone().map(|node| node.client).into());
+    let _stores: JoinSet<_> = stores.into_iter().map(store::serve).collect();
+    let open = |memory_s| {
+        Mailbox::open(&Config { limits: Limits { memory_s, ..config.limits }, ..config.clone() }).unwrap()
+    };
+    let (former, raised, leg) = (open(100), open(900), Leg { call: CallId(1), party: Party::A });
+    let put = async |proxy: &Mailbox, number| {
+        let request = Request::put(MessageFragment { number, body: vec![1] });
+        insist(async || proxy.answer(leg, request.clone()).await.pop()).await
+    };
+    // The call begins after the cell has.
+    put(&former, 1).await;
+    put(&raised, 2).await;
+    let began = unix_time();
+    put(&former, 3).await;
+    let told = async |since, overdue_s| {
+        insist(async || {
+            let (sender, replies) = tokio::sync::oneshot::channel();
+            let token = Validity { since, lasts_s: 600, overdue_s };
+            raised.ask(leg.other(), Numbering::First, Some(token), Request::fetch(1), |replies| {
+                _ = sender.send(replies)
+            });
+            match replies.await.ok()?.pop()? {
+                Reply::Fetched { assurance, .. } => Some(assurance),
+                other => panic!("{other:?}"),
+            }
+        })
+        .await
+    };
+    assert_eq!(told(began, 100).await, Assurance::Replicated);
+    assert_eq!(told(began, 101).await, Assurance::Unknown);
+    assert_eq!(told(unix_time() + 60, 101).await, Assurance::Replicated);
+}
+
+#[tokio::test]
+async fn the_cell_keeps_the_start_of_the_latest_call_under_a_memory_whatever_the_proxys_clock() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, client, proxy) = cell(&dir);
+    for (call, since, latest) in [(1, 2_000, 2_000), (2, 1_000, 2_000), (3, 3_000, 3_000)] {
+        insist(async || {
+            let (sender, replies) = tokio::sync::oneshot::channel();
+            let (leg, token) =
+                (Leg { call: CallId(call), party: Party::A }, Validity { since, lasts_s: 600, overdue_s: 0 });
+            let request = Request::put(MessageFragment { number: 1, body: vec![1] });
+            proxy.ask(leg, Numbering::First, Some(token), request, |replies| _ = sender.send(replies));
+            replies.await.ok()?.pop()
+        })
+        .await;
+        let uses = insist(async || RecentUses::default().get(&client).await.ok()).await;
+        assert!(uses.of_call(latest) < u64::MAX && uses.of_call(latest + SKEW_S + 1) == u64::MAX);
+    }
+}
+
+/// The request that never succeeds is a fetch of a ledger that no node can read.
+#[tokio::test]
+async fn a_request_that_fails_again_and_again_holds_up_no_other() {
+    let dir = tempfile::tempdir().unwrap();
+    let stores = store::Config::local(dir.path());
+    let addresses = stores[0].nodes.clone().map(|node| node.client);
+    let _stores: JoinSet<_> = stores.into_iter().map(store::serve).collect();
+    let client = Client::new(&endpoints(&addresses, None).unwrap()[0]);
+    let proxy = Mailbox::open(&Config::etcd(addresses.into())).unwrap();
+    let leg = Leg { call: CallId(1), party: Party::A };
+    let put = async |number| {
+        let fragment = MessageFragment { number, body: vec![1] };
+        proxy.answer(leg, Request::put(fragment.clone())).await == [fragment.stored()]
+    };
+    let spoil = Operation::Put(Put { key: keys::ledger(leg.other()), value: b"junk".into() });
+    for number in 1..=20 {
+        if put(number).await && client.transact(Txn::new(None, [spoil.clone()])).await.is_ok() {
+            let (sender, mut failed) = tokio::sync::oneshot::channel();
+            proxy.ask(leg, Numbering::First, None, Request::fetch(1), |replies| _ = sender.send(replies));
+            sleep(PACE * 10).await;
+            if put(100 + number).await && failed.try_recv().is_err() {
+                return assert_eq!(failed.await, Ok(Vec::new()));
+            }
+        }
+    }
+    panic!("no put was stored while the fetch was being tried");
+}
