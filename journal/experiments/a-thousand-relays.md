@@ -1,7 +1,7 @@
 # A thousand relays
 
 The aim was all four promises, and 95% of the calls hit by each single failure usable, with 1,000 relays and 10,000 calls, through six faults, a new directory and an upgrade.
-**It was missed.** [The documents](../../docs/test/machines.md#a-thousand-relays) have the layout and the results.
+**It was missed.** [The documents](../history/separate-machines-until-61ee3f41.md#a-thousand-relays) have the layout and the results.
 
 ## The layout
 

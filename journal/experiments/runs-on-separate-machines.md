@@ -4,7 +4,7 @@
 
 ## Fifteen machines
 
-[The documents](../../docs/test/machines.md#five-faults-on-fifteen-machines) have the scenario and the latest runs. These are the earlier ones: the shares of the calls hit that stayed usable, run by run.
+[The documents](../history/separate-machines-until-61ee3f41.md#five-faults-on-fifteen-machines) have the scenario and the latest runs. These are the earlier ones: the shares of the calls hit that stayed usable, run by run.
 
 | relays' cores | four | one, later | one | one, before the fix | four, old code | one, old code |
 |---|---|---|---|---|---|---|
