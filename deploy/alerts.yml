@@ -46,7 +46,7 @@ groups:
         annotations: { summary: "Only {{ $value | humanizePercentage }} of the calls that failures hit stayed usable" }
 
       - alert: MeshlineRelayOverloaded
-        expr: rate(meshline_socket_overflows_total[2m]) > 0
+        expr: rate(meshline_socket_overflows_total[2m]) > 0 or max without (lane) (meshline_lane_overloaded) > 0
         for: 5m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} does not read its sockets in time" }

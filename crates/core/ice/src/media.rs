@@ -62,6 +62,11 @@ struct Signs {
     is_audio: bool,
 }
 
+/// Whether `packet` is RTP that is too long to be speech, which needs no state to tell.
+pub fn is_frame_part(packet: &[u8]) -> bool {
+    packet.len() >= FRAME_PART && rtp_position(packet).is_some()
+}
+
 impl Classifier {
     /// By RFC 7983 and RFC 5761. RTCP goes as audio, since the sender needs it most when video is being dropped.
     pub fn classify(&mut self, packet: &[u8]) -> Option<Kind> {

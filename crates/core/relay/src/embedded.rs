@@ -46,6 +46,12 @@ impl Relay {
         self.handle_signals(now);
     }
 
+    /// Notes that embedded parties' messages have piled up `since` then, which counts as input that waits in the socket.
+    pub fn note_embedded_backlog(&mut self, now: Instant, since: Instant) {
+        self.parts.load.cpu_overload.backlog.note_wait(now - since);
+        self.note_backlog(now);
+    }
+
     /// Takes out the messages for embedded parties. Call it after [`Self::advance`].
     pub fn drain_embedded(&mut self) -> impl Iterator<Item = Envelope<FromEdge>> {
         self.parts.out.embedded.outbox.drain(..)

@@ -165,7 +165,7 @@ impl fmt::Display for Notice {
                 f,
                 "takes no new calls: it needs {bandwidth}% of its bandwidth and {processor}% of a core"
             ),
-            Self::CpuOverloaded { behind_ms } => write!(f, "drops some video, being {behind_ms} ms behind"),
+            Self::CpuOverloaded { behind_ms } => write!(f, "sheds load, being {behind_ms} ms behind"),
             Self::Draining => f.write_str("is draining"),
         }
     }
@@ -197,8 +197,11 @@ pub struct Counters {
     pub late: u64,
     /// Packets dropped because there was no next hop.
     pub stranded: u64,
-    /// Packets of video dropped for lack of CPU time.
+    /// Packets dropped for lack of CPU time.
     pub overloaded: u64,
+    /// Datagrams dropped for the same reason, before they were decrypted.
+    #[serde(default)]
+    pub unread: u64,
     /// Packets of admitted audio that expired in the scheduler's queues.
     pub expired_audio: u64,
     /// Packets of admitted video that expired there.
@@ -278,6 +281,8 @@ pub struct LaneLoad {
     pub overflows: u64,
     /// Whether it tells its senders that it is overloaded.
     pub overloaded: bool,
+    /// The share of its calls whose media it drops, so that the rest stay usable.
+    pub suspended: f64,
 }
 
 /// A trunk to another relay.

@@ -20,7 +20,8 @@ impl Parts {
     /// Prefetches the callers that these `datagrams` are from, and their other parties if those are here too.
     pub fn prefetch_senders<'a>(&self, edge: &Edge, datagrams: impl Iterator<Item = &'a [u8]>) {
         let endpoint = &self.neighbours.endpoint;
-        let senders = slots(datagrams, |datagram| endpoint.slot_of(datagram));
+        let is_read = |&slot: &usize| !self.load.cpu_overload.suspension.has_caller(slot);
+        let senders = slots(datagrams, |datagram| endpoint.slot_of(datagram).filter(is_read));
         for pass in Pass::all(Way::In, Endpoint::PREFETCH_DEPTH) {
             for &slot in senders.iter().flatten() {
                 endpoint.prefetch_trunk(pass, slot);
@@ -37,7 +38,8 @@ impl Parts {
 
     fn prefetch_ports(&self, legs: impl IntoIterator<Item = Option<Leg>>) {
         let receivers = slots(legs, |leg| {
-            let port = self.ports.get(&leg?)?;
+            let port =
+                self.ports.get(&leg.filter(|leg| !self.load.cpu_overload.suspension.has_call(leg.call))?)?;
             Pass::all(Way::Out, 1).zip(&port.meter).for_each(|(pass, port)| port.meter.prefetch(pass));
             Some(port.id.slot())
         });

@@ -291,6 +291,19 @@ impl<'a> SessionHeader<'a> {
     }
 }
 
+/// How short of CPU time the sender of an acknowledgement is. Each step includes those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    #[default]
+    None,
+    /// It has stalled or has a backlog, so the newest datagram may have waited to be read.
+    Behind,
+    /// The backlog stands. What it misses says nothing of the path, as with ECN, and repair would add to its work.
+    Overloaded,
+    /// It has no time for this caller's media, and drops it.
+    Suspended,
+}
+
 /// A selective acknowledgement.
 #[derive(Clone, Copy, Debug)]
 pub struct Ack<'a> {
@@ -302,10 +315,7 @@ pub struct Ack<'a> {
     pub count: u16,
     /// The longest recent reordering delay.
     pub reordering: Span,
-    /// The receiver has a backlog, so `newest` may have waited to be read.
-    pub is_behind: bool,
-    /// The receiver is also short of CPU time, so what it has missed says nothing of the path, as with ECN.
-    pub is_overloaded: bool,
+    pub pressure: Pressure,
     /// The receiver has nothing to send, so it may delay its next acknowledgement for longer.
     pub delays_acks: bool,
     /// Run lengths as varints, from `newest` downwards: received or repaired, then missing, and so on.
@@ -321,17 +331,23 @@ impl<'a> Ack<'a> {
     /// That byte is full. The runs end with datagrams that were received, so their number is odd, and one more varint
     /// holds further flags. A reader that does not know this takes it for a run of missing ones, which says nothing.
     const OVERLOADED: u8 = 1;
+    const SUSPENDED: u8 = 2;
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.newest.to_le_bytes());
         put_varint(out, self.ack_delay.0 / Self::ACK_DELAY_UNIT);
         out.extend_from_slice(&self.count.to_le_bytes());
-        let flags = if self.is_behind { Self::BEHIND } else { 0 }
+        let flags = if self.pressure >= Pressure::Behind { Self::BEHIND } else { 0 }
             | if self.delays_acks { Self::DELAYS_ACKS } else { 0 };
         out.push(self.reordering.0.div_ceil(1_000).min(u64::from(Self::DELAYS_ACKS - 1)) as u8 | flags);
-        put_varint(out, self.runs.len() as u64 + u64::from(self.is_overloaded));
+        let more_flags = match self.pressure {
+            Pressure::None | Pressure::Behind => None,
+            Pressure::Overloaded => Some(Self::OVERLOADED),
+            Pressure::Suspended => Some(Self::OVERLOADED | Self::SUSPENDED),
+        };
+        put_varint(out, self.runs.len() as u64 + u64::from(more_flags.is_some()));
         out.extend_from_slice(self.runs);
-        out.extend(self.is_overloaded.then_some(Self::OVERLOADED));
+        out.extend(more_flags);
     }
 
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
@@ -345,8 +361,13 @@ impl<'a> Ack<'a> {
         let varints = reader.take(len as usize)?;
         let has_flags = is_behind && varints.iter().filter(|&&byte| byte < 0x80).count() % 2 == 0;
         let (flags, runs) = varints.split_last().filter(|_| has_flags).unwrap_or((&0, varints));
-        let is_overloaded = flags & Self::OVERLOADED != 0;
-        Ok(Self { newest, ack_delay, count, reordering, is_behind, is_overloaded, delays_acks, runs })
+        let pressure = match flags {
+            _ if !is_behind => Pressure::None,
+            flags if flags & Self::SUSPENDED != 0 => Pressure::Suspended,
+            flags if flags & Self::OVERLOADED != 0 => Pressure::Overloaded,
+            _ => Pressure::Behind,
+        };
+        Ok(Self { newest, ack_delay, count, reordering, pressure, delays_acks, runs })
     }
 
     /// The ranges of numbers that need no retransmission, highest first, given the full value of `newest`.
@@ -434,16 +455,15 @@ mod tests {
     }
 
     #[test]
-    fn the_overload_flag_changes_no_range_for_a_reader_that_takes_it_for_a_run() {
+    fn pressure_changes_no_range_for_a_reader_that_takes_its_flags_for_a_run() {
         let (ack_delay, reordering, runs) = (Span::ZERO, Span::ZERO, &[3, 0x82, 1, 4]);
-        let [is_behind, is_overloaded, delays_acks] = [true, true, false];
-        let ack =
-            Ack { newest: 200, ack_delay, count: 7, reordering, is_behind, is_overloaded, delays_acks, runs };
-        for ack in [Ack { is_overloaded: false, ..ack }, ack] {
+        for pressure in [Pressure::None, Pressure::Behind, Pressure::Overloaded, Pressure::Suspended] {
+            let ack =
+                Ack { newest: 200, ack_delay, count: 7, reordering, pressure, delays_acks: false, runs };
             let mut bytes = Vec::new();
             ack.write(&mut bytes);
             let read = Ack::read(&mut Reader(&bytes)).unwrap();
-            assert_eq!((read.is_overloaded, read.runs), (ack.is_overloaded, ack.runs));
+            assert_eq!((read.pressure, read.runs), (pressure, ack.runs));
             assert!(Ack { runs: &bytes[9..], ..read }.ranges(200).eq([198..201, 64..68]));
         }
     }

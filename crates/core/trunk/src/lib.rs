@@ -9,6 +9,7 @@
 //! | how a lost datagram is detected, and retransmitted | `session/loss_detection.rs`, `session/retransmit.rs` |
 //! | forward error correction | `repair/` |
 //! | handshakes and encryption | `endpoint/dial.rs`, `endpoint/responder.rs`, `noise.rs`, `cipher.rs` |
+//! | what changes when an end is short of CPU time | `session/overload.rs` |
 //! | shaping, priorities and fair queueing | `scheduler/` |
 //! | congestion control (the [`Estimator`]) | `estimator/` |
 //! | header compression on the last mile | `short_header.rs`, `session/compression.rs` |
@@ -39,6 +40,7 @@ pub use measure::{ClockFilter, Meter};
 pub use payloads::{Payload, Payloads};
 pub use scheduler::{LinkId, LinkLoad, Queued};
 pub use session::HeldDirectory;
+pub use short_header::may_hold_media;
 
 /// The far end of a trunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -151,6 +153,8 @@ pub struct Quality {
     pub overflow: Option<Overflow>,
     /// The peer's newest acknowledgement said that it is short of CPU time.
     pub is_overloaded: bool,
+    /// It is an edge that has no time for this caller's media. The trunk sends none meanwhile.
+    pub is_suspended: bool,
 }
 
 /// What an [`Endpoint`] tells its owner.

@@ -110,6 +110,14 @@ pub fn alias_of(datagram: &[u8]) -> Option<u16> {
     Purpose::has_short_header(datagram).then(|| u16::from_le_bytes(alias))
 }
 
+/// Whether `datagram` may hold media, or repair it, as far as its cleartext shows.
+pub fn may_hold_media(datagram: &[u8]) -> bool {
+    match datagram.first().filter(|_| Purpose::has_short_header(datagram)) {
+        Some(first) => Kind::from_byte(first >> KIND_SHIFT & 3).is_some_and(Kind::is_media),
+        None => Purpose::of(datagram) == Purpose::Traffic,
+    }
+}
+
 /// The first number from `least` on whose low `bits` are those of `low`.
 fn at_least(least: u64, low: u64, bits: u32) -> u64 {
     least.wrapping_add(low.wrapping_sub(least) % (1 << bits))

@@ -280,10 +280,11 @@ impl CallLeg {
         Span::from_millis(own.0.saturating_add(far.1).max(back).into())
     }
 
-    /// Whether packets from the other party are overdue. Embedded parties send none to keep in touch.
+    /// Whether packets from the other party are overdue. Embedded parties and suspended calls send none to keep in touch.
     fn is_starved(&self, cx: &Context) -> bool {
         let expects_packets = self.route_state.is_some() || self.stage == Stage::HungUp;
         expects_packets
+            && !cx.load.cpu_overload.suspension.has_call(self.pass.leg.call)
             && cx
                 .ports
                 .get(&self.pass.leg)

@@ -246,11 +246,20 @@ impl Edge {
         }
     }
 
-    /// Wakes the legs whose video must now fall to the minimum, for lack of CPU time.
+    /// Wakes the legs whose video must now fall to the minimum for lack of CPU time, or may rise again.
     pub fn on_overload(&mut self, now: Instant, cpu_overload: &CpuOverload) {
         self.wake(now, |call_leg| {
-            call_leg.has_full_video() && cpu_overload.sheds(call_leg.pass.leg.call, call_leg.has_lost_edge())
+            match cpu_overload.sheds(call_leg.pass.leg.call, call_leg.has_lost_edge()) {
+                true => call_leg.has_full_video(),
+                false => call_leg.load.is_throttled(),
+            }
         });
+    }
+
+    /// When each admitted leg came to this edge, with its call and its caller's slot.
+    pub fn arrivals(&self) -> impl Iterator<Item = (Instant, wire::CallId, usize)> {
+        let legs = self.clients.iter().flatten().filter_map(|client| client.call_leg.as_deref());
+        legs.filter(|it| it.route_state.is_some()).map(|it| (it.started, it.pass.leg.call, it.id.slot()))
     }
 
     fn wake(&mut self, now: Instant, is_concerned: impl Fn(&CallLeg) -> bool) {

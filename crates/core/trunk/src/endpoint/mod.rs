@@ -207,7 +207,25 @@ impl Endpoint {
     /// [`Quality::is_overloaded`] alone, which takes far less work.
     pub fn is_overloaded(&self, peer: Peer) -> bool {
         let mut sessions = self.trunks.members(peer).filter_map(|slot| self.trunks[slot].session.as_ref());
-        sessions.any(|session| session.is_peer_overloaded)
+        sessions.any(Session::is_peer_overloaded)
+    }
+
+    /// Tells the caller in `slot`, in the acknowledgements sent `until` then, that its media is dropped.
+    pub fn suspend(&mut self, slot: usize, until: Instant) {
+        self.session_in(slot).into_iter().for_each(|session| session.suspended_until = until);
+    }
+
+    /// Tells the caller in `slot` that its media is carried again.
+    pub fn resume(&mut self, now: Instant, slot: usize) {
+        if let Some(session) = self.session_in(slot) {
+            session.resume(now);
+            self.schedule(now, slot as u32);
+        }
+    }
+
+    fn session_in(&mut self, slot: usize) -> Option<&mut Session> {
+        self.trunks.get(slot as u32)?;
+        self.trunks[slot as u32].session.as_mut()
     }
 
     /// When any relay was last heard, or when the endpoint started if none has been.

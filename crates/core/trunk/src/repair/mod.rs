@@ -10,6 +10,8 @@ pub use encoder::Encoder;
 use reed_solomon_erasure::galois_8;
 use wire::{Instant, Rate, Span};
 
+use crate::measure::Meter;
+
 /// The most bundles in one block: as many as a parity datagram has space to list.
 const MAX_MEMBERS: usize = 32;
 /// The most parity datagrams for one block.
@@ -70,12 +72,13 @@ impl ParityNeed {
     }
 }
 
-/// The byte budget for retransmissions and parity. Sending new data adds to it.
+/// The byte budget for retransmissions, parity and probes. Sending new data adds to it, as in a retry budget.
 pub struct Budget {
     bytes: i64,
     /// The most that may be saved, and that retransmissions may overdraw.
     limit: i64,
     topped_up: Instant,
+    fresh: Meter<500>,
     /// One end of the trunk is overloaded, so the budget is small.
     is_strained: bool,
 }
@@ -85,36 +88,37 @@ impl Budget {
     const PERCENT: usize = 55;
     /// More for a bundle that has parity against bursts, which alone takes 53, and 86 for speech.
     const PERCENT_IN_BURSTS: usize = 65;
-    /// A fixed rate on top, so that a trunk with one call or none can repair too.
-    const ALLOWANCE: Rate = Rate::from_kbps(512);
+    /// While either end is overloaded. Savings shrink likewise.
+    const PERCENT_IF_STRAINED: usize = 10;
+    /// On top comes the trunk's own rate of new data, within these bounds. The small blocks of a trunk with one call
+    /// need more parity, and one with none must still repair signals.
+    const ALLOWANCE: (Rate, Rate) = (Rate::from_kbps(32), Rate::from_kbps(512));
+    const ALLOWANCE_IF_STRAINED: Rate = Rate::from_kbps(2);
     /// The budget holds this long at the trunk's rate, enough for a long burst or a key frame's parity.
     const SAVINGS: Span = Span::from_millis(150);
     const LEAST_SAVINGS: u64 = 12_000;
-    /// While either end is overloaded: the share, as in a retry budget (Finagle, gRPC), and the fixed rate, which is
-    /// for signals. Savings shrink likewise.
-    const PERCENT_IF_STRAINED: usize = 10;
-    const ALLOWANCE_IF_STRAINED: Rate = Rate::from_kbps(2);
 
     pub fn new(now: Instant) -> Self {
         let limit = Self::LEAST_SAVINGS as i64;
-        Self { bytes: limit, limit, topped_up: now, is_strained: false }
+        Self { bytes: limit, limit, topped_up: now, fresh: Meter::default(), is_strained: false }
     }
 
-    pub fn earn(&mut self, fresh: usize, in_bursts: bool) {
+    pub fn earn(&mut self, now: Instant, fresh: usize, in_bursts: bool) {
         let percent = match (self.is_strained, in_bursts) {
             (true, _) => Self::PERCENT_IF_STRAINED,
             (_, true) => Self::PERCENT_IN_BURSTS,
             _ => Self::PERCENT,
         };
         self.bytes += (fresh * percent / 100) as i64;
+        self.fresh.add(now, fresh);
     }
 
     /// Adds the allowance, and caps the budget for a trunk that sends at `rate`.
     pub fn top_up(&mut self, now: Instant, rate: Rate, is_strained: bool) {
-        let savings = rate.bytes_in(Self::SAVINGS);
+        let (savings, (least, most)) = (rate.bytes_in(Self::SAVINGS), Self::ALLOWANCE);
         let (allowance, limit) = match is_strained {
             true => (Self::ALLOWANCE_IF_STRAINED, 1 + savings * Self::PERCENT_IF_STRAINED as u64 / 100),
-            false => (Self::ALLOWANCE, savings.max(Self::LEAST_SAVINGS)),
+            false => (self.fresh.rate(now).clamp(least, most), savings.max(Self::LEAST_SAVINGS)),
         };
         let allowance = allowance.bytes_in(now - self.topped_up);
         (self.limit, self.is_strained) = (limit as i64, is_strained);
@@ -122,6 +126,11 @@ impl Budget {
         if allowance > 0 {
             self.topped_up = now;
         }
+    }
+
+    /// Pays for a probe. None is ever refused, since a failure must be found, so they take only what has been saved.
+    pub fn spend_on_probe(&mut self, bytes: usize) {
+        self.bytes -= (bytes as i64).min(self.bytes.max(0));
     }
 
     pub fn allows_parity(&self) -> bool {

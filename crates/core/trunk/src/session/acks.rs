@@ -5,8 +5,7 @@ use std::collections::VecDeque;
 use wire::prefetch::Pass;
 use wire::{Instant, Purpose, Span};
 
-use super::Stall;
-use crate::format::{Ack, MAX_PAYLOAD_AGE, put_varint};
+use crate::format::{Ack, MAX_PAYLOAD_AGE, Pressure, put_varint};
 use crate::measure::Peak;
 
 /// How far back an acknowledgement repeats earlier ones, so that losing a burst of them loses no information.
@@ -150,7 +149,7 @@ impl Receipts {
     pub fn write_ack(
         &mut self,
         now: Instant,
-        (stall, delays_acks): (Stall, bool),
+        (pressure, delays_acks): (Pressure, bool),
         mtu: usize,
         runs: &mut Vec<u8>,
         out: &mut Vec<u8>,
@@ -163,8 +162,7 @@ impl Receipts {
             ack_delay,
             count: self.count as u16,
             reordering,
-            is_behind: stall.is_recent(now),
-            is_overloaded: stall.is_overloaded(now),
+            pressure,
             delays_acks,
             runs,
         }

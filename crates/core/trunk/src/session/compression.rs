@@ -8,7 +8,7 @@ use wire::{Instant, Kind, Malformed, Span};
 use super::acks::ROUTINE_RUN;
 use super::{Rejected, Session, Side};
 use crate::cipher::Framing;
-use crate::format::{Ack, BodyKind, PAYLOAD_HEADER, PayloadHeader, Reader, SessionHeader};
+use crate::format::{Ack, BodyKind, PAYLOAD_HEADER, PayloadHeader, Pressure, Reader, SessionHeader};
 use crate::short_header::{AckForm, Context, MOST_IN_FLIGHT, STAMP_REACH, ShortHeader, TICK};
 
 /// The payload's age at the stamp takes 11 bits, in this unit, and is rounded up. Its error bound takes the other five.
@@ -120,7 +120,7 @@ impl Session {
         let is_routine = self.compression.last_heard == Some(self.receipts.newest())
             && self.receipts.is_routine()
             && ack.reordering == Span::ZERO
-            && !ack.is_behind
+            && ack.pressure == Pressure::None
             && !ack.delays_acks;
         u8::try_from(ack.ack_delay.0 / TICK.0).ok().filter(|_| is_routine)
     }
@@ -132,8 +132,7 @@ impl Session {
             ack_delay,
             count: (newest as u16).wrapping_add(1).wrapping_sub(self.compression.missed),
             reordering: Span::ZERO,
-            is_behind: false,
-            is_overloaded: false,
+            pressure: Pressure::None,
             delays_acks: false,
             runs: &[ROUTINE_RUN],
         }

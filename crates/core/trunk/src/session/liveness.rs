@@ -18,9 +18,6 @@ const AFTER_DELAY: f64 = 1.25;
 const AFTER_LOSS: f64 = 3.0;
 /// The cap on the margin. With any more, the gap is audible anyway.
 pub const WIDEST_MARGIN: Span = Span::from_millis(130);
-/// What is added to the margin while either end is overloaded, which still allows repair well within a second. The
-/// traffic of a false failover would add to the overload.
-pub const PATIENCE_IN_OVERLOAD: Span = Span::from_millis(200);
 /// Lateness beyond this was an outage, and does not widen the margin.
 const LONGEST_HICCUP: Span = Span::from_millis(160);
 /// The accepted probability that loss alone causes a false alarm: once in 40 minutes of one call.

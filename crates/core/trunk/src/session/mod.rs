@@ -1,7 +1,8 @@
 //! A session: the state of a trunk under one set of keys.
 //!
 //! `transmit` and `receive` are its two data paths. `liveness` detects a dead peer. `acks` records what has arrived,
-//! `loss_detection` finds what was lost, and `retransmit` sends that again from the `store`.
+//! `loss_detection` finds what was lost, and `retransmit` sends that again from the `store`. `overload` has what
+//! changes when either end is short of CPU time.
 
 mod acks;
 mod compression;
@@ -9,6 +10,7 @@ mod datagrams;
 mod directory;
 mod liveness;
 mod loss_detection;
+mod overload;
 mod pacing;
 mod probe_budget;
 mod receive;
@@ -33,7 +35,7 @@ use wire::{Instant, MAX_DATAGRAM, Purpose, Span, TrafficClass};
 
 use crate::cipher::Cipher;
 use crate::estimator::Sampler;
-use crate::format::{MAX_BUNDLE, MAX_PAYLOAD_AGE};
+use crate::format::{MAX_BUNDLE, MAX_PAYLOAD_AGE, Pressure};
 use crate::measure::{Clock, DeepQueue, Hop, Loss, Meter, Overflow, RoundTrip};
 use crate::noise::Keys;
 use crate::path::{Mtu, Ports, Reassembly};
@@ -166,9 +168,11 @@ pub struct Session {
     sample_turn: Instant,
     /// The least time between its probes that the host can afford, if it is idle. See [`Stall::overload`].
     overload: Span,
-    /// The peer's newest acknowledgement said that it is short of CPU time.
-    pub is_peer_overloaded: bool,
-    /// So is one end or the other. Loss and delay are then no fault of the path, and repair would add to them.
+    /// What the peer's newest acknowledgement said of its CPU time.
+    peers_pressure: Pressure,
+    /// Until then, this edge tells its caller that its media is dropped.
+    pub suspended_until: Instant,
+    /// One end or the other is overloaded. Loss and delay are then no fault of the path, and repair would add to them.
     is_strained: bool,
     /// When it was last given a payload that is worth a quick replay: not link state, best effort or a mere notice.
     needed: Instant,
@@ -245,7 +249,8 @@ impl Session {
             probe_turn: Instant(0),
             sample_turn: Instant(0),
             overload: Span::ZERO,
-            is_peer_overloaded: false,
+            peers_pressure: Pressure::None,
+            suspended_until: Instant(0),
             is_strained: false,
             needed: Instant(0),
             side,
@@ -280,7 +285,9 @@ impl Session {
 
     /// Accepts a payload. Returns whether the session's deadline may now be earlier.
     pub fn send(&mut self, now: Instant, to: Peer, payload: &Payload) -> bool {
-        if payload.class.is_admitted() {
+        if payload.class.is_admitted() && self.is_suspended() {
+            return false;
+        } else if payload.class.is_admitted() {
             (self.spoke, self.probe_turn, self.sample_turn) = (now, Instant(0), Instant(0));
         }
         if !payload.link_state && payload.class != TrafficClass::BestEffort && payload.deadline > now {
@@ -351,16 +358,6 @@ impl Session {
         let observed = observed(self.side, &self.flight, &self.rtt, &self.loss);
         self.liveness.start_run(now, &observed);
         self.liveness.patience = self.overload.max(self.least_patience());
-    }
-
-    /// Follows whether either end is overloaded.
-    fn review_strain(&mut self, now: Instant, stall: Stall) {
-        self.is_strained = self.is_peer_overloaded || stall.is_overloaded(now);
-        self.liveness.patience = self.liveness.patience.max(self.least_patience());
-    }
-
-    fn least_patience(&self) -> Span {
-        if self.is_strained { liveness::PATIENCE_IN_OVERLOAD } else { Span::ZERO }
     }
 
     /// The loss rate to send parity against. An access trunk sends none until it has seen loss: a failed site's callers
@@ -443,7 +440,8 @@ impl Session {
             ack_delay: self.flight.ack_delay,
             is_delay_rising: self.deep_queue.as_ref().is_some_and(|it| it.is_rising(now)),
             overflow: self.overflow(now),
-            is_overloaded: self.is_peer_overloaded,
+            is_overloaded: self.is_peer_overloaded(),
+            is_suspended: self.is_suspended(),
             heard: self.heard,
             heard_promptly: self.heard_promptly,
             confirmed: self.flight.confirmed,

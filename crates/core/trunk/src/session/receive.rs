@@ -5,7 +5,7 @@ use wire::{Instant, Malformed, Span};
 use super::{HeldDirectory, LAZY_ACK_DELAY, Session, Shared, Side, observed};
 use crate::cipher::Framing;
 use crate::format::{
-    Ack, BodyKind, CLEARTEXT_HEADER, Fragment, Reader, SessionHeader, WALL_STEP, unbundle, widen,
+    Ack, BodyKind, CLEARTEXT_HEADER, Fragment, Pressure, Reader, SessionHeader, WALL_STEP, unbundle, widen,
 };
 use crate::repair::Decoder;
 use crate::short_header::alias_of;
@@ -117,7 +117,9 @@ impl Session {
         {
             let (queue, rtt) = (self.deep_queue.get_or_insert_default(), self.rtt.floor());
             shows_overflow = number > newest && queue.note_inbound(now, held_up, rtt);
-            if self.flight.unanswered().start > answered && ack.is_some_and(|ack| !ack.is_behind) {
+            if self.flight.unanswered().start > answered
+                && ack.is_some_and(|ack| ack.pressure == Pressure::None)
+            {
                 let delay = self.rtt.latest - rtt - held_up;
                 shows_overflow |= queue.note_outbound(now, self.flight.confirmed, delay, rtt);
             }
@@ -230,11 +232,15 @@ impl Session {
             let outflow = &mut self.outflow;
             self.flight.acknowledge(range, |index| outflow.iter_mut().for_each(|it| it.store.settle(index)));
         }
+        // An edge ends a suspension with an acknowledgement that has nothing new.
+        if newest + 1 >= unanswered.start {
+            self.peers_pressure = ack.pressure;
+        }
         let awaited = self.flight.awaited;
         let several_overdue =
             self.liveness.has_several_overdue(now, &observed(self.side, &self.flight, &self.rtt, &self.loss));
         let sent = self.flight.answer(now, newest)?;
-        self.is_peer_overloaded = ack.is_overloaded;
+        let (is_behind, is_overloaded) = (ack.pressure >= Pressure::Behind, self.is_peer_overloaded());
         self.review_strain(now, shared.stall);
         let in_turn = !std::mem::take(&mut self.has_missed);
         self.flight.reordering = ack.reordering;
@@ -249,12 +255,12 @@ impl Session {
         if let Some(awaited) = awaited.filter(|awaited| awaited.at <= sent.at)
             && !was_new
             && !shared.stall.is_recent(now)
-            && !ack.is_overloaded
+            && !is_overloaded
         {
             // Only the first unacknowledged datagram matters: later losses did not delay its acknowledgement.
             let has_come = || ack.ranges(newest).any(|run| run.contains(&unanswered.start));
             // Datagrams are reordered after a stall, so on a clean path a gap does not prove loss.
-            let is_only_late = ack.is_behind || (has_come() && (in_turn || self.loss.share() < CLEAN));
+            let is_only_late = is_behind || (has_come() && (in_turn || self.loss.share() < CLEAN));
             let observed = observed(self.side, &self.flight, &self.rtt, &self.loss);
             // One loss on a low-rate trunk delays the acknowledgement by a packet; `detect_mult` allows for that.
             if is_only_late || several_overdue {
@@ -263,7 +269,7 @@ impl Session {
         }
 
         // A backlog on either machine raises the delay just as a queue does, on every path to that machine.
-        let is_machines = ack.is_behind || shared.stall.is_recent(now);
+        let is_machines = is_behind || shared.stall.is_recent(now);
         // An acknowledgement that was held throughout an outage does not show that the outgoing path works again.
         let kept = sent.at < self.silent_since() && ack.ack_delay > self.flight.ack_delay * 2;
         let is_queued = is_machines || rtt < self.rtt.path + self.liveness.patience;
@@ -272,7 +278,7 @@ impl Session {
         let was_silent = self.liveness.silent_since.is_some();
         let is_own_doing = self.mtu.explains_loss(unanswered.start..newest + 1)
             || self.ports.explains_loss(unanswered.start);
-        if was_silent || !timely || sent.at < shared.stall.woke || is_own_doing || ack.is_overloaded {
+        if was_silent || !timely || sent.at < shared.stall.woke || is_own_doing || is_overloaded {
             self.loss.skip(now, newest + 1, ack.count);
         } else {
             self.loss.sample(now, newest + 1, ack.count);
@@ -289,11 +295,10 @@ impl Session {
         // What a starved machine loses or delays, at either end, says nothing of the link.
         let was_starved = self.side.is_relay() && (sent.at < shared.stall.woke || is_machines && !timely);
         let was_queued = self.deep_queue.as_ref().is_some_and(|it| it.is_rising(now));
-        if (was_silent && timely && !was_queued) || is_own_doing || was_starved || ack.is_overloaded {
+        if (was_silent && timely && !was_queued) || is_own_doing || was_starved || is_overloaded {
             outflow.sampler.skip();
         }
-        let arrived =
-            Some(arrived).filter(|_| if self.side.is_relay() { !is_machines } else { !ack.is_behind });
+        let arrived = Some(arrived).filter(|_| if self.side.is_relay() { !is_machines } else { !is_behind });
         (self.link != LinkId::LOCAL || outflow.last_mile.is_some())
             .then(|| outflow.sampler.sample(sent.at, arrived, self.flight.acknowledged, ack.reordering))?
     }

@@ -21,15 +21,11 @@ impl Session {
 
     /// Queues the bundles that loss detection reports for retransmission.
     pub(super) fn find_losses(&mut self, now: Instant, repair: Repair, counters: &mut Counters) {
+        let is_excused = self.is_peer_overloaded();
         // On a silent trunk everything looks lost. The owner may reclaim it, or it waits for recovery.
         while self.liveness.silent_since.is_none()
-            && let Some(index) = self.flight.poll_lost(
-                now,
-                self.loss_timeout(),
-                self.loss.share(),
-                &mut self.mtu,
-                self.is_peer_overloaded,
-            )
+            && let Some(index) =
+                self.flight.poll_lost(now, self.loss_timeout(), self.loss.share(), &mut self.mtu, is_excused)
         {
             if let (Some(outflow), Repair::Resend | Repair::Mixed) = (&mut self.outflow, repair) {
                 outflow.lost.push_back(index);

@@ -219,7 +219,7 @@ impl Session {
             outflow.encoder.get_or_insert_default().add(now, number, index, bundle, need);
             in_bursts = need.in_bursts;
         }
-        outflow.budget.earn(fresh, in_bursts);
+        outflow.budget.earn(now, fresh, in_bursts);
         Some(index)
     }
 
@@ -266,13 +266,16 @@ impl Session {
         if must_ack || (may_piggyback && self.wants_ack(now)) {
             self.receipts.write_ack(
                 now,
-                (shared.stall, self.is_muted(now) || self.is_thin()),
+                (self.own_pressure(now, shared.stall), self.is_muted(now) || self.is_thin()),
                 self.mtu.size(),
                 &mut shared.scratch,
                 &mut shared.ack,
             );
         }
         let ack_now = may_piggyback && (now >= self.probe_at(now) || self.is_blocked(now));
+        if let Some(outflow) = self.outflow.as_mut().filter(|_| ack_now && is_bare) {
+            outflow.budget.spend_on_probe(DATAGRAM_OVERHEAD + shared.ack.len());
+        }
         if ack_now && self.is_idle_link(now) {
             self.probe_turn = shared.probe_budget.spend(now);
             if now < self.liveness.probe_at(self.side, false) {

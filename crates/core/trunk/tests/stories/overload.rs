@@ -1,6 +1,6 @@
 //! An end that is short of CPU time says so. What it then drops brings little more work, and is not blamed on the path.
 
-use meshline_trunk::{Counters, Event, Health};
+use meshline_trunk::{Counters, Event, Health, Peer};
 use wire::{Rate, Span};
 
 use crate::rig::*;
@@ -87,5 +87,43 @@ fn an_overloaded_peer_may_be_silent_for_longer_but_its_death_is_still_found() {
         rig.pause(FAR, ms(5_000));
         let took = rig.run_until(|rig| rig.health(NEAR) == Health::Silent);
         assert!((ms(200)..ms(330)).contains(&took), "{took:?}");
+    }
+}
+
+#[test]
+fn a_suspended_caller_sends_no_media_until_its_edge_has_time_again() {
+    for seed in seeds() {
+        let mut rig = caller(seed);
+        let Some(Peer::Access(id)) = rig.ends[FAR].peer else { panic!("the far end is an edge") };
+        let (edge, now) = rig.at(FAR);
+        edge.note_overload(now + ms(2_000));
+        edge.suspend(id.slot(), now + ms(2_000));
+        rig.run(ms(100));
+        let arrived =
+            |rig: &Rig| rig.packets.iter().filter(|it| it.from == NEAR && it.ages.is_some()).count();
+        let before = arrived(&rig);
+        rig.run(ms(1_800));
+        assert!(rig.quality(NEAR).is_suspended && rig.is_up());
+        assert_eq!(arrived(&rig), before);
+        let (edge, now) = rig.at(FAR);
+        edge.resume(now, id.slot());
+        rig.run(ms(30));
+        let since = rig.now;
+        rig.run(ms(1_000));
+        assert_eq!(rig.finish(since).lost, 0.0);
+    }
+}
+
+/// Whatever the loss, and although its edge does not say why.
+#[test]
+fn a_callers_repair_and_probes_are_bounded_by_its_own_rate() {
+    for seed in seeds() {
+        let mut rig = Rig::access(path(150), seed);
+        rig.start_calls(1, 0);
+        let before = rig.at(NEAR).0.counters().sent;
+        rig.ends[NEAR].wire.conditions.loss = 0.55;
+        rig.run(ms(20_000));
+        let each_second = (rig.at(NEAR).0.counters().sent - before) / 20;
+        assert!((100..=150).contains(&each_second), "{each_second}");
     }
 }

@@ -111,6 +111,9 @@ impl Page {
         each_lane("lane_overloaded", "Whether it tells its senders that it is short of time.", |it| {
             it.overloaded.into()
         });
+        each_lane("lane_suspended_ratio", "The share of its calls that it has no time for.", |it| {
+            it.suspended
+        });
         let overflows = loads.iter().map(|it| BTreeMap::from([("overflows".to_owned(), it.overflows)]));
         self.counters("lane", &["lane"], names.into_iter().map(|name| vec![name]).zip(overflows));
     }

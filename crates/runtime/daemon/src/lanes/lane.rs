@@ -1,12 +1,15 @@
 //! One lane: a UDP socket, and the relay state machine that it feeds.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use relay::{Event, MAX_READ_TIME, MailJob, Relay, Setup};
 use wire::{Instant, Outbox, Span};
 
 use super::busy::{Busy, thread_time};
+use super::spool::Spool;
 use super::{LaneHandle, Plan, Services, Spares, Traffic};
+use crate::clock::Clock;
 use crate::secrets;
 use crate::tunnel::{Port, is_tunnelled};
 use crate::turn::LaneQueues;
@@ -30,10 +33,12 @@ pub(super) struct Buffers {
 pub(crate) struct Lane {
     pub relay: Relay,
     pub(super) socket: Arc<Socket>,
+    spool: Spool,
     spares: Arc<Spares>,
     tunnel: Port,
     /// To and from the workers of the TURN server, if there is one.
     pub turn_queues: Option<LaneQueues>,
+    turn_queue_emptied: Instant,
     traffic: Traffic,
     me: wire::Lane,
     /// Of all the relay's lanes, this one included.
@@ -56,9 +61,11 @@ impl Lane {
         Self {
             relay,
             socket,
+            spool: Spool::default(),
             spares,
             tunnel,
             turn_queues: None,
+            turn_queue_emptied: services.clock.now(),
             traffic: Traffic::default(),
             me,
             lane_handles,
@@ -104,45 +111,71 @@ impl Lane {
         let Some(queues) = &self.turn_queues else { return 0 };
         let batch = queues.receive();
         let (now, received) = (self.services.clock.now(), batch.len());
+        let waiting_since = std::mem::replace(&mut self.turn_queue_emptied, now);
         batch.into_iter().for_each(|envelope| self.relay.handle_embedded(now, envelope));
+        // The whole queue is taken at once, so a backlog shows as long turns.
+        if received > 0 && self.services.clock.now() >= now + MAX_READ_TIME {
+            self.relay.note_embedded_backlog(now, waiting_since);
+        }
         received
     }
 
     fn receive(&mut self, inbox: &mut Inbox) -> (Instant, usize) {
         let clock = self.services.clock;
         let began = clock.now();
-        let (mut now, mut received) = (began, 0);
-        let (fill, overflows) = self.socket.fill_and_overflows();
-        self.relay.note_socket(began, fill, overflows);
+        let mut received = 0;
+        self.relay.note_overflows(began, self.socket.overflows());
         self.tunnel.receive(|arrived, from, datagram| {
             received += 1;
             self.traffic.received_over_tcp += 1;
             self.traffic.received_bytes += datagram.len() as u64;
             self.relay.handle_waited(clock.now(), arrived, from, datagram);
         });
-        loop {
-            let asked = now;
-            self.socket.receive(inbox);
+        let now = loop {
+            let (asked, mut spooled) = (clock.now(), self.spool.pop());
+            if spooled.is_none() {
+                self.socket.receive(inbox);
+            }
             // Read the clock after the socket, so that no trunk's round trip seems too short.
             let read = clock.now();
-            let datagrams = inbox.with_arrivals().map(|(arrived, from, datagram)| {
+            let mut count = |(.., datagram): &(_, _, &mut [u8])| {
                 received += 1;
                 self.traffic.received_bytes += datagram.len() as u64;
-                (clock.at(arrived), from, datagram)
-            });
-            self.relay.handle_datagrams(read, datagrams);
-            now = clock.now();
-            let caught_up = !inbox.is_full() && now - asked < STALE_AFTER;
-            if caught_up {
-                break;
+            };
+            match &mut spooled {
+                Some(batch) => self.relay.handle_datagrams(read, batch.datagrams().inspect(&mut count)),
+                None => self.relay.handle_datagrams(read, arrivals(inbox, clock).inspect(&mut count)),
+            }
+            let now = clock.now();
+            if spooled.is_none() && !inbox.is_full() && now - asked < STALE_AFTER {
+                break now;
             }
             if now >= began + MAX_READ_TIME {
                 self.relay.note_backlog(now);
+                self.empty_socket(inbox);
+                break clock.now();
+            }
+        };
+        self.traffic.received += received as u64;
+        (now, received)
+    }
+
+    /// Moves what waits in the socket to the spool. A flood may never let it end, so it has a limit in time too.
+    fn empty_socket(&mut self, inbox: &mut Inbox) {
+        let clock = self.services.clock;
+        let until = clock.now() + MAX_READ_TIME;
+        while !self.spool.is_full() && clock.now() < until {
+            self.socket.receive(inbox);
+            self.spool.push(arrivals(inbox, clock));
+            if !inbox.is_full() {
                 break;
             }
         }
-        self.traffic.received += received as u64;
-        (now, received)
+    }
+
+    /// Whether input waits that the socket no longer shows.
+    pub(super) fn has_spooled(&self) -> bool {
+        !self.spool.is_empty()
     }
 
     fn send(&mut self, now: Instant, Buffers { outbox, sender, .. }: &mut Buffers) {
@@ -192,6 +225,10 @@ impl Lane {
     pub fn traffic(&self) -> Traffic {
         Traffic { overflows: self.socket.overflows(), ..self.traffic }
     }
+}
+
+fn arrivals(inbox: &mut Inbox, clock: Clock) -> impl Iterator<Item = (Instant, SocketAddr, &mut [u8])> {
+    inbox.with_arrivals().map(move |(arrived, from, datagram)| (clock.at(arrived), from, datagram))
 }
 
 fn start(lane: wire::Lane, plan: &Plan, services: &Services) -> Relay {

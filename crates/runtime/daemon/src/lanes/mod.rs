@@ -8,6 +8,7 @@ mod beat;
 mod busy;
 mod lane;
 mod spares;
+mod spool;
 mod stalls;
 mod worker;
 

@@ -46,7 +46,7 @@ impl Worker {
             let worked = clock.now();
             stalls.note("working", began, worked);
             let due = match beat.next(began, received) {
-                _ if has_orders => worked,
+                _ if has_orders || self.lanes.iter().any(|(lane, _)| lane.has_spooled()) => worked,
                 Some(next) => {
                     let due = self.earliest(Relay::firm_deadline).min(next).max(worked);
                     std::thread::sleep((due - worked).into());

@@ -107,21 +107,13 @@ impl Socket {
 
     /// How often the kernel has dropped input because this socket was not read in time.
     pub fn overflows(&self) -> u64 {
-        self.fill_and_overflows().1
-    }
-
-    /// The share of the receive buffer that is in use, and [`Self::overflows`].
-    pub fn fill_and_overflows(&self) -> (f64, u64) {
         let mut table = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
         let (fd, mut len) = (self.socket.as_raw_fd(), size_of_val(&table) as libc::socklen_t);
         // SAFETY: the kernel writes at most `len` bytes, which is the size of `table`.
         unsafe {
             libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, table.as_mut_ptr().cast(), &mut len)
         };
-        let [used, size, drops] =
-            [libc::SK_MEMINFO_RMEM_ALLOC, libc::SK_MEMINFO_RCVBUF, libc::SK_MEMINFO_DROPS]
-                .map(|it| table[it as usize]);
-        (f64::from(used) / f64::from(size.max(1)), drops.into())
+        table[libc::SK_MEMINFO_DROPS as usize].into()
     }
 }
 

@@ -14,6 +14,8 @@ pub struct Costs {
     pub(super) datagram: Span,
     /// The same if it is a caller, whose state has left the cache, and whose datagrams the kernel can't join in runs.
     pub(super) callers_datagram: Span,
+    /// To receive one, and drop it before it is decrypted.
+    pub(super) unread: Span,
     /// On top of that: to pass on one packet, to act on one signal, and to take over one caller from another edge.
     pub(super) packet: Span,
     pub(super) signal: Span,
@@ -31,6 +33,7 @@ impl Costs {
     pub const MEASURED: Self = Self {
         datagram: Span::from_micros(3),
         callers_datagram: Span::from_micros(3),
+        unread: Span::from_micros(1),
         packet: Span::ZERO,
         signal: Span::from_micros(6),
         takeover: Span::ZERO,
@@ -43,6 +46,7 @@ impl Costs {
     const REAL_LANE: Self = Self {
         datagram: Span::from_micros(1),
         callers_datagram: Span::from_micros(4),
+        unread: Span::from_micros(1),
         packet: Span::from_micros(1),
         signal: Span::from_micros(6),
         takeover: Span::from_micros(60),
@@ -74,6 +78,7 @@ impl Costs {
         Self {
             datagram: slowed(self.datagram),
             callers_datagram: slowed(self.callers_datagram),
+            unread: slowed(self.unread),
             packet: slowed(self.packet),
             signal: slowed(self.signal),
             takeover: slowed(self.takeover),

@@ -42,6 +42,9 @@ pub struct Socket {
     buffer: Buffer,
     waiting: Sack,
     taken: usize,
+    /// How many datagrams wait, and how many of the oldest the lane has moved to a queue of its own.
+    count: usize,
+    spooled: usize,
     /// The datagrams that found it full.
     overflows: u64,
 }
@@ -56,6 +59,7 @@ impl Socket {
         let has_room = self.taken < self.buffer.room();
         if has_room {
             self.taken += self.buffer.taken_by(datagram);
+            self.count += 1;
             self.waiting.push(0, envelope, datagram);
         }
         self.overflows += u64::from(!has_room);
@@ -65,7 +69,8 @@ impl Socket {
     /// Hands over the oldest datagrams, so many at `most`.
     pub fn read(&mut self, most: usize, mut take: impl FnMut(Envelope, &mut [u8])) {
         self.waiting.drain_oldest(most, |envelope, datagram| {
-            self.taken -= self.buffer.taken_by(datagram);
+            self.taken -= if self.spooled > 0 { 0 } else { self.buffer.taken_by(datagram) };
+            (self.count, self.spooled) = (self.count - 1, self.spooled.saturating_sub(1));
             take(envelope, datagram);
         });
         if self.is_empty() {
@@ -73,10 +78,13 @@ impl Socket {
         }
     }
 
-    /// The share of it that is in use and its overflows, if it fills as a real one does.
-    pub fn fill_and_overflows(&self) -> Option<(f64, u64)> {
-        let fill = self.taken as f64 / self.buffer.room() as f64;
-        matches!(self.buffer, Buffer::Linux(_)).then_some((fill, self.overflows))
+    /// Frees the buffer, as the daemon does when it is behind: it moves all that waits to a queue of its own.
+    pub fn spool(&mut self) {
+        (self.taken, self.spooled) = (0, self.count);
+    }
+
+    pub fn overflows(&self) -> u64 {
+        self.overflows
     }
 
     /// When each datagram arrived, oldest first.

@@ -173,11 +173,7 @@ impl Thread {
             self.relay.handle_lane_message(self.clock.read(now), message);
             self.spend(now, self.costs.signal);
         }
-        if let Some((fill, overflows)) =
-            self.socket.fill_and_overflows().filter(|_| self.turn_began.is_none())
-        {
-            self.relay.note_socket(self.clock.read(now), fill, overflows);
-        }
+        self.relay.note_overflows(self.clock.read(now), self.socket.overflows());
         let (batch, wait) = (if self.costs.is_starved { BATCH } else { usize::MAX }, self.cores.wait(now));
         let most = self
             .socket
@@ -193,6 +189,7 @@ impl Thread {
                 return true;
             } else if most == batch || wait >= MAX_READ_TIME {
                 self.relay.note_backlog(self.clock.read(now));
+                self.socket.spool();
             }
         }
         self.turn_began = None;
@@ -215,10 +212,13 @@ impl Thread {
     fn take_in(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
         let reading = self.clock.read(now);
         let Address::Cell(_) = envelope.from.into() else {
-            let before = self.relay.counters().signals;
+            let relay::Counters { signals, unread, .. } = *self.relay.counters();
             let arrived = self.clock.read(envelope.at.time()).min(reading);
             self.relay.handle_waited(reading, arrived, envelope.from.into(), datagram);
-            let signals = self.relay.counters().signals - before;
+            if self.relay.counters().unread > unread {
+                return self.spend(now, self.costs.unread);
+            }
+            let signals = self.relay.counters().signals - signals;
             let work = self.cost_of_datagram(envelope.from.into()) + self.newly_counted();
             return self.spend(now, work + self.costs.signal * signals);
         };

@@ -1,52 +1,83 @@
-//! The one measure of how far a lane is behind: how long its input waits, and whether its socket overflows.
+//! The one measure of how far a lane is behind: how long its input waits to be read.
 //!
 //! As in CoDel (RFC 8289), the least wait in an interval counts, so that one stall is not taken for a standing queue.
 
-use wire::Span;
+use wire::{Instant, Span};
 
-/// A full socket counts as a wait this long, since a small buffer overflows before anything has waited.
-pub const FULL_SOCKET: Span = Span::from_millis(130);
+/// The sampling interval.
+pub const LOOK: Span = Span::from_millis(20);
+
+/// Input that has waited this long could no longer keep a call usable. It is dropped, so no backlog is longer.
+pub const TOO_OLD: Span = Span::from_millis(300);
+
+/// Samples this far apart have a pause between them, which is no growth.
+const PAUSE: Span = Span::from_millis(100);
+
+/// The weight of each sample in the moving average of the growth.
+const GROWTH_WEIGHT: f64 = 0.2;
+
+/// The growth that is assumed while the backlog is at its limit, where none can be seen.
+const GROWTH_AT_LIMIT: f64 = 0.3;
+
+/// The backlog that has stood for one interval. It is zero if every turn read all that had come.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    pub backlog: Span,
+    /// The last sample's, and how long ago that was.
+    pub before: Span,
+    pub elapsed: Span,
+    /// It has grown twice in a row. A stall makes it jump only once.
+    pub is_growing: bool,
+    /// Its recent growth as a share of the time, which is the share of its input that the lane has no time for.
+    pub growth: f64,
+}
 
 #[derive(Default)]
 pub(crate) struct Backlog {
-    /// The longest wait of any input in this turn of the event loop, and the share of the socket's buffer in use.
-    turn: (Option<Span>, f64),
-    /// The least of each over the turns since the last sample.
-    least: Option<(Span, f64)>,
+    /// The longest wait of any input in this turn of the event loop.
+    turn: Option<Span>,
+    /// The least of those over the turns since the last sample.
+    least: Option<Span>,
     /// Input has been left unread since the last sample.
     has_unread: bool,
     /// The input wait at the last sample.
     pub wait: Span,
-    /// How many datagrams the socket has dropped.
-    pub overflows: u64,
+    last: (Instant, Sample),
 }
 
 impl Backlog {
     pub fn note_wait(&mut self, wait: Span) {
-        self.turn.0 = self.turn.0.max(Some(wait));
+        self.turn = self.turn.max(Some(wait));
     }
 
     pub fn note_unread(&mut self) {
         self.has_unread = true;
     }
 
-    /// Returns whether the socket has overflowed since the last call.
-    pub fn note_socket(&mut self, fill: f64, overflows: u64) -> bool {
-        self.turn.1 = fill.min(1.0);
-        std::mem::replace(&mut self.overflows, overflows) != overflows
-    }
-
-    pub fn end_turn(&mut self) {
-        if let (Some(wait), fill) = std::mem::take(&mut self.turn) {
-            let least = self.least.get_or_insert((wait, fill));
-            *least = (least.0.min(wait), least.1.min(fill));
+    /// Ends a turn, and takes a sample if one is due.
+    pub fn end_turn(&mut self, now: Instant) -> Option<Sample> {
+        self.least = self.least.into_iter().chain(self.turn.take()).min();
+        let (at, last) = self.last;
+        if now < at + LOOK {
+            return None;
         }
-    }
-
-    /// The backlog that has stood since the last sample. It is zero if every turn read all that had come.
-    pub fn sample(&mut self) -> Span {
-        let (wait, fill) = self.least.take().unwrap_or_default();
-        self.wait = wait;
-        if std::mem::take(&mut self.has_unread) { wait.max(FULL_SOCKET.scaled(fill)) } else { Span::ZERO }
+        self.wait = self.least.take().unwrap_or_default();
+        let backlog = if std::mem::take(&mut self.has_unread) { self.wait.min(TOO_OLD) } else { Span::ZERO };
+        let (before, elapsed) = (last.backlog, (now - at).min(TOO_OLD));
+        let is_at_limit = backlog.min(before).min(last.before) >= TOO_OLD - LOOK;
+        let growth = match (backlog.as_millis_f64() - before.as_millis_f64()) / elapsed.as_millis_f64() {
+            _ if is_at_limit => GROWTH_AT_LIMIT,
+            _ if elapsed >= PAUSE => 0.0,
+            growth => growth.clamp(-1.0, 1.0),
+        };
+        let sample = Sample {
+            backlog,
+            before,
+            elapsed,
+            is_growing: is_at_limit || backlog > before && before > last.before,
+            growth: last.growth + (growth - last.growth) * GROWTH_WEIGHT,
+        };
+        self.last = (now, sample);
+        Some(sample)
     }
 }

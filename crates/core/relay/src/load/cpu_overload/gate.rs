@@ -1,0 +1,55 @@
+//! Drops datagrams before they are decrypted, which costs about a tenth of carrying them.
+//!
+//! Input stays in one queue, in order of arrival, so no trunk sees reordering. It is dropped at the queue's head, where
+//! its age and its call are known.
+
+use std::net::SocketAddr;
+
+use wire::{Instant, Span};
+
+use super::CpuOverload;
+use super::backlog::TOO_OLD;
+use crate::parts::Parts;
+
+/// A suspended caller is told so for this long after each datagram that is read, which outlasts a delayed acknowledgement.
+const TOLD_FOR: Span = Span::from_millis(80);
+
+impl Parts {
+    /// Measures a datagram's wait, and says whether this lane has no time to read it.
+    pub fn turns_away(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &[u8]) -> bool {
+        self.load.cpu_overload.backlog.note_wait(now - arrived);
+        let is_dropped = self.load.cpu_overload.is_overloaded(now)
+            && (now - arrived >= TOO_OLD || self.is_shed(now, from, datagram));
+        self.out.counters.unread += u64::from(is_dropped);
+        is_dropped
+    }
+
+    /// Whether it is media that would only be dropped further on. A caller with a trunk is told to slow its video, and
+    /// soon does. A WebRTC party can't be told.
+    fn is_shed(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) -> bool {
+        let CpuOverload { video, suspension, .. } = &mut self.load.cpu_overload;
+        let (agent, endpoint) = (&self.webrtc.agent, &mut self.neighbours.endpoint);
+        if video.level == 0.0 {
+            return false;
+        }
+        if let Some(leg) = agent.leg_at(from) {
+            let port = self.ports.get(&leg).filter(|port| suspension.has_caller(port.id.slot()));
+            return video.drops(leg.call) && agent.is_video(from, datagram)
+                || port
+                    .is_some_and(|port| is_rtp(datagram) && !suspension.take_keepalive(now, port.id.slot()));
+        }
+        let Some(slot) = endpoint.slot_of(datagram).filter(|&slot| suspension.has_caller(slot)) else {
+            return false;
+        };
+        let is_dropped = trunk::may_hold_media(datagram) && !suspension.take_keepalive(now, slot);
+        if !is_dropped {
+            endpoint.suspend(slot, now + TOLD_FOR);
+        }
+        is_dropped
+    }
+}
+
+/// RTP or RTCP, as opposed to STUN and DTLS (RFC 7983).
+fn is_rtp(datagram: &[u8]) -> bool {
+    matches!(datagram.first(), Some(128..=191))
+}

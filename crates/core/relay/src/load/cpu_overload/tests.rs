@@ -1,0 +1,102 @@
+//! Each rule, on a timeline of input waits.
+
+use trunk::Settings;
+
+use super::*;
+
+struct Lane {
+    now: Instant,
+    overload: CpuOverload,
+    endpoint: Endpoint,
+}
+
+impl Lane {
+    fn new() -> Self {
+        let now = Instant(10_000_000);
+        let endpoint = Endpoint::for_caller(now, Settings::default(), [0; 32]);
+        let mut lane = Self { now, overload: CpuOverload { busy: 1.0, ..CpuOverload::default() }, endpoint };
+        lane.turns([0]);
+        lane
+    }
+
+    /// Runs a turn in each interval, whose input has waited so many milliseconds.
+    fn turns(&mut self, waits_ms: impl IntoIterator<Item = u64>) -> &mut Self {
+        for wait in waits_ms {
+            self.now += LOOK;
+            self.overload.backlog.note_wait(Span::from_millis(wait));
+            if wait > 0 {
+                self.overload.backlog.note_unread();
+            }
+            self.overload.review(self.now, &mut self.endpoint);
+        }
+        self
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.overload.is_overloaded(self.now)
+    }
+
+    /// Half of its input is too much, until it suspends calls.
+    fn at_twice_its_work() -> Self {
+        let mut lane = Self::new();
+        for wait in (0..300).step_by(10) {
+            if lane.overload.suspension.percent == 0.0 {
+                lane.turns([wait]);
+            }
+        }
+        lane
+    }
+}
+
+#[test]
+fn a_standing_backlog_or_an_overflow_is_an_overload_and_one_stall_is_not() {
+    assert!(!Lane::new().turns([0, 80, 0]).is_overloaded());
+    let mut lane = Lane::new();
+    assert!(lane.turns([25, 25]).turns([0; 14]).is_overloaded());
+    assert!(!lane.turns([0]).is_overloaded());
+    lane.overload.note_overflows(lane.now, 1, &mut lane.endpoint);
+    assert!(lane.is_overloaded());
+}
+
+#[test]
+fn a_backlog_that_shrinks_sheds_nothing_however_long_it_is() {
+    let mut lane = Lane::new();
+    for wait in [3_000].into_iter().chain((0..250).rev().step_by(5)) {
+        assert!(!lane.turns([wait]).overload.is_on());
+    }
+}
+
+#[test]
+fn video_gives_way_before_any_call_does() {
+    let mut lane = Lane::new();
+    let lane = lane.turns((0..=120).step_by(5));
+    assert!(lane.overload.is_on() && !lane.overload.video.is_all_dropped());
+    assert_eq!(lane.overload.suspension.percent, 0.0);
+    assert!(!lane.turns([0; 25]).overload.is_on());
+    assert_eq!([1, 2].map(|it| lane.overload.is_recent(lane.now + Span::from_secs(it))), [true, false]);
+}
+
+#[test]
+fn calls_are_suspended_in_the_share_that_does_not_fit_and_return_as_idle_time_allows() {
+    let mut lane = Lane::at_twice_its_work();
+    let percent = lane.overload.suspension.percent;
+    assert!((50.0..=56.0).contains(&percent) && lane.overload.video.is_all_dropped(), "{percent}");
+    assert_eq!(lane.turns((0..150).rev().step_by(2).take(70)).overload.suspension.percent, percent);
+    lane.overload.busy = 0.9;
+    assert!((35.0..percent).contains(&lane.turns([0]).overload.suspension.percent));
+    lane.overload.busy = 0.6;
+    assert_eq!(lane.turns([0]).overload.suspension.percent, 0.0);
+}
+
+#[test]
+fn the_newest_calls_give_way_with_both_parties_and_each_is_still_heard_now_and_then() {
+    let Lane { now, overload: CpuOverload { mut suspension, .. }, .. } = Lane::at_twice_its_work();
+    // The first call's second party came last of all.
+    let legs = [(1, 1), (2, 2), (3, 2), (4, 3), (5, 3), (6, 4), (7, 4), (8, 5), (9, 5), (10, 1)];
+    suspension
+        .rank(now, || legs.into_iter().map(|(came, call)| (Instant(came), CallId(call), came as usize)));
+    assert_eq!([1, 2, 4, 5].map(|call| suspension.has_call(CallId(call))), [true, false, true, true]);
+    assert_eq!([1, 10, 2, 3, 11].map(|slot| suspension.has_caller(slot)), [true, true, false, false, false]);
+    let read = (0..50).filter(|&nth| suspension.take_keepalive(now + LOOK * nth, 1));
+    assert_eq!(read.count(), 7);
+}

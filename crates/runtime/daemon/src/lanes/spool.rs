@@ -1,0 +1,89 @@
+//! The input that a lane has taken from its socket, and has had no time for yet.
+//!
+//! A socket's buffer holds a tenth of a second of a busy lane's input, or less, and then the kernel drops from all
+//! calls alike. Reading costs little, so a lane that is behind empties its socket into this queue. The relay can then
+//! choose what to drop.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use wire::Instant;
+
+/// The most memory that it takes: about 300 ms of a busy lane's input, after which the relay drops what has waited.
+const MOST_BYTES: usize = 32 << 20;
+
+/// The datagrams of one read from the socket.
+#[derive(Default)]
+pub(super) struct Batch {
+    bytes: Vec<u8>,
+    /// When each arrived, its sender, and its length.
+    datagrams: Vec<(Instant, SocketAddr, usize)>,
+}
+
+impl Batch {
+    pub fn datagrams(&mut self) -> impl Iterator<Item = (Instant, SocketAddr, &mut [u8])> {
+        let mut rest = &mut self.bytes[..];
+        self.datagrams
+            .iter()
+            .filter_map(move |&(arrived, from, len)| Some((arrived, from, rest.split_off_mut(..len)?)))
+    }
+
+    fn size(&self) -> usize {
+        self.bytes.capacity() + self.datagrams.capacity() * size_of::<(Instant, SocketAddr, usize)>()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Spool {
+    batches: VecDeque<Batch>,
+    size: usize,
+}
+
+impl Spool {
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.size >= MOST_BYTES
+    }
+
+    pub fn push<'a>(&mut self, datagrams: impl Iterator<Item = (Instant, SocketAddr, &'a mut [u8])>) {
+        let datagrams: Vec<_> = datagrams.collect();
+        let mut bytes = Vec::with_capacity(datagrams.iter().map(|(.., it)| it.len()).sum());
+        datagrams.iter().for_each(|(.., it)| bytes.extend_from_slice(it));
+        let datagrams = datagrams.iter().map(|(arrived, from, it)| (*arrived, *from, it.len())).collect();
+        let batch = Batch { bytes, datagrams };
+        if batch.size() > 0 {
+            self.size += batch.size();
+            self.batches.push_back(batch);
+        }
+    }
+
+    /// Takes the oldest batch.
+    pub fn pop(&mut self) -> Option<Batch> {
+        self.batches.pop_front().inspect(|batch| self.size -= batch.size())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_keeps_order_and_times_and_stops_at_its_limit() {
+        let (mut spool, from, mut count) = (Spool::default(), SocketAddr::from(([127, 0, 0, 1], 9)), 0_u64);
+        while !spool.is_full() {
+            let (short, long) = (&mut count.to_le_bytes()[..], &mut [count as u8; 1_200][..]);
+            spool.push([short, long].into_iter().map(|datagram| (Instant(count), from, datagram)));
+            count += 1;
+        }
+        assert!((MOST_BYTES / 1_400..MOST_BYTES / 1_208).contains(&(count as usize)), "{count}");
+        for nth in 0..count {
+            let mut batch = spool.pop().unwrap();
+            let read: Vec<_> = batch.datagrams().map(|(at, _, datagram)| (at.0, datagram.to_vec())).collect();
+            assert_eq!(read, [(nth, nth.to_le_bytes().to_vec()), (nth, vec![nth as u8; 1_200])]);
+        }
+        assert!(spool.is_empty() && spool.size == 0);
+    }
+}

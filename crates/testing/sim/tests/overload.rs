@@ -1,0 +1,82 @@
+//! A lane that is short of time makes less work, sheds load in order, and is well again when the shortage ends.
+
+use check::Report;
+use relay::Policy;
+use scenario::{Atlas, Scenario};
+
+const CLIENTS: [&str; 2] = ["library", "webrtc"];
+
+/// More calls than a relay admits, and as many as keep it about 85% busy if a quarter have video.
+const TOO_MANY: u32 = 130;
+const WITH_VIDEO: u32 = 48;
+
+/// A relay of a tenth of a real one's speed is offered so many `calls`, and then meets the `fault`.
+fn run(calls: u32, client: &str, video_share: f64, fault: &str) -> Report {
+    let text = format!(
+        "duration_s = 18\n[world]\nsites = ['london']\nrelays_per_site = 1\nlanes = 1\n\
+         relay_mbps = 25000\nlink_mbps = 25000\nhost_scale = 0.1\n\
+         [[calls]]\nname = 'main'\ncount = {calls}\nfrom = 'london'\nto = 'london'\nramp_s = 7\n\
+         client = '{client}'\nvideo_share = {video_share}\n\
+         [[fault]]\nat_s = 9\ntarget = 'london/0'\n{}",
+        fault.replace(", ", "\n")
+    );
+    let scenario = Scenario::parse(&text, "overload.toml".as_ref(), Atlas::built_in()).unwrap();
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    check::judge(&run, &recordings)
+}
+
+/// The percentage lost in each step of the timeline, from so many seconds on.
+fn loss(report: &Report, from: f64) -> Vec<f64> {
+    let step = report.get("timeline.step_ms").unwrap().as_f64().unwrap() / 1e3;
+    let steps = report.get("timeline.loss_percent").unwrap().as_array().unwrap().clone();
+    let wanted = steps.iter().skip((from / step).round() as usize);
+    wanted.filter_map(|it| it.as_f64()).collect()
+}
+
+#[track_caller]
+fn assert_clean_from(report: &Report, seconds: f64) {
+    let loss = loss(report, seconds);
+    assert!(loss.len() > 10 && loss.iter().all(|&percent| percent < 0.1), "{loss:?}\n{report}");
+}
+
+#[test]
+fn at_twice_the_work_whole_calls_give_way_and_the_rest_stay_usable() {
+    for client in CLIENTS {
+        let report = run(TOO_MANY, client, 0.0, "kind = 'starve', load_share = 0.5, for_s = 5");
+        assert!(report.all.calls.usable_share >= Some(0.35), "{client}: {report}");
+        assert_eq!(report.all.calls.dropped, 0);
+        assert_clean_from(&report, 15.0);
+    }
+}
+
+#[test]
+fn at_a_third_more_work_video_gives_way_and_audio_stays_usable() {
+    for client in CLIENTS {
+        let report = run(WITH_VIDEO, client, 0.25, "kind = 'starve', load_share = 0.769, for_s = 5");
+        assert!(report.all.calls.usable_share < Some(1.0), "{client} had time enough: {report}");
+        assert!(report.all.calls.audio_usable_share >= Some(0.95), "{client}: {report}");
+        assert_clean_from(&report, 15.0);
+    }
+}
+
+#[test]
+fn a_full_relay_is_clean_a_second_after_any_pause_or_theft() {
+    let faults = [
+        ("kind = 'pause', for_s = 0.15", 10.2),
+        ("kind = 'pause', for_s = 3", 13.0),
+        ("kind = 'starve', core_share = 0.1, for_s = 5", 15.0),
+    ];
+    for (client, (fault, clean)) in CLIENTS.into_iter().flat_map(|client| faults.map(|fault| (client, fault)))
+    {
+        println!("{client}: {fault}");
+        assert_clean_from(&run(TOO_MANY, client, 0.0, fault), clean);
+    }
+}
+
+#[test]
+fn a_hiccup_at_one_of_two_full_relays_starts_no_collapse() {
+    let text = include_str!("../../../../scenarios/hiccup-lone-relays.toml");
+    let scenario = Scenario::parse(text, "hiccup-lone-relays.toml".as_ref(), Atlas::built_in()).unwrap();
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    assert_clean_from(&check::judge(&run, &recordings), 12.2);
+}
