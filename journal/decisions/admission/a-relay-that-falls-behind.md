@@ -1,5 +1,7 @@
 # A relay that falls behind
 
+Its second and third rules have since been replaced: see [overload makes less work](overload-makes-less-work.md).
+
 **The problem.** On a machine that was short of cores, one failure could end every call. In the lab, `herd.toml` on eight shared cores was clean
 until its link congested, and then lost 48% of all its packets: 7,547 trunks were found silent, and 2,400 callers changed edge 21,199 times.
 The simulator could not show it, since its relays took no time.
