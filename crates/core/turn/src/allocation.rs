@@ -150,8 +150,11 @@ impl Allocation {
         }
     }
 
+    /// Whether data may pass to and from `peer`. A live channel permits its peer, as in coturn, though RFC 8656 gives
+    /// that permission half of the channel's lifetime. aiortc and werift renew only the channel.
     pub fn permits(&self, now: Instant, peer: SocketAddr) -> bool {
         self.permissions.iter().any(|&(ip, expires)| ip == peer.ip() && now < expires)
+            || self.channel_of(now, peer).is_some()
     }
 
     /// Permits all of `peers`, or none.

@@ -73,7 +73,17 @@ fn data_passes_while_there_is_a_permission_and_an_allocation() {
     assert_eq!(user.bind(&mut world, CHANNEL, address("203.0.113.9:6001")), Err(400));
     assert_eq!(user.bind(&mut world, 0x3FFF, address("203.0.113.9:6001")), Err(400));
 
-    world.now += Span::from_secs(300);
+    // A live channel keeps its permission, which is all that aiortc and werift renew.
+    world.now += Span::from_secs(590);
+    assert_eq!(exchange(&mut world, &mut user), (2, vec![None]));
+    user.refresh(&mut world, 600).unwrap();
+    world.now += Span::from_secs(10);
+    assert_eq!(exchange(&mut world, &mut user), (0, vec![]));
+
+    user.permit(&mut world, peer()).unwrap();
+    world.now += Span::from_secs(290);
+    assert_eq!(exchange(&mut world, &mut user), (1, vec![Some(peer())]));
+    world.now += Span::from_secs(10);
     assert_eq!(exchange(&mut world, &mut user), (0, vec![]));
     world.now += Span::from_secs(300);
     world.run(Span::ZERO);
