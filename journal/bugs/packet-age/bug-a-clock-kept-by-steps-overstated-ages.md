@@ -1,6 +1,6 @@
 # A clock that was kept right by steps overstated ages again and again
 
-Status: mended, at the price of [a late packet after a small wrong step](bug-late-after-many-right-steps.md). It came with [counting the higher age after a step](bug-late-after-a-clock-was-stepped.md).
+Status: open. The fix below cost [a late packet after a small wrong step](bug-late-after-many-right-steps.md), and was deleted. Ages are too high by at most the link's delay, and slewing the clock ends that.
 
 **How it showed.** In a story, a clock gained 5 ms a minute, and was stepped right each minute. Ages grew too high, and did so again once the steps had added up to more than the link's delay.
 
@@ -11,4 +11,4 @@ Status: mended, at the price of [a late packet after a small wrong step](bug-lat
 **What it cost.** Once that reading is disproved, the trunk goes by the present clocks alone. So a later wrong step that is no larger than drift can make packets late on an uneven link.
 Each new trunk still goes through that drift once, which is [the case of a clock that is a little wrong](bug-a-wrong-clock-silences-a-long-link.md).
 
-**Test.** `a_clock_that_is_kept_right_by_steps_does_not_overstate_ages_again_and_again`, in `crates/core/trunk/tests/stories/clocks.rs`.
+**Test.** `a_clock_that_is_kept_right_by_steps_overstates_ages_by_the_links_delay_at_most`, in `crates/core/trunk/tests/stories/clocks.rs`.

@@ -38,9 +38,6 @@ const BASE_RTT_LIFETIME: Span = Span::from_secs(86_400);
 /// A link that is not proven after so many windows is not likely to be soon.
 const PROVING_WINDOWS: u8 = 4;
 
-/// A step that only corrects drift is at most one part in this many of the time since the last, and this much more.
-const CORRECTION: (u64, Span) = (10_000, Span::from_millis(10));
-
 pub struct Clock {
     /// The peer's latest timestamp, expanded to 64 bits.
     newest: Option<i64>,
@@ -64,8 +61,6 @@ pub struct Clock {
     peers_wall_step: (u32, u64),
     /// The peer's step less ours, at the first time when the bounds allowed that both wall clocks were right.
     first_steps: Option<u32>,
-    /// When our wall clock and the peer's were last stepped.
-    stepped: [Instant; 2],
     windows: u8,
     hop: Hop,
     /// How many round trips were measured.
@@ -88,7 +83,6 @@ impl Clock {
             wall_step: 0,
             peers_wall_step: (0, 0),
             first_steps: None,
-            stepped: Default::default(),
             windows: 0,
             hop,
             samples: 0,
@@ -112,24 +106,15 @@ impl Clock {
 
     /// Records the step of our `own` wall clock, and of the peer's if datagram `number` has told it.
     pub fn heard_wall_steps(&mut self, now: Instant, own: u32, peers: Option<u32>, number: u64) {
-        let (before, each_before) = (self.steps(), [self.wall_step, self.peers_wall_step.0]);
+        let before = self.steps();
         self.wall_step = own;
         if let Some(step) = peers.filter(|_| number >= self.peers_wall_step.1) {
             self.peers_wall_step = (step, number);
         }
-        // Timestamps that drift would make each new choice as wrong as the last. So a choice that the bounds have
-        // disproved is made anew only at a step that is more than a correction of drift.
-        for (end, step) in [self.wall_step, self.peers_wall_step.0].into_iter().enumerate() {
-            let size = Span(step.wrapping_sub(each_before[end]).cast_signed().unsigned_abs().into());
-            if size > Span::ZERO {
-                let since = now - std::mem::replace(&mut self.stepped[end], now);
-                if size > since / CORRECTION.0 + CORRECTION.1 {
-                    self.first_steps = self.first_steps.filter(|&it| self.wall_offset(now, it).is_some());
-                }
-            }
-        }
-        if self.steps() != before && self.first_steps.is_none() {
-            self.first_steps = [0, before].into_iter().find(|&steps| self.wall_offset(now, steps).is_some());
+        // A choice that the bounds have disproved is made anew at any step, since even a small one may be wrong.
+        if self.steps() != before {
+            let mut choices = self.first_steps.into_iter().chain([0, before]);
+            self.first_steps = choices.find(|&steps| self.wall_offset(now, steps).is_some());
         }
     }
 

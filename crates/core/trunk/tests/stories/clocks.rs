@@ -612,9 +612,9 @@ fn a_clock_that_is_set_a_little_wrong_does_not_flatter_an_uneven_link() {
     }
 }
 
-/// A clock gains 5 ms a minute, and is stepped right each minute. After 11 minutes it has gained more than the link takes.
+/// A clock gains 5 ms a minute, and is stepped right each minute. The link takes 50 ms one way.
 #[test]
-fn a_clock_that_is_kept_right_by_steps_does_not_overstate_ages_again_and_again() {
+fn a_clock_that_is_kept_right_by_steps_overstates_ages_by_the_links_delay_at_most() {
     for fast in [NEAR, FAR] {
         let mut rig = Rig::strangers(path(100), Default::default(), 1);
         (rig.ends[fast].lead, rig.ends[fast].drift) = (rig.ends[1 - fast].lead, 80);
@@ -622,7 +622,7 @@ fn a_clock_that_is_kept_right_by_steps_does_not_overstate_ages_again_and_again()
         for minute in 0..40 {
             murmur(&mut rig, 60, ms(1_000));
             let excess = worst_excess(&rig, rig.now - ms(10_000));
-            assert!(minute < 12 || excess < ms(10), "{excess:?} in minute {minute}");
+            assert!(excess < ms(55), "{excess:?} in minute {minute}");
             let gained = (rig.now.0 * 80 / 1_000_000) as u32;
             rig.at(fast).0.set_wall_step(gained.wrapping_neg());
         }
@@ -664,14 +664,13 @@ fn a_wrong_step_after_many_right_ones_does_not_flatter_an_uneven_link() {
 
 /// The step is 48 ms, which a clock could have gained in that time.
 #[test]
-#[should_panic(expected = "a clock that was right is forgotten")]
-fn known_issue_a_wrong_step_that_is_as_small_as_drift_flatters_an_uneven_link() {
+fn nor_does_a_wrong_step_that_is_as_small_as_drift() {
     step_wrongly_after_many_right_steps(Span::from_secs(400), ms(16));
 }
 
 /// One clock gains and is stepped each minute, to within 3 ms. The other gains less and is stepped every ten, by 18 ms.
 #[test]
-fn two_clocks_that_are_kept_nearly_right_by_steps_do_not_overstate_ages_again_and_again() {
+fn two_clocks_that_are_kept_nearly_right_by_steps_overstate_ages_by_the_links_delay_at_most() {
     for fast in [NEAR, FAR] {
         let mut rig = Rig::strangers(path(100), Default::default(), 1);
         rig.ends[fast].lead = rig.ends[1 - fast].lead;
@@ -680,7 +679,7 @@ fn two_clocks_that_are_kept_nearly_right_by_steps_do_not_overstate_ages_again_an
         for minute in 0..60_u32 {
             murmur(&mut rig, 60, ms(1_000));
             let excess = worst_excess(&rig, rig.now - ms(10_000));
-            assert!(minute < 20 || excess < ms(25), "{excess:?} in minute {minute}");
+            assert!(excess < ms(55), "{excess:?} in minute {minute}");
             let gained = [80, 30].map(|drift| (rig.now.0 * drift / 1_000_000) as u32);
             rig.at(fast).0.set_wall_step((minute % 2 * 6_000).wrapping_sub(gained[0] + 3_000));
             if minute % 10 == 9 {
