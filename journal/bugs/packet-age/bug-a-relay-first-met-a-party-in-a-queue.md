@@ -1,6 +1,6 @@
 # Packets are late through a relay that first met their sender during a queue
 
-Status: mended, but for echoes that overtake media around a change of edge. For that no fix is possible.
+Status: partly mended. Echoes that overtake media around a change of edge still make a packet late in 2 stories of 48, which were not traced.
 
 **Found by** a tester.
 
@@ -15,8 +15,8 @@ slow packets, whose wait it then capped. Now an echo that is over 100 ms quicker
 
 **Cost.** A wait that is not real, as of timestamps that stood still, is forgiven one echo later if the echo before it met a queue.
 
-**What is left.** If the party changes its edge just then, the newer packets go elsewhere. The former edge gets only the slow ones, and quick echoes: in 3 of 12 stories with ten such senders each, a packet came late.
-A sender that has stayed, and whose timestamps stood still, sends the same packets and echoes at the same times. To drop them for both would silence that one for good.
+**What that left.** If the party changes its edge just then, the newer packets go elsewhere. The former edge gets only the slow ones, and quick echoes: in 3 of 12 stories with ten such senders each, a packet came late.
+A sender that has stayed, and whose timestamps stood still, sends the same packets and echoes at the same times. We thought that to drop them for both would silence that one for good. It need only be for as long as the delay was, and [that is now done](../../decisions/clients/an-unknown-age-counts-as-old.md#echoes-that-overtake-media).
 
 **Tests.** `nothing_is_late_through_a_relay_that_first_met_its_sender_in_a_queue` (relay stories), and `a_stream_has_waited_for_as_long_as_the_least_round_trip_falls` and the two after it (`wire/src/uplink.rs`).
-Among [the findings' cases](../../../tests/outside/findings/README.md): `stock/streams.py born-in-queue`. `known_issue_echoes_overtake_media_on_its_way_to_a_former_edge` is expected to fail.
+Among [the findings' cases](../../../tests/outside/findings/README.md): `stock/streams.py born-in-queue`. `nothing_is_late_when_echoes_overtake_media_on_its_way_to_a_former_edge` has the change of edge, and `known_issue_overtaken_media_can_still_be_late_around_a_change_of_edge` is expected to fail.

@@ -1,6 +1,6 @@
 # A packet that was overtaken on a stock client's uplink was taken for new
 
-Status: partly mended. For the rest no fix is possible, since the server sees the same as when the repeat is meant.
+Status: mended for RTP and DTLS. Other data may be repeated on purpose, so its copies pass. The exception for packets that a receiver may have asked for, which is told below, [has been deleted](../../decisions/clients/an-unknown-age-counts-as-old.md).
 
 **How it showed.** A last mile held one packet for 600 ms while later ones went ahead, and the other party was sent it. A copy that came 1.5 s after its original was sent too, since the last edge had forgotten the first by then.
 
@@ -19,5 +19,4 @@ Status: partly mended. For the rest no fix is possible, since the server sees th
 - A copy that comes after its receiver's RTCP is passed on. SRTP hides what RTCP asks for, and the server can't see a loss on the last mile. So it sees the same packets as when the first was lost and asked for, and to drop one is to drop the other. With video, RTCP may come every 50 ms, so only a copy that is close behind its original is likely to be caught. SRTP rejects the rest.
 - For the same reason an overtaken copy is passed on to a client that sends no RTCP, and so is a copy of anything else, which its sender may repeat on purpose. That includes a stream with no two numbers in a row in the second before, which does not show that it is RTP.
 
-**Tests.** `a_packet_that_was_overtaken_on_the_senders_last_mile_is_dated_by_those_that_overtook_it` (relay stories). In the TURN stories: `a_packet_that_was_overtaken_in_a_clients_uplink_is_not_delivered_late`, `a_packet_that_thousands_have_overtaken_is_not_taken_for_new`, `a_copy_from_a_clients_uplink_is_dropped`, `a_copy_of_a_data_channels_packet_is_dropped` and `so_is_a_copy_that_others_have_overtaken`. `a_packet_comes_again_each_time_that_its_receiver_may_have_asked` and `what_is_not_rtp_may_be_repeated` show what still gets through.
-`known_issue_a_copy_that_follows_its_receivers_rtcp_is_passed_on`, also there, is expected to fail.
+**Tests.** `a_packet_that_was_overtaken_on_the_senders_last_mile_is_dated_by_those_that_overtook_it` (relay stories). In the TURN stories: `a_packet_that_was_overtaken_in_a_clients_uplink_is_not_delivered_late`, `a_packet_that_thousands_have_overtaken_is_not_taken_for_new`, `a_copy_from_a_clients_uplink_is_dropped`, `a_copy_of_a_data_channels_packet_is_dropped` and `so_is_a_copy_that_others_have_overtaken`. `so_is_a_copy_that_follows_its_receivers_rtcp` is the last. `a_packet_that_was_lost_before_the_server_may_be_sent_again` and `what_is_not_rtp_may_be_repeated` show what still gets through.

@@ -1,6 +1,6 @@
 # A packet that is held up after the last edge reaches a stock client late
 
-Status: no fix is possible in a relay. Mended for pages that use `clients/js`.
+Status: no fix is possible in a relay, once the packet has left it. [No more is written to a stalled TCP connection](../../decisions/clients/a-stalled-tcp-connection.md). Mended for pages that use `clients/js`.
 
 **How it showed.** In the pinned world `held-up-after-the-last-edge`, a site's only relay is dead, so its WebRTC parties use a far one. That link then falls to a third
 of its load, behind a queue of 793 ms. Packets that the edge sends down it in the next 100 ms, before any challenge can show the queue, arrive late.

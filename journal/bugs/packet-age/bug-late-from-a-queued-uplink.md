@@ -1,6 +1,6 @@
 # What waited in a stock client's uplink was delivered late
 
-Status: partly mended. It is mended for the media of every client that does ICE, unless it has a format of its own and [no echo comes for 2 s](bug-silent-once-ice-stopped-answering.md). For the rest no fix is possible.
+Status: partly mended. It is mended for the media of every client that answers challenges. For the rest no fix is possible.
 
 **How it showed.** A stock client's packets were dated by their arrival, less a round trip that was measured every few seconds, or for TURN only once. A queue on its uplink was not counted, however deep.
 

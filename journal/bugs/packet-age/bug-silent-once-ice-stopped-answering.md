@@ -1,6 +1,6 @@
 # A TURN client fell silent when its ICE agent stopped answering
 
-Status: partly mended. The silence ends after 2 s, but packets can then be late, and no fix is possible for both. It came with [challenging clients that send no RTP](bug-late-from-a-queued-uplink.md).
+Status: no fix is possible. The fix below let packets through late, and was deleted: [an unknown age counts as old](../../decisions/clients/an-unknown-age-counts-as-old.md). Such a client is now unheard until its next echo.
 
 **How it showed.** In a story, a client with a format of its own shut its ICE agent down during a call, and went on sending. None of its packets arrived after that.
 
@@ -12,5 +12,4 @@ Status: partly mended. The silence ends after 2 s, but packets can then be late,
 That needs no loss: a burst that takes the uplink over 2 s to pass holds every echo behind it. Until an echo comes, the server gets the same packets at the same times from both clients, so it must deliver for both or for neither.
 A longer wait would only move the line. At `8b2e0c2` the whole of such a burst was delivered; now what comes in its first 2 s is dropped if it is late.
 
-**Tests** (TURN stories). `a_client_with_a_format_of_its_own_is_heard_after_it_has_stopped_answering` and `a_deep_queue_is_not_taken_for_a_client_that_has_stopped_answering`.
-Expected to fail: `known_issue_a_burst_holds_up_every_echo_for_two_seconds`.
+**Tests** (TURN stories). `a_client_with_a_format_of_its_own_is_not_heard_while_its_echoes_are_missing` and `a_deep_queue_is_not_taken_for_a_client_that_has_stopped_answering`.

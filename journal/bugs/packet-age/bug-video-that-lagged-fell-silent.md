@@ -1,6 +1,6 @@
 # Video whose timestamps lagged was dropped for good
 
-Status: partly mended. The silence ends, but an uplink that is over 5 s behind then delivers late packets. It came with [counting a stop of the uplink in video](bug-late-from-a-queued-uplink.md).
+Status: partly mended. The silence ends, but an uplink that is over 5 s behind then delivers late packets. That exception [was kept on purpose](../../decisions/clients/an-unknown-age-counts-as-old.md#the-exception-that-stays). It came with [counting a stop of the uplink in video](bug-late-from-a-queued-uplink.md).
 
 **How it showed.** In a story, a TURN client without ICE shared its screen. It sent a frame each second, and added 40 ms to its timestamps for each. None arrived.
 

@@ -1,6 +1,6 @@
 # A fixed SSRC lets anyone guess a party's stream, and take its leg once it has left
 
-Status: open
+Status: partly mended. Three guesses have one chance in 220, and the leg is then hers for 13 s at most.
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A party whose address changes is known by its SSRC and a number within 100. Wrong guesses are not limited, and a path that has never had a check keeps its consent by echoes.
 
-**Fix.** None has been tried. Such a path could end after some seconds without a check, but a standby must keep the addresses that only its edge has seen. Browsers draw their SSRCs at random.
+**Fix.** [Wrong guesses are limited, and an address without a check lapses](../../decisions/clients/following-a-party-by-its-stream.md). Browsers draw their SSRCs at random.
 
-**Tests.** Expected to fail: `stock/sweep.py leaves`.
+**Tests.** `rebinding.rs` in the relay's stories, and `stock/sweep.py leaves`.

@@ -15,4 +15,4 @@ Admission would have to reserve on one relay, and not on the site.
 And a party that was moved does not stay moved. In `late-in-the-receivers-stall`, where hosts stall, the first edge takes it back within a second, and is then full while its sibling is idle. The election of an edge knows nothing of load.
 
 **Test.** `new_calls_move_to_the_sibling_that_has_capacity_for_them` in `crates/testing/sim/tests/found/webrtc_recovery.rs`. `known_issue_webrtc_video_overfills_a_small_relay`, in `admission.rs` beside it, has `late-in-the-receivers-stall`, whose hosts also stall.
-The first test's world still degrades a call on 4 of 60 seeds. Three of them did before [ufrags were signed](../security/bug-a-thiefs-calls-outlive-its-removal.md). The longer checks flipped seed 3, which `known_issue_video_stutters_among_small_relays_on_some_seeds` now has.
+The first test's world still degrades a call on 4 of 60 seeds. Three of them did before [ufrags were signed](../security/bug-a-thiefs-calls-outlive-its-removal.md). Any change of timing flips some seeds, so `known_issue_video_stutters_among_small_relays_on_some_seeds` searches for one.

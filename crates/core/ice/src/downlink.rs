@@ -3,6 +3,7 @@
 use wire::Instant;
 
 use crate::media::{Classifier, RecentPackets};
+use crate::overtaking::Overtaking;
 use crate::resequencer::{LONGEST_HOLD, Resequencer};
 
 #[derive(Default)]
@@ -12,6 +13,7 @@ pub struct Downlink {
     pub lent: RecentPackets,
     pub resequencer: Resequencer,
     pub classifier: Classifier,
+    pub overtaking: Overtaking,
 }
 
 impl Downlink {

@@ -157,8 +157,12 @@ impl Lead {
         matches!(self.admission, Admission::Refused(_))
     }
 
+    pub(crate) fn refusal(&self) -> Option<Reason> {
+        if let Admission::Refused(refusal) = self.admission { Some(refusal.reason) } else { None }
+    }
+
     pub(crate) fn is_denied(&self) -> bool {
-        matches!(self.admission, Admission::Refused(Refusal { reason: Reason::Denied, .. }))
+        self.refusal() == Some(Reason::Denied)
     }
 
     pub(crate) fn ticket(&self) -> Option<&Ticket> {

@@ -7,6 +7,7 @@ use stun_types::message::{
     BINDING, IntegrityAlgorithm, IntegrityKey, Message, MessageClass, MessageType, MessageWrite,
     MessageWriteExt, MessageWriteVec, ShortTermCredentials, TransactionId,
 };
+use wire::access::Reason;
 use wire::{CallId, IceClaims, PublicKey};
 
 use crate::path::Origin;
@@ -29,6 +30,11 @@ pub fn is_stun(datagram: &[u8]) -> bool {
 pub fn call_of_check(datagram: &[u8]) -> Option<CallId> {
     let Incoming::Check(check) = Incoming::parse(datagram)? else { return None };
     Some(check.claims.leg.call)
+}
+
+/// Whether `datagram` is a check from libwebrtc, which opens a TCP connection again by itself when that is reset.
+pub fn is_check_of_libwebrtc(datagram: &[u8]) -> bool {
+    matches!(Incoming::parse(datagram), Some(Incoming::Check(check)) if check.follows_media())
 }
 
 /// What a party may send.
@@ -97,19 +103,20 @@ impl<'a> Check<'a> {
     pub fn answer(&self, from: SocketAddr, key: &Key) -> Vec<u8> {
         let wrong_role = if self.follows_media() { ICE_CONTROLLING } else { ICE_CONTROLLED };
         if self.message.has_attribute(wrong_role) {
-            return self.reject(ErrorCode::ROLE_CONFLICT, key);
+            return self.reject(ErrorCode::ROLE_CONFLICT, "", key);
         }
         let from = SocketAddr::new(from.ip().to_canonical(), from.port());
         self.respond(MessageClass::Success, &XorMappedAddress::new(from, self.message.transaction_id()), key)
     }
 
     /// The response that makes the party give up this candidate at once.
-    pub fn refuse(&self, key: &Key) -> Vec<u8> {
-        self.reject(ErrorCode::FORBIDDEN, key)
+    pub fn refuse(&self, reason: Option<Reason>, key: &Key) -> Vec<u8> {
+        let phrase = reason.map(|it| format!("{it:?}").to_lowercase()).unwrap_or_default();
+        self.reject(ErrorCode::FORBIDDEN, &phrase, key)
     }
 
-    fn reject(&self, code: u16, key: &Key) -> Vec<u8> {
-        self.respond(MessageClass::Error, &ErrorCode::new(code, "").expect("the code is in range"), key)
+    fn reject(&self, code: u16, phrase: &str, key: &Key) -> Vec<u8> {
+        self.respond(MessageClass::Error, &ErrorCode::new(code, phrase).expect("the code is in range"), key)
     }
 
     fn respond(&self, class: MessageClass, attribute: &dyn AttributeWrite, key: &Key) -> Vec<u8> {

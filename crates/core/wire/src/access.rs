@@ -344,6 +344,8 @@ pub enum Reason {
     Expired,
     /// The operator has shut out the call, or this user. It ends a call that was admitted, too.
     Denied,
+    /// One party is a stock WebRTC client and the other uses the library. Neither could read the other's media.
+    Incompatible,
 }
 
 /// A caller's count of its own changes of edge or standby.

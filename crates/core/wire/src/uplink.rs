@@ -6,6 +6,7 @@
 //!
 //! Timestamps can't show a queue that a stream was already in when it came here, as after a change of edge. But a packet
 //! that follows an echo was sent after that echo's challenge. So a stream begins as old as that, until the next echo.
+//! The same bound dates any packet whose timestamp is of no use, such as a B-frame's.
 
 use crate::{Instant, Span};
 
@@ -29,15 +30,20 @@ pub fn is_telephone(packet: &[u8]) -> bool {
     packet.get(1).is_some_and(|kind| matches!(kind & 0x7f, 0 | 8 | 9 | 13 | 18))
 }
 
+/// The rate of the timestamps of a `packet` of audio, if its stream has not been measured.
+pub fn usual_khz(packet: &[u8]) -> u64 {
+    if is_telephone(packet) { TELEPHONE_KHZ } else { OPUS_KHZ }
+}
+
 /// A longer silence, or step of the timestamps, says nothing of the rate.
 const PAUSE: Span = Span::from_millis(150);
 
 /// A queue that keeps its order falls by no more than the time between two challenges, which is less than this
 /// while they follow one.
-const DRAINING: Span = Span::from_millis(100);
+pub const DRAINING: Span = Span::from_millis(100);
 
 /// A packet may have been overtaken by so many others. It may have been by more if its stream has had its timestamp.
-const MOST_OVERTAKING: i16 = 4_096;
+pub const MOST_OVERTAKING: i16 = 4_096;
 
 /// No sender resends a packet after this long, so one that is older has been overtaken, even if the numbers have wrapped.
 const OLDEST_RESENT: Span = Span::from_secs(10);
@@ -46,10 +52,13 @@ const OLDEST_RESENT: Span = Span::from_secs(10);
 const JUST_AHEAD: i16 = 100;
 
 /// A stream that has had only such packets for this long has begun again.
-const RESTART: Span = Span::from_secs(1);
+pub const RESTART: Span = Span::from_secs(1);
+
+/// Audio that has been silent for this long says nothing of the present queue. Muted Opus sends a packet every 400 ms.
+const STOPPED: Span = Span::from_millis(500);
 
 /// The most SSRCs followed: audio, three video layers and their retransmissions, and one more.
-const MOST_STREAMS: usize = 8;
+pub const MOST_STREAMS: usize = 8;
 
 /// One client's streams.
 #[derive(Clone, Default)]
@@ -77,8 +86,8 @@ struct Stream {
     wait: Span,
     /// The shortest queue that an echo has met since its newest packet.
     echoed: Option<Span>,
-    /// The wait that it was given when it began, while no echo has come since.
-    assumed: Span,
+    /// The part of its wait that its own timestamps have shown, without what was assumed when it began.
+    shown: Span,
     /// Since when only packets have come that its newest has overtaken.
     behind_since: Option<Instant>,
 }
@@ -90,7 +99,7 @@ impl Uplink {
         let Some((ssrc, sequence, timestamp)) = header(packet) else { return Span::ZERO };
         let Some(stream) = self.streams.iter_mut().find(|it| it.ssrc == ssrc) else { return Span::ZERO };
         let behind = stream.sequence.wrapping_sub(sequence).cast_signed();
-        let khz = stream.rate().unwrap_or(if is_telephone(packet) { TELEPHONE_KHZ } else { OPUS_KHZ });
+        let khz = stream.rate().unwrap_or(usual_khz(packet));
         let is_behind = |&ticks: &u64| {
             (0..MOST_OVERTAKING).contains(&behind)
                 || (ticks <= stream.ticks && (behind > 0 || Span(ticks * 1_000 / khz) >= OLDEST_RESENT))
@@ -124,66 +133,69 @@ impl Uplink {
 
     /// The same for a packet whose `own` wait is only a guess.
     pub fn beside_audio(&self, arrived: Instant, own: Span) -> Span {
-        let audio = self.streams.iter().filter(|it| it.rate().is_some_and(|khz| khz < VIDEO_KHZ));
         // Video also waits for its encoder and its pacer, so its own wait counts only as far as audio is overdue.
-        audio
-            .max_by_key(|it| it.arrived)
+        self.audio()
             .map_or(own, |audio| own.clamp(audio.wait, audio.wait + (arrived - audio.arrived - OPUS_PACKET)))
+    }
+
+    /// How much of the RTT of an echo that has just been taken is known to be a wait on the uplink. That part does not
+    /// delay what is sent to the client. Only audio shows it, since video also waits for its encoder and its pacer.
+    pub fn wait_of_echo(&self, now: Instant) -> Span {
+        self.audio().filter(|it| now < it.arrived + STOPPED).map_or(Span::ZERO, |it| it.shown.min(it.wait))
+    }
+
+    /// The stream of audio that was heard last.
+    fn audio(&self) -> Option<&Stream> {
+        let is_audio = |it: &&Stream| it.rate().is_some_and(|khz| khz < VIDEO_KHZ);
+        self.streams.iter().filter(is_audio).max_by_key(|it| it.arrived)
     }
 
     /// Takes the `round_trip` of an echo, and the path's `least` before it.
     ///
     /// Waits are counted above the least. If that falls, it had a queue in it, in which every stream has waited too.
-    pub fn on_echo(&mut self, round_trip: Span, least: Span) {
+    ///
+    /// The echo may have overtaken packets that are still in a queue of this length, `behind`.
+    pub fn on_echo(&mut self, round_trip: Span, least: Span, behind: Span) {
         let (queue, fall) = (round_trip - least, least - round_trip);
         // An echo that has taken a quicker way than the last may have overtaken packets, whose waits it does not limit.
         let last = std::mem::replace(&mut self.queue, queue) + fall;
-        let queue = if last > queue + DRAINING { last } else { queue };
+        let queue = behind.max(if last > queue + DRAINING { last } else { queue });
         for stream in &mut self.streams {
             stream.waits.iter_mut().for_each(|wait| *wait += fall);
-            (stream.wait, stream.assumed) = (stream.wait.min(queue), Span::ZERO);
+            (stream.wait, stream.shown) = (stream.wait.min(queue), stream.shown.min(queue));
             stream.echoed = Some(stream.echoed.map_or(queue, |before| before.min(queue)));
-        }
-    }
-
-    /// Takes back the waits that streams were given when they began, since no echo will come to lower them.
-    pub fn assume_no_queue(&mut self) {
-        for stream in &mut self.streams {
-            let assumed = std::mem::take(&mut stream.assumed);
-            stream.waits.iter_mut().chain([&mut stream.wait]).for_each(|wait| *wait -= assumed);
         }
     }
 
     fn follow(&mut self, arrived: Instant, packet: &[u8], is_video: bool, longest: Option<Span>) -> Span {
         let Some((ssrc, sequence, timestamp)) = header(packet) else { return Span::ZERO };
         self.streams.retain(|it| it.ssrc != ssrc || !it.is_out_of_step(arrived, sequence, timestamp));
-        if let Some(stream) = self.streams.iter_mut().find(|it| it.ssrc == ssrc) {
-            stream.step(arrived, (sequence, timestamp), is_video, is_telephone(packet), longest);
-            return stream.wait;
+        match self.streams.iter_mut().find(|it| it.ssrc == ssrc) {
+            Some(stream) if stream.is_mixed(sequence, timestamp) => return self.bound(arrived, longest),
+            Some(stream) => {
+                stream.step(arrived, (sequence, timestamp), is_video, is_telephone(packet), longest);
+                return stream.wait;
+            }
+            None => {}
         }
         self.streams.sort_by_key(|it| std::cmp::Reverse(it.arrived));
         self.streams.truncate(MOST_STREAMS - 1);
-        // Nor was it sent before the packet of another stream that has just come.
-        let timed = self.streams.iter().filter(|it| it.rate().is_some() && arrived < it.arrived + PAUSE);
-        let wait =
-            timed.map(|it| it.wait + (arrived - it.arrived)).fold(longest.unwrap_or_default(), Span::min);
-        let (waits, assumed) = ([wait; RATES_KHZ.len()], wait);
-        self.streams.push(Stream {
-            ssrc,
-            sequence,
-            timestamp,
-            arrived,
-            waits,
-            wait,
-            assumed,
-            ..Stream::default()
-        });
+        let wait = self.bound(arrived, longest);
+        let waits = [wait; RATES_KHZ.len()];
+        self.streams.push(Stream { ssrc, sequence, timestamp, arrived, waits, wait, ..Stream::default() });
         wait
+    }
+
+    /// The wait of a packet that can't be dated. It is the `longest` that the last echo allows, but the packet was not
+    /// sent before one that has been dated.
+    fn bound(&self, arrived: Instant, longest: Option<Span>) -> Span {
+        let timed = self.streams.iter().filter(|it| it.rate().is_some());
+        timed.map(|it| it.wait + (arrived - it.arrived)).fold(longest.unwrap_or_default(), Span::min)
     }
 }
 
 /// The SSRC, the sequence number and the timestamp of an RTP packet.
-fn header(packet: &[u8]) -> Option<(u32, u16, u32)> {
+pub fn header(packet: &[u8]) -> Option<(u32, u16, u32)> {
     let &[128..=191, 0..192 | 224.., s0, s1, t0, t1, t2, t3, a, b, c, d, ..] = packet else { return None };
     Some((
         u32::from_be_bytes([a, b, c, d]),
@@ -193,17 +205,26 @@ fn header(packet: &[u8]) -> Option<(u32, u16, u32)> {
 }
 
 impl Stream {
+    /// Whether a packet is ahead of its newest by one count, and behind it by the other. Its timestamp then does not say
+    /// when it was sent. So it is with a B-frame, a retransmission under a new number, and after a step back.
+    fn is_mixed(&self, sequence: u16, timestamp: u32) -> bool {
+        let step = sequence.wrapping_sub(self.sequence).cast_signed();
+        let ticks = timestamp.wrapping_sub(self.timestamp).cast_signed();
+        (step > 0 && ticks < 0) || (step < 0 && ticks > 0)
+    }
+
     /// Whether it must begin anew, since its packets are ahead by one count and behind by the other, so that none is
     /// timed. Its numbers may have wrapped while it was elsewhere, or its timestamps have stepped back.
     fn is_out_of_step(&self, arrived: Instant, sequence: u16, timestamp: u32) -> bool {
-        let step = sequence.wrapping_sub(self.sequence).cast_signed();
         let ticks = timestamp.wrapping_sub(self.timestamp).cast_signed();
-        let is_mixed = (step > 0 && ticks < 0) || (step < 0 && ticks > 0);
         // Video that is not sent in the order of its frames is so too, but not by as much.
         let khz = self.rate().unwrap_or(VIDEO_KHZ);
         let far = if khz < VIDEO_KHZ { RESTART } else { OLDEST_RESENT };
         let is_far = Span(u64::from(ticks.unsigned_abs()) * 1_000 / khz) >= far;
-        is_mixed && is_far && self.behind_since.is_none() && arrived >= self.arrived + PAUSE
+        self.is_mixed(sequence, timestamp)
+            && is_far
+            && self.behind_since.is_none()
+            && arrived >= self.arrived + PAUSE
     }
 
     fn step(
@@ -215,7 +236,7 @@ impl Stream {
         longest: Option<Span>,
     ) {
         let step = sequence.wrapping_sub(self.sequence).cast_signed();
-        // A retransmission has an old timestamp under a new number.
+        // An overtaken packet is dated by its lag.
         let Ok(ticks) = u64::try_from(timestamp.wrapping_sub(self.timestamp).cast_signed()) else { return };
         if step <= 0 {
             return;
@@ -251,7 +272,7 @@ impl Stream {
         for (rate, wait) in RATES_KHZ.into_iter().zip(&mut self.waits) {
             *wait = at_most(at_most(*wait, before) + interval - sending(rate), after);
             if Some(rate) == khz {
-                self.wait = *wait;
+                (self.wait, self.shown) = (*wait, (self.shown + interval - sending(rate)).min(*wait));
             }
         }
     }
@@ -356,19 +377,38 @@ mod tests {
     }
 
     #[test]
-    fn slow_video_that_is_not_in_the_order_of_its_frames_has_not_waited() {
-        let mut uplink = Uplink::default();
-        for n in 0..50_u16 {
-            let frame = u32::from(n) + if n % 8 == 0 { 8 } else { 0 };
+    fn a_b_frame_has_waited_since_the_last_echo_or_the_last_frame_that_was_dated() {
+        // Five frames a second. Every eighth is sent ahead of the seven before it.
+        let wait = |uplink: &mut Uplink, n: u16, stall_ms: u64, since_echo_ms: u64| {
+            let frame = u32::from(n) + if n.is_multiple_of(8) { 8 } else { 0 };
             let packet =
                 [&[0x80, 96][..], &n.to_be_bytes(), &(frame * 18_000).to_be_bytes(), &[0; 4]].concat();
-            let longest = Span::from_millis(u64::from(n) * 200);
-            assert_eq!(
-                uplink.wait(Instant(longest.0), &packet, true, Some(longest)),
-                Span::ZERO,
-                "frame {n}"
+            let arrived = Instant((u64::from(n) * 200 + stall_ms) * 1_000);
+            uplink.wait(arrived, &packet, true, Some(Span::from_millis(since_echo_ms))).0 / 1_000
+        };
+        let mut uplink = Uplink::default();
+        (0..16).for_each(|n| _ = wait(&mut uplink, n, 0, 0));
+        let waits = [(16, 0, 2_000), (17, 0, 2_200), (18, 0, 200), (19, 1_500, 1_700), (24, 500, 1_700)];
+        let waits = waits.map(|(n, stall_ms, since_echo_ms)| wait(&mut uplink, n, stall_ms, since_echo_ms));
+        assert_eq!(waits, [0, 200, 200, 1_700, 500]);
+    }
+
+    /// The stream begins while echoes take a second too long, which may be on their way down. Then its uplink stops.
+    #[test]
+    fn only_a_wait_that_audio_has_shown_is_known_to_be_on_the_uplink() {
+        let (mut uplink, second) = (Uplink::default(), Span::from_secs(1));
+        let waits = [(0_u16, 0), (1, 20), (2, 340)].map(|(n, ms)| {
+            let counts = [&n.to_be_bytes()[..], &(u32::from(n) * 960).to_be_bytes()].concat();
+            uplink.wait(
+                Instant(ms * 1_000),
+                &[&[0x80, 96][..], &counts, &[0; 4]].concat(),
+                false,
+                Some(second),
             );
-        }
+            uplink.on_echo(second, Span::ZERO, Span::ZERO);
+            uplink.wait_of_echo(Instant(ms * 1_000)).0 / 1_000
+        });
+        assert_eq!(waits, [0, 0, 300]);
     }
 
     fn step_back(packets: u16) {
@@ -422,7 +462,7 @@ mod tests {
             let packet =
                 [&[0x80, 96][..], &sequence.to_be_bytes(), &(frame * 960).to_be_bytes(), &[0; 4]].concat();
             assert_eq!(uplink.wait(Instant(u64::from(frame) * 20_000), &packet, false, Some(queue)), queue);
-            uplink.on_echo(queue, Span::ZERO);
+            uplink.on_echo(queue, Span::ZERO, Span::ZERO);
         }
     }
 
@@ -434,7 +474,7 @@ mod tests {
             wait_ms(uplink, u64::from(n) * 20 + queue, n, u32::from(n) * 960, false)
         };
         assert_eq!([(0, 0), (1, 0), (2, 1_000)].map(|(n, queue)| wait(&mut uplink, n, queue)), [0, 0, 1_000]);
-        uplink.on_echo(Span::ZERO, Span::ZERO);
+        uplink.on_echo(Span::ZERO, Span::ZERO, Span::ZERO);
         assert_eq!(wait(&mut uplink, 500, 900), 900);
     }
 
@@ -446,7 +486,7 @@ mod tests {
             wait_ms(uplink, u64::from(n) * 20 + queue, n, u32::from(n) * 960, false)
         };
         assert_eq!([0, 1].map(|n| wait(&mut uplink, n, 1_000)), [0, 0]);
-        uplink.on_echo(Span::ZERO, Span::from_secs(1));
+        uplink.on_echo(Span::ZERO, Span::from_secs(1), Span::ZERO);
         assert_eq!(wait(&mut uplink, 500, 700), 700);
     }
 
@@ -457,9 +497,11 @@ mod tests {
             wait_ms(uplink, u64::from(n) * 20 + queue, n, u32::from(n) * 960, false)
         };
         assert_eq!([(0, 0), (1, 0), (2, 900)].map(|(n, queue)| wait(&mut uplink, n, queue)), [0, 0, 900]);
-        [900, 0].into_iter().for_each(|queue| uplink.on_echo(Span::from_millis(queue), Span::ZERO));
+        [900, 0]
+            .into_iter()
+            .for_each(|queue| uplink.on_echo(Span::from_millis(queue), Span::ZERO, Span::ZERO));
         assert_eq!(wait(&mut uplink, 3, 900), 900);
-        uplink.on_echo(Span::ZERO, Span::ZERO);
+        uplink.on_echo(Span::ZERO, Span::ZERO, Span::ZERO);
         assert_eq!(wait(&mut uplink, 4, 900), 0);
     }
 

@@ -69,7 +69,13 @@ fn nothing_is_late_through_a_relay_that_first_met_its_sender_in_a_queue() {
 
 /// A former edge gets the slow packets and quick echoes, as it would from a sender whose timestamps had stood still.
 #[test]
-#[should_panic(expected = "a packet came late")]
-fn known_issue_echoes_overtake_media_on_its_way_to_a_former_edge() {
+fn nothing_is_late_when_echoes_overtake_media_on_its_way_to_a_former_edge() {
     (0..12).for_each(|seed| Story::play(seed, Span::from_secs(1)));
+}
+
+/// About one seed in twenty shows it.
+#[test]
+#[should_panic(expected = "a packet came late")]
+fn known_issue_overtaken_media_can_still_be_late_around_a_change_of_edge() {
+    (100..160).for_each(|seed| Story::play(seed, Span::from_secs(1)));
 }

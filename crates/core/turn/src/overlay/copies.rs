@@ -1,9 +1,9 @@
 //! Drops the copies of an RTP or DTLS packet that its sender's own uplink has made.
 //!
-//! A copy has the very bytes of a packet that is sent again because its receiver lost it. But the receiver must ask for
-//! that, in RTCP. So a client is handed a packet again only if it may have asked since it was last handed it.
+//! A packet that is sent again after a NACK is dropped too, if it has the very same bytes and its receiver has been handed
+//! it once: the server can't tell it from a copy. Browsers resend video on a stream of its own (RFC 4588), which passes.
 //!
-//! DTLS numbers every record anew, even one that it resends (RFC 6347, section 4.1). So a repeat of those is always a copy.
+//! DTLS numbers every record anew, even one that it resends (RFC 6347, section 4.1).
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -15,76 +15,46 @@ use wire::{Instant, Span};
 const MEMORY: Span = Span::from_secs(1);
 const MOST_PACKETS: usize = 512;
 
-/// Reports are at most 7.5 s apart (RFC 3550). After a longer silence the client may be sending them another way.
-const REPORTING: Span = Span::from_secs(8);
-
 struct Handed {
     at: Instant,
-    ssrc: [u8; 4],
-    sequence: u16,
     hash: u64,
-    /// The client may have asked for it since.
-    is_wanted: bool,
+    /// Its SSRC and sequence number, if it looks like RTP.
+    position: Option<([u8; 4], u16)>,
 }
 
 /// What one client has lately been handed from one peer.
 #[derive(Default)]
 pub struct Copies {
     handed: VecDeque<Handed>,
-    reports_until: Instant,
-    /// The hashes of its packets of DTLS.
-    records: VecDeque<(Instant, u64)>,
 }
 
 impl Copies {
-    /// Takes a packet from the client. SRTP hides what RTCP asks for, so any may ask for anything.
-    pub fn on_sent(&mut self, now: Instant, packet: &[u8]) {
-        if matches!(packet, [128..=191, 192..=223, ..]) {
-            self.handed.iter_mut().for_each(|it| it.is_wanted = true);
-            self.reports_until = now + REPORTING;
-        }
-    }
-
     /// Whether a `packet` for the client is a copy. If not, it counts as handed over.
     pub fn is_copy(&mut self, now: Instant, packet: &[u8]) -> bool {
-        if is_dtls_data(packet) {
-            return self.is_repeated_record(now, packet);
-        }
-        let &[128..=191, 0..192 | 224.., s0, s1, _, _, _, _, a, b, c, d, ..] = packet else { return false };
-        let (ssrc, sequence) = ([a, b, c, d], u16::from_be_bytes([s0, s1]));
+        let position = match *packet {
+            [128..=191, 0..192 | 224.., s0, s1, _, _, _, _, a, b, c, d, ..] => {
+                Some(([a, b, c, d], u16::from_be_bytes([s0, s1])))
+            }
+            _ if is_dtls_data(packet) => None,
+            _ => return false,
+        };
+        while self.handed.pop_front_if(|it| now > it.at + MEMORY).is_some() {}
         let hash = FxBuildHasher.hash_one(packet);
-        while self.handed.front().is_some_and(|it| now > it.at + MEMORY) {
-            self.handed.pop_front();
-        }
-        let stream = self.handed.iter().filter(|it| it.ssrc == ssrc);
-        let is_repeat = stream.clone().any(|it| !it.is_wanted && (it.sequence, it.hash) == (sequence, hash));
-        // Other data may look like RTP, and be repeated on purpose. RTP counts up by one (RFC 3550, A.1).
-        let mut steps = stream.clone().zip(stream.skip(1));
-        if is_repeat && steps.any(|(last, next)| next.sequence == last.sequence.wrapping_add(1)) {
+        if self.handed.iter().any(|it| it.hash == hash) && position.is_none_or(|it| self.counts_up(it.0)) {
             return true;
-        }
-        // If its requests can't be seen here, it may ask for any packet that another has followed.
-        if now >= self.reports_until {
-            self.handed.iter_mut().for_each(|it| it.is_wanted |= it.ssrc == ssrc);
         }
         if self.handed.len() == MOST_PACKETS {
             self.handed.pop_front();
         }
-        self.handed.push_back(Handed { at: now, ssrc, sequence, hash, is_wanted: false });
+        self.handed.push_back(Handed { at: now, hash, position });
         false
     }
 
-    fn is_repeated_record(&mut self, now: Instant, packet: &[u8]) -> bool {
-        while self.records.pop_front_if(|it| now > it.0 + MEMORY).is_some() {}
-        let hash = FxBuildHasher.hash_one(packet);
-        if self.records.iter().any(|it| it.1 == hash) {
-            return true;
-        }
-        if self.records.len() == MOST_PACKETS {
-            self.records.pop_front();
-        }
-        self.records.push_back((now, hash));
-        false
+    /// Whether a stream's numbers go up by one, as RTP's do (RFC 3550, A.1). Other data may look like RTP, and be repeated
+    /// on purpose.
+    fn counts_up(&self, ssrc: [u8; 4]) -> bool {
+        let stream = self.handed.iter().filter_map(|it| it.position).filter(|it| it.0 == ssrc);
+        stream.clone().zip(stream.skip(1)).any(|(last, next)| next.1 == last.1.wrapping_add(1))
     }
 }
 

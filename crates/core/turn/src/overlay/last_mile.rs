@@ -22,13 +22,6 @@ const INTERVALS: (Span, Span) = (Span::from_millis(80), Span::from_secs(2));
 /// A client that has answered none of so many is left alone.
 const MOST_UNANSWERED: u8 = 12;
 
-/// A queue holds echoes and packets in order. So if packets follow so many challenges and no echo does, the client has
-/// stopped answering.
-const MOST_IGNORED: u8 = 25;
-
-/// After so many, a stream that began meanwhile is no longer taken for as old as the last echo.
-const GIVEN_UP: u8 = 125;
-
 pub struct LastMile {
     /// The RTT that is counted in every age anyway.
     counted: Span,
@@ -42,14 +35,14 @@ pub struct LastMile {
     /// The latest RTTs, newest first, and the least of all.
     round_trips: [Option<Span>; 3],
     shortest: Option<Span>,
+    /// The latest RTTs without their waits on the uplink.
+    ways_down: [Option<Span>; 3],
     /// When the latest challenge that has been answered was sent.
     echoed: Option<Instant>,
     /// This call has had a packet that is neither STUN, DTLS nor RTP.
     has_own_format: bool,
     /// When the latest challenge that has been answered since then was sent.
     answered: Option<Instant>,
-    /// How many challenges a packet has followed since the last echo, and when the last of them was sent.
-    ignored: (u8, Instant),
     confirmed: Uplink,
     unconfirmed: uplink::Uplink,
 }
@@ -68,10 +61,10 @@ impl LastMile {
             challenges,
             round_trips,
             shortest,
+            ways_down: round_trips,
             echoed: None,
             has_own_format: false,
             answered: None,
-            ignored: Default::default(),
             confirmed,
             unconfirmed,
         }
@@ -90,11 +83,12 @@ impl LastMile {
         self.round_trips[0] = Some(round_trip);
         let least = self.shortest.unwrap_or(round_trip);
         self.shortest = Some(least.min(round_trip));
-        self.confirmed.on_echo(round_trip, least);
+        self.confirmed.on_echo(round_trip, least, Span::ZERO);
+        self.ways_down.rotate_right(1);
+        self.ways_down[0] = Some(round_trip - self.confirmed.wait_of_echo(dated).min(round_trip - least));
         let sent = Some(dated + self.counted - round_trip);
         self.echoed = self.echoed.max(sent);
         self.answered = self.answered.max(sent.filter(|_| self.has_own_format));
-        self.ignored.0 = 0;
         true
     }
 
@@ -114,13 +108,6 @@ impl LastMile {
         let is_due = now >= self.challenges.1 + if is_urgent { INTERVALS.0 } else { INTERVALS.1 };
         self.has_own_format |= matches!(packet, [64..=127 | 192..=255, ..]);
         let challenge = (is_due && self.is_willing() && is_data(packet)).then(|| self.challenge(now));
-        if self.ignored.1 != self.challenges.1 {
-            self.ignored = (self.ignored.0.saturating_add(1), self.challenges.1);
-        }
-        self.answered.take_if(|_| self.ignored.0 >= MOST_IGNORED);
-        if self.ignored.0 >= GIVEN_UP {
-            self.confirmed.assume_no_queue();
-        }
         let measured = |shortest: Span| self.excess().max(shortest + wait - self.counted);
         let since_echo = self.answered.map_or(Span::ZERO, |sent| dated - sent);
         ((self.shortest.map_or(unconfirmed + self.excess(), measured) + lag).max(since_echo), challenge)
@@ -159,11 +146,17 @@ impl LastMile {
     }
 
     /// By how much the RTT is above what is counted anyway. It is the least of three, so that one stall is not taken for it.
-    pub fn excess(&self) -> Span {
+    fn excess(&self) -> Span {
         if self.shortest.is_none() && !self.is_willing() {
             return self.by_nonce - self.counted;
         }
         self.round_trips.into_iter().min().flatten().unwrap_or_default() - self.counted
+    }
+
+    /// The same for a packet to the client, which a queue on the uplink does not delay.
+    pub fn downlink_excess(&self) -> Span {
+        let way_down = self.ways_down.into_iter().min().flatten();
+        way_down.map_or(self.excess(), |it| self.excess().min(it - self.counted))
     }
 
     pub fn has_answered(&self) -> bool {

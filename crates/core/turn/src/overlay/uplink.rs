@@ -51,6 +51,9 @@ const MOST_LAG: Span = Span::from_secs(5);
 /// One pause adds no more than this to that lag, since the sender may have been muted, or its uplink stopped.
 const MOST_LAG_AT_ONCE: Span = Span::from_secs(3);
 
+/// Frames that are sent out of order (B-frames) are no further behind than this. More is a step back of the timestamps.
+const MOST_REORDERING: Span = Span::from_secs(1);
+
 /// A stream that has been silent for this long gives way to another.
 const ENDED: Span = Span::from_secs(5);
 
@@ -71,6 +74,11 @@ struct Video {
     lag: Span,
     /// The SSRC and timestamp of the latest, and when it arrived.
     latest: Option<(u32, u32, Instant)>,
+    /// How far the latest timestamp is behind the highest, and the furthest that any has been.
+    behind: Span,
+    reordering: Span,
+    /// The stop with which its wait began.
+    stop: Span,
     wait: Span,
     /// The wait when it began or last fell, and when that was.
     mark: (Span, Instant),
@@ -180,13 +188,19 @@ impl Uplink {
             video.on_packet(arrived, ssrc, timestamp, stop);
         }
         if is_audio || is_of_audio {
-            audio.on_packet(arrived, ssrc, u16::from_be_bytes([s0, s1]), timestamp, Rate::of(packet));
+            audio.on_packet(arrived, ssrc, u16::from_be_bytes([s0, s1]), timestamp, Rate::of(packet), stop);
         }
-        audio.wait.max(audio.standing).max(video.wait)
+        audio.wait.max(audio.standing).max(video.longest_wait())
     }
 }
 
 impl Video {
+    /// A frame that is sent ahead of others seems to have waited less than it has: by their number, and one more.
+    fn longest_wait(&self) -> Span {
+        let error = if self.wait > Span::ZERO { self.reordering * 2 } else { Span::ZERO };
+        self.wait.max((self.wait + error).min(self.stop))
+    }
+
     /// No packet of any stream has come for the length of `stop`.
     fn on_packet(&mut self, arrived: Instant, ssrc: u32, timestamp: u32, stop: Span) {
         let latest = self.latest.filter(|it| it.0 == ssrc);
@@ -196,13 +210,16 @@ impl Video {
         let Some((_, last_timestamp, last_arrived)) = latest else { return };
         let sending = i64::from(timestamp.wrapping_sub(last_timestamp).cast_signed()) * 1_000 / VIDEO_KHZ;
         let wait = Span((self.wait + (arrived - last_arrived)).0.saturating_add_signed(-sending));
+        let behind = Span(self.behind.0.saturating_add_signed(-sending));
+        self.behind = if behind <= MOST_REORDERING { behind } else { Span::ZERO };
+        self.reordering = self.reordering.max(self.behind);
         self.has_clock |= timestamp != last_timestamp;
         let keeps_time = self.has_clock && self.lag < MOST_LAG;
         self.lag = (self.lag + (arrived - last_arrived) - Span(sending.max(0) as u64) * 4 / 3)
             .min(self.lag + MOST_LAG_AT_ONCE)
             .min(MOST_LAG + Span::from_secs(1));
         if stop >= PATIENCE && keeps_time {
-            (self.wait, self.mark) = (wait.min(stop), (wait.min(stop), arrived));
+            (self.wait, self.mark, self.stop) = (wait.min(stop), (wait.min(stop), arrived), stop);
         } else if self.wait > Span::ZERO {
             self.wait = wait;
         }
@@ -218,7 +235,16 @@ impl Audio {
         !self.is_sparse && self.rate.shortest.is_some_and(|ticks| ticks > *AUDIO_TICKS.end())
     }
 
-    fn on_packet(&mut self, arrived: Instant, ssrc: u32, sequence: u16, timestamp: u32, rate: Rate) {
+    /// No packet of any stream has come for the length of `stop`.
+    fn on_packet(
+        &mut self,
+        arrived: Instant,
+        ssrc: u32,
+        sequence: u16,
+        timestamp: u32,
+        rate: Rate,
+        stop: Span,
+    ) {
         let Some((_, last_sequence, last_timestamp, last_arrived)) = self.newest.filter(|it| it.0 == ssrc)
         else {
             // Padding and retransmissions of video are small too, and must not displace the audio.
@@ -238,6 +264,11 @@ impl Audio {
         // All the packets of a telephone's key have the timestamp of its first (RFC 4733), and audio may go on
         // between them. A key lasts for under 2^16 ticks.
         if last_timestamp.wrapping_sub(timestamp) < 1 << 16 && self.rate.guess.is_some() {
+            // Nothing dates this packet, so it has waited for all of a stop. The next one must not count that again.
+            if stop >= PATIENCE {
+                (self.wait, self.mark) = (self.wait + stop, (self.wait + stop, arrived));
+                self.newest = Some((ssrc, last_sequence, last_timestamp, last_arrived + stop));
+            }
             // If the audio's own timestamps have gone back, it is timed from there on.
             if timestamp != last_timestamp && rate.kind == self.rate.kind && self.rate.is_like_audio() {
                 self.newest = Some((ssrc, sequence, timestamp, arrived));

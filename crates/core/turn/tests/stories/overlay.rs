@@ -858,6 +858,26 @@ fn video_that_was_held_up_in_the_uplink_of_a_client_without_ice_is_not_delivered
     }
 }
 
+/// Every third frame is sent ahead of the two before it. The uplink stops for a second, at each place in that group.
+#[test]
+fn nor_is_video_with_b_frames() {
+    for first_held in 50..53_u16 {
+        let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+        let (began, sent_at) = (world.now, |n: u16| Span::from_millis(40) * u64::from(n));
+        for n in 0..100_u16 {
+            let due =
+                began + sent_at(if (first_held..first_held + 25).contains(&n) { first_held + 25 } else { n });
+            world.run(due - world.now);
+            let frame = u32::from(n) + if n.is_multiple_of(3) { 3 } else { 0 };
+            let parts = [&[0x80, 96][..], &n.to_be_bytes(), &(frame * 3_600).to_be_bytes(), &[1; 720]];
+            a.send_on_channel(&mut world, &parts.concat());
+        }
+        let heard = b.collect(&mut world);
+        let oldest = heard.iter().map(|it| it.at - (began + sent_at(it.payload[3].into()))).max();
+        assert!(heard.len() > 75 && oldest < Some(wire::LIFETIME), "{} heard, {oldest:?}", heard.len());
+    }
+}
+
 /// A pacer takes 600 ms over each frame, or the timestamps stand still for a second.
 #[test]
 fn video_of_such_a_client_is_not_dropped_for_its_own_pace() {
@@ -941,12 +961,16 @@ fn so_is_a_copy_that_others_have_overtaken() {
     assert_eq!(heard_between_reports([0, 1, 2, 2, 3, 4, 2, 3, 5, 1]), [1, 2, 3, 4, 5]);
 }
 
+/// It can't be told from a packet that is sent again because its receiver has asked.
 #[test]
-fn a_packet_comes_again_each_time_that_its_receiver_may_have_asked() {
-    let heard = heard_between_reports([0, 1, 2, 3, 4, 5, 0, 1, 1, 6, 7, 8, 0, 1]);
-    assert_eq!(heard, [1, 2, 3, 4, 5, 1, 6, 7, 8, 1]);
-    // Its RTCP goes another way.
-    assert_eq!(heard_between_reports([1, 2, 3, 4, 2, 5, 2]), [1, 2, 3, 4, 2, 5, 2]);
+fn so_is_a_copy_that_follows_its_receivers_rtcp() {
+    assert_eq!(heard_between_reports([0, 1, 2, 3, 4, 5, 0, 1, 6]), [1, 2, 3, 4, 5, 6]);
+    assert_eq!(heard_between_reports([1, 2, 3, 4, 2, 5, 2]), [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_packet_that_was_lost_before_the_server_may_be_sent_again() {
+    assert_eq!(heard_between_reports([1, 2, 4, 5, 0, 3, 6]), [1, 2, 4, 5, 3, 6]);
 }
 
 /// A check, a handshake, a format of the client's own, and data that only looks like RTP.
@@ -998,13 +1022,6 @@ fn a_copy_is_dropped_though_the_packet_before_it_was_lost() {
     assert_eq!(heard_between_reports([0, 1, 2, 4, 4, 6, 6]), [1, 2, 4, 6]);
 }
 
-/// These are the very packets of a receiver that has lost the first, and asks for it.
-#[test]
-#[should_panic(expected = "each packet comes once")]
-fn known_issue_a_copy_that_follows_its_receivers_rtcp_is_passed_on() {
-    assert_eq!(heard_between_reports([0, 1, 2, 3, 4, 5, 0, 1]), [1, 2, 3, 4, 5], "each packet comes once");
-}
-
 #[test]
 fn a_packet_that_thousands_have_overtaken_is_not_taken_for_new() {
     let heard = heard_between_reports((1..20).chain(21..4_200).chain([20]));
@@ -1045,22 +1062,68 @@ fn a_stop_still_counts_in_video_that_has_lagged() {
     assert_eq!(seen_of(1, [(50, 40), (1, 1_040), (1, 1_040), (14, 0)]), [50, 0, 0, 0]);
 }
 
-/// Its ICE agent answers for two seconds, and is then shut down. Its packets still come at once.
+/// Its echoes stop for 4 s, while its packets go on. So they would behind a long burst on its uplink.
 #[test]
-fn a_client_with_a_format_of_its_own_is_heard_after_it_has_stopped_answering() {
+fn a_client_with_a_format_of_its_own_is_not_heard_while_its_echoes_are_missing() {
     let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
     a.send_on_channel(&mut world, &[&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat());
-    for tick in 0..500_u16 {
-        a.send_on_channel(&mut world, &[200, (tick / 100) as u8]);
+    for tick in 0..400_u16 {
+        a.send_on_channel(&mut world, &[200, (tick / 50) as u8]);
         for (_, challenge) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
-            if tick < 100 {
+            if !(100..300).contains(&tick) {
                 a.send_on_channel(&mut world, &[&[1, 0x11, 0, 0], &challenge[8..24]].concat());
             }
         }
         world.run(Span::from_millis(20));
     }
     let heard = b.collect(&mut world);
-    assert_eq!([0, 3, 4].map(|run| heard.iter().filter(|it| it.payload == [200, run]).count()), [100; 3]);
+    let counts = [1, 3, 4, 5, 7].map(|run| heard.iter().filter(|it| it.payload == [200, run]).count());
+    assert_eq!(counts, [50, 0, 0, 0, 50]);
+}
+
+/// The uplink stops for a second. The first packets after that repeat the timestamp before them, or step back from it.
+#[test]
+fn a_packet_whose_timestamp_says_nothing_has_waited_for_the_whole_stop() {
+    for frames in [[49, 49, 52], [44, 45, 46]] {
+        let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+        for (sequence, frame) in (0_u16..).zip((0..50_u32).chain(frames)) {
+            world.run(Span::from_millis([20, 1_020, 0][usize::from(sequence.clamp(49, 51) - 49)]));
+            let parts = [&[0x80, 111][..], &sequence.to_be_bytes(), &(frame * 960).to_be_bytes(), &[1; 60]];
+            a.send_on_channel(&mut world, &parts.concat());
+        }
+        assert_eq!(b.collect(&mut world).len(), 50, "{frames:?}");
+    }
+}
+
+/// A queue grows to 600 ms and stands, on one way of a client's last mile. Its echoes are as slow in both cases.
+#[test]
+fn only_a_queue_on_its_downlink_keeps_packets_from_a_client_of_ice() {
+    let heard = [true, false].map(|is_on_uplink| {
+        let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+        a.send_on_channel(&mut world, &[&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat());
+        let (mut queue, mut heard) = (std::collections::VecDeque::new(), 0);
+        for n in 0..750_u16 {
+            let now = world.now;
+            let due = now + Span::from_millis(u64::from(n.clamp(50, 200) - 50) * 4);
+            b.send_on_channel(&mut world, &numbered(n));
+            match is_on_uplink {
+                true => queue.push_back((due, numbered(n))),
+                false => a.send_on_channel(&mut world, &numbered(n)),
+            }
+            for (_, message) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
+                match message[4] {
+                    0 => queue.push_back((due, [&[1, 0x11, 0, 0], &message[8..24]].concat())),
+                    _ => heard += usize::from(n >= 500),
+                }
+            }
+            while let Some((_, packet)) = queue.pop_front_if(|(due, _)| *due <= now) {
+                a.send_on_channel(&mut world, &packet);
+            }
+            world.run(Span::from_millis(20));
+        }
+        heard
+    });
+    assert_eq!(heard, [250, 0]);
 }
 
 /// Timestamps and sequence numbers wrap, in speech with silences, and in video that pauses with its clock running.
@@ -1282,29 +1345,6 @@ fn one_long_pause_does_not_hide_the_next_stop_of_an_uplink() {
         seen_of(1, [(50, 40), (1, 30_000), (25, 40), (1, 1_040), (14, 0)]);
     assert!(before == 50 && resumed > 20);
     assert!(first + late == 0, "a packet was delivered late");
-}
-
-/// It sends 200 packets at once, which its uplink takes 4 s to pass, and its echoes wait behind them. Until then the
-/// server gets just what it would from a client that has stopped answering.
-#[test]
-#[should_panic(expected = "a packet was delivered late")]
-fn known_issue_a_burst_holds_up_every_echo_for_two_seconds() {
-    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
-    a.send_on_channel(&mut world, &[&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat());
-    for tick in 0..300_u16 {
-        a.send_on_channel(&mut world, &[200, (tick / 50) as u8]);
-        for (_, challenge) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
-            if tick < 100 {
-                a.send_on_channel(&mut world, &[&[1, 0x11, 0, 0], &challenge[8..24]].concat());
-            }
-        }
-        world.run(Span::from_millis(20));
-    }
-    let heard = b.collect(&mut world);
-    let [before, late @ ..] =
-        [1, 3, 4, 5].map(|run| heard.iter().filter(|it| it.payload == [200, run]).count());
-    assert_eq!(before, 50);
-    assert!(late == [0; 3], "a packet was delivered late: {late:?}");
 }
 
 #[test]

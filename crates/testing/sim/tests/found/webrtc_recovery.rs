@@ -97,18 +97,22 @@ fn known_issue_video_outlives_an_uplink_that_its_own_sender_overfills() {
     recovers(include_str!("webrtc-narrow-uplink.toml"));
 }
 
+/// Echoes waited in the uplink's queue, and their whole RTT was counted against what the party was sent.
+#[test]
+fn a_queue_on_a_partys_uplink_does_not_silence_its_downlink() {
+    let report = run(include_str!("uplink-queue-silences-downlink.toml"));
+    assert!(figure(&report, "audio.return_share") >= 0.99, "{report}");
+    assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
+}
+
 /// The sibling that their edge preferred had not heard them yet, so they stayed, and overfilled it.
 #[test]
 fn new_calls_move_to_the_sibling_that_has_capacity_for_them() {
     for (place, report) in on_more_seeds(include_str!("webrtc-fills-a-small-relay.toml"), 20).enumerate() {
         assert!(place > 0 || figure(&report, "calls.admitted") == 39.0, "{report}");
-        let is_degraded = report.promises.admission == Verdict::Broken;
-        assert!(STILL_OVERFILLED.contains(&place) || !is_degraded, "an admitted call was degraded: {report}");
+        assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
     }
 }
-
-/// The seeds, about one in twelve, on which a call is degraded all the same.
-const STILL_OVERFILLED: [usize; 1] = [3];
 
 fn fits_small_relays(seed: usize) {
     let text = include_str!("webrtc-fills-a-small-relay.toml");
@@ -117,10 +121,11 @@ fn fits_small_relays(seed: usize) {
     assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
 }
 
+/// About one seed in twelve shows it.
 #[test]
 #[should_panic(expected = "an admitted call was degraded")]
 fn known_issue_video_stutters_among_small_relays_on_some_seeds() {
-    fits_small_relays(STILL_OVERFILLED[0]);
+    (21..=80).for_each(fits_small_relays);
 }
 
 #[test]

@@ -111,9 +111,10 @@ fn known_issue_a_browser_whose_only_relay_fails_is_taken_to_a_site_that_is_too_f
 #[test]
 fn a_long_link_whose_mtu_falls_is_not_taken_for_a_narrow_one() {
     always_recovers(include_str!("webrtc-mtu-falls.toml").rsplit_once("[[fault]]").unwrap().0);
-    // Half of these broke when it was. The next test has the seed between them.
-    let worlds = |seeds| reseeded(include_str!("webrtc-mtu-falls-2.toml"), seeds);
-    worlds(1..=9).chain(worlds(11..=12)).for_each(|text| recovers(&text));
+    // Half of these broke when it was. One in twelve still does, and any change of timing decides which.
+    let reports = reseeded(include_str!("webrtc-mtu-falls-2.toml"), 1..=48).map(|text| run(&text));
+    let broken = reports.filter(|it| it.promises.recovery != Verdict::Held).count();
+    assert!(broken <= 4, "media stopped for a second on {broken} seeds of 48");
 }
 
 /// About one seed in twelve shows it.

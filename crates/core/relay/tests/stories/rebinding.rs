@@ -1,0 +1,81 @@
+//! An edge follows a WebRTC party's audio to a new address, as after NAT rebinding. A stranger may guess that stream.
+
+use std::net::SocketAddr;
+
+use attack::{World, address};
+use emulation::Signer;
+use wire::{Span, VideoRate};
+
+use crate::webrtc::{call, edge_of, next_audio};
+use crate::{ms, three_sites};
+
+/// What the sender at the new address does besides going on with the party's audio.
+#[derive(Clone, Copy, Default)]
+struct Sender {
+    /// It first tries so many sequence numbers that are far off.
+    wrong_guesses: u16,
+    /// It has the party's credential, and checks every 2.5 s.
+    checks: bool,
+    /// It goes to whichever other relay has challenged it, once it has been sent nothing for a second.
+    roams: bool,
+}
+
+/// A party's socket closes, and its audio goes on from another for 40 s. Gives how long media came there.
+fn served_for(sender: Sender) -> Span {
+    let mut world = three_sites(100.0);
+    let (credentials, [party, other]) = call(&mut world, VideoRate::NONE);
+    let signer = Signer::new(credentials[0].ice.as_ref().unwrap(), 1);
+    let mut relays = vec![address(edge_of(&mut world, party))];
+    let mut audio = next_audio(&mut world, party);
+    let first = u16::from_be_bytes([audio[2] ^ 0x40, audio[3]]);
+    world.kill(party);
+    world.browser(other).is_judged = false;
+    world.run(ms(100));
+    let (moved, began, mut served) = (SocketAddr::new(party.ip(), 6_000), world.now, Span::ZERO);
+    let mut send = |world: &mut World, to, sequence: u16| {
+        audio[2..4].copy_from_slice(&first.wrapping_add(sequence).to_be_bytes());
+        world.inject(moved, to, &audio);
+    };
+    (1..=sender.wrong_guesses).for_each(|guess| send(&mut world, relays[0], guess * 1_000));
+    for tick in 1..2_000_u16 {
+        world.tap = Some(Vec::new());
+        if sender.roams && tick % 50 == 0 && world.now > began + served + ms(1_000) {
+            relays.rotate_left(1);
+        }
+        send(&mut world, relays[0], tick);
+        if sender.checks && tick % 125 == 0 {
+            world.inject(moved, relays[0], &signer.check(tick.into(), false));
+        }
+        world.run(ms(20));
+        for (from, _, datagram) in world.tap.take().unwrap().into_iter().filter(|it| it.1 == moved) {
+            relays.extend(Some(from).filter(|it| !relays.contains(it)));
+            match datagram[..2] {
+                [0, 1] => world.inject(moved, from, &[&[1, 0x11, 0, 0], &datagram[4..20]].concat()),
+                [128..=191, _] => served = world.now - began,
+                _ => {}
+            }
+        }
+    }
+    served
+}
+
+#[test]
+fn a_stream_is_not_followed_after_three_wrong_guesses() {
+    let served = [2, 3].map(|wrong_guesses| served_for(Sender { wrong_guesses, ..Sender::default() }));
+    assert!(served[0] > Span::ZERO && served[1] == Span::ZERO, "{served:?}");
+}
+
+#[test]
+fn an_address_from_which_no_check_comes_is_served_for_13_seconds_at_most_by_any_relay() {
+    for roams in [false, true] {
+        let served = served_for(Sender { roams, ..Sender::default() });
+        assert!((ms(9_000)..ms(13_000)).contains(&served), "{served:?}");
+    }
+}
+
+#[test]
+fn a_party_that_checks_from_its_new_address_stays_whatever_was_guessed() {
+    for wrong_guesses in [0, 3] {
+        assert!(served_for(Sender { wrong_guesses, checks: true, roams: false }) > ms(39_000));
+    }
+}
