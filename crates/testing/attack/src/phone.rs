@@ -24,7 +24,7 @@ pub struct Phone {
     pub is_refused: bool,
     /// The video that it was last told it may send. It takes no notice.
     pub allowed: VideoRate,
-    /// The answers to its requests for video.
+    /// The answers to its requests for video, and its refusal.
     pub answers: Vec<Event>,
     /// How many of its packets it was told were over its rate.
     pub over_rate: u64,
@@ -106,7 +106,10 @@ impl Phone {
             match event {
                 Event::Admitted(at) => (self.placement, self.next_frame) = (Some(at), now + FRAME),
                 Event::Route(at) => self.placement = Some(at),
-                Event::Refused(_) => self.is_refused = true,
+                Event::Refused(_) => {
+                    self.is_refused = true;
+                    self.answers.push(event);
+                }
                 Event::Rate(allowed) => self.allowed = allowed.video,
                 Event::VideoGranted(_) | Event::VideoRefused(_) => self.answers.push(event),
                 Event::OverRate { packets } => self.over_rate += u64::from(packets),

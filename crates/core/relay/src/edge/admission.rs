@@ -176,7 +176,11 @@ impl CallLeg {
             self.contact.changed(cx.now);
         }
         let Some(peer) = self.contact.peer else { return };
+        let is_compatible = self.is_compatible(cx);
         match (self.stage, peer.stage) {
+            (_, Stage::HungUp) => self.requests.abandon(cx),
+            _ if is_compatible.is_none() => {}
+            _ if is_compatible == Some(false) => self.refuse(cx, Reason::Incompatible),
             (_, Stage::Admitted(route)) if !self.is_returning() => {
                 self.admit(
                     cx,
@@ -184,7 +188,6 @@ impl CallLeg {
                 );
             }
             (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
-            (_, Stage::HungUp) => self.requests.abandon(cx),
             _ if self.bar.is_some() => {}
             _ if self.pass.leg.party == Party::B && !self.is_returning() || self.pass.is_stray => {}
             (Stage::EdgeFull, _) | (_, Stage::EdgeFull) => self.refuse_for_capacity(cx),

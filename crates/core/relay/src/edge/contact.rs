@@ -204,6 +204,8 @@ impl CallLeg {
     fn leg_state(&self, cx: &Context) -> LegState {
         let Contact { peer, version, is_known, .. } = self.contact;
         let (leg, acked_version) = (self.pass.leg, peer.map(|peer| peer.version));
+        let has_webrtc_peer = peer.is_some_and(|peer| peer.is_webrtc == Some(true));
+        let is_webrtc = Some(self.is_webrtc(cx)).filter(|&it| it || has_webrtc_peer);
         LegState {
             leg,
             location: self.location,
@@ -219,8 +221,24 @@ impl CallLeg {
             acked_version,
             wants_answer: !is_known,
             age_errors_ms: self.age_errors_ms(cx),
-            remote_increase: self.rates.remote_increase,
+            remote_increase: self.rates.remote_increase.or(is_webrtc.map(|_| Default::default())),
+            is_webrtc,
         }
+    }
+
+    /// Whether both parties are WebRTC clients, or neither is. `None` until the other edge has had its say.
+    pub fn is_compatible(&self, cx: &Context) -> Option<bool> {
+        let (Contact { peer, is_hearsay, is_known, .. }, own) = (&self.contact, self.is_webrtc(cx));
+        match peer.as_ref()?.is_webrtc {
+            Some(far) if far == own => Some(true),
+            // After hearsay, the other party may have joined again as the other kind of client.
+            Some(_) => (!is_hearsay).then_some(false),
+            None => (!own || *is_known).then_some(true),
+        }
+    }
+
+    fn is_webrtc(&self, cx: &Context) -> bool {
+        cx.webrtc.legs.contains_key(&self.id)
     }
 
     /// The sites at which to look for the other edge: both parties' homes, so that the later to join finds the other

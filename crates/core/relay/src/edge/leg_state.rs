@@ -32,9 +32,14 @@ pub(crate) struct LegState {
     /// What its last mile adds to the bound on a packet's age beyond that latency, in ms: from the party, and to it.
     #[serde(default)]
     pub age_errors_ms: (u16, u16),
-    /// Present only while an increase concerns a party that is away from home.
+    /// Empty unless an increase concerns a party that is away from home. Fields are known by their position, so it may
+    /// be left out only if the next is too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remote_increase: Option<RemoteIncrease>,
+    /// Whether the party is a stock WebRTC client. It is said only once either party is known to be one, and never by a
+    /// relay of an earlier version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_webrtc: Option<bool>,
 }
 
 /// A version that is further behind another is taken to be from another session, whose count began elsewhere.
@@ -119,6 +124,7 @@ mod tests {
             wants_answer: false,
             age_errors_ms: (0, 0),
             remote_increase: None,
+            is_webrtc: None,
         }
     }
 

@@ -13,11 +13,22 @@ fn an_empty_packet_for_a_webrtc_party_that_has_left_does_no_harm() {
     // Party B uses only its candidate at the neighbouring site, so what it is sent is shaped to that link's rate.
     let edge = a.edges[0].clone();
     let away = Credential { edges: vec![edge.clone()], ..b.clone() };
-    let browser = world.browse(&attack::with_ice(away));
-    let sender = attach(&mut world, edge.id, &a.token, None);
-    world.browser(browser).video_packets = 1;
+    // A call between the two kinds of client is refused. So party A keeps a ticket from before both became browsers.
+    let callers = [&a, &b].map(|it| attach(&mut world, edge.id, &it.token, None));
+    world.run(ms(1_000));
+    let ticket = world.rogue(callers[0]).ticket();
+    callers.into_iter().for_each(|it| world.kill(it));
+    let [former, browser] = [a.clone(), attack::with_ice(away)].map(|it| world.browse(&it));
+    (world.browser(browser).video_packets, world.browser(browser).is_judged) = (1, false);
     world.run(ms(5_000));
-    assert!(world.rogue(sender).ticket().is_some(), "the call is admitted");
+    world.kill(former);
+    let sender = attach(&mut world, edge.id, &a.token, ticket);
+    world.run(ms(200));
+    world.tap = Some(Vec::new());
+    world.rogue(sender).say(Kind::Video, &[0x80; 1_000]);
+    world.run(ms(50));
+    let is_heard = world.tap.take().unwrap().iter().any(|it| it.1 == browser && it.2.len() == 1_000);
+    assert!(is_heard, "the caller's video reaches the browser");
     world.kill(browser);
 
     // Party B begins a second session with its token, and holds back the datagram that would complete it.
