@@ -6,6 +6,7 @@
 //! - `rate_limit` bounds how often one address may connect
 //! - `socket` bounds what the kernel holds unsent
 //! - `tasks` bounds how many connections are held for unauthenticated clients
+//! - `unacknowledged` detects that a connection has stalled
 
 mod acceptor;
 mod arrival;
@@ -13,6 +14,7 @@ mod config;
 mod rate_limit;
 mod socket;
 mod tasks;
+mod unacknowledged;
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;

@@ -1,18 +1,20 @@
 //! A TCP socket with a short send queue (`TCP_NOTSENT_LOWAT`), so that media does not age in the kernel. Nor is a frame
-//! written once it has expired, wherever the thread is paused.
+//! written once it has expired, wherever the thread is paused, or while the connection is stalled.
 
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::arrival::Dating;
+use super::unacknowledged::Unacknowledged;
 use crate::clock::since_boot;
 use crate::udp::expiry;
 
@@ -26,6 +28,7 @@ const TLS_MARGIN: Duration = Duration::from_millis(25);
 pub(crate) struct Expiry {
     at: Arc<Mutex<Option<Duration>>>,
     is_tls: bool,
+    may_reset: Arc<AtomicBool>,
 }
 
 impl Expiry {
@@ -33,12 +36,37 @@ impl Expiry {
         Self { is_tls, ..Self::default() }
     }
 
+    /// Says whether the client connects again by itself, so that a reset may discard the frames that have expired.
+    pub fn allow_reset(&self, may_reset: bool) {
+        self.may_reset.store(may_reset, Relaxed);
+    }
+
+    /// Writes a `frame` to this connection's `stream`, unless it expires `at` a time before that can be done.
+    pub async fn write(
+        &self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        frame: &[u8],
+        at: Option<Duration>,
+    ) -> io::Result<()> {
+        // A flush waits out a stall. That must be over before TLS has numbered the frame.
+        stream.flush().await?;
+        if self.begin(at) {
+            stream.write_all(frame).await?;
+            stream.flush().await?;
+        }
+        Ok(())
+    }
+
     /// Sets it for the next frame, which must be written and flushed at once. Says whether that is in time.
-    pub fn begin(&self, at: Option<Duration>) -> bool {
+    fn begin(&self, at: Option<Duration>) -> bool {
         let margin = if self.is_tls { TLS_MARGIN } else { Duration::ZERO };
         let is_in_time = at.is_none_or(|at| since_boot() + margin < at);
         self.replace(at.filter(|_| is_in_time));
         is_in_time
+    }
+
+    fn is_set(&self) -> bool {
+        self.at.lock().expect("one thread uses it").is_some()
     }
 
     fn replace(&self, at: Option<Duration>) -> Option<Duration> {
@@ -49,36 +77,68 @@ impl Expiry {
 /// A stream that keeps to its limit on unsent bytes.
 /// Linux applies `TCP_NOTSENT_LOWAT` only when it starts a new buffer, and would add up to 64 KiB to the last one. So
 /// each write is marked as the end of a record (`MSG_EOR`), which makes it a buffer of its own.
-pub(super) struct Socket(TcpStream, Option<Dating>, Expiry);
+///
+/// A flush waits until no acknowledgement of media is overdue.
+pub(super) struct Socket {
+    stream: TcpStream,
+    dating: Option<Dating>,
+    expiry: Expiry,
+    unacknowledged: Unacknowledged,
+}
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
-        Self(stream, None, Expiry::default())
+        Self { stream, dating: None, expiry: Expiry::default(), unacknowledged: Unacknowledged::default() }
     }
 
     /// Moves the socket to the current runtime from the one that accepted it, and limits its send queue to
     /// `unsent_bytes`. From now on its input is dated, if there is a `dating`.
     pub fn move_here(&mut self, unsent_bytes: u32, dating: Option<Dating>, expiry: Expiry) -> io::Result<()> {
-        (self.1, self.2) = (dating, expiry);
-        self.0 = TcpStream::from_std(SockRef::from(&self.0).try_clone()?.into())?;
-        SockRef::from(&self.0).set_tcp_notsent_lowat(unsent_bytes).ok();
+        (self.dating, self.expiry) = (dating, expiry);
+        self.stream = TcpStream::from_std(SockRef::from(&self.stream).try_clone()?.into())?;
+        SockRef::from(&self.stream).set_tcp_notsent_lowat(unsent_bytes).ok();
         Ok(())
     }
 
-    /// Writes the start of a frame, unless it expires first. Then it counts as written, or over TLS is an error.
-    fn send_until(&self, bytes: &[u8], at: Duration) -> io::Result<usize> {
+    /// Writes the start of a frame. If it expires `at` some time and that comes first, nothing is written.
+    fn send(&self, bytes: &[u8], at: Option<Duration>) -> io::Result<Option<usize>> {
+        let Some(at) = at else { return SockRef::from(&self.stream).send_with_flags(bytes, FLAGS).map(Some) };
         // SAFETY: all zeros is a valid header.
         let (mut message, mut slice): (libc::msghdr, _) =
             (unsafe { std::mem::zeroed() }, IoSlice::new(bytes));
         (message.msg_iov, message.msg_iovlen) = ((&raw mut slice).cast(), 1);
         // SAFETY: the message points at `slice`, which is laid out as an `iovec`.
-        let outcome = unsafe { expiry::send(self.0.as_raw_fd(), &message, FLAGS, at) };
-        outcome.unwrap_or(if self.2.is_tls { Err(io::ErrorKind::TimedOut.into()) } else { Ok(bytes.len()) })
+        unsafe { expiry::send(self.stream.as_raw_fd(), &message, FLAGS, at) }.transpose()
+    }
+
+    /// The same, when there is room for it.
+    fn poll_send(&self, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<Option<usize>>> {
+        let is_blocked = |outcome: &io::Result<_>| {
+            outcome.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+        };
+        // A full socket must not cost a TLS connection, so there only the first try has an expiry.
+        if let Some(at) = self.expiry.is_tls.then(|| self.expiry.replace(None)).flatten() {
+            let outcome = self.send(bytes, Some(at));
+            if !is_blocked(&outcome) {
+                return Poll::Ready(outcome);
+            }
+        }
+        let send = || {
+            let at = self.expiry.replace(None);
+            self.send(bytes, at).inspect_err(|_| _ = self.expiry.replace(at))
+        };
+        loop {
+            ready!(self.stream.poll_write_ready(cx))?;
+            let outcome = self.stream.try_io(Interest::WRITABLE, send);
+            if !is_blocked(&outcome) {
+                return Poll::Ready(outcome);
+            }
+        }
     }
 }
 
 /// A bound on the connection's RTT, by the kernel's estimate and its variation (RFC 6298).
-fn round_trip(stream: &TcpStream) -> Duration {
+pub(super) fn round_trip(stream: &TcpStream) -> Duration {
     // SAFETY: it is all integers.
     let (mut info, mut len): (libc::tcp_info, _) =
         (unsafe { std::mem::zeroed() }, size_of::<libc::tcp_info>() as _);
@@ -99,8 +159,8 @@ fn round_trip(stream: &TcpStream) -> Duration {
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = into.filled().len();
-        let outcome = Pin::new(&mut self.0).poll_read(cx, into);
-        let Self(stream, dating, _) = &mut *self;
+        let outcome = Pin::new(&mut self.stream).poll_read(cx, into);
+        let Self { stream, dating, .. } = &mut *self;
         match dating {
             Some(dating) if outcome.is_pending() => dating.on_empty(),
             Some(dating) => dating.on_read(into.filled().len() - before, || round_trip(stream)),
@@ -111,43 +171,33 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let is_blocked = |outcome: &io::Result<_>| {
-            outcome.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
-        };
-        // A full socket must not cost a TLS connection, so there only the first try has an expiry.
-        if let Some(at) = self.2.is_tls.then(|| self.2.replace(None)).flatten() {
-            let outcome = self.send_until(bytes, at);
-            if !is_blocked(&outcome) {
-                return Poll::Ready(outcome);
+    /// A frame that has expired counts as written, or over TLS is an error.
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let is_media = self.expiry.is_set();
+        Poll::Ready(match ready!(self.poll_send(cx, bytes))? {
+            Some(written) => {
+                self.unacknowledged.on_write(written, is_media);
+                Ok(written)
             }
-        }
-        let send = || {
-            let at = self.2.replace(None);
-            let plainly = || SockRef::from(&self.0).send_with_flags(bytes, FLAGS);
-            at.map_or_else(plainly, |at| self.send_until(bytes, at)).inspect_err(|_| _ = self.2.replace(at))
-        };
-        loop {
-            ready!(self.0.poll_write_ready(cx))?;
-            let outcome = self.0.try_io(Interest::WRITABLE, send);
-            if !is_blocked(&outcome) {
-                return Poll::Ready(outcome);
-            }
-        }
+            None if self.expiry.is_tls => Err(io::ErrorKind::TimedOut.into()),
+            None => Ok(bytes.len()),
+        })
     }
 
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        let Self { stream, unacknowledged, expiry, .. } = &mut *self;
+        unacknowledged.poll_flowing(cx, stream, expiry.may_reset.load(Relaxed))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(cx)
+        Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use socket2::SockFilter;
+    use tokio::io::AsyncReadExt;
     use tokio::net::TcpListener;
 
     use super::*;
@@ -160,7 +210,8 @@ mod tests {
                 let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
                 let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
                 let expiry = Expiry::new(is_tls);
-                let mut socket = Socket(listener.accept().await.unwrap().0, None, expiry.clone());
+                let mut socket =
+                    Socket { expiry: expiry.clone(), ..Socket::new(listener.accept().await.unwrap().0) };
                 let (soon, mut heard) = (TLS_MARGIN * 2, String::new());
                 assert!(expiry.begin(Some(since_boot() + soon * 1_000)));
                 socket.write_all(b"timely ").await.unwrap();
@@ -175,5 +226,50 @@ mod tests {
             })
         });
         assert_eq!(outcomes, ["timely next", "timely "]);
+    }
+
+    /// A frame is written as the client's host begins to drop all that comes for it. Gives the two ends.
+    async fn stalled(expiry: &Expiry) -> (TcpStream, Socket) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut socket = Socket { expiry: expiry.clone(), ..Socket::new(listener.accept().await.unwrap().0) };
+        let drop_all = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+        SockRef::from(&client).attach_filter(&[drop_all]).unwrap();
+        assert!(expiry.begin(Some(since_boot() + Duration::from_secs(60))));
+        socket.write_all(b"first ").await.unwrap();
+        tokio::time::sleep(wire::LIFETIME.into()).await;
+        (client, socket)
+    }
+
+    #[tokio::test]
+    async fn no_frame_is_written_behind_one_whose_acknowledgement_is_overdue() {
+        let (expiry, lifetime) = (Expiry::new(false), Duration::from(wire::LIFETIME));
+        let (mut client, mut socket) = stalled(&expiry).await;
+        let end_of_stall = async {
+            tokio::time::sleep(lifetime * 2).await;
+            SockRef::from(&client).detach_filter()
+        };
+        let second = expiry.write(&mut socket, b"late ", Some(since_boot() + lifetime));
+        tokio::try_join!(second, end_of_stall).unwrap();
+        expiry.write(&mut socket, b"next", None).await.unwrap();
+
+        drop(socket);
+        let mut heard = String::new();
+        client.read_to_string(&mut heard).await.unwrap();
+        assert_eq!(heard, "first next");
+    }
+
+    #[tokio::test]
+    async fn a_reset_discards_that_one_too() {
+        let expiry = Expiry::new(false);
+        expiry.allow_reset(true);
+        let (mut client, mut socket) = stalled(&expiry).await;
+        expiry.write(&mut socket, b"next", None).await.unwrap_err();
+
+        drop(socket);
+        SockRef::from(&client).detach_filter().unwrap();
+        client.write_all(b"anyone there?").await.ok();
+        let outcome = client.read(&mut [0; 16]).await;
+        assert!(!matches!(outcome, Ok(1..)), "{outcome:?}");
     }
 }

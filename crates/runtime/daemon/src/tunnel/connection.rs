@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 use wire::framing::{Deframer, SendQueue, read_preface};
@@ -69,6 +69,7 @@ impl Connection {
         let first = reader.next().await?;
         let preface = read_preface(&first);
         let call = preface.or_else(|| ice::call_of_check(&first)).ok_or(io::ErrorKind::InvalidData)?;
+        self.expiry.allow_reset(ice::is_check_of_libwebrtc(&first));
         let lane = &self.shared.lanes[usize::from(call.lane(self.shared.lanes.len() as u8))];
         let (output, is_dismissed) = lane.open(self.address, (call, self.is_proven.clone())).await;
         match preface {
@@ -106,10 +107,7 @@ impl Connection {
             }
             if let Some((frame, expires)) = queue.pop_with_expiry(self.shared.clock.now()) {
                 let expires = (expires != Instant::NEVER).then(|| self.shared.clock.since_boot_at(expires));
-                if self.expiry.begin(expires) {
-                    stream.write_all(&frame).await?;
-                    stream.flush().await?;
-                }
+                self.expiry.write(&mut stream, &frame, expires).await?;
             } else {
                 self.enqueue(&mut queue, output.recv().await.ok_or(io::ErrorKind::BrokenPipe)?);
             }

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader};
 use tokio::sync::{mpsc, oneshot, watch};
 use turn::Client;
 use wire::Instant;
@@ -93,10 +93,8 @@ async fn converse(
     let (reader, mut writer) = tokio::io::split(stream);
     let write = async {
         while let Some((message, expires)) = to_write.recv().await {
-            if expiry.begin((expires != Instant::NEVER).then(|| clock.since_boot_at(expires))) {
-                writer.write_all(&message).await?;
-                writer.flush().await?;
-            }
+            let expires = (expires != Instant::NEVER).then(|| clock.since_boot_at(expires));
+            expiry.write(&mut writer, &message, expires).await?;
         }
         Ok(())
     };
