@@ -53,3 +53,73 @@ And a firewall that drops long packets dropped all video, halves too: inside one
 It is built (`1d18f0d`) and was taken out again. With both homes guessed wrong, it cut the median delay from 88 to 57 ms, which is what a right guess gives. But its pings shift the
 simulator's random draws, and the pinned world `late-for-waiting-in-a-bundle` then breaks promise 1. That world's path takes 393 ms, and it fails on about half of all seeds with or without
 the pings. We would neither choose a lucky build nor change the world, so the search waits until such a path has some margin.
+
+## The rules and figures at `61ee3f41`
+
+On TCP each datagram goes behind its length (RFC 4571), with or without TLS. A lane takes a connection for one more address,
+so the core knows nothing of TCP (`daemon/src/tunnel`). At each end short datagrams overtake long ones, and none waits over 200 ms for the socket.
+One thread carries all of a relay's connections: up to 8,192 clients, and 1,024 at which no party has a session yet.
+A call that has over 16 connections loses those that its parties have left.
+
+### The library
+
+It races the ways to an edge whenever that edge stops answering, much as Happy Eyeballs does (RFC 8305; `sdk/src/network/race.rs`).
+The session continues: to the edge, a change of way is a change of the caller's address.
+
+| when | it |
+|---|---|
+| at first | uses UDP, in the family that last worked, or else IPv6. With no route in one family it takes the other at once |
+| two datagrams have gone unanswered for 100 ms | pings the edge in both families, and takes the first that answers |
+| 250 ms later, if no other edge answers a ping either | also opens TLS; and after 250 ms more, in the other family too |
+| TLS is in use | pings over UDP every 2 s, and goes back at the first answer. After each further fall it waits twice as long, up to 64 s |
+
+TLS is there only to pass firewalls, so any certificate will do: the session inside proves who the edge is.
+
+### Which site
+
+A credential names edges at three sites: the home that the backend guessed, and two of its neighbours. With its first hellos, the library pings those at the guess, and one at each other site
+(`caller/attachment/nearest_site.rs`). If the guess answers within 5 ms of the quickest, nothing has waited. If another site is quicker three times
+in a row, the caller dials that one, and names it as its home in the hello. Edges then treat it as any caller of their own site.
+If the guess answers "busy", as in a surge, it stands, and a new caller dials no other site for 2.5 s.
+The two parties' edges still meet at the guessed homes, which both tokens name.
+
+| simulated calls from London to New York | median delay | set-up |
+|---|---|---|
+| right guesses | 57 ms | 190 ms |
+| guessed to be in Madrid and Chicago, without measuring | 88 ms | 271 ms |
+| the same, as it is | 57 ms | 321 ms |
+
+### A WebRTC party
+
+Its [candidates](../../../docs/use/webrtc.md#the-credential) list each edge over UDP and over TCP, in both families, and its own ICE tries them all.
+If it is left on a worse path, such as TCP, its edge draws it back as soon as a better one answers.
+
+### What was measured
+
+Real relays, with `meshline connect` or stock Chromium behind a firewall, in network namespaces on one busy machine. No delay was added, so allow for your own round trips:
+TLS takes three more of them than UDP. The cases are in [`tests/outside/networks`](../../../tests/outside/networks/README.md).
+
+| the library | |
+|---|---|
+| first audio, with both families or with either alone | 44 to 194 ms |
+| the same, when IPv6 is dropped silently | 308 to 393 ms |
+| the same, over TLS, when UDP is dropped; and when IPv6 is too | 573 to 728 ms; 841 to 859 ms |
+| gap when IPv6 is dropped in the call; when UDP is | 177 to 183 ms; 398 to 494 ms |
+| back on UDP when it is let through | within 2.1 to 4.3 s, with a gap of 75 ms at most |
+| gap when the edge is killed, over TLS | 61 to 88 ms |
+| the MTU falls to 1,200 (IPv4) or 1,280 (IPv6) in the call | no video lost, and a gap of 63 to 115 ms |
+| 1.5 Mbit/s of video into 1 Mbit/s, over TLS, up and down | 99% and 100% of the audio arrives |
+| datagrams a second from a party, while ringing; while both are muted | 1.95; 7.7 |
+
+| Chromium | first audio | gap when its edge is killed |
+|---|---|---|
+| no IPv4 | 0.4 s | 60 ms |
+| UDP is dropped | 0.6 to 1.3 s | 26 to 54 ms |
+| two interfaces, both families, 28 candidates, in a call over a minute old | 0.2 to 0.4 s | 38 to 83 ms, in 80 trials of 80 |
+
+### Limits
+
+- A caller whose UDP is blocked, or a WebRTC party, measures no sites and stays at the guess. So does one whose pings are lost: 6 to 11% on a simulated mobile network.
+- A caller can find only the sites that its credential names. It then knows just two relays at its home, or one, so its standby may be at another site.
+- Chromium gives a TCP candidate up for good when its relay restarts. With UDP blocked and the bare edit, a call survived eight restarts of its edge, and not the ninth.
+- Over TCP a loss holds up all that follows. The library knows no HTTP proxies, and Chromium's TCP has no TLS: a firewall that insists on that needs [TURN](../../../docs/use/turn.md).
