@@ -38,4 +38,11 @@ The way to end it is evidence from something that these stacks do answer, such a
 
 ## The sweep
 
-SWEEP
+These are 400 fresh seeds of `--realistic --webrtc`, from 73,000,000. The second build also has [the other](a-queue-on-the-uplink.md) [two](following-a-party-by-its-stream.md) changes for stock clients, and some to the trunks.
+
+| | seeds that broke promise 1 | 2 | 4 | usable, of the calls hit |
+|---|---|---|---|---|
+| `61ee3f41` | 50 | 0 | 27 | 47.5% |
+| with these changes | 47 | 0 | 31 | 48.2% |
+
+Six seeds fail anew and six no longer do, which is what any change of timing gives.
