@@ -68,12 +68,19 @@ pub struct Setting {
     /// Store control messages in redb even if etcd is installed
     #[arg(long)]
     redb: bool,
+    /// Give each lane of these sites or relays a core of its own, such as london,paris/0
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    pin: Vec<String>,
+    /// Run this `meshline` program as the relays [default: this one]
+    #[arg(long, value_name = "PROGRAM")]
+    relays: Option<PathBuf>,
 }
 
 impl Setting {
     fn load(&self, dir: PathBuf) -> anyhow::Result<(Scenario, Options)> {
         let store = if self.redb { Store::Redb } else { Store::best_installed() };
-        Ok((self.scenario.load()?, Options::new(dir, store)?))
+        let (pinned, relays) = (self.pin.clone(), self.relays.clone());
+        Ok((self.scenario.load()?, Options { pinned, relays, ..Options::new(dir, store)? }))
     }
 }
 

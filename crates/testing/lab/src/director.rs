@@ -92,6 +92,9 @@ impl Director {
             Action::Network(change) => self.world.network.apply(now, &change),
             Action::Relay(relay, act) => hosts.relay(relay).act(now - self.zero, act),
             Action::Clock(relay, seconds) => hosts.relay(relay).clock.set(seconds)?,
+            Action::Starve(relay, ration) => {
+                hosts.relay(relay).lanes.iter_mut().try_for_each(|lanes| lanes.starve(ration))?;
+            }
             Action::Store(..) if self.world.scenario.plain => {}
             Action::Store(node, act) => self.act_on_store(node, act),
             Action::Offline(legs, offline) => self.loadgens.set_offline(&legs, offline),

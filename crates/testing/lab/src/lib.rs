@@ -10,6 +10,7 @@
 //! [`run`] plays a scenario and gives its report. [`Lab`] keeps a world up. `docs/test/lab.md` tells the rest.
 
 mod addresses;
+mod cores;
 mod demo;
 mod director;
 mod hosts;
@@ -28,18 +29,23 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+pub use cores::{confine, usable_cores};
 pub use demo::Demo;
 pub use hosts::{forward, tether};
 pub use load::{Load, Shard, netem};
-pub use run::{Progress, run};
+pub use run::{LANES_FILE, Progress, run};
 pub use threads::Stop;
 pub use up::{Blow, Cluster, Handle, Lab, RelayEntry, Remote, StoreEntry};
 
 /// Where and with what a lab runs.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The `meshline` program, which is started for each relay and store node.
+    /// The `meshline` program, which starts each process and runs the store nodes.
     pub program: PathBuf,
+    /// Another `meshline` program, to run as the relays.
+    pub relays: Option<PathBuf>,
+    /// The sites and relays whose lanes each get a core to themselves.
+    pub pinned: Vec<String>,
     /// The folder for configurations, disks, logs and results.
     pub dir: PathBuf,
     /// What stores control messages.
@@ -51,7 +57,8 @@ pub struct Options {
 impl Options {
     /// A lab in `dir` whose relays are the program that is running now.
     pub fn new(dir: PathBuf, store: Store) -> std::io::Result<Self> {
-        Ok(Self { program: std::env::current_exe()?, dir, store, shared_addresses: None })
+        let program = std::env::current_exe()?;
+        Ok(Self { program, relays: None, pinned: Vec::new(), dir, store, shared_addresses: None })
     }
 }
 

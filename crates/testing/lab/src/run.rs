@@ -7,6 +7,7 @@ use scenario::Scenario;
 use wire::{Instant, Span};
 
 use crate::director::{Director, Mishap, wants_old_disk};
+use crate::hosts::Hosts;
 use crate::loadgen::Audience;
 use crate::net::Pace;
 use crate::world::World;
@@ -14,6 +15,9 @@ use crate::{Options, Stop, Store, time};
 
 /// How often the CPU time of the relays and stores is read.
 const SAMPLE: Span = Span::from_secs(1);
+
+/// The table of how busy each pinned lane was, in the lab's folder.
+pub const LANES_FILE: &str = "lanes.tsv";
 
 /// How far a run has come.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +51,7 @@ pub fn run(
         }
     }
     run.cpu.push((time::now(), director.machinery.hosts.cpu()));
+    let lanes = lanes_table(&director.machinery.hosts, zero);
     judge_pace(&mut run, "the emulated network", *world.network.switches_pace.lock());
     judge_pace(&mut run, "the load generator", director.loadgens.pace());
     while round(&mut director, &mut run, stop)? < end + COLLECTION && director.loadgens.parties() > 0 {}
@@ -54,9 +59,22 @@ pub fn run(
     let Director { loadgens, machinery, faults, .. } = director;
     let recordings = loadgens.finish().context("writing the callers' records")?;
     drop(machinery);
+    std::fs::write(world.options.dir.join(LANES_FILE), lanes).context("writing the lanes' table")?;
     run.faults = faults.records(|fault| world.network.sites().find_map(|site| site.fell_to(fault)));
     world.network.sites().for_each(|site| site.report(&mut run.network));
     Ok(check::conclude(&world.options.dir, &run, &recordings)?)
+}
+
+/// A line for each pinned lane and each quarter of a second since `zero`.
+fn lanes_table(hosts: &Hosts, zero: Instant) -> String {
+    let mut table = String::from("until_s\trelay\tlane\tbusy\twaiting\n");
+    for host in hosts.relays.values() {
+        for used in host.lanes.iter().flat_map(|lanes| &lanes.uses).filter(|used| used.until > zero) {
+            let (until, name) = ((used.until - zero).as_millis_f64() / 1e3, &host.name);
+            table += &format!("{until:.2}\t{name}\t{}\t{:.3}\t{:.3}\n", used.lane, used.busy, used.waiting);
+        }
+    }
+    table
 }
 
 fn round(director: &mut Director, run: &mut Run, stop: &Stop) -> Result<Instant> {
@@ -97,5 +115,12 @@ fn remarks(world: &World) -> Vec<String> {
         usize::from(sizing.lanes) * sizing.switches_per_lane,
         sizing.loadgens,
     );
-    vec![store.into(), addresses.into(), threads]
+    let pinned = world.cores.pinned.iter().map(|(&relay, cores)| {
+        format!(
+            "The lanes of {} had the cores {cores:?} to themselves.",
+            world.scenario.world.relay_name(relay)
+        )
+    });
+    let program = world.options.relays.iter().map(|program| format!("The relays ran {}.", program.display()));
+    [store.into(), addresses.into(), threads].into_iter().chain(pinned).chain(program).collect()
 }

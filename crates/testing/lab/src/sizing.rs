@@ -43,6 +43,24 @@ pub struct Sizing {
 }
 
 impl Sizing {
+    /// For a lab that has these `cores` to itself. A relay has one lane unless the scenario gives it more.
+    ///
+    /// When relays fail at peak load, callers' work can double. So they are spread over all the cores.
+    pub fn beside_pinned_relays(scenario: &Scenario, cores: usize) -> Self {
+        let world = &scenario.world;
+        let lanes = world.relays().filter_map(|relay| world.lanes(relay)).max().unwrap_or(1);
+        let total: f64 = scenario.groups.iter().map(|group| 2.0 * packets_each_way(group)).sum();
+        Self {
+            lanes,
+            switches_per_lane: threads(total, PER_SWITCH, cores.div_ceil(4)).div_ceil(lanes.into()),
+            loadgens: threads(total, PER_LOADGEN / 4.0, cores),
+            // Shared addresses would make each call cheaper for the relays that are being measured.
+            shared_addresses: false,
+            ..Self::of(scenario, cores)
+        }
+    }
+
+    /// For a lab that shares these `cores` with its relays.
     pub fn of(scenario: &Scenario, cores: usize) -> Self {
         let world = &scenario.world;
         let mut by_site = vec![0.0; world.sites.len()];
@@ -59,14 +77,15 @@ impl Sizing {
         let busiest_edge = busiest_edge.fold(0.0, f64::max);
 
         // Callers cost about as much as the relays that serve them, and the wires between far less.
-        let threads =
-            |load: f64, each: f64, most: usize| ((load / each).ceil() as usize).clamp(1, most.max(1));
         let as_transit = if total > MOST_UNSHARED { threads(total, PER_TRANSIT_LANE, cores / 4) } else { 1 };
         let lanes = threads(busiest_edge, PER_LANE, cores / 4).max(as_transit).min(MAX_LANES.into()) as u8;
         let lanes = world.relays().filter_map(|relay| world.lanes(relay)).max().unwrap_or(lanes);
         let has_last_miles = world.profiles.len() > 1;
-        let loadgens =
-            threads(total * if has_last_miles { LAST_MILE_COST } else { 1.0 }, PER_LOADGEN, cores * 9 / 16);
+        let loadgens = threads(
+            total * if has_last_miles { LAST_MILE_COST } else { 1.0 },
+            PER_LOADGEN,
+            (cores * 9).div_ceil(16),
+        );
         // A switch sleeps while it has nothing to carry, and one that falls behind makes every link look slow.
         let most_switches = (cores / 8).max(cores.min(8) / 2);
         let calls: usize = scenario.groups.iter().map(|group| group.count as usize).sum();
@@ -83,6 +102,10 @@ impl Sizing {
             memory: (calls * MEMORY_PER_CALL).min(cores * MEMORY_PER_CORE),
         }
     }
+}
+
+fn threads(load: f64, each: f64, most: usize) -> usize {
+    ((load / each).ceil() as usize).clamp(1, most.max(1))
 }
 
 fn packets_each_way(group: &Group) -> f64 {

@@ -14,6 +14,7 @@ use scenario::{CELL_NODES, Scenario};
 use wire::{CellId, Credential, RelayId, Secret, SiteId, Span, VideoRate};
 
 use crate::addresses::{Addresses, MAX_LANES, MAX_SITES, Service};
+use crate::cores::{Cores, confine, usable_cores};
 use crate::hosts::{Deployment, Hosts};
 use crate::net::{Network, Switch, Tunnels};
 use crate::sizing::Sizing;
@@ -31,6 +32,7 @@ pub struct World {
     /// With one entry in `stores` for each store node that really runs.
     pub scenario: Scenario,
     pub options: Options,
+    pub cores: Cores,
     pub sizing: Sizing,
     pub fleet: Fleet,
     pub turn_secret: Secret,
@@ -62,6 +64,7 @@ impl World {
         let (scenario, network) = (&world.scenario, &world.network);
 
         crate::memory::break_in(world.sizing.memory);
+        confine(&world.cores.shared).context("keeping the lab off the pinned relays' cores")?;
 
         let mut switches = Threads::new();
         for lane in (0..world.sizing.lanes).flat_map(|lane| vec![lane; world.sizing.switches_per_lane]) {
@@ -73,8 +76,9 @@ impl World {
         }
         let _tunnels = Tunnels::open(network).context("opening the emulator's ports for the stores")?;
         let (fleet, addresses, options) = (&world.fleet, &network.addresses, &world.options);
-        let turn_secret = &world.turn_secret;
-        let mut hosts = Hosts::start(&Deployment { scenario, fleet, addresses, options, turn_secret })?;
+        let (cores, turn_secret) = (&world.cores, &world.turn_secret);
+        let mut hosts =
+            Hosts::start(&Deployment { scenario, fleet, addresses, options, cores, turn_secret })?;
         world.await_readiness(&mut hosts, stop)?;
         Ok((Arc::new(world), Machinery { hosts, _tunnels, switches, _folder_lock }))
     }
@@ -104,7 +108,12 @@ impl World {
             options.store = Store::Redb;
         }
         let mut scenario = scenario.clone();
-        let mut sizing = Sizing::of(&scenario, std::thread::available_parallelism().map_or(1, usize::from));
+        let cores = Cores::share_out(&scenario.world, &options.pinned, &usable_cores()?)?;
+        let mut sizing = match cores.pinned.is_empty() {
+            // This heeds a container's quota too.
+            true => Sizing::of(&scenario, std::thread::available_parallelism().map_or(1, usize::from)),
+            false => Sizing::beside_pinned_relays(&scenario, cores.shared.len()),
+        };
         sizing.shared_addresses = options.shared_addresses.unwrap_or(sizing.shared_addresses);
         ensure!(sizing.lanes <= MAX_LANES, "the lab has room for {MAX_LANES} lanes: lower world.lanes");
         ensure!(
@@ -127,7 +136,7 @@ impl World {
             }
         }
         let network = Arc::new(Network::new(&scenario, addresses));
-        Ok(Self { scenario, options, sizing, fleet, turn_secret: root.derive(b"turn"), network })
+        Ok(Self { scenario, options, cores, sizing, fleet, turn_secret: root.derive(b"turn"), network })
     }
 
     fn is_ready(&self, relay: RelayId, hosts: &Hosts) -> bool {
@@ -170,5 +179,9 @@ fn claim_folder(options: &Options) -> Result<(Options, File)> {
         "another lab is running in {}: stop it, or use another folder",
         dir.display()
     );
-    Ok((Options { dir, program: std::path::absolute(&options.program)?, ..*options }, lock))
+    let program = std::path::absolute(&options.program)?;
+    let relays = options.relays.as_ref().map(|path| {
+        path.canonicalize().with_context(|| format!("finding the relays' program {}", path.display()))
+    });
+    Ok((Options { dir, program, relays: relays.transpose()?, ..options.clone() }, lock))
 }

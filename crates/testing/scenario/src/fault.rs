@@ -60,6 +60,7 @@ impl Action {
             Self::Relay(_, RelayHarm::Sever(_)) => "sever",
             Self::Relay(_, RelayHarm::Lossy(_)) => "lossy",
             Self::Relay(_, RelayHarm::Clock(_)) => "clock",
+            Self::Relay(_, RelayHarm::Starve(_)) => "starve",
             Self::Link(_, LinkHarm::Cut { .. }) | Self::CutRisk(_) => "cut",
             Self::Link(_, LinkHarm::Degrade(_)) => "degrade",
             Self::Link(_, LinkHarm::Congest(..)) => "congest",
@@ -106,6 +107,30 @@ pub enum RelayHarm {
     Clock(f64),
     /// It is cut off from other relays, but not from callers or stores.
     Sever(Severance),
+    /// Other work takes processor time from each of its lanes.
+    Starve(Ration),
+}
+
+/// The processor time that a starved lane is left with.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ration {
+    /// This share of its core.
+    CoreShare(f64),
+    /// This share of what it used just before.
+    LoadShare(f64),
+}
+
+impl Ration {
+    /// No lane is left less of its core than this.
+    pub const LEAST: f64 = 0.02;
+
+    /// The share of its core that is left to a lane that has been so `busy`.
+    pub fn left_to(self, busy: f64) -> f64 {
+        match self {
+            Self::CoreShare(share) => share,
+            Self::LoadShare(share) => (share * busy).clamp(Self::LEAST, 1.0),
+        }
+    }
 }
 
 /// Which of a relay's datagrams to and from other relays are lost.

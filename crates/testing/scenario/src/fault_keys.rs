@@ -32,6 +32,7 @@ const KINDS: &[(&str, &[&str], Read)] = &[
     ("isolate", &["target"], |keys| keys.on_relay(RelayHarm::Isolate)),
     ("sever", &["target", "from", "direction"], |keys| keys.on_relay(keys.sever()?)),
     ("lossy", &["target", "loss_percent"], |keys| keys.on_relay(keys.lossy()?)),
+    ("starve", &["target", "core_share", "load_share"], |keys| keys.on_relay(keys.starve()?)),
     ("clock", &["target", "offset_s"], |keys| keys.on_relay(keys.clock()?)),
     ("cut", &["target", "one_way"], |keys| keys.cut()),
     ("degrade", DEGRADE_KEYS, |keys| keys.on_link(keys.degrade()?)),
@@ -242,6 +243,19 @@ impl Keys<'_> {
     fn lossy(&self) -> Result<RelayHarm, Mistake> {
         let percent = *self.needed("loss_percent", &self.file.loss_percent)?;
         self.key.at("loss_percent").percent(percent).map(RelayHarm::Lossy)
+    }
+
+    fn starve(&self) -> Result<RelayHarm, Mistake> {
+        let within = |name, share, most| self.key.at(name).within(share, Ration::LEAST, most);
+        let ration = match (self.file.core_share, self.file.load_share) {
+            (Some(share), None) => Ration::CoreShare(within("core_share", share, 1.0)?),
+            (None, Some(share)) => Ration::LoadShare(within("load_share", share, 1e3)?),
+            _ => {
+                let problem = "a starved relay needs one share of processor time";
+                return Err(self.key.mistake(problem, "give `core_share` or `load_share`"));
+            }
+        };
+        Ok(RelayHarm::Starve(ration))
     }
 
     fn sever(&self) -> Result<RelayHarm, Mistake> {

@@ -154,6 +154,7 @@ pub struct Fault {
     pub mtu: Option<u16>,
     pub mbps: Option<f64>,
     pub load_share: Option<f64>,
+    pub core_share: Option<f64>,
     pub queue: Option<Discipline>,
     pub queue_ms: Option<f64>,
     pub sides: Option<Vec<Names>>,

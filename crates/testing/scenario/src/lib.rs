@@ -31,7 +31,7 @@ pub use city::City;
 pub use error::Error;
 pub use expect::{Comparison, Expectation, Wanted, report_keys};
 pub use fault::{
-    Action, CallerHarm, Capacity, Degradation, Disk, Fault, LinkHarm, LinkTarget, Peers, RelayHarm,
+    Action, CallerHarm, Capacity, Degradation, Disk, Fault, LinkHarm, LinkTarget, Peers, Ration, RelayHarm,
     RelayTarget, Severance, SiteTarget, StoreHarm, StoreTarget,
 };
 pub use file::{Client, Stalled};

@@ -43,11 +43,7 @@ pub fn run_sampled(
     threads: usize,
     watcher: &mut dyn Watcher,
 ) -> (Run, Vec<Recording>) {
-    let costs = match scenario.world.core_share {
-        Some(share) => Costs::starved(share),
-        None if sample.is_all() => Costs::default(),
-        None => Costs::MEASURED,
-    };
+    let costs = Costs::of(scenario, &sample);
     let mut simulation = Simulation::start(scenario, sample, costs, policy, threads, watcher);
     while simulation.step() {}
     simulation.records()

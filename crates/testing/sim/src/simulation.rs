@@ -101,7 +101,7 @@ impl<'a> Simulation<'a> {
         world.sites().for_each(|site| site.net.begin(zero));
         let mut run = Run::new(scenario.clone(), Mode::Sim, zero);
         world.fluid_models().for_each(|fluid_model| fluid_model.extras.end = zero + scenario.duration);
-        let whole = if scenario.world.core_share.is_some() { &STARVED } else { &WHOLE };
+        let whole = if costs.is_starved { &STARVED } else { &WHOLE };
         let whole = if scenario.plain { &PLAIN } else { whole };
         let calls = if sample.is_all() { &whole[..] } else { &SAMPLED };
         run.modelled.extend(calls.iter().chain(&MODELLED).map(|&text| text.to_owned()));

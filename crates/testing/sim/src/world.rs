@@ -172,6 +172,7 @@ impl World {
             }),
             Action::Relay(relay, act) => self.touch(relay).act(act),
             Action::Clock(relay, offset) => self.touch(relay).wall_clock_offset = offset,
+            Action::Starve(relay, ration) => self.touch(relay).starve(now, ration),
             Action::Store(at, act) => self.cell(at.cell).act(now, zero, at.node, act),
             Action::Offline(ref parties, offline) => {
                 self.loadgens().for_each(|loadgen| {

@@ -147,6 +147,7 @@ fn is_live(world: &World, site: SiteId, in_force: &[&Strike]) -> bool {
         match (&strike.struck.action, &strike.struck.target) {
             (Action::Outage(_), &Target::Site(dark)) if dark == site => return false,
             (Action::Relay(_, RelayHarm::Lossy(loss)), _) if *loss < 1.0 => {}
+            (Action::Relay(_, RelayHarm::Starve(_)), _) => {}
             (_, Target::Relay(relay)) if relay.site == site => down.extend([relay.index]),
             _ => {}
         }

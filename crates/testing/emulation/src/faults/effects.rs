@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use scenario::{CallerHarm, Disk, Group, ProfileId, RelayHarm, StoreHarm, World};
+use scenario::{CallerHarm, Disk, Group, ProfileId, Ration, RelayHarm, StoreHarm, World};
 use wire::{Instant, Party, RelayId};
 
 use super::target::{StoreNode, Target};
@@ -19,6 +19,8 @@ pub enum Action {
     Store(StoreNode, Act),
     /// A relay's wall clock is from now on so many seconds ahead of the true time.
     Clock(RelayId, i64),
+    /// Each of a relay's lanes has this much processor time from now on, or its whole core again.
+    Starve(RelayId, Option<Ration>),
     /// These parties, by the number of their call, go offline or come back.
     Offline(Vec<(u32, Party)>, bool),
     /// These parties change address.
@@ -50,6 +52,8 @@ impl Action {
             Self::Clock(relay, offset) => {
                 format!("the clock of {} is {offset:+} s out", world.relay_name(*relay))
             }
+            Self::Starve(relay, Some(ration)) => format!("{} is left {ration:?}", world.relay_name(*relay)),
+            Self::Starve(relay, None) => format!("{} has its cores back", world.relay_name(*relay)),
             Self::Offline(parties, true) => format!("{} parties go offline", parties.len()),
             Self::Offline(parties, false) => format!("{} parties come back", parties.len()),
             Self::Roam(parties) => format!("{} parties change address", parties.len()),
@@ -129,6 +133,8 @@ pub(super) struct Effects {
     relays: BTreeMap<RelayId, Holds>,
     stores: BTreeMap<StoreNode, Holds>,
     clocks: BTreeMap<RelayId, i64>,
+    /// The faults that starve each relay. The latest is in force.
+    rations: BTreeMap<RelayId, Vec<(usize, Ration)>>,
     offline: BTreeMap<(u32, Party), u32>,
     /// The faults on each party's last mile. The latest is in force.
     access: BTreeMap<(u32, Party), Vec<(usize, ProfileId)>>,
@@ -164,6 +170,12 @@ impl Effects {
                 RelayHarm::Isolate => network(Harm::Relay(relay, 1.0)),
                 RelayHarm::Sever(how) => network(Harm::Sever(relay, how)),
                 RelayHarm::Lossy(share) => network(Harm::Relay(relay, share)),
+                RelayHarm::Starve(ration) => {
+                    let faults = self.rations.entry(relay).or_default();
+                    faults.retain(|&(other, _)| other != fault);
+                    faults.extend(begins.then_some((fault, ration)));
+                    vec![Action::Starve(relay, faults.last().map(|&(_, ration)| ration))]
+                }
                 RelayHarm::Clock(seconds) => {
                     let offset = self.clocks.entry(relay).or_default();
                     *offset += seconds.round() as i64 * if begins { 1 } else { -1 };

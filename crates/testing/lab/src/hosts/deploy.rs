@@ -1,6 +1,7 @@
 //! Writes the files that an operator would write for a fleet, and starts its programs.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -14,8 +15,10 @@ use wire::{CellId, Identity, RelayId, Secret, SiteId};
 
 use super::clock::Shim;
 use super::host::{Host, Recipe};
+use super::lanes::Lanes;
 use super::turn;
 use crate::addresses::{Addresses, Service};
+use crate::cores::Cores;
 use crate::{Options, Store};
 
 pub struct Deployment<'a> {
@@ -23,6 +26,7 @@ pub struct Deployment<'a> {
     pub fleet: &'a Fleet,
     pub addresses: &'a Addresses,
     pub options: &'a Options,
+    pub cores: &'a Cores,
     pub turn_secret: &'a Secret,
 }
 
@@ -40,14 +44,27 @@ impl Deployment<'_> {
 
         let shim = Arc::new(Shim::new()?);
         let command = if self.scenario.plain { "forward" } else { "relay" };
+        let program = self.options.relays.as_ref().unwrap_or(&self.options.program);
+        // A starved lane needs a core to be starved on. Those that have none of their own are spread over the rest.
+        let mut borrowed = self.cores.shared.iter().copied().cycle();
         let start = |relay| {
             let name = world.relay_name(relay);
-            let recipe = Recipe { shim: Some(shim.clone()), ..self.recipe(command, &name)? };
+            let recipe =
+                Recipe { shim: Some(shim.clone()), program: program.clone(), ..self.recipe(command, &name)? };
             let config = self.relay_config(relay, &recipe)?;
             secrets::write(&recipe.folder.join(&config.key_file), &self.fleet.secret(relay))?;
             fs::write(recipe.folder.join("directory.toml"), &directory)?;
             config.write(&recipe.config())?;
-            Ok((relay, Host::start(name, recipe)?))
+            let mut host = Host::start(name, recipe)?;
+            host.lanes = match self.cores.pinned.get(&relay) {
+                _ if self.scenario.plain => None,
+                Some(own) => Some(Lanes::new(own.iter().copied(), None)),
+                None => {
+                    let threads = self.cores.shared.len().min(self.fleet.directory.lanes(relay).into());
+                    Some(Lanes::new(borrowed.by_ref().take(threads), Some(self.cores.shared.clone())))
+                }
+            };
+            Ok((relay, host))
         };
         world.relays().map(start).collect()
     }
@@ -73,7 +90,8 @@ impl Deployment<'_> {
         prepared
             .and_then(|()| fs::write(&log, ""))
             .with_context(|| format!("preparing {}", folder.display()))?;
-        Ok(Recipe { program: self.options.program.clone(), command, folder, log, shim: None })
+        let program = self.options.program.clone();
+        Ok(Recipe { tether: program.clone(), program, command, folder, log, shim: None })
     }
 
     fn relay_config(&self, relay: RelayId, recipe: &Recipe) -> Result<Config> {
@@ -81,6 +99,7 @@ impl Deployment<'_> {
         let publisher = Identity::new(&self.fleet.publisher_secret()).signing_key();
         let mut config = Config::new(name, self.addresses.private(relay, 0).into(), publisher);
         config.spare_ports = Some(self.addresses.spare_ports().collect());
+        config.threads = self.cores.pinned.get(&relay).and_then(|own| NonZero::new(own.len()));
         config.directory = recipe.disk().join("directory.toml");
         config.fleet_secret_files = vec!["../fleet.key".into()];
         config.admin.listen = self.addresses.admin(relay);

@@ -12,11 +12,14 @@ use wire::Span;
 
 use super::clock::{Shim, WallClock};
 use super::disk::Volume;
+use super::lanes::Lanes;
 use super::process::Process;
 
 /// How a host's program is started.
 pub struct Recipe {
-    /// The `meshline` program.
+    /// The lab's own `meshline` program, which ties the process to the lab.
+    pub tether: PathBuf,
+    /// The `meshline` program that the process runs.
     pub program: PathBuf,
     /// Its command: `relay`, `forward` or `store`.
     pub command: &'static str,
@@ -49,6 +52,8 @@ enum ProcessState {
 pub struct Host {
     pub name: String,
     pub clock: WallClock,
+    /// Only for a relay.
+    pub lanes: Option<Lanes>,
     // Before the volume, so that the process is gone when its files are deleted.
     process: Process,
     volume: Volume,
@@ -69,6 +74,7 @@ impl Host {
         Ok(Self {
             name,
             clock,
+            lanes: None,
             process,
             volume,
             recipe,
@@ -122,7 +128,10 @@ impl Host {
 
     /// Notices an exit, and restarts the program if that is wanted. It tells of an exit that no fault caused.
     pub fn tend(&mut self) -> Result<Option<ExitStatus>> {
-        let Some(status) = self.process.exit() else { return Ok(None) };
+        let Some(status) = self.process.exit() else {
+            self.lanes.iter_mut().for_each(|lanes| lanes.tend(self.process.pid()));
+            return Ok(None);
+        };
         match std::mem::replace(&mut self.process_state, ProcessState::Gone) {
             ProcessState::Running => return Ok(Some(status)),
             ProcessState::Leaving(Some(disk)) => {
@@ -164,7 +173,7 @@ impl Host {
 }
 
 fn launch(recipe: &Recipe, clock: &WallClock) -> Result<Process> {
-    let mut command = Command::new(&recipe.program);
+    let mut command = Command::new(&recipe.tether);
     command.args(["lab", "tether", &std::process::id().to_string(), "--"]).arg(&recipe.program);
     command.args([recipe.command, "--config"]).arg(recipe.config()).current_dir(recipe.disk());
     if let Some(shim) = &recipe.shim {

@@ -4,8 +4,10 @@ mod clock;
 mod deploy;
 mod disk;
 mod host;
+mod lanes;
 mod plain;
 mod process;
+mod thief;
 mod turn;
 
 use std::collections::BTreeMap;

@@ -9,6 +9,8 @@ const LEAST_FREE: f64 = 0.1;
 #[derive(Clone, Copy, Debug)]
 pub struct Cores {
     count: f64,
+    /// The share of each that a `starve` fault leaves.
+    left: f64,
     /// The share of their time that modelled media takes.
     busy: f64,
     /// How far behind they were, and when.
@@ -19,23 +21,40 @@ pub struct Cores {
 
 impl Cores {
     pub fn new(count: u64) -> Self {
-        Self { count: count as f64, busy: 0.0, behind: (Span::ZERO, Instant(0)), worst: (0.0, Span::ZERO) }
+        Self {
+            count: count as f64,
+            left: 1.0,
+            busy: 0.0,
+            behind: (Span::ZERO, Instant(0)),
+            worst: (0.0, Span::ZERO),
+        }
     }
 
     pub fn busy(&self) -> f64 {
         self.busy
     }
 
+    /// The share of each core that the relay gets.
+    pub fn left(&self) -> f64 {
+        self.left
+    }
+
+    /// From now on the relay gets only this `share` of each.
+    pub fn leave(&mut self, now: Instant, share: f64) {
+        self.add(now, Span::ZERO);
+        (self.busy, self.left) = (self.busy * self.left / share, share);
+    }
+
     /// From now on, modelled media takes so much processor time in each second.
     pub fn set_media(&mut self, now: Instant, each_second: Span) {
         self.add(now, Span::ZERO);
-        self.busy = each_second.0 as f64 / 1e6 / self.count;
+        self.busy = each_second.0 as f64 / 1e6 / (self.count * self.left);
         self.worst.0 = self.worst.0.max(self.busy);
     }
 
     /// Adds `work` that is done only once, such as a handshake or a replay.
     pub fn add(&mut self, now: Instant, work: Span) {
-        self.behind = (self.wait(now) + work.scaled(1.0 / self.count), now);
+        self.behind = (self.wait(now) + work.scaled(1.0 / (self.count * self.left)), now);
         self.worst.1 = self.worst.1.max(self.behind.0);
     }
 
@@ -47,7 +66,7 @@ impl Cores {
 
     /// How long other `work` takes, beside the media.
     pub fn stretch(&self, work: Span) -> Span {
-        work.scaled(1.0 / (1.0 - self.busy).max(LEAST_FREE))
+        work.scaled(1.0 / (self.left * (1.0 - self.busy).max(LEAST_FREE)))
     }
 }
 

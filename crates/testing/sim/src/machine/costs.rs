@@ -1,6 +1,9 @@
 //! The CPU cost of a relay's work, in the runs that count it.
 
+use scenario::{Action, Fault, RelayHarm, Scenario};
 use wire::Span;
+
+use crate::Sample;
 
 /// How long a relay's core is busy with things. Meanwhile its timers wait, and so do datagrams.
 #[derive(Clone, Copy, Debug, Default)]
@@ -12,7 +15,7 @@ pub struct Costs {
     /// For its half of one handshake.
     pub(super) handshake: Span,
     /// Its socket may hold more than it can read in a turn, so it reads in batches, as the daemon does.
-    pub(super) is_starved: bool,
+    pub(crate) is_starved: bool,
 }
 
 impl Costs {
@@ -24,8 +27,19 @@ impl Costs {
         is_starved: false,
     };
 
+    /// What a run counts. Computing takes no time unless the scenario is about that, or has modelled calls.
+    pub fn of(scenario: &Scenario, sample: &Sample) -> Self {
+        let starves = |fault: &Fault| matches!(fault.action, Action::Relay(_, RelayHarm::Starve(_)));
+        match scenario.world.core_share {
+            Some(share) => Self::starved(share),
+            None if !sample.is_all() => Self::MEASURED,
+            None if scenario.faults.iter().any(starves) => Self::starved(1.0),
+            None => Self::default(),
+        }
+    }
+
     /// What they come to for a relay that gets only this `share` of a core.
-    pub fn starved(share: f64) -> Self {
+    fn starved(share: f64) -> Self {
         let Self { datagram, signal, handshake, .. } = Self::MEASURED;
         let [datagram, signal, handshake] =
             [datagram, signal, handshake].map(|cost| cost.scaled(1.0 / share));

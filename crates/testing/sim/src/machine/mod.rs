@@ -13,7 +13,7 @@ use std::sync::Arc;
 use directory::Signed;
 use emulation::{Act, Clock, Dice, Fleet, Use};
 use relay::{Notice, Policy, Relay, Setup};
-use scenario::{Scenario, Stalled};
+use scenario::{Ration, Scenario, Stalled};
 use wire::embedded::{self, ToEdge};
 use wire::{Directory, Identity, Instant, Lane, Leg, Outbox, Rate, RelayId, SourcePort, Span};
 
@@ -58,6 +58,8 @@ pub struct Machine {
     policy: Policy,
     costs: Costs,
     cores: u64,
+    /// What a `starve` fault leaves of them.
+    ration: Option<Ration>,
     dice: Dice,
     stalls: Stalls,
     process: Option<Process>,
@@ -82,6 +84,7 @@ impl Machine {
             fleet,
             policy,
             costs,
+            ration: None,
             dice,
             stalls: Stalls::new(scenario, Stalled::Relay, id.weight(0)),
             process: None,
@@ -185,6 +188,12 @@ impl Machine {
         Some(self.process.as_ref()?.threads[0].cores)
     }
 
+    /// Leaves each lane this much processor time, or its whole core again.
+    pub fn starve(&mut self, now: Instant, ration: Option<Ration>) {
+        self.ration = ration;
+        self.process.iter_mut().flat_map(|it| &mut it.threads).for_each(|lane| lane.starve(now, ration));
+    }
+
     /// Signals or starts the relay. [`Self::advance`] must follow.
     pub fn act(&mut self, act: Act) {
         if let Some(plain) = &mut self.plain {
@@ -222,6 +231,7 @@ impl Machine {
         }
         if self.process.is_none() {
             self.process = self.start.take().map(|paused| self.boot(now, paused));
+            self.starve(now, self.ration);
         }
         let Some(process) = self.process.as_mut().filter(|process| !process.paused) else {
             return Instant::NEVER;

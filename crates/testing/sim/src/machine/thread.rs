@@ -5,6 +5,7 @@ use std::net::SocketAddrV4;
 
 use emulation::Clock;
 use relay::{BUSY_EVERY, Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo, WAKING};
+use scenario::Ration;
 use wire::{Instant, Outbox, Purpose, RelayId, Span};
 
 use super::{Cores, Costs, SOCKET_BUFFER};
@@ -41,6 +42,8 @@ pub struct Thread {
     busy_until: Instant,
     /// The work on all but handshakes since the relay was last told how busy it is, and when that was.
     worked: (Span, Instant),
+    /// The share of a whole core that this work took, when it was last told.
+    used: f64,
     /// Work that is too little to share among those cores.
     owed: Span,
     /// Its questions to stores that have not been answered, and how many it has put.
@@ -72,6 +75,7 @@ impl Thread {
             control_cores,
             busy_until: now,
             worked: (Span::ZERO, now),
+            used: 0.0,
             owed: Span::ZERO,
             asked: BTreeMap::new(),
             // An answer to the last process on this host must not be taken for one to this.
@@ -91,6 +95,12 @@ impl Thread {
             self.wakes = self.wakes.min(now);
         }
         self.messages.push(message);
+    }
+
+    /// Leaves it this much of its cores, or all of them.
+    pub fn starve(&mut self, now: Instant, ration: Option<Ration>) {
+        let used = self.used + self.cores.busy() * self.cores.left();
+        self.cores.leave(now, ration.map_or(1.0, |ration| ration.left_to(used)));
     }
 
     pub fn spend(&mut self, now: Instant, time: Span) {
@@ -148,7 +158,8 @@ impl Thread {
     fn tell_busy(&mut self, now: Instant) {
         let (worked, since) = self.worked;
         if now >= since + BUSY_EVERY {
-            let share = (worked.0 as f64 / (now - since).0 as f64).min(1.0);
+            self.used = worked.0 as f64 / (now - since).0 as f64;
+            let share = (self.used / self.cores.left()).min(1.0);
             self.relay.note_busy(WAKING + (1.0 - WAKING) * share);
             self.worked = (Span::ZERO, now);
         }
