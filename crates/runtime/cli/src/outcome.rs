@@ -16,6 +16,10 @@ impl Exit {
     /// All is well.
     pub const OK: Self = Self::passed(true);
 
+    /// A run that proves nothing.
+    #[cfg(feature = "test-rigs")]
+    pub const INVALID: Self = Self(2);
+
     /// 0 if the answer is yes, and 1 if it is no: a missed expectation, say, or a relay that is down.
     pub const fn passed(passed: bool) -> Self {
         Self(if passed { 0 } else { 1 })

@@ -9,11 +9,14 @@
 //!
 //! At Meshline's edges the parties use the library, ICE or TURN. The same `talk` drives them all and checks every
 //! packet. `docs/test/performance.md` has the figures.
+//!
+//! [`peak`] measures something else, in the lab: what becomes of a full fleet's calls when something fails.
 
 mod callers;
 mod coturn;
 mod fleet;
 mod load;
+pub mod peak;
 mod phones;
 mod process;
 mod rig;

@@ -1,5 +1,6 @@
 //! `meshline bench`, with one file for each benchmark.
 
+mod peak;
 mod relay;
 mod store;
 
@@ -7,6 +8,8 @@ use crate::Outcome;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
+    /// Fill relays until they refuse calls, make something fail, and count the calls that stay usable
+    Peak(peak::Args),
     /// Find what one relay can carry as transit and as edge, with coturn beside it
     Relay(relay::Args),
     /// Hold a cell of three etcd nodes at a rate, with expiry and compaction running
@@ -16,6 +19,7 @@ pub enum Args {
 impl Args {
     pub fn run(self) -> Outcome {
         match self {
+            Self::Peak(args) => args.run(),
             Self::Relay(args) => args.run(),
             Self::Store(args) => args.run(),
         }
