@@ -133,6 +133,11 @@ impl Relay {
         self.parts.view.planner().route(trip, |_, _| false).ok()
     }
 
+    /// Its running totals.
+    pub fn counters(&self) -> &Counters {
+        &self.parts.out.counters
+    }
+
     /// How many signals it has acted on, which is most of what control costs it.
     pub fn signals_handled(&self) -> u64 {
         self.parts.out.counters.signals

@@ -9,7 +9,7 @@ use wire::{Credential, Instant, Outbox, Party, RelayId, Span};
 
 use crate::edge_watch::EdgeWatch;
 use crate::webrtc::srtp;
-use crate::{Actor, Call, Crossing, Dice, LastMile, Log, Script, Use};
+use crate::{Actor, Call, Dice, LastMile, Log, Script, Use};
 
 /// What a runner drives. The runner itself imposes only [`scenario::World::shortest_access`].
 pub struct Handset {
@@ -79,12 +79,21 @@ impl Handset {
         }
     }
 
+    /// Records that the runner hands over a `datagram` later than it was due, `by` so much.
+    ///
+    /// That is a stall of the access leg, after the last relay has let go. A party's own last mile keeps its own count.
+    pub fn note_overdue(&mut self, now: Instant, datagram: &[u8], by: Span, log: &mut Log) {
+        if self.last_mile.is_none() {
+            self.note_held(now, datagram, by, log);
+        }
+    }
+
     /// Does what is due, and writes out the datagrams that reach the network.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox, log: &mut Log) {
         let Some(mut last_mile) = self.last_mile.take() else { return self.run_actor(now, out, log) };
         let mut is_due = self.actor.deadline() <= now;
         while let Some(mut crossing) = last_mile.poll_down(now, &self.script.world) {
-            self.note_held(now, &crossing, log);
+            self.note_held(now, &crossing.datagram, crossing.held, log);
             self.actor.handle_datagram(now, crossing.remote, &mut crossing.datagram);
             is_due = true;
         }
@@ -96,7 +105,7 @@ impl Handset {
             log.spare_outbox = sent;
         }
         while let Some(crossing) = last_mile.poll_up(now, &self.script.world) {
-            self.note_held(now, &crossing, log);
+            self.note_held(now, &crossing.datagram, crossing.held, log);
             out.push(crossing.remote, &crossing.datagram);
         }
         if let (bytes @ 1.., Some(party_record)) = (last_mile.take_lost_bytes(), self.actor.party_record()) {
@@ -154,12 +163,12 @@ impl Handset {
     }
 
     /// A WebRTC client can't tell a packet's age, so the judge needs to know what the last mile added to it.
-    fn note_held(&mut self, now: Instant, crossing: &Crossing, log: &mut Log) {
+    fn note_held(&mut self, now: Instant, datagram: &[u8], by: Span, log: &mut Log) {
         if self.client == Client::Webrtc
-            && crossing.held > Span::ZERO
-            && let Some(payload) = srtp::payload(&crossing.datagram)
+            && by > Span::ZERO
+            && let Some(payload) = srtp::payload(datagram)
         {
-            self.actor.note_held(now, payload, crossing.held, log);
+            self.actor.note_held(now, payload, by, log);
         }
     }
 

@@ -51,6 +51,7 @@ pub struct World {
     pub access_ms: Option<f64>,
     pub lanes: Option<u8>,
     pub core_share: Option<f64>,
+    pub host_scale: Option<f64>,
     pub stores: Option<Vec<Vec<String>>>,
     #[serde(default, rename = "link", skip_serializing_if = "Vec::is_empty")]
     pub links: Vec<Link>,

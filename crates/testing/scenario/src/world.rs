@@ -30,6 +30,9 @@ pub struct World {
     pub stores: Vec<Vec<SiteId>>,
     /// The share of a core that each relay gets in the simulator, if its host is short of them.
     pub core_share: Option<f64>,
+    /// In the simulator, each lane is a model of a real one at this scale: so much of its speed, and of its socket.
+    #[serde(default)]
+    pub host_scale: Option<f64>,
     /// What several links share, in order of name.
     pub risks: Vec<Risk>,
     links: Vec<Link>,
@@ -187,6 +190,13 @@ impl World {
             profiles: Vec::new(),
             stores: Vec::new(),
             core_share: file.core_share.map(|it| key.at("core_share").within(it, 0.001, 1.0)).transpose()?,
+            host_scale: match (file.host_scale, file.core_share) {
+                (Some(_), Some(_)) => {
+                    let problem = "`host_scale` and `core_share` both say how fast a host is";
+                    return Err(key.at("host_scale").mistake(problem, "remove `core_share`"));
+                }
+                (scale, _) => scale.map(|it| key.at("host_scale").within(it, 0.01, 1.0)).transpose()?,
+            },
             risks: Vec::new(),
             links: Vec::new(),
         };

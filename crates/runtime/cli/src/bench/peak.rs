@@ -2,14 +2,14 @@
 
 use std::path::PathBuf;
 
-use bench::peak::{Bench, Figures, Row, Setting, USUAL_ROWS, Verdict};
+use bench::peak::{Bench, Engine, Figures, News, Row, USUAL_ROWS, Verdict};
 
 use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 A row is named WORLD-TROUBLE[-webrtc][-video], such as two-crash or three-pause-webrtc-video.
-  worlds:   one, two, three, eight, lanes, lone, link, gateway, neighbour, sites
+  worlds:   one, two, three, eight, sixty, lanes, lone, link, gateway, neighbour, sites
   troubles: crash, isolate, hiccup, pause, cut, theft, overload, double, dark, restart, surge, steady
 The exit status is 1 if a row missed its aim, and 2 if one was invalid or not at peak, or a named one lacked cores.")]
 pub struct Args {
@@ -27,15 +27,21 @@ pub struct Args {
     /// The first run's seed
     #[arg(long, default_value_t = 1)]
     seed: u32,
-    /// Take it that the relays admit so many calls, instead of finding out. A fifth more are offered
+    /// Take it that the relays admit so many calls, instead of finding out. A quarter more are offered
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     calls: Option<u32>,
     /// Run this `meshline` program as the relays only
     #[arg(long, value_name = "PROGRAM")]
     relays: Option<PathBuf>,
-    /// Run this `meshline` program as the whole lab: callers, relays and judge. It must have `lab run --pin`
+    /// Run this `meshline` program as everything: callers, relays and judge. It must have `bench peak` itself
     #[arg(long, value_name = "PROGRAM")]
-    lab: Option<PathBuf>,
+    program: Option<PathBuf>,
+    /// Use the simulator, with hosts that have this share of a real one's speed and socket, such as 0.25
+    #[arg(long, value_name = "SCALE", conflicts_with = "relays")]
+    sim: Option<f64>,
+    /// Run rows at once, as far as there are cores. They then share the caches, and admit fewer calls
+    #[arg(long)]
+    parallel: bool,
 }
 
 impl Args {
@@ -49,34 +55,42 @@ impl Args {
             }
             return Ok(Exit::OK);
         }
-        let lab = self.lab.map_or_else(std::env::current_exe, Ok)?;
-        let bench = Bench { lab, relays: self.relays, out: self.out, cores: lab::usable_cores()? };
-        let (mut limits, mut verdicts) = (Vec::<(Setting, u32)>::new(), Vec::new());
+        let bench = Bench {
+            program: self.program.map_or_else(std::env::current_exe, Ok)?,
+            engine: self.sim.map_or(Engine::Lab(self.relays), Engine::Sim),
+            out: self.out,
+            cores: lab::usable_cores()?,
+            side_by_side: self.parallel,
+            limit: self.calls,
+            seeds: self.seed.into()..u64::from(self.seed) + u64::from(self.runs),
+        };
         println!("{}", Figures::HEADING);
-        for row in rows {
-            let ([least, wanted], cores) = (row.setting.cores(), bench.cores.len());
-            if cores < least {
-                println!("{row:26} not run: it needs {least} to {wanted} cores, and has {cores}");
-                verdicts.extend((!self.rows.is_empty()).then(|| Verdict::Invalid("too few cores".into())));
-                continue;
-            }
-            let known = limits.iter().find(|(setting, _)| *setting == row.setting).map(|&(_, limit)| limit);
-            let show = |offered, admitted| eprintln!("  {}: {admitted} of {offered} admitted", row.setting);
-            let limit = self.calls.or(known).map_or_else(|| bench.find_limit(row.setting, show), Ok)?;
-            limits.push((row.setting, limit));
-            for seed in (u64::from(self.seed)..).take(self.runs.into()) {
-                let figures = bench.measure(row, limit, seed)?;
-                println!("{figures}");
-                if let Verdict::Invalid(why) = &figures.verdict {
-                    eprintln!("  {why}. This row uses {wanted} quiet cores, and {cores} were given");
-                }
-                verdicts.push(figures.verdict);
-            }
-        }
+        let verdicts = bench.run(&rows, |news| show(news, bench.cores.len()))?;
+        let lacks_a_row = verdicts.is_empty() || self.rows.iter().any(|&row| !bench.has_cores_for(row));
         let proves_nothing = |it: &Verdict| matches!(it, Verdict::Invalid(_) | Verdict::NotAtPeak);
-        Ok(match verdicts.is_empty() || verdicts.iter().any(proves_nothing) {
+        Ok(match lacks_a_row || verdicts.iter().any(proves_nothing) {
             true => Exit::INVALID,
             false => Exit::passed(verdicts.iter().all(|it| *it == Verdict::Met)),
         })
+    }
+}
+
+/// The table goes to standard output, and remarks to standard error.
+fn show(news: News, cores: usize) {
+    match news {
+        News::Skipped(row) => {
+            let [least, wanted] = row.setting.cores();
+            println!("{row:26} not run: it needs {least} to {wanted} cores, and has {cores}");
+        }
+        News::Probed(setting, [offered, admitted]) => {
+            eprintln!("  {setting}: {admitted} of {offered} admitted")
+        }
+        News::Measured(figures) => {
+            println!("{figures}");
+            if let Verdict::Invalid(why) = &figures.verdict {
+                let (row, [_, wanted]) = (figures.row, figures.row.setting.cores());
+                eprintln!("  {row}: {why}. This row uses {wanted} quiet cores, and there are {cores}");
+            }
+        }
     }
 }

@@ -108,9 +108,10 @@ pub enum Verdict {
 /// One line of the table. Shares are from 0 to 1.
 #[derive(Clone, Debug)]
 pub struct Figures {
-    row: Row,
+    /// What was run.
+    pub row: Row,
     /// The calls that were up when the fault began.
-    calls: u32,
+    pub(super) calls: u32,
     /// How busy the busiest pinned lane was just before.
     busy: Option<f64>,
     hit: Option<f64>,

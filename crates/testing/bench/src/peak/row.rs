@@ -50,7 +50,7 @@ const RETRY_S: f64 = 5.0;
 pub(super) const FAULT_S: f64 = RAMP_S + RETRY_S + 1.0;
 
 /// The calls that arrive first and those that follow, as shares of the load that the relays were found to admit.
-const OFFERED: [f64; 2] = [0.8, 0.4];
+const OFFERED: [f64; 2] = [0.85, 0.4];
 
 /// Where the relays are, and who calls whom.
 #[derive(Debug, PartialEq)]
@@ -94,17 +94,19 @@ const LONE: World = World {
 const NEIGHBOUR: World =
     World { name: "neighbour", calls: &[["london", "london"], ["paris", "paris"]], ..LONE };
 
-static WORLDS: [World; 10] = [
+static WORLDS: [World; 11] = [
     World { name: "one", sites: &[("london", 1)], ..SITE },
     SITE,
     World { name: "three", sites: &[("london", 3), ("paris", 2)], ..SITE },
     World { name: "eight", sites: &[("london", 8), ("paris", 2)], ..SITE },
+    World { name: "sixty", sites: &[("london", 60), ("paris", 8)], victim: "busiest-edge", ..SITE },
     World { name: "lanes", lanes: 2, ..SITE },
     LONE,
     World { name: "link", sites: &[("london", 1), ("paris", 1), ("frankfurt", 1)], pinned: 3, ..LONE },
     World {
         name: "gateway",
         sites: &[("london", 1), ("milan", 1), ("frankfurt", 2), ("dublin", 1)],
+        pinned: 3,
         calls: &[["london", "milan"]],
         victim: "busiest-transit",
         more: "[[world.link]]\nbetween = ['london', 'milan']\nrtt_ms = 200\n",
@@ -190,12 +192,13 @@ impl Setting {
     /// The fewest cores on which it is worth trying, and as many as it uses. Callers take up to twice as much time as
     /// their edges, and the emulated network and the relays that are not pinned need some too.
     pub fn cores(self) -> [usize; 2] {
-        [1, 2].map(|times| self.lanes_of(self.world.pinned) + times * self.edge_lanes() + 1)
+        let (pinned, edges) = (self.lanes_of(self.world.pinned), self.edge_lanes());
+        [pinned + edges + 1, pinned + (5 * edges).div_ceil(2)]
     }
 
     /// A load to start the search from: somewhat more than a server of today admits.
     pub(super) fn first_guess(self) -> u32 {
-        let each = if self.world.sites[0].1 == 1 { 1_800 } else { 1_300 };
+        let each = if self.world.sites[0].1 == 1 { 1_400 } else { 900 };
         self.edge_lanes() as u32 * each / if self.video { 2 } else { 1 }
     }
 

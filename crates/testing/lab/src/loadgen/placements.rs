@@ -11,7 +11,7 @@ use wire::{Instant, Outbox, Party, SiteId, Span};
 use super::access::caller_ip;
 use super::unread::Unread;
 use super::{Delivery, Legs, tick};
-use crate::net::{Batch, Pace, Wheel};
+use crate::net::{ACCURACY, Batch, Pace, Wheel};
 use crate::time;
 
 /// A party with nothing to do is still woken this often, which keeps the wheel short.
@@ -186,6 +186,9 @@ impl Placements {
         else {
             return;
         };
+        if now - by.due > ACCURACY {
+            placement.handset.note_overdue(now, datagram, now - by.due, log);
+        }
         placement.handset.handle_datagram(now, by.from, datagram);
         placement.handset.listen(now, log);
         if placement.handset.deadline() < self.alarms[index] || self.alarms[index] > now + NEXT_PACKET {

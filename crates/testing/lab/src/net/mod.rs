@@ -20,7 +20,7 @@ use wire::{Instant, RelayId, SiteId};
 
 pub use batch::{Batch, Ends};
 pub use entrance::{Entrance, Trip};
-pub use pace::Pace;
+pub use pace::{ACCURACY, Pace};
 pub use socket::{Arrival, Socket};
 pub use switch::Switch;
 pub use tunnel::Tunnels;

@@ -3,7 +3,7 @@
 use wire::Span;
 
 /// The accuracy that the emulator aims for.
-const ACCURACY: Span = Span::from_millis(1);
+pub const ACCURACY: Span = Span::from_millis(1);
 
 /// A trunk is suspected when an acknowledgement is about 25 ms late, so less than this changes no decision.
 const NOTICEABLE: Span = Span::from_millis(20);

@@ -109,11 +109,6 @@ impl Sack {
         self.trim(KEPT_BYTES);
     }
 
-    /// The size of its datagrams together.
-    pub fn bytes(&self) -> usize {
-        self.bytes.len() - self.entries.first().map_or(0, |first| first.start as usize)
-    }
-
     /// Gives back the memory that a burst took, beyond so many `bytes`.
     pub fn trim(&mut self, bytes: usize) {
         self.bytes.shrink_to(bytes);

@@ -4,6 +4,7 @@ mod cores;
 mod costs;
 mod plain;
 mod process;
+mod socket;
 mod spread;
 mod thread;
 
@@ -27,9 +28,6 @@ use self::thread::Thread;
 use crate::engine::{Envelope, TICK};
 use crate::layout::Address;
 use crate::stalls::Stalls;
-
-/// What a lane's socket holds before the kernel drops datagrams, as the daemon sizes it.
-const SOCKET_BUFFER: usize = 8 << 20;
 
 /// Unless its scenario gives it lanes, a relay has a core for each so much of its rate: about what an edge's core sends
 /// when a quarter of its calls have video.

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use emulation::{Act, Forwarder};
 use wire::{Directory, Outbox, SiteId};
 
-use super::SOCKET_BUFFER;
-use crate::engine::{Envelope, Sack};
+use super::socket::Socket;
+use crate::engine::Envelope;
 
 /// A [`Forwarder`] that can be killed, paused and started.
 pub struct PlainHost {
     site: SiteId,
     directory: Arc<Directory>,
     /// With its socket, while it runs.
-    process: Option<(Forwarder, Sack)>,
+    process: Option<(Forwarder, Socket)>,
     paused: bool,
 }
 
@@ -34,20 +34,21 @@ impl PlainHost {
     }
 
     pub fn deliver(&mut self, envelope: Envelope, datagram: &[u8]) {
-        if let Some((_, socket)) = self.process.as_mut().filter(|(_, socket)| socket.bytes() < SOCKET_BUFFER)
-        {
-            socket.push(0, envelope, datagram);
+        if let Some((_, socket)) = self.process.as_mut() {
+            socket.deliver(envelope, datagram);
         }
     }
 
     pub fn advance(&mut self, out: &mut Outbox) {
         if let Some((forwarder, socket)) = self.process.as_mut().filter(|_| !self.paused) {
-            socket.drain(|envelope, datagram| forwarder.handle_datagram(envelope.from.into(), datagram, out));
+            socket.read(usize::MAX, |envelope, datagram| {
+                forwarder.handle_datagram(envelope.from.into(), datagram, out)
+            });
         }
     }
 
     fn start(&mut self) {
         self.process
-            .get_or_insert_with(|| (Forwarder::new(self.site, self.directory.clone()), Sack::default()));
+            .get_or_insert_with(|| (Forwarder::new(self.site, self.directory.clone()), Socket::default()));
     }
 }

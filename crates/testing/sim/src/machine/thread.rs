@@ -1,23 +1,21 @@
 //! One lane of a relay: its socket, and the core that reads it.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddrV4;
+use std::net::{SocketAddr, SocketAddrV4};
 
 use emulation::Clock;
 use relay::{BUSY_EVERY, Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo, WAKING};
 use scenario::Ration;
 use wire::{Instant, Outbox, Purpose, RelayId, Span};
 
-use super::{Cores, Costs, SOCKET_BUFFER};
+use super::socket::Socket;
+use super::{Cores, Costs};
 use crate::cell::{Answer, Question};
-use crate::engine::{Envelope, Sack, TICK};
+use crate::engine::{Envelope, TICK};
 use crate::layout::Address;
 
 /// The daemon reads so many datagrams at once.
 const BATCH: usize = 32;
-
-/// Memory for so many bytes of datagrams is kept from tick to tick.
-const USUAL_BATCH: usize = 8 << 10;
 
 /// A shorter part of a handshake, such as a cookie, took no key exchange.
 const KEY_BYTES: usize = 32;
@@ -33,10 +31,12 @@ pub struct Thread {
     pub cores: Cores,
     clock: Clock,
     /// What has come since it last ran, from the network and from the other lanes.
-    socket: Sack,
+    socket: Socket,
     messages: Vec<LaneMessage>,
     turn_began: Option<Instant>,
     costs: Costs,
+    /// What it has spent on the packets and takeovers that the relay counts.
+    counted: Span,
     /// How many of them do its other work.
     control_cores: u64,
     busy_until: Instant,
@@ -67,11 +67,12 @@ impl Thread {
             draining: false,
             directory_messages: Vec::new(),
             clock,
-            socket: Sack::default(),
+            socket: Socket::new(costs.buffer),
             messages: Vec::new(),
             turn_began: None,
             costs,
             cores,
+            counted: Span::ZERO,
             control_cores,
             busy_until: now,
             worked: (Span::ZERO, now),
@@ -84,8 +85,7 @@ impl Thread {
     }
 
     pub fn deliver(&mut self, envelope: Envelope, datagram: &[u8]) {
-        if self.socket.bytes() < SOCKET_BUFFER {
-            self.socket.push(0, envelope, datagram);
+        if self.socket.deliver(envelope, datagram) {
             self.wakes = Instant(0);
         }
     }
@@ -127,9 +127,11 @@ impl Thread {
             self.relay.drain(reading);
         }
         self.relay.advance(reading, out);
-        let Costs { datagram, handshake, .. } = self.costs;
+        let handshake = self.costs.handshake;
         let has_key = |sent: &[u8]| Purpose::of(sent) == Purpose::Handshake && sent.len() > KEY_BYTES;
-        self.spend(now, out.iter().map(|(_, sent)| if has_key(sent) { handshake } else { datagram }).sum());
+        let cost = |(to, sent)| if has_key(sent) { handshake } else { self.cost_of_datagram(to) };
+        let work = out.iter().map(cost).sum::<Span>() + self.newly_counted();
+        self.spend(now, work);
         if self.costs.is_starved {
             self.worked.0 -= handshake * out.iter().filter(|(_, sent)| has_key(sent)).count() as u64;
             self.tell_busy(now);
@@ -179,27 +181,41 @@ impl Thread {
             .take_while(|at| wait < TICK || at.time() + wait <= now)
             .count();
         let mut socket = std::mem::take(&mut self.socket);
-        socket.drain_oldest(most, |envelope, datagram| self.take_in(now, envelope, datagram));
+        socket.read(most, |envelope, datagram| self.take_in(now, envelope, datagram));
         self.socket = socket;
-        if self.socket.is_empty() {
-            self.socket.trim(USUAL_BATCH);
-        } else if most == batch && now < *self.turn_began.get_or_insert(now) + MAX_READ_TIME {
-            return true;
-        } else if most == batch || wait >= MAX_READ_TIME {
-            self.relay.note_backlog(self.clock.read(now));
+        if !self.socket.is_empty() {
+            if most == batch && now < *self.turn_began.get_or_insert(now) + MAX_READ_TIME {
+                return true;
+            } else if most == batch || wait >= MAX_READ_TIME {
+                self.relay.note_backlog(self.clock.read(now));
+            }
         }
         self.turn_began = None;
         false
     }
 
+    fn cost_of_datagram(&self, other_end: SocketAddr) -> Span {
+        match other_end {
+            SocketAddr::V4(it) if matches!(it.into(), Address::Caller(_)) => self.costs.callers_datagram,
+            _ => self.costs.datagram,
+        }
+    }
+
+    /// The cost of what the relay has counted since this was last asked.
+    fn newly_counted(&mut self) -> Span {
+        let total = self.costs.of_counted(self.relay.counters());
+        total - std::mem::replace(&mut self.counted, total)
+    }
+
     fn take_in(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
         let reading = self.clock.read(now);
         let Address::Cell(_) = envelope.from.into() else {
-            let before = self.relay.signals_handled();
+            let before = self.relay.counters().signals;
             let arrived = self.clock.read(envelope.at.time()).min(reading);
             self.relay.handle_waited(reading, arrived, envelope.from.into(), datagram);
-            let signals = self.relay.signals_handled() - before;
-            return self.spend(now, self.costs.datagram + self.costs.signal * signals);
+            let signals = self.relay.counters().signals - before;
+            let work = self.cost_of_datagram(envelope.from.into()) + self.newly_counted();
+            return self.spend(now, work + self.costs.signal * signals);
         };
         let Answer { id, replies } = wire::decode(datagram).expect("cells are not reached by lossy links");
         if let Some(to) = self.asked.remove(&id) {
