@@ -163,6 +163,9 @@ pub enum SendError {
     /// See [`ControlError::StaleState`].
     #[error("control messages can't be sent, because the saved state may be out of date")]
     StaleState,
+    /// The token names no cell, or the mailbox is [another call's](ControlError::NameInUse).
+    #[error("control messages need a mailbox: the token must name a `cell`, and the call's name must be new")]
+    NoMailbox,
     /// One of the parties has hung up.
     #[error("the call is over")]
     Ended,
@@ -185,24 +188,6 @@ pub enum ControlError {
         /// Its number.
         seq: u64,
     },
-    /// This party restarted without its state, and a mailbox of one file can't tell whether it has had this message. It
-    /// is left there, with those after it, unless its sender returns. The mailbox has not acknowledged any of them.
-    #[error(
-        "the other party's message {seq} may have been delivered before this party restarted, so it waits for its sender"
-    )]
-    MayBeRepeat {
-        /// Its number.
-        seq: u64,
-    },
-    /// The other party joined again without its state while a mailbox of one file did not answer, so its new messages
-    /// went ahead of those that it had left there. These are not delivered. The mailbox has not acknowledged any of them.
-    #[error(
-        "the other party's messages from {seq} on, from before it restarted, were passed over while the mailbox was down"
-    )]
-    PassedOver {
-        /// The number of the first.
-        seq: u64,
-    },
     /// No copy that the mailbox gave of a message could be opened. It is asked for again, and none after it is delivered meanwhile.
     #[error("the other party's message {seq} is damaged in the mailbox; it is being asked for again")]
     Damaged {
@@ -219,19 +204,16 @@ pub enum ControlError {
         /// The last of them.
         seq: u64,
     },
-    /// The call's name was used before, with another secret. Only receipts acknowledge messages.
+    /// The call's name was used before, with another secret. A party whose record is the other call's sends no message.
     #[error(
-        "the mailbox belongs to another call with this name, so messages can't be stored; use a new name for each call"
+        "the mailbox belongs to another call with this name, so messages can't be relied on; use a new name for each call"
     )]
     NameInUse,
     /// This party resumed from old state, so the messages after [`crate::Checkpoint::sent`] may have left after all. It
     /// sends no more, since they may be repeats, and none is acknowledged. It still receives.
     ///
-    /// Without a cell, the same holds if the other party has lost its state, and with it the only proof that this one's is the latest.
-    /// So it does with [a checkpoint of the former version](crate::Checkpoint::decode_former), which should be kept until this event.
-    #[error(
-        "the saved state is out of date, or the other party has lost its own, so this party's messages can't be sent; join without it"
-    )]
+    /// The same holds for [a checkpoint of the former version](crate::Checkpoint::decode_former), which should be kept until this event.
+    #[error("the saved state is out of date, so this party's messages can't be sent; join without it")]
     StaleState,
 }
 

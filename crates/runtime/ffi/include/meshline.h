@@ -29,6 +29,8 @@ typedef enum MeshlineStatus {
   MESHLINE_STATUS_OVER_LIMIT,
   // A pointer was NULL, or a stream was neither audio nor video.
   MESHLINE_STATUS_INVALID,
+  // The call has no mailbox of its own, so it carries no messages.
+  MESHLINE_STATUS_NO_MAILBOX,
 } MeshlineStatus;
 
 // One of a party's two flows of media.

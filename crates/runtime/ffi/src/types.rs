@@ -25,6 +25,8 @@ pub enum Status {
     OverLimit,
     /// A pointer was NULL, or a stream was neither audio nor video.
     Invalid,
+    /// The call has no mailbox of its own, so it carries no messages.
+    NoMailbox,
 }
 
 impl From<SendError> for Status {
@@ -35,6 +37,7 @@ impl From<SendError> for Status {
             SendError::OverLimit(_) => Self::OverLimit,
             SendError::Full => Self::Full,
             SendError::StaleState => Self::StaleState,
+            SendError::NoMailbox => Self::NoMailbox,
             SendError::Ended => Self::Ended,
         }
     }

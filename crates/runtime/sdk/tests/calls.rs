@@ -179,7 +179,7 @@ fn a_state_file_of_the_librarys_former_version_is_read() {
 
 #[test]
 fn receipts_wake_a_sender_whose_window_is_full_while_the_cell_is_down() {
-    let fleet = Fleet::with_cells([(wire::CellId(0), wire::Cell { proxies: Vec::new() })].into());
+    let fleet = Fleet::with_proxies(Vec::new());
     let config = Config { is_first_join: true, ..Config::default() };
     let [a, b] = fleet.call("call").map(|credential| Call::join(&credential, config.clone()).unwrap());
     assert!(a.is_admitted_within(PATIENCE));

@@ -26,9 +26,9 @@ pub struct Checkpoint {
     /// The last slot that was written in the last stream that one of them had, or 0.
     #[serde(with = "slot")]
     pub(crate) slot: Slot,
-    /// The first mark in the lineage of the other party, if that had been heard of.
+    /// Unused, and kept for its place.
     #[serde(default)]
-    pub(crate) peer_origin: Option<u32>,
+    peer_origin: Option<u32>,
     /// If none of them has had a stream, the latest that is known to have begun before this state's messages were carried over.
     #[serde(default, with = "slot")]
     pub(crate) predecessor: Slot,

@@ -152,18 +152,12 @@ impl Collecting {
         self.damaged >= DAMAGED_ANSWERS
     }
 
-    /// Handles the expiry of the next fragment, or another `error` that keeps it. The owner is told once, unless the sender `will_resend` it.
-    pub fn handle_expiry(
-        &mut self,
-        will_resend: bool,
-        error: ControlError,
-        incoming: &Incoming,
-        events: &mut Events,
-    ) {
+    /// Handles the expiry of the next fragment. The owner is told once, unless the sender `will_resend` it.
+    pub fn handle_expiry(&mut self, will_resend: bool, incoming: &Incoming, events: &mut Events) {
         self.is_expiry_reported &= self.has_missed(incoming);
         self.expired = Some(incoming.wanted());
         if !will_resend && !std::mem::replace(&mut self.is_expiry_reported, true) {
-            events.push_back(Event::ControlFailed(error));
+            events.push_back(Event::ControlFailed(ControlError::Expired { seq: incoming.next_seq() }));
         }
     }
 

@@ -18,7 +18,7 @@ use super::outgoing::Outgoing;
 use super::record::{Goodbye, Record};
 use super::slot::{self, Slot};
 use super::storing::{self, Fence};
-use super::{Control, Envelopes, Mailbox, Post, Stage, WAIT_FOR_MAILBOX};
+use super::{Control, Envelopes, Mailbox, Post, Stage};
 use crate::event::{ControlError, Event, Events};
 
 /// How long the next write of the record waits for the app to deal with the message that the last one let through.
@@ -39,10 +39,8 @@ const STREAMS_KEPT: usize = 1_024;
 /// What the mailbox has shown so far.
 #[derive(Default)]
 pub struct Findings {
-    /// It is one file. That acknowledges none of the call's messages, so none waits for it without end.
-    pub has_one_copy: bool,
-    /// It may have lost mail. It is used just as before, but its word no longer acknowledges or settles anything.
-    may_have_lost: bool,
+    /// The weakest that any answer has given. Every mailbox is used alike, but only `Replicated` acknowledges.
+    assurance: Assurance,
     /// Our fragments have yet to be stored again since.
     may_lack_ours: bool,
     /// It has taken a put without vouching for it.
@@ -66,22 +64,14 @@ pub struct Findings {
     based: Option<Slot>,
     /// How many answers since then have shown none.
     baseless: u8,
-    /// The other party's last note was of another version, so it could not read our mail either.
-    pub is_peer_alien: bool,
     /// A fetch has been answered.
     pub is_read: bool,
-    /// The last try to write our record found no space.
-    is_full: bool,
     /// Present if the other party's record has a goodbye: the refusal that it gave, if any.
     pub their_goodbye: Option<Option<Refusal>>,
     /// It has held nothing more for us, at some time since this incarnation began to wind down.
     pub is_dry: bool,
     /// After our goodbye was recorded, it held nothing more for us.
     is_drained: bool,
-    /// This party's record was once written from another state, which this incarnation does not have.
-    has_lost_state: bool,
-    /// A mailbox of one copy was filled up to this number when that was found.
-    inherited: u64,
     /// The other party's stream, if its record has a goodbye.
     closed_stream: Slot,
     /// The other party's streams that it has shown a fragment of, by their numbers there.
@@ -95,7 +85,12 @@ pub struct Findings {
 impl Findings {
     /// Whether it is sure to have all that it was ever given.
     pub fn vouches(&self) -> bool {
-        !self.has_one_copy && !self.may_have_lost
+        self.assurance == Assurance::Replicated
+    }
+
+    /// Whether it may have lost mail that it had acknowledged. One file acknowledges none.
+    fn may_have_lost(&self) -> bool {
+        self.assurance == Assurance::Unknown
     }
 
     /// Whether the mail in the range that is being read is taken for another call's. Two copies of it could be damaged.
@@ -105,8 +100,8 @@ impl Findings {
 
     /// Whether it is sure to hold nothing more that was, or ever will be, acknowledged.
     pub fn has_everything(&self) -> bool {
-        let has_no_more = self.has_one_copy || self.is_drained && !self.has_unreadable;
-        has_no_more && !self.may_have_lost && !self.has_low_numbers
+        let may_lack = self.may_have_lost() || self.has_unreadable && self.vouches() || self.has_low_numbers;
+        self.is_drained && !may_lack
     }
 }
 
@@ -162,7 +157,7 @@ impl Control {
                 }
                 let snapshot =
                     self.read_records(now, (from, highest, own_highest, expired), records, envelopes, events);
-                if snapshot.is_ours && assurance == Assurance::Unknown {
+                if snapshot.is_ours && assurance != Assurance::Replicated {
                     self.store_again();
                 }
                 if !self.is_superseded() {
@@ -173,13 +168,12 @@ impl Control {
         self.deliver(now, handled, events);
     }
 
-    pub fn handle_assurance(&mut self, assurance: Assurance, events: &mut Events) {
-        self.findings.has_one_copy |= assurance == Assurance::OneCopy;
-        // A fetch may never be answered, and nothing that it could show was acknowledged.
-        if assurance == Assurance::OneCopy && std::mem::take(&mut self.collecting.is_in_doubt) {
-            self.collecting.is_unchecked = false;
+    fn handle_assurance(&mut self, assurance: Assurance, events: &mut Events) {
+        if assurance == Assurance::Replicated || self.findings.may_have_lost() {
+            return;
         }
-        if assurance == Assurance::Unknown && !std::mem::replace(&mut self.findings.may_have_lost, true) {
+        self.findings.assurance = assurance;
+        if self.findings.may_have_lost() {
             self.findings.may_lack_ours = true;
             events.push_back(Event::ControlFailed(ControlError::Forgotten));
         }
@@ -197,7 +191,6 @@ impl Control {
         if at != mail::RECORD {
             storing::handle_stored(&mut self.outgoing, at, stamp);
         } else if self.recorder.handle_stored(stamp) {
-            self.findings.is_full = false;
             self.heed_own_record(now, events);
         }
     }
@@ -209,7 +202,6 @@ impl Control {
             Rejection::Overtaken(_) => {}
             _ if at == mail::RECORD => {
                 self.recorder.pause(now);
-                self.findings.is_full = true;
                 let seq = self.outgoing.acked.seq + 1;
                 if self.own_record().is_none() {
                     storing::report_rejection(&mut self.outgoing, seq, why, events);
@@ -267,7 +259,6 @@ impl Control {
             events.extend(self.collecting.handle_damage(number, &self.incoming).filter(|_| is_ours));
             return;
         };
-        self.review.handle_fragment(at, &fragment, &self.incoming, events);
         let stream = slot::stream_of(at);
         if number == slot::stored(self.incoming.wanted()) {
             (self.findings.given, self.findings.copies) = (at, Copies::default());
@@ -290,26 +281,14 @@ impl Control {
             let had = self.former.iter().flatten().find(|it| Some(it.0) == name).map_or(0, |it| it.1);
             self.incoming.begin(slot::at(base, had % slot::STREAM_SLOTS), events);
         }
-        if self.may_be_repeat(at) {
-            return;
-        }
         if at >= self.incoming.wanted() {
             self.collecting.handle_fragment(now);
         }
         if self.incoming.handle_fragment(if former::contains(at) { base } else { stream }, fragment) {
             self.collecting.handle_news(now);
-            (self.owes_note, self.reads_earlier_until) = (true, now + WAIT_FOR_MAILBOX);
+            self.owes_note = true;
         }
         self.collecting.handle_number(now, number, &self.incoming);
-    }
-
-    /// Whether an earlier incarnation may have had the stored fragment `at`, unknown to this one. No message waits for the
-    /// record in a mailbox of one copy, so only its sender can tell: in a note, or in its record as it leaves.
-    pub(super) fn may_be_repeat(&self, at: Slot) -> bool {
-        let stream = slot::stream_of(at);
-        slot::stored(at) <= self.findings.inherited
-            && stream != self.accepted_in
-            && stream != self.findings.closed_stream
     }
 
     /// Opens both records, and takes in our own.
@@ -338,17 +317,8 @@ impl Control {
         }
         // This version writes its record before any fragment.
         findings.has_unreadable |= records.theirs.is_none() && highest > 0;
-        let is_another_state = ours
-            .as_ref()
-            .is_some_and(|it| it.origin != self.succession.lineage[0] || !it.replaced.is_empty());
-        let is_news = is_another_state && !std::mem::replace(&mut findings.has_lost_state, true);
         if let Some(theirs) = theirs.as_ref().filter(|it| it.goodbye.is_some()) {
             findings.closed_stream = findings.closed_stream.max(theirs.stream);
-        }
-        if is_news && findings.has_one_copy {
-            findings.inherited = highest;
-            // The answer's fragments have come before it.
-            self.incoming.drop_unread();
         }
         findings.is_ours_foreign |= is_ours_foreign;
         findings.is_theirs_foreign |= is_theirs_foreign;
@@ -357,19 +327,19 @@ impl Control {
         };
         findings.has_low_numbers |= version(&records.theirs, highest) >= mail::FIRST_NUMBER;
         let own_version = version(&records.own, own_highest);
-        // Another call's mail may expire at any time, and one file promises nothing.
+        // Another call's mail may expire at any time.
         let found = Versions {
             own: ours.as_ref().map_or(0, |_| own_version),
             theirs: theirs.as_ref().map_or(0, |_| version(&records.theirs, highest)),
             highest: theirs.as_ref().map_or(0, |_| highest),
         };
         let is_ours = ours.as_ref().is_some_and(|it| it.mark == self.outgoing.mark);
-        if self.recorder.continuity.handle_read(found, is_ours) && !self.findings.has_one_copy {
+        if self.recorder.continuity.handle_read(found, is_ours) && self.findings.vouches() {
             self.handle_assurance(Assurance::Unknown, events);
         }
         let is_behind = !is_ours_foreign && self.recorder.is_beyond(own_version);
         if !is_ours_foreign && self.recorder.handle_read(own_version, ours.as_ref()) {
-            self.findings.may_lack_ours |= is_behind && self.findings.may_have_lost;
+            self.findings.may_lack_ours |= is_behind && !self.findings.vouches();
             self.heed_own_record(now, events);
         }
         // Mail without a record that we can read is another call's, or a web page's.
@@ -434,11 +404,6 @@ impl Control {
         } else if own.is_none() {
             self.judge_lineage(now, events);
         }
-        let heard = record.received.cursor.slot;
-        if self.is_peer_unproven && slot::turn(heard) == slot::DECLARED_FIRST {
-            // That incarnation began a lineage, and may have taken messages without ever writing a record.
-            self.peer_origin.get_or_insert(slot::writer(heard));
-        }
         self.incoming.adopt(&record.received, events);
         self.outgoing.receipt = self.outgoing.receipt.max(record.delivered);
         if own.is_none() && self.outgoing.ack_carried(record.delivered.last, &self.succession.lineage) {
@@ -470,32 +435,21 @@ impl Control {
                 events,
             );
             self.findings.their_goodbye = theirs.goodbye.map(|it| it.refusal).or(self.findings.their_goodbye);
-            if self.is_peer_unproven {
-                self.peer_origin.get_or_insert(*theirs.replaced.first().unwrap_or(&theirs.origin));
-            }
-            let has_answered = self.outgoing.number_of(theirs.received.cursor.slot).is_some();
-            self.meet_origin(now, theirs.stream, theirs.origin, has_answered, events);
         }
-        self.is_peer_unproven &= !snapshot.is_peer_vacant || self.peer_origin.is_some();
         if snapshot.is_peer_vacant && self.findings.vouches() {
             // Nothing can have gone directly, and the answer has shown what was stored.
             self.release(now, events);
         }
         if storing::is_audit(&self.outgoing, snapshot.from) {
-            self.outgoing.close_earlier(self.findings.vouches());
+            self.outgoing.close_earlier(!self.findings.may_have_lost());
         } else if snapshot.is_ours || snapshot.is_vacant {
             self.check.handle_answer(&mut self.outgoing, snapshot.from);
         }
-        self.review.handle_fetched(snapshot.from);
         match Fence::after(&self.outgoing, snapshot.from) {
             Some(number) if snapshot.is_ours => {
                 self.outgoing.check_through(number);
                 self.fence.pass(number);
-                if snapshot.is_peer_open
-                    && self.findings.vouches()
-                    && !self.findings.has_carried
-                    && !self.findings.is_peer_alien
-                {
+                if snapshot.is_peer_open && self.findings.vouches() && !self.findings.has_carried {
                     self.outgoing.ack_through(number);
                 }
             }
@@ -506,7 +460,7 @@ impl Control {
             self.incoming.begin(self.incoming.latest, events);
         }
         self.collecting.handle_fetched(now, snapshot.highest, &self.incoming);
-        if self.findings.may_have_lost && snapshot.is_behind && self.recorder.doubt() {
+        if !self.findings.vouches() && snapshot.is_behind && self.recorder.doubt() {
             // The answer is late, or the store has gone back. The next will show which.
             self.collecting.owe();
         }
@@ -530,7 +484,6 @@ impl Control {
         let is_finished = reading == recorded && goodbye.is_some_and(|it| it.after < wanted);
         let is_exhausted = is_finished || highest < wanted || snapshot.highest < slot::stored(wanted);
         let is_about_wanted = !is_exhausted && snapshot.from == slot::stored(wanted);
-        let may_be_repeat = self.may_be_repeat(wanted);
         let is_beyond = next > 0 && slot::stream_of(next) > reading;
         let lacks_base =
             is_about_wanted && self.lacks_base() && !is_beyond && !self.findings.has_only_strange();
@@ -542,13 +495,10 @@ impl Control {
             }
             (self.findings.based, self.findings.baseless) = (Some(reading), 0);
         }
-        if lacks_base || is_about_wanted && next == wanted && (snapshot.expired || may_be_repeat) {
+        if lacks_base || is_about_wanted && next == wanted && snapshot.expired {
             let will_resend =
                 !former::contains(wanted) && now < self.present_until && reading == self.incoming.latest;
-            let seq = self.incoming.next_seq();
-            let error =
-                if may_be_repeat { ControlError::MayBeRepeat { seq } } else { ControlError::Expired { seq } };
-            self.collecting.handle_expiry(will_resend, error, &self.incoming, events);
+            self.collecting.handle_expiry(will_resend, &self.incoming, events);
         }
         let is_former = former::contains(wanted);
         // No incarnation can send the former version's fragments again, so those that can't be had are not waited for.
@@ -568,13 +518,9 @@ impl Control {
             let next = if next > reading { next } else { slot::beyond(reading) };
             self.incoming.begin(next.min(recorded), events);
             self.collecting.reset();
-            self.reads_earlier_until = now + WAIT_FOR_MAILBOX;
             is_dry = is_exhausted;
         } else if is_dry {
             self.collecting.handle_dry(wanted, snapshot.highest);
-        } else if !self.collecting.has_missed(&self.incoming) && !self.collecting.is_damaged() {
-            // The mailbox answers, and has more.
-            self.reads_earlier_until = now + WAIT_FOR_MAILBOX;
         }
         if self.incoming.stream() != reading {
             // Another call's mail can lie before this one's.
@@ -591,10 +537,9 @@ impl Control {
         }
     }
 
-    /// Whether no more messages can come from the mailbox, because the next is gone. With one file, a later stream's can.
+    /// Whether no more messages can come from the mailbox, because the next is gone.
     pub(super) fn has_given_up(&self) -> bool {
-        let goes_on = self.findings.has_one_copy && self.incoming.stream() < self.incoming.latest;
-        self.collecting.has_given_up(&self.incoming) && !goes_on
+        self.collecting.has_given_up(&self.incoming)
     }
 
     /// Whether the receiver has come to one of the former version's ranges, and has yet to learn where to begin in it.
@@ -624,29 +569,15 @@ impl Control {
         self.recorder.stored.as_ref().filter(is_ours).filter(|_| self.is_live())
     }
 
-    /// Whether the record has been read, but can't be written. A full cell is waited for: it takes the records of every
-    /// call that has mail there.
-    pub(super) fn cannot_record(&self) -> bool {
-        let Findings { is_ours_foreign, is_full, is_read, .. } = self.findings;
-        is_ours_foreign || is_full && is_read && self.findings.has_one_copy
-    }
-
     /// The slot up to which the next message need not wait for the record.
     pub(super) fn recorded_slot(&self) -> Slot {
-        let recorded = self.own_record().map_or(0, |record| record.received.cursor.slot);
-        // An echo will do for a message that came directly.
-        if self.cannot_record() {
-            let saved = self.incoming.saved.cursor.slot;
-            saved.min(slot::among(self.collecting.highest, [saved]))
-        } else {
-            recorded
-        }
+        self.own_record().map_or(0, |record| record.received.cursor.slot)
     }
 
     /// Whether the record names the last message that was dealt with, if it can be relied on for that.
     pub(super) fn is_cursor_recorded(&self) -> bool {
         let recorded = self.recorder.stored.as_ref().map(|record| record.received.cursor.last);
-        !self.needs_checks() || recorded == Some(self.incoming.saved.cursor.last)
+        !self.keeps_record() || recorded == Some(self.incoming.saved.cursor.last)
     }
 
     /// The number of the last message before `cursor`, if this state's lineage wrote it, and otherwise 0.
@@ -658,7 +589,7 @@ impl Control {
     /// since it may lose its state too.
     fn has_receipt_to_record(&self) -> bool {
         let recorded = self.own_record().map(|record| record.delivered.last);
-        self.durable && self.needs_checks() && recorded != Some(self.outgoing.receipt.last)
+        self.durable && self.keeps_record() && recorded != Some(self.outgoing.receipt.last)
     }
 
     /// The last message whose acknowledgement need not wait for the record to have its receipt.
@@ -673,7 +604,7 @@ impl Control {
     /// have ended settled before the message came, so the app is told of no more acknowledgements until it gives one too.
     pub(super) fn may_be_after_the_end(&self) -> bool {
         let is_untold = self.own_seq(self.outgoing.receipt) > self.outgoing.told();
-        is_untold && self.findings.closed_stream > self.receipted_in && self.needs_checks()
+        is_untold && self.findings.closed_stream > self.receipted_in && self.keeps_record()
     }
 
     fn own_goodbye(&self, stream: Slot) -> Option<Goodbye> {
@@ -693,7 +624,7 @@ impl Control {
     /// See [`Record::is_reading`].
     fn is_reading(&self) -> bool {
         let is_ending = self.goodbye.is_some() || self.is_peer_closed() || self.peer_has_hung_up();
-        is_ending && self.needs_checks() && self.incoming.is_reading()
+        is_ending && self.keeps_record() && self.incoming.is_reading()
     }
 
     /// Whether the record lacks something that another incarnation, of either party, could need.
@@ -762,9 +693,9 @@ impl Control {
         self.recorder.send(now, post)
     }
 
-    /// Whether the mailbox could acknowledge the messages of a later incarnation.
-    pub(super) fn needs_checks(&self) -> bool {
-        self.mailbox != Mailbox::Absent && !self.findings.has_one_copy && !self.findings.is_ours_foreign
+    /// Whether this party can keep a record. Messages need one, to be neither repeated nor overtaken.
+    pub(super) fn keeps_record(&self) -> bool {
+        self.mailbox != Mailbox::Absent && !self.findings.is_ours_foreign
     }
 
     fn is_denied(&self) -> bool {
@@ -790,7 +721,7 @@ impl Control {
         if let Some(stream) = self.outgoing.stream.filter(|_| self.may_store()) {
             // What may be stored waits for the receiver's record, so a store that does not answer is not tried in haste.
             let Outgoing { checked, acked, written, .. } = self.outgoing;
-            let is_answering = checked > acked.seq || checked >= written.seq || !self.needs_checks();
+            let is_answering = checked > acked.seq || checked >= written.seq;
             let is_only_way = self.mailbox == Mailbox::Always || !present;
             if is_only_way || self.direct.is_stalled() && is_answering {
                 let only_retries = !is_only_way && self.direct.is_receiver_recording(now);
@@ -801,19 +732,16 @@ impl Control {
             }
         }
         // While the other party is away, the fence does the work of the check.
-        if self.needs_checks() && (present || self.outgoing.has_untold()) {
+        if self.keeps_record() && (present || self.outgoing.has_untold()) {
             deadline = deadline.min(self.check.send(now, &self.outgoing, post));
         }
-        deadline = deadline.min(self.review.send(now, post));
         if self.outgoing.awaits_audit() {
             deadline = deadline.min(self.audit.send(now, &self.outgoing, post));
         }
         let is_closed = self.findings.is_ours_foreign && self.goodbye.is_some()
             || self.own_record().is_some_and(|record| record.goodbye.is_some());
         let is_done = self.findings.is_drained && self.incoming.is_closed();
-        // A party whose notes can't be read can only store its messages.
-        let insists = !is_done
-            && (!present || self.findings.is_peer_alien || self.incoming.stream() < self.incoming.latest)
+        let insists = !is_done && (!present || self.incoming.stream() < self.incoming.latest)
             || is_closed && !self.findings.is_drained
             || self.stage == Stage::WindingDown && !self.findings.is_dry;
         // The other party waits for our record to name our stream, and a store that has gone back no longer does.
@@ -838,8 +766,7 @@ impl Control {
     pub(super) fn has_collected_all(&self) -> bool {
         let is_recorded =
             self.findings.is_ours_foreign || !self.is_record_behind() && !self.recorder.may_say_reading();
-        let has_no_need = self.findings.has_one_copy && self.incoming.is_closed();
         let is_empty = if self.has_closed() { self.findings.is_drained } else { self.findings.is_dry };
-        has_no_need || is_recorded && (is_empty || self.has_given_up())
+        is_recorded && (is_empty || self.has_given_up())
     }
 }

@@ -1,7 +1,7 @@
 //! Which incarnation of this party is the live one.
 //!
 //! An incarnation sends and takes no message until it has a stream that is later than all before it. It gets one by
-//! writing its party's record. Where the mailbox acknowledges nothing, the other party's word on the latest stream will do.
+//! writing its party's record.
 
 use super::former;
 use super::fragment::MessageStreamId;

@@ -62,9 +62,7 @@ pub struct Store {
     pub quota: Option<usize>,
     /// The space that a full cell keeps for records is used up too.
     pub lacks_reserve: bool,
-    /// Its proxies take a first record only as the successor of version 0, whatever mail is there.
-    pub has_earlier_proxies: bool,
-    /// Its proxies, or the edges, are of a version whose answers do not say which node they are from.
+    /// Its answers do not say which node they are from, as those of one file never do.
     pub names_no_copy: bool,
     pub requests: usize,
     pub puts: usize,
@@ -91,7 +89,6 @@ impl Store {
         } else if fragment.number == RECORD {
             let next = Some((Record { version: claim.after + 1, body: fragment.body.clone() }, claim.stream));
             let first = wire::mail::version_before_record(fragments.keys().last().copied().unwrap_or(0));
-            let first = if self.has_earlier_proxies { 0 } else { first };
             if record.as_ref().map_or(first, |(it, _)| it.version) != claim.after && *record != next {
                 return Err(Rejection::Overtaken(claim));
             }

@@ -3,6 +3,7 @@
 use meshline_caller::{EndReason, Event, SendError};
 use wire::Span;
 use wire::access::{Reason, Refusal};
+use wire::mail::Assurance::{self, OneCopy, Replicated};
 
 use crate::world::{A, B, World, ms};
 
@@ -13,24 +14,32 @@ fn reasons(world: &World) -> [Option<EndReason>; 2] {
 const A_HUNG_UP: [Option<EndReason>; 2] = [Some(EndReason::HungUp), Some(EndReason::PeerHungUp)];
 
 #[test]
-fn an_ordinary_hang_up_takes_two_round_trips_and_one_more_with_a_mailbox() {
-    for has_mailbox in [true, false] {
-        let mut world = World::new(2, has_mailbox, 1).joined();
+fn an_ordinary_hang_up_takes_three_round_trips() {
+    for assurance in [Replicated, OneCopy] {
+        let mut world = World::with_mailbox(assurance, 1).joined();
         let requests = world.store.requests;
         world.send(A, b"bye");
         world.send(B, b"wait");
         world.hang_up(A);
-        world.run(ms(if has_mailbox { 350 } else { 250 }));
+        world.run(ms(350));
         assert_eq!(reasons(&world), A_HUNG_UP);
         assert_eq!((world.apps[A].messages(), world.apps[A].acked()), (vec![b"wait".to_vec()], 1));
         assert_eq!((world.apps[B].messages(), world.apps[B].acked()), (vec![b"bye".to_vec()], 1));
         assert_eq!(world.apps[B].ended().unwrap().received, world.apps[A].spoken);
         // Each records its goodbye and then reads. Messages that cross the goodbyes add to that, and each has its check.
-        assert_eq!(world.store.requests, requests + if has_mailbox { 9 } else { 0 });
+        assert_eq!(world.store.requests, requests + 9);
         assert!(world.edges.values().all(|edge| edge.clients() == 0));
         let now = world.now;
         assert_eq!(world.caller(B).send_control(now, b"hello?"), Err(SendError::Ended));
     }
+}
+
+#[test]
+fn without_a_mailbox_it_takes_two() {
+    let mut world = World::new(2, false, 1).joined();
+    world.hang_up(A);
+    world.run(ms(250));
+    assert_eq!((reasons(&world), world.store.requests), (A_HUNG_UP, 0));
 }
 
 #[test]
@@ -218,8 +227,8 @@ fn an_incarnation_that_is_lost_does_not_hang_up_the_call() {
 
 #[test]
 fn a_party_that_joins_again_after_a_settled_end_acknowledges_nothing() {
-    for (has_mailbox, is_durable) in [(true, false), (true, true), (false, true)] {
-        let mut world = World::new(2, has_mailbox, 1);
+    for (assurance, is_durable) in [(Replicated, false), (Replicated, true), (OneCopy, true)] {
+        let mut world = World::with_mailbox(assurance, 1);
         world.apps[B].durable = is_durable;
         let mut world = world.joined();
         world.apps[A].offline = true;
@@ -454,18 +463,17 @@ fn a_party_that_hung_up_in_time_is_not_refused_when_it_is_run_again_too_late() {
 
 #[test]
 fn a_copy_of_the_state_from_before_a_settled_end_acknowledges_nothing() {
-    join_again_after_a_settled_end(true, true);
-    join_again_after_a_settled_end(false, true);
+    join_again_after_a_settled_end(Replicated, true);
+    join_again_after_a_settled_end(OneCopy, true);
 }
 
 #[test]
-#[should_panic(expected = "nothing is acknowledged after its receiver has ended settled")]
-fn known_issue_without_a_cell_or_its_state_it_acknowledges_more() {
-    join_again_after_a_settled_end(false, false);
+fn nor_does_a_party_without_state_whose_mailbox_is_one_file() {
+    join_again_after_a_settled_end(OneCopy, false);
 }
 
-fn join_again_after_a_settled_end(has_mailbox: bool, has_copy: bool) {
-    let mut world = World::new(2, has_mailbox, 1);
+fn join_again_after_a_settled_end(assurance: Assurance, has_copy: bool) {
+    let mut world = World::with_mailbox(assurance, 1);
     world.apps.iter_mut().for_each(|app| (app.durable, app.pace) = (true, Some(ms(1))));
     let mut world = world.joined();
     world.apps[A].offline = true;

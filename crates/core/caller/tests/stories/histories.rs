@@ -506,20 +506,19 @@ impl History {
         self.world.store.assurance == Assurance::Unknown
     }
 
-    /// Whether there is a cell that has kept all that it was given, even if it can't vouch for that.
-    fn has_sound_cell(&self) -> bool {
-        !matches!(self.stores, Stores::Absent | Stores::OneCopy) && self.losses.is_empty()
+    /// Whether the mailbox has kept all that it was given, even if it can't vouch for that.
+    fn has_sound_mailbox(&self) -> bool {
+        self.losses.is_empty()
     }
 
-    /// Whether there is a cell that lost nothing between these times.
+    /// Whether the mailbox lost nothing between these times.
     fn is_sound_during(&self, from: Instant, to: Instant) -> bool {
-        let has_lost = self.losses.iter().any(|it| (from..=to).contains(&it.1));
-        !matches!(self.stores, Stores::Absent | Stores::OneCopy) && !has_lost
+        !self.losses.iter().any(|it| (from..=to).contains(&it.1))
     }
 
     /// Whether the cell has lost anything that was written after `time`.
     fn has_lost_since(&self, time: Instant) -> bool {
-        self.stores == Stores::Doomed && self.losses.iter().any(|&(_, from)| time <= from)
+        self.losses.iter().any(|&(_, from)| time <= from)
     }
 
     /// Whether the store can have lost a message that was acknowledged at this time.
@@ -535,7 +534,7 @@ impl History {
             .any(|(_, event)| matches!(event, Event::ControlFailed(ControlError::StaleState)));
         // Only the other party's state can show that one which was resumed is the latest.
         // A cell's record does as well.
-        let needs_proof = |it: &Life| it.has_resumed && !self.has_sound_cell();
+        let needs_proof = |it: &Life| it.has_resumed && !self.has_sound_mailbox();
         let is_unproven = of(party).any(needs_proof) && of(1 - party).any(|it| it.state == State::Missing);
         assert!(
             self.is_forgetful[party] || is_unproven || !is_told_old,
@@ -680,14 +679,14 @@ impl History {
             } else if let &Event::ControlFailed(ControlError::AlreadyDelivered { seq }) = event {
                 let senders = self.lives.iter().filter(|it| it.party != life.party);
                 let named = senders.filter_map(|it| Some(got.get(it.sent.get(seq as usize - 1)?)?.0));
-                let is_ordered = self.has_sound_cell();
+                let is_ordered = self.has_sound_mailbox();
                 known = named.filter(|&place| Some(place) > known || !is_ordered).min();
                 assert!(known.is_some(), "`AlreadyDelivered` goes back to message {seq}");
             }
         }
     }
 
-    /// Without a cell, a party that has left can be started again without its state, and give a receipt for a message that nothing had acknowledged.
+    /// After a loss of disks, a party that has left can be started again without its state, and give a receipt for a message that nothing had acknowledged.
     fn is_by_receipt(
         &self,
         id: &Id,
@@ -1014,6 +1013,7 @@ fn play_with_a_file_that_goes_back(seed: u64, marks: Vec<[u8; 32]>, is_loud: boo
         let copy = history.random.random_range(oldest..files.len());
         history.say(format_args!("the file goes back to copy {copy}"));
         history.world.store = files[copy].clone();
+        history.losses.push((Instant::default(), history.world.now));
     };
     for _ in 0..history.random.random_range(3..30) {
         // A call that is over shows no stall, so most have no hang-up, denial or refusal.
@@ -1133,8 +1133,8 @@ fn a_history_that_breaks_without_the_check_holds() {
 fn parties_that_keep_their_state_skip_nothing() {
     for seed in seeds("0..300") {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut world = World::new(1, seed % 4 != 0, seed);
-        if seed % 4 == 1 {
+        let mut world = World::new(1, true, seed);
+        if seed % 4 < 2 {
             world.store.assurance = Assurance::OneCopy;
         }
         world.weather = Weather { delay: ms(20), jitter: ms(seed % 200), loss: 0.05, duplication: 0.1 };

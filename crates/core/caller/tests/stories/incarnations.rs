@@ -65,14 +65,13 @@ fn a_later_incarnation_is_heard_as_soon_as_the_store_is_back_and_its_media_at_on
 }
 
 #[test]
-fn a_later_incarnation_is_heard_without_a_store_that_acknowledges_nothing() {
-    for has_mailbox in [true, false] {
-        let mut world = World::new(2, has_mailbox, 1);
-        world.store.assurance = Assurance::OneCopy;
-        let mut world = world.joined();
-        world.store.down = true;
-        assert_eq!(live(&mut world, 2, 1, 3_000), [[2, 1]]);
-    }
+fn a_later_incarnation_has_messages_only_once_one_file_has_answered() {
+    let mut world = World::with_mailbox(Assurance::OneCopy, 1).joined();
+    world.store.down = true;
+    assert!(live(&mut world, 2, 1, 3_000).is_empty());
+    world.store.down = false;
+    world.run(ms(3_000));
+    assert_eq!(world.apps[B].messages(), [[2, 1]]);
 }
 
 #[test]

@@ -22,9 +22,8 @@ fn they_outlast_a_cut_of_either_party() {
 }
 
 fn hang_up_and_cut(seed: u64) {
-    let (mut random, mut world) =
-        (ChaCha8Rng::seed_from_u64(seed), World::new(2, !seed.is_multiple_of(3), seed));
-    if seed % 3 == 1 {
+    let (mut random, mut world) = (ChaCha8Rng::seed_from_u64(seed), World::new(2, true, seed));
+    if seed % 3 < 2 {
         world.store.assurance = Assurance::OneCopy;
     }
     for app in &mut world.apps {
@@ -45,7 +44,7 @@ fn hang_up_and_cut(seed: u64) {
 
 #[test]
 fn they_are_not_waited_for_once_their_sender_has_come_back_without_its_state() {
-    let mut world = World::new(2, false, 1);
+    let mut world = World::with_mailbox(Assurance::OneCopy, 1);
     world.apps[B].pace = Some(ms(1));
     let mut world = world.joined();
     world.uplink_queue = ms(100);

@@ -159,8 +159,8 @@ fn known_issue_a_receiver_stays_behind_a_sender_with_a_state_file_and_more_than_
 /// The tests on real time wait for as long as messages keep coming, so this one holds the pace.
 #[test]
 fn a_message_takes_no_more_than_a_round_trip_a_sync_at_each_end_and_a_write() {
-    for (durable, has_mailbox, millis) in [(false, true, 100), (true, false, 145), (true, true, 210)] {
-        let mut world = World::new(2, has_mailbox, 1);
+    for (durable, millis) in [(false, 100), (true, 210)] {
+        let mut world = World::new(2, true, 1);
         world.apps.iter_mut().for_each(|app| (app.pace, app.durable) = (Some(ms(0)), durable));
         let mut world = world.joined();
         (0..200).for_each(|number| world.send(A, &[number]));
@@ -195,9 +195,9 @@ fn seeds_with_one_tag() -> [[u8; 32]; 2] {
     pair.unwrap()
 }
 
-/// Without a mailbox, A loses its state and comes back with the same tag. Its next message is to be delivered.
+/// A loses its state as one file loses its disk, and comes back with the same tag. Its next message is to be delivered.
 fn come_back_with_the_same_tag(meets_a_party_without_state: bool) -> World {
-    let mut world = World::new(1, false, 1);
+    let mut world = World::with_mailbox(Assurance::OneCopy, 1);
     let [first, second] = seeds_with_one_tag();
     world.apps[B].durable = true;
     world.apps[A].start(world.now, world.options.clone(), first);
@@ -205,6 +205,7 @@ fn come_back_with_the_same_tag(meets_a_party_without_state: bool) -> World {
     world.send(A, b"first");
     world.run(ms(2_000));
     let disk = world.apps[B].disk.clone();
+    (world.store.fragments, world.store.records) = Default::default();
     world.apps[A].start(world.now, world.options.clone(), second);
     if meets_a_party_without_state {
         world.apps[B].disk = None;
@@ -304,7 +305,6 @@ fn state_files_and_mail_that_name_streams_by_tags_are_still_read() {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Mailbox {
     Cell,
-    Absent,
     File,
     /// All goes through it, and B is cut off from it between A's last start and its own. So only A's record has receipts.
     FileThatOnlyAReaches,
@@ -314,7 +314,7 @@ enum Mailbox {
 /// The next sends them all, and is killed too. B works through them while yet another carries them over, and after `taken`
 /// goes back to its state from before them, or has none.
 fn go_back_among_the_messages_of(settled: u8, writers: u8, taken: u8, mailbox: Mailbox) -> World {
-    let mut world = World::new(1, mailbox != Mailbox::Absent, 1);
+    let mut world = World::new(1, true, 1);
     if mailbox != Mailbox::Cell {
         world.store.assurance = Assurance::OneCopy;
     }
@@ -346,7 +346,7 @@ fn go_back_among_the_messages_of(settled: u8, writers: u8, taken: u8, mailbox: M
 }
 
 fn check_that_only_the_last_comes_again(settled: u8, writers: u8) {
-    let mailboxes = [Mailbox::Cell, Mailbox::Absent, Mailbox::File, Mailbox::FileThatOnlyAReaches];
+    let mailboxes = [Mailbox::Cell, Mailbox::File, Mailbox::FileThatOnlyAReaches];
     for (mailbox, taken) in mailboxes.into_iter().flat_map(|it| (3..=writers).map(move |taken| (it, taken))) {
         let world = go_back_among_the_messages_of(settled, writers, taken, mailbox);
         let mut had = world.apps[B].messages().concat();
@@ -374,9 +374,9 @@ fn a_sender_that_would_carry_over_those_of_more_gets_an_error() {
 }
 
 /// A's first incarnation has a message delivered, and its second writes one that does not leave. Then A is restarted
-/// more often than a checkpoint can name, while B is away and a cell is full.
+/// more often than a checkpoint can name, while B is away and a cell is full, or one file is down.
 fn restart_many_times(mailbox: Mailbox) -> (u64, Vec<u8>) {
-    let mut world = World::new(1, mailbox != Mailbox::Absent, 1);
+    let mut world = World::new(1, true, 1);
     if mailbox == Mailbox::File {
         world.store.assurance = Assurance::OneCopy;
     }
@@ -391,11 +391,12 @@ fn restart_many_times(mailbox: Mailbox) -> (u64, Vec<u8>) {
     }
     (world.apps[A].offline, world.apps[B].caller) = (false, None);
     world.store.rejects = (mailbox == Mailbox::Cell).then_some(Rejection::DiskFull);
+    world.store.down = mailbox == Mailbox::File;
     for _ in 0..70 {
         world.join(A);
         world.run(ms(1_000));
     }
-    world.store.rejects = None;
+    (world.store.rejects, world.store.down) = (None, false);
     world.join(B);
     world.run(ms(20_000));
     (world.apps[A].acked(), world.apps[B].messages().concat())
@@ -404,11 +405,4 @@ fn restart_many_times(mailbox: Mailbox) -> (u64, Vec<u8>) {
 #[test]
 fn a_message_whose_writer_is_many_restarts_ago_is_not_taken_for_delivered() {
     assert_eq!([Mailbox::File, Mailbox::Cell].map(restart_many_times), [(2, vec![1, 2]), (2, vec![1, 2])]);
-    let (acked, had) = restart_many_times(Mailbox::Absent);
-    assert_eq!(acked, had.len() as u64);
-}
-
-#[test]
-fn a_party_that_restarts_many_times_without_a_stream_is_not_found_old() {
-    assert_eq!(restart_many_times(Mailbox::Absent).1, [1, 2], "a party that kept its state goes on");
 }

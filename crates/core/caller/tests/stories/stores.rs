@@ -32,24 +32,6 @@ fn one_copy_carries_a_message_but_only_a_receipt_acknowledges_it() {
     assert!(world.apps[B].ended().is_some_and(|summary| summary.settled));
 }
 
-#[test]
-fn a_party_in_doubt_stops_waiting_when_it_hears_that_the_store_has_one_copy() {
-    let mut world = World::new(2, true, 1);
-    world.store.assurance = Assurance::OneCopy;
-    world.join(A);
-    world.join(B);
-    world.run(ms(2_000));
-    (world.store.down, world.apps[B].offline) = (true, true);
-    world.join(A);
-    world.run(ms(1_000));
-    world.apps[A].offline = true;
-    world.run(ms(4_000));
-    (world.apps[A].offline, world.apps[B].offline) = (false, false);
-    world.send(A, b"again");
-    world.run(ms(15_000));
-    assert_eq!(world.apps[B].messages(), [b"again"]);
-}
-
 /// A message is acknowledged, its sender leaves, and the store loses every disk. Then its receiver comes and goes.
 fn lost_with_every_disk() -> World {
     let mut world = World::new(2, true, 1);
@@ -401,7 +383,7 @@ fn two_parties_that_both_wait_for_an_echo_do_not_answer_each_other_without_end()
 }
 
 #[test]
-fn what_is_passed_over_while_one_file_is_down_is_reported() {
+fn nothing_is_passed_over_while_one_file_is_down() {
     for (has_mail, is_durable) in [(false, false), (true, false), (true, true)] {
         let mut world = World::new(2, true, 1);
         (world.store.assurance, world.apps[A].durable) = (Assurance::OneCopy, is_durable);
@@ -417,9 +399,7 @@ fn what_is_passed_over_while_one_file_is_down_is_reported() {
         world.run(ms(8_000));
         world.store.down = false;
         world.run(ms(3_000));
-        assert_eq!(world.apps[B].messages().len(), 1 + usize::from(is_durable));
-        let is_reported = world.apps[B].saw(&Event::ControlFailed(ControlError::PassedOver { seq: 1 }));
-        assert_eq!(is_reported, has_mail && !is_durable);
+        assert_eq!(world.apps[B].messages(), [&b"first"[..], b"second"][usize::from(!has_mail)..]);
     }
 }
 
@@ -485,6 +465,6 @@ fn with_one_file_a_goodbye_does_not_end_the_call_before_the_last_stream_is_read(
     world.run(ms(5_000));
     world.join(B);
     world.run(ms(10_000));
-    assert_eq!(world.apps[B].messages(), [b"two"]);
+    assert_eq!(world.apps[B].messages(), [b"one", b"two"]);
     assert!(world.apps[B].saw(&Event::PeerHungUp));
 }

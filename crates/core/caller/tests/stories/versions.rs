@@ -1,10 +1,10 @@
-//! The other party has the library's former version, of `84367a9`. These stories write what that does.
+//! Mail and checkpoints that the library's former version, of `84367a9`, has left. These stories write what that did.
 
-use aws_lc_rs::aead::{AES_128_GCM, AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use meshline_caller::{Checkpoint, ControlError, Event};
 use serde::Serialize;
 use wire::mail::Assurance;
-use wire::{CallId, Kind, Leg, Party, Secret};
+use wire::{CallId, Leg, Party, Secret};
 
 use crate::world::{A, B, Weather, World, ms};
 
@@ -31,18 +31,6 @@ struct Cursor {
     seq: u64,
     mark: u32,
     closed: bool,
-}
-
-/// One without a receipt.
-#[derive(Default, Serialize)]
-struct Note {
-    echo: Option<u64>,
-    wants_echo: bool,
-    delivered: Cursor,
-    holds: (u64, u64),
-    receipt: Option<()>,
-    fragments: Vec<Fragment>,
-    base: Option<u64>,
 }
 
 /// One of a party that has sent nothing.
@@ -93,18 +81,6 @@ fn store_as(world: &mut World, party: usize, (stream, base): (u32, u64), fragmen
 
 fn message(number: u64) -> Fragment {
     Fragment { number, seq: number, mark: 7, role: Role::Completes, text: vec![number as u8] }
-}
-
-/// Party B greets party A, which has an edge.
-fn greet(world: &mut World, count: u32) {
-    let (salt, head) = (5_u64.to_be_bytes(), 1_u32 << 31 | count);
-    let secret = secret(world, &[&b"life\x01"[..], &salt].concat());
-    let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &secret.0[..16]).unwrap());
-    let delivered = Cursor { stream: STREAM, ..Cursor::default() };
-    let mut note = wire::encode(&Note { wants_echo: true, delivered, holds: (1, 0), ..Note::default() });
-    let nonce = nonce((Kind::Control as u64) << 32 | u64::from(head));
-    key.seal_in_place_append_tag(nonce, Aad::from([0; 8]), &mut note).unwrap();
-    world.inject(Party::A, [&[Kind::Control as u8][..], &head.to_be_bytes(), &salt, &note].concat());
 }
 
 /// Party B comes for its mail, and returns what it was handed.
@@ -218,21 +194,6 @@ fn an_answer_that_is_lost_does_not_end_it() {
 }
 
 #[test]
-fn it_is_fetched_while_its_sender_is_heard() {
-    let mut world = World::new(1, true, 1);
-    world.join(A);
-    world.run(ms(1_000));
-    for count in 1..20 {
-        greet(&mut world, count);
-        if count == 10 {
-            store(&mut world, B, 0, message(1));
-        }
-        world.run(ms(500));
-    }
-    assert_eq!(world.apps[A].messages(), [[1]]);
-}
-
-#[test]
 fn the_tail_of_a_message_from_a_former_senders_old_state_is_not_handed_over() {
     for role in [Role::Continues, Role::Completes] {
         let mut world = World::new(1, true, 1);
@@ -242,52 +203,6 @@ fn the_tail_of_a_message_from_a_former_senders_old_state_is_not_handed_over() {
         let whole = if matches!(role, Role::Completes) { &[[1], [2]][..] } else { &[[1]] };
         assert_eq!(collect(&mut world), whole);
     }
-}
-
-#[test]
-fn the_mailbox_acknowledges_nothing_for_a_party_whose_notes_can_not_be_read() {
-    let mut world = World::new(1, true, 1);
-    world.join(A);
-    world.run(ms(1_000));
-    greet(&mut world, 0);
-    world.run(ms(200));
-    world.send(A, b"hello");
-    world.run(ms(10_000));
-    assert_eq!(world.apps[A].acked(), 0);
-
-    // It is upgraded, and goes away again.
-    world.join(B);
-    world.run(ms(5_000));
-    world.apps[B].caller = None;
-    world.send(A, b"again");
-    world.run(ms(10_000));
-    assert_eq!((world.apps[A].acked(), world.apps[B].messages().len()), (2, 1));
-}
-
-/// Party A rings with a token that has `since`. Party B comes with the former version, and hangs up.
-fn rung_before_an_upgrade() -> World {
-    let mut world = World::new(1, true, 1);
-    world.join(A);
-    world.send(A, b"ring");
-    world.run(ms(5_000));
-    greet(&mut world, 0);
-    store(&mut world, B, 0, Fragment { seq: 0, role: Role::Goodbye, text: Vec::new(), ..message(1) });
-    world.run(ms(5_000));
-    world
-}
-
-#[test]
-fn what_the_former_version_could_not_read_waits_for_an_upgrade() {
-    let mut world = rung_before_an_upgrade();
-    world.join(B);
-    world.run(ms(5_000));
-    assert_eq!(world.apps[B].messages(), [b"ring"]);
-}
-
-#[test]
-#[should_panic(expected = "only what can be read is acknowledged")]
-fn known_issue_a_token_with_since_acknowledges_mail_for_a_party_that_comes_with_the_former_version() {
-    assert_eq!(rung_before_an_upgrade().apps[A].acked(), 0, "only what can be read is acknowledged");
 }
 
 /// Party B has had `count` messages of `stream`, and is upgraded with its state.
@@ -707,19 +622,12 @@ fn nor_for_all_three() {
 
 #[test]
 fn one_damaged_copy_whose_answers_are_many_seconds_apart_is_not_taken_for_three() {
-    [1, 2].into_iter().for_each(|count| is_read_though_answers_are_many_seconds_apart(count, false));
+    [1, 2].into_iter().for_each(is_read_though_answers_are_many_seconds_apart);
 }
 
-/// Their answers name no copy, so one that comes again and again, while the sound ones are lost or late, looks like all three.
-#[test]
-#[should_panic(expected = "an acknowledged message is delivered")]
-fn known_issue_through_earlier_relays_one_damaged_copy_is_taken_for_three() {
-    is_read_though_answers_are_many_seconds_apart(1, true);
-}
-
-fn is_read_though_answers_are_many_seconds_apart(count: u8, names_no_copy: bool) {
+fn is_read_though_answers_are_many_seconds_apart(count: u8) {
     for seed in 0..100 {
-        let mut world = with_one_damaged_copy(count.into(), seed, names_no_copy);
+        let mut world = with_one_damaged_copy(count.into(), seed, false);
         let fair = world.weather;
         world.weather = Weather { jitter: ms(20_000), duplication: 0.5, ..fair };
         world.join(B);
@@ -741,27 +649,6 @@ fn one_damaged_copy_that_comes_again_seconds_later_is_not_taken_for_two() {
         let weather = Weather { jitter: ms(2_000), duplication: 0.5, ..world.weather };
         assert_eq!(collect_in(world, weather), [1, 2], "an acknowledged message is delivered: seed {seed}");
     }
-}
-
-#[test]
-#[should_panic(expected = "its messages do not wait")]
-fn known_issue_an_upgraded_sender_waits_for_the_upgrade_of_its_cells_proxies() {
-    let mut world = World::new(1, true, 1);
-    store(&mut world, A, 0, message(1));
-    (world.store.has_earlier_proxies, world.apps[A].durable) = (true, true);
-    // A party that resumes reads the mailbox before it writes.
-    for is_offline in [true, false] {
-        world.apps[A].offline = is_offline;
-        world.join(A);
-        world.run(ms(100));
-    }
-    world.send(A, &[2]);
-    world.run(ms(10_000));
-    let before = world.apps[A].acked();
-    world.store.has_earlier_proxies = false;
-    world.run(ms(10_000));
-    assert_eq!(world.apps[A].acked(), 1);
-    assert_eq!(before, 1, "its messages do not wait");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use meshline_caller::{Caller, Options};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::access::Down;
-use wire::mail::Request;
+use wire::mail::{Assurance, Request};
 use wire::{
     Cell, CellId, Directory, Instant, Invitation, Issuer, Member, Outbox, Party, Purpose, Rate, RelayId,
     Secret, Site, SiteId, Span, VideoRate,
@@ -153,6 +153,13 @@ impl World {
         world
     }
 
+    /// The same with two relays at each site, and a mailbox that gives this `assurance`.
+    pub fn with_mailbox(assurance: Assurance, seed: u64) -> Self {
+        let mut world = Self::new(2, true, seed);
+        world.store.assurance = assurance;
+        world
+    }
+
     /// Both parties have been talking for a while.
     pub fn talking(relays_per_site: u8) -> Self {
         Self::new(relays_per_site, true, 1).joined()
@@ -191,11 +198,6 @@ impl World {
     pub fn hang_up(&mut self, party: usize) {
         let now = self.now;
         self.caller(party).hang_up(now);
-    }
-
-    /// Sends a payload as if the other party had.
-    pub fn inject(&mut self, to: Party, payload: Vec<u8>) {
-        self.fleet.packets.push(Packet { to, sent_at: self.now.into(), payload });
     }
 
     pub fn receivable(&self, party: usize) -> Option<VideoRate> {

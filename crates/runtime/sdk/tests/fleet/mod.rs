@@ -1,12 +1,12 @@
-//! The smallest fleet there is: one real relay on a loopback socket, on a thread of the test.
+//! The smallest fleet there is: one real relay on a loopback socket, with a mailbox in memory, on a thread of the test.
 
-use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use relay::{Relay, Setup};
+use mailbox::{Limits, MemoryStore};
+use relay::{Event, Relay, Setup};
 use wire::{
     Cell, CellId, Credential, Directory, Identity, Instant, Invitation, Issuer, MAX_DATAGRAM, Member, Outbox,
     Rate, RelayId, Secret, Site, SiteId, Span, VideoRate,
@@ -20,11 +20,12 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn start() -> Self {
-        Self::with_cells(Default::default())
+        Self::with_proxies(vec![RelayId::default()])
     }
 
-    /// No store is run, so any cell is down.
-    pub fn with_cells(cells: BTreeMap<CellId, Cell>) -> Self {
+    /// With no proxy, its cell is down.
+    pub fn with_proxies(proxies: Vec<RelayId>) -> Self {
+        let cells = [(CellId(0), Cell { proxies })].into();
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         let (identity, issuer) = (Identity::new(&Secret([1; 32])), Issuer::new(&Secret([2; 32])));
         let (address, rate) = (socket.local_addr().unwrap(), Rate::from_mbps(100.0));
@@ -70,10 +71,17 @@ fn serve(socket: &UdpSocket, setup: Setup, is_wanted: impl Fn() -> bool) {
     }
     let (started, mut buffer) = (std::time::Instant::now(), [0; MAX_DATAGRAM]);
     let now = || ready + started.elapsed().into();
+    let mut store = MemoryStore::new(Limits::default());
     socket.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
     while is_wanted() {
         if let Ok((len, from)) = socket.recv_from(&mut buffer) {
             relay.handle_datagram(now(), from, &mut buffer[..len]);
+        }
+        while let Some(event) = relay.poll_event() {
+            let Event::Mail(job) = event else { continue };
+            for reply in store.handle(now(), job.leg, job.request) {
+                relay.handle_mail(now(), job.reply_to, reply);
+            }
         }
         relay.advance(now(), &mut out);
         out.iter().for_each(|(to, datagram)| drop(socket.send_to(datagram, to)));
