@@ -342,6 +342,7 @@ impl Control {
             self.findings.may_lack_ours |= is_behind && !self.findings.vouches();
             self.heed_own_record(now, events);
         }
+        self.succession.handle_read(now);
         // Mail without a record that we can read is another call's, or a web page's.
         let is_peer_open =
             theirs.as_ref().map_or(!is_theirs_foreign && highest == 0, |it| it.goodbye.is_none());
@@ -376,7 +377,8 @@ impl Control {
         }
         let Some(record) = self.recorder.stored.clone() else { return };
         if record.mark == self.outgoing.mark {
-            (self.succession.is_recorded, self.findings.recorded_at) = (true, now);
+            self.succession.handle_own_record();
+            self.findings.recorded_at = now;
             self.store_again();
             if Some(record.stream) > own && record.stream > self.succession.rival {
                 self.begin_stream(now, record.stream, events);
@@ -388,11 +390,7 @@ impl Control {
             }
             return;
         }
-        let is_declared_first = own.is_some_and(|own| slot::turn(own) == slot::DECLARED_FIRST);
-        self.succession.meet(record.stream, own, self.succession.is_recorded || is_declared_first);
-        // Only a later incarnation can know our mark, even if the answer to our own write never came.
-        let mark = self.outgoing.mark;
-        self.succession.is_superseded |= record.origin == mark || record.replaced.contains(&mark);
+        self.succession.handle_rival_record(now, &record, own);
         if self.is_superseded() {
             return;
         }
@@ -416,6 +414,7 @@ impl Control {
             self.is_late |= is_late || !record.is_reading || !self.findings.vouches();
             if own.is_none() {
                 // No message may follow a goodbye. Those that were carried over came before it.
+                let mark = self.outgoing.mark;
                 self.restart_outgoing(now, |writer| writer != mark, events);
             }
         }

@@ -1,14 +1,38 @@
 //! Which incarnation of this party is the live one.
 //!
 //! An incarnation sends and takes no message until it has a stream that is later than all before it. It gets one by
-//! writing its party's record.
+//! writing its party's record. Only a fresh start may replace whichever incarnation it finds there: see [`Standing`].
+
+use wire::{Instant, Span};
 
 use super::former;
 use super::fragment::MessageStreamId;
 use super::record::Record;
 use super::slot::{self, Slot};
+use crate::event::EndReason;
+
+/// How long the write of an incarnation that was killed may still be on its way: a proxy's timeout. To lose the race to
+/// such a write must not end the only one that is left.
+const WRITE_IN_FLIGHT: Span = Span::from_secs(3);
+
+/// An incarnation's right to its party's record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    /// It has just started, so any record that it finds is an earlier incarnation's.
+    Fresh,
+    /// It has read the record, and is as good as fresh `until` then. It has `known` of streams up to this one.
+    Racing { until: Instant, known: Slot },
+    /// It was paused or offline before its first record, or is slow to write that. A stream after `known` may be a
+    /// later incarnation's, so it does not replace that, and ends for the reason `or_else`.
+    Delayed { known: Slot, or_else: EndReason },
+    /// The record has named it.
+    Recorded,
+    /// It has left the call to another incarnation.
+    Yielded(EndReason),
+}
 
 pub struct Succession {
+    standing: Standing,
     /// The marks of the incarnations that have handed the state down, up to our own. None is forgotten, since the
     /// record or the other party may name any of them as the last that they heard of.
     pub lineage: Vec<MessageStreamId>,
@@ -24,13 +48,10 @@ pub struct Succession {
     /// A checkpoint names this incarnation, or none is kept. Were it to take over before that, its checkpoints would
     /// look out of date.
     pub is_saved: bool,
-    /// The record has named this incarnation.
-    pub is_recorded: bool,
     /// The other party has taken this incarnation for the live one.
     pub is_accepted: bool,
     /// The other party has told us the latest stream that it knows.
     pub has_heard: bool,
-    pub is_superseded: bool,
 }
 
 impl Succession {
@@ -43,8 +64,8 @@ impl Succession {
     ) -> Self {
         lineage.push(mark);
         let rival = slot::stream_of(inherited);
-        let (is_recorded, is_accepted, has_heard, is_superseded) = Default::default();
         Self {
+            standing: Standing::Fresh,
             lineage,
             mark,
             rival,
@@ -52,10 +73,8 @@ impl Succession {
             inherited,
             predecessor,
             is_saved: !durable,
-            is_recorded,
-            is_accepted,
-            has_heard,
-            is_superseded,
+            is_accepted: false,
+            has_heard: false,
         }
     }
 
@@ -65,7 +84,57 @@ impl Succession {
 
     /// Whether `stream` is ours, and no later one is known.
     pub fn is_latest(&self, stream: Option<Slot>) -> bool {
-        stream.is_some_and(|stream| stream > self.rival) && !self.is_superseded
+        stream.is_some_and(|stream| stream > self.rival) && self.yielded().is_none()
+    }
+
+    /// Why this incarnation must end, if it has left the call to another.
+    pub fn yielded(&self) -> Option<EndReason> {
+        if let Standing::Yielded(reason) = self.standing { Some(reason) } else { None }
+    }
+
+    /// Notes that the record has been read.
+    pub fn handle_read(&mut self, now: Instant) {
+        if self.standing == Standing::Fresh {
+            self.standing = Standing::Racing { until: now + WRITE_IN_FLIGHT, known: self.rival };
+        }
+    }
+
+    /// Notes that time has passed in which another incarnation may have started.
+    pub fn delay(&mut self) {
+        // With no word from anyone, it can't tell a later incarnation's record from an earlier one's.
+        let or_else = if self.has_heard { EndReason::Superseded } else { EndReason::Lost };
+        self.standing = match self.standing {
+            Standing::Fresh => Standing::Delayed { known: self.rival.max(self.predecessor), or_else },
+            Standing::Racing { known, .. } => Standing::Delayed { known, or_else: EndReason::Superseded },
+            standing => standing,
+        };
+    }
+
+    /// Notes that the record names this incarnation.
+    pub fn handle_own_record(&mut self) {
+        if self.yielded().is_none() {
+            self.standing = Standing::Recorded;
+        }
+    }
+
+    /// Handles a `record` that another incarnation wrote, while our stream is `own`.
+    pub fn handle_rival_record(&mut self, now: Instant, record: &Record, own: Option<Slot>) {
+        match &mut self.standing {
+            Standing::Racing { until, known } if now < *until => *known = record.stream.max(*known),
+            Standing::Racing { .. } => self.delay(),
+            _ => {}
+        }
+        let is_declared_first = own.is_some_and(|own| slot::turn(own) == slot::DECLARED_FIRST);
+        self.meet(record.stream, own, self.standing == Standing::Recorded || is_declared_first);
+        // Only a later incarnation can know our mark, even if the answer to our own write never came.
+        if record.origin == self.mark || record.replaced.contains(&self.mark) {
+            self.standing = Standing::Yielded(EndReason::Superseded);
+        } else if let Standing::Delayed { known, or_else } = self.standing
+            && record.stream > known
+            && !self.lineage.contains(&record.mark)
+        {
+            self.standing = Standing::Yielded(or_else);
+        }
     }
 
     /// The stream to ask for. Its turn tells the other party whether an earlier incarnation `was_recorded`,
@@ -113,6 +182,8 @@ impl Succession {
     /// have `come_after` us. Otherwise we ask for a later one still, and the record will show who is right.
     pub fn meet(&mut self, stream: Slot, own: Option<Slot>, came_after: bool) {
         self.rival = self.rival.max(stream.min(slot::LAST));
-        self.is_superseded |= came_after && own.is_some_and(|own| stream > own);
+        if came_after && own.is_some_and(|own| stream > own) {
+            self.standing = Standing::Yielded(EndReason::Superseded);
+        }
     }
 }

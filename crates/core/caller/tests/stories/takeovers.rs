@@ -1,0 +1,134 @@
+//! Which of a party's incarnations may take over: only one that has just started.
+
+use meshline_caller::EndReason;
+use wire::Span;
+
+use crate::app::App;
+use crate::world::{A, B, World, ms};
+
+/// Party B waits, and party A joins and says "first" while the store is down.
+fn joined_in_an_outage(is_heard: bool) -> World {
+    let mut world = World::new(2, true, 1);
+    world.join(B);
+    world.run(ms(1_000));
+    (world.store.down, world.apps[B].offline) = (true, !is_heard);
+    world.join(A);
+    world.send(A, b"first");
+    world.run(ms(1_500));
+    world
+}
+
+/// The store returns, and party A joins elsewhere and says "second". Returns the earlier incarnation.
+fn join_elsewhere(world: &mut World) -> App {
+    let earlier = world.apps[A].pause();
+    (world.store.down, world.apps[B].offline) = (false, false);
+    world.apps[A].address.set_port(6_000);
+    // An edge here answers the incarnation that it has heard last.
+    world.apps[A].talks = false;
+    world.join(A);
+    world.send(A, b"second");
+    earlier
+}
+
+/// The same, while the earlier runs on for a `span` with some `fault`.
+fn run_apart(world: &mut World, span: Span, fault: impl Fn(&mut App) -> &mut bool) -> App {
+    let mut earlier = join_elsewhere(world);
+    (*fault(&mut earlier), earlier.talks) = (true, false);
+    world.replaced.push(earlier);
+    world.run(span);
+    let mut earlier = world.replaced.remove(0);
+    (*fault(&mut earlier), earlier.talks) = (false, true);
+    earlier
+}
+
+/// Lets the `earlier` incarnation run beside the later, which must go on. Returns why the earlier has ended.
+fn run_beside(world: &mut World, earlier: App) -> Option<EndReason> {
+    world.replaced.push(earlier);
+    world.run(ms(5_000));
+    let (later, earlier) = (&world.apps[A], &world.replaced[0]);
+    assert_eq!(
+        (later.ended(), later.acked(), earlier.acked()),
+        (None, 1, 0),
+        "the later incarnation goes on"
+    );
+    assert_eq!(world.apps[B].messages(), [b"second"]);
+    world.replaced[0].ended().map(|it| it.reason)
+}
+
+#[test]
+fn an_incarnation_that_slept_before_its_first_record_does_not_replace_a_later_one() {
+    for (is_heard, reason) in [(true, EndReason::Superseded), (false, EndReason::Lost)] {
+        let mut world = joined_in_an_outage(is_heard);
+        let earlier = join_elsewhere(&mut world);
+        world.run(ms(4_000));
+        assert_eq!(run_beside(&mut world, earlier), Some(reason));
+    }
+}
+
+#[test]
+fn nor_does_one_that_was_offline() {
+    for was_online in [true, false] {
+        let mut world = if was_online { joined_in_an_outage(true) } else { World::new(2, true, 1) };
+        world.apps[A].offline = true;
+        if !was_online {
+            [A, B].into_iter().for_each(|party| world.join(party));
+            world.send(A, b"first");
+        }
+        let earlier = run_apart(&mut world, ms(12_000), |app| &mut app.offline);
+        assert!(run_beside(&mut world, earlier).is_some());
+    }
+}
+
+#[test]
+fn nor_one_that_had_read_the_record_and_was_slow_to_write_it() {
+    let mut world = World::talking(2);
+    world.store.rejects = Some(wire::mail::Rejection::MailboxFull);
+    world.join(A);
+    world.send(A, b"first");
+    world.run(ms(1_000));
+    world.store.rejects = None;
+    let earlier = run_apart(&mut world, ms(3_000), |app| &mut app.lacks_store);
+    assert_eq!(run_beside(&mut world, earlier), Some(EndReason::Superseded));
+}
+
+#[test]
+fn one_that_loses_the_race_to_the_write_of_a_killed_incarnation_tries_again() {
+    for lifetime in (0..400).step_by(20) {
+        let mut world = World::talking(2);
+        world.store_queue = ms(500);
+        world.join(A);
+        world.run(ms(lifetime));
+        world.join(A);
+        world.send(A, b"second");
+        world.run(ms(5_000));
+        assert_eq!((world.apps[A].ended(), world.apps[A].acked()), (None, 1), "{lifetime}");
+    }
+}
+
+/// It knows the record's writer from its state, or from the other party.
+#[test]
+fn one_that_slept_replaces_an_incarnation_that_it_knew_of() {
+    for is_durable in [true, false] {
+        let mut world = World::new(2, true, 1);
+        world.apps[A].durable = is_durable;
+        let mut world = world.joined();
+        (world.store.down, world.apps[B].offline) = (true, is_durable);
+        world.join(A);
+        world.send(A, b"first");
+        world.run(ms(1_000));
+        let asleep = world.apps[A].pause();
+        world.run(ms(4_000));
+        (world.apps[A], world.store.down, world.apps[B].offline) = (asleep, false, false);
+        world.run(ms(5_000));
+        assert_eq!((world.apps[A].ended(), world.apps[A].acked()), (None, 1));
+    }
+}
+
+/// Each has just started, as far as it can tell, so the store's order of their first requests decides.
+#[test]
+#[should_panic(expected = "the later incarnation goes on")]
+fn known_issue_an_incarnation_that_stays_awake_through_an_outage_can_replace_a_later_one() {
+    let mut world = joined_in_an_outage(true);
+    let earlier = run_apart(&mut world, ms(1_000), |app| &mut app.lacks_store);
+    run_beside(&mut world, earlier);
+}
