@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use wire::access::Refusal;
 use wire::mail::{self, Assurance, Records, Rejection, Reply};
 use wire::{Instant, Span};
 
+use super::closing::{Cause, Stage};
 use super::continuity::Versions;
 use super::copies::Copies;
 use super::former;
@@ -18,7 +18,7 @@ use super::outgoing::Outgoing;
 use super::record::{Goodbye, Record};
 use super::slot::{self, Slot};
 use super::storing::{self, Fence};
-use super::{Control, Envelopes, Mailbox, Post, Stage};
+use super::{Control, Envelopes, Mailbox, Post};
 use crate::event::{ControlError, Event, Events};
 
 /// How long the next write of the record waits for the app to deal with the message that the last one let through.
@@ -66,8 +66,8 @@ pub struct Findings {
     baseless: u8,
     /// A fetch has been answered.
     pub is_read: bool,
-    /// Present if the other party's record has a goodbye: the refusal that it gave, if any.
-    pub their_goodbye: Option<Option<Refusal>>,
+    /// Present if the other party's record has a goodbye.
+    pub their_goodbye: Option<Cause>,
     /// It has held nothing more for us, at some time since this incarnation began to wind down.
     pub is_dry: bool,
     /// After our goodbye was recorded, it held nothing more for us.
@@ -240,7 +240,7 @@ impl Control {
             findings.has_former |= is_authentic;
             if is_wanted && !is_authentic {
                 // A party that is leaving, and knows of no later stream, waits only as long as it had been asking.
-                let is_hurried = self.goodbye.is_some() && former::contains(self.incoming.latest);
+                let is_hurried = self.closing.cause.is_some() && former::contains(self.incoming.latest);
                 if now < findings.same_copy_until[usize::from(is_hurried)] {
                     return;
                 }
@@ -373,7 +373,7 @@ impl Control {
         let own = self.outgoing.stream;
         if own.is_none() && self.findings.vouches() && !self.has_written_record() {
             // Only the record shows whether an earlier incarnation may have ended settled. A state may be an old copy.
-            self.is_late = false;
+            self.closing.is_late = false;
         }
         let Some(record) = self.recorder.stored.clone() else { return };
         if record.mark == self.outgoing.mark {
@@ -408,10 +408,9 @@ impl Control {
             // The checkpoint is from before their receipts. A receiver without state would take them again.
             self.restart_outgoing(now, |_| true, events);
         }
-        if let Some(Goodbye { refusal, is_answer, is_late, .. }) = record.goodbye {
-            self.is_answer = is_answer;
-            self.goodbye.get_or_insert(refusal);
-            self.is_late |= is_late || !record.is_reading || !self.findings.vouches();
+        if let Some(goodbye) = record.goodbye {
+            self.closing.cause = Some(goodbye.cause());
+            self.closing.is_late |= goodbye.is_late || !record.is_reading || !self.findings.vouches();
             if own.is_none() {
                 // No message may follow a goodbye. Those that were carried over came before it.
                 let mark = self.outgoing.mark;
@@ -425,6 +424,9 @@ impl Control {
             self.meet_stream(now, theirs.stream);
             self.incoming.adopt(&Progress { cursor: theirs.delivered, earlier: Vec::new() }, events);
             self.incoming.recall(&theirs.passed);
+            if let Some(cursor) = theirs.goodbye.and_then(|it| it.ended_at) {
+                self.handle_receipt(now, (theirs.stream, cursor), &[], false, events);
+            }
             let is_late = theirs.goodbye.is_some_and(|it| it.is_late);
             self.handle_receipt(
                 now,
@@ -433,7 +435,7 @@ impl Control {
                 is_late,
                 events,
             );
-            self.findings.their_goodbye = theirs.goodbye.map(|it| it.refusal).or(self.findings.their_goodbye);
+            self.findings.their_goodbye = theirs.goodbye.map(|it| it.cause()).or(self.findings.their_goodbye);
         }
         if snapshot.is_peer_vacant && self.findings.vouches() {
             // Nothing can have gone directly, and the answer has shown what was stored.
@@ -529,9 +531,10 @@ impl Control {
         self.findings.is_drained |= is_dry && snapshot.is_closed;
         if let Some(goodbye) = goodbye {
             if self.has_given_up() {
-                self.peer_leaving.get_or_insert(goodbye.refusal);
+                self.closing.stop_waiting(goodbye.refusal);
             }
-            let after = if goodbye.is_denial() && is_dry { 0 } else { goodbye.after };
+            // Edges pass on no fragment of a party that is denied, so its messages end with what is stored.
+            let after = if goodbye.cause().is_denial() && is_dry { 0 } else { goodbye.after };
             self.incoming.close(after, goodbye.refusal, events);
         }
     }
@@ -606,23 +609,9 @@ impl Control {
         is_untold && self.findings.closed_stream > self.receipted_in && self.keeps_record()
     }
 
-    fn own_goodbye(&self, stream: Slot) -> Option<Goodbye> {
-        let after = slot::at(stream, self.outgoing.written.number - u64::from(self.outgoing.written.closed));
-        // A denial does not replace a hang-up that is on record, unless it may cut messages short.
-        let recorded = self.recorder.stored.as_ref().and_then(|it| it.goodbye);
-        let stays_plain =
-            self.is_denied() && after == stream && recorded.is_some_and(|it| it.refusal.is_none());
-        self.goodbye.map(|refusal| Goodbye {
-            after,
-            refusal: refusal.filter(|_| !stays_plain),
-            is_late: self.is_late,
-            is_answer: self.is_answer,
-        })
-    }
-
     /// See [`Record::is_reading`].
     fn is_reading(&self) -> bool {
-        let is_ending = self.goodbye.is_some() || self.is_peer_closed() || self.peer_has_hung_up();
+        let is_ending = self.closing.cause.is_some() || self.is_peer_closed() || self.peer_has_hung_up();
         is_ending && self.keeps_record() && self.incoming.is_reading()
     }
 
@@ -641,10 +630,11 @@ impl Control {
             [self.incoming.saved.cursor.slot, record.received.cursor.slot],
         );
         // No echo may come once either party is leaving.
-        let is_ending = self.is_peer_closed() || self.stage == Stage::WindingDown;
+        let is_ending = self.is_peer_closed() || self.closing.stage == Stage::WindingDown;
         let took_stored = record.received.cursor.last != self.incoming.saved.cursor.last
             && (goodbye.is_some() || is_ending && self.was_held_up || record.received.cursor.slot < stored);
-        record.goodbye != goodbye
+        let said = |it: Goodbye| (it.after, it.cause(), it.is_late);
+        record.goodbye.map(said) != goodbye.map(said)
             || record.is_reading != self.is_reading()
             || passes_stored
             || passes_end
@@ -657,7 +647,7 @@ impl Control {
         if self.findings.is_ours_foreign || !self.succession.is_saved {
             return Instant::NEVER;
         }
-        if self.goodbye.is_some() {
+        if self.closing.cause.is_some() {
             self.recorder.make_way_for_goodbye(now);
         }
         if self.recorder.is_idle() {
@@ -697,13 +687,9 @@ impl Control {
         self.mailbox != Mailbox::Absent && !self.findings.is_ours_foreign
     }
 
-    fn is_denied(&self) -> bool {
-        self.goodbye.flatten().is_some_and(|it| it.reason == wire::access::Reason::Denied)
-    }
-
     /// Whether fragments can go to the mailbox, and somebody may come for them.
     pub(super) fn may_store(&self) -> bool {
-        self.own_record().is_some() && !self.incoming.is_closed() && !self.is_denied()
+        self.own_record().is_some() && !self.incoming.is_closed() && !self.closing.is_denied()
     }
 
     /// The number up to which every fragment is acknowledged or stored.
@@ -737,12 +723,12 @@ impl Control {
         if self.outgoing.awaits_audit() {
             deadline = deadline.min(self.audit.send(now, &self.outgoing, post));
         }
-        let is_closed = self.findings.is_ours_foreign && self.goodbye.is_some()
+        let is_closed = self.findings.is_ours_foreign && self.closing.cause.is_some()
             || self.own_record().is_some_and(|record| record.goodbye.is_some());
         let is_done = self.findings.is_drained && self.incoming.is_closed();
         let insists = !is_done && (!present || self.incoming.stream() < self.incoming.latest)
             || is_closed && !self.findings.is_drained
-            || self.stage == Stage::WindingDown && !self.findings.is_dry;
+            || self.closing.stage == Stage::WindingDown && !self.findings.is_dry;
         // The other party waits for our record to name our stream, and a store that has gone back no longer does.
         let is_advised = self.incoming.lacks_offered() || self.is_peer_behind();
         deadline = deadline.min(self.keep_record(now, post));
@@ -758,7 +744,7 @@ impl Control {
             && !self.findings.may_lack_ours
             || self.findings.is_ours_foreign
             || self.is_peer_closed()
-            || self.is_denied()
+            || self.closing.is_denied()
     }
 
     /// Whether there is no more to wait for from the mailbox, and the record says all that it should.

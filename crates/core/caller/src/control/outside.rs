@@ -124,10 +124,8 @@ impl Control {
     pub fn collect_only(&mut self, now: Instant, events: &mut Events) {
         let Some(outside) = self.outside.take() else { return };
         if outside.has_hung_up {
-            let recorded = self.recorder.stored.as_ref().and_then(|it| it.goodbye);
-            (self.goodbye, self.is_answer) =
-                (recorded.map(|it| it.refusal), recorded.is_some_and(|it| it.is_answer));
-            self.stage = Stage::WindingDown;
+            self.closing.cause = self.recorder.stored.as_ref().and_then(|it| Some(it.goodbye?.cause()));
+            self.closing.stage = Stage::WindingDown;
         }
         self.restart_outgoing(now, |writer| !outside.writers.contains(&writer), events);
         self.collecting.owe();

@@ -6,16 +6,20 @@
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 use wire::Instant;
-use wire::access::{Reason, Refusal};
-use wire::mail::{Claim, Request};
+use wire::access::Refusal;
+use wire::mail::{Claim, MAX_RECORD, Request};
 
 use super::Post;
+use super::closing::Cause;
 use super::continuity::{Continuity, Versions};
 use super::fragment::{Cursor, MessageId};
 use super::incoming::{MARKS_KEPT, Progress};
 use super::slot::{self, Slot};
 use super::storing::AFTER_REJECTION;
 use crate::backoff::Backoff;
+
+/// What sealing adds to a record: its first byte, and the tag.
+const SEAL_BYTES: usize = 17;
 
 /// How many writers a record names in `passed`. A sender carries over the messages of fewer.
 pub const PASSED_KEPT: usize = MARKS_KEPT;
@@ -89,9 +93,17 @@ pub struct Goodbye {
     /// The other party had hung up first.
     #[serde(default)]
     pub is_answer: bool,
+    /// If it is late: the last receipt that was not, with which its party first ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ended_at: Option<Cursor>,
 }
 
 impl Record {
+    /// The last receipt here that acknowledges messages.
+    pub fn timely_receipt(&self) -> Option<Cursor> {
+        self.goodbye.filter(|it| it.is_late).map_or(Some(self.received.cursor), |it| it.ended_at)
+    }
+
     /// What the next version has as `replaced`, if it is of the lineage `origin`.
     pub fn replaced_by(&self, origin: u32) -> Vec<u32> {
         let all: Vec<_> =
@@ -104,6 +116,14 @@ impl Record {
         let all = self.passed.iter().copied().chain([self.delivered.last]);
         let all: Vec<_> = all.filter(|it| it.0 != last.0 && it.1 > 0).collect();
         all[all.len().saturating_sub(PASSED_KEPT)..].into()
+    }
+
+    /// Leaves out [`Goodbye::ended_at`] if the record would not fit the mailbox. That takes dozens of restarts and
+    /// billions of messages, and only hides acknowledgements.
+    pub fn shorten(&mut self) {
+        if self.encode().len() + SEAL_BYTES > MAX_RECORD {
+            self.goodbye.iter_mut().for_each(|it| it.ended_at = None);
+        }
     }
 
     /// The rests of its slots and `is_reading` follow it, so that an earlier version can read it, and with it the mail.
@@ -142,9 +162,8 @@ impl Record {
 }
 
 impl Goodbye {
-    /// Edges pass on no fragment of a party that is denied, so its messages end with what is stored.
-    pub fn is_denial(&self) -> bool {
-        self.refusal.is_some_and(|refusal| refusal.reason == Reason::Denied)
+    pub fn cause(&self) -> Cause {
+        Cause::of(self.refusal, self.is_answer)
     }
 }
 
@@ -191,7 +210,8 @@ impl Recorder {
         self.version > Some(0)
     }
 
-    pub fn write(&mut self, record: Record) {
+    pub fn write(&mut self, mut record: Record) {
+        record.shorten();
         (self.writing, self.retry) = (Some((record, None)), Backoff::default());
     }
 

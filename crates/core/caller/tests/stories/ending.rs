@@ -489,3 +489,58 @@ fn join_again_after_a_settled_end(assurance: Assurance, has_copy: bool) {
     world.run(ms(10_000));
     assert_eq!(world.apps[A].acked(), 0, "nothing is acknowledged after its receiver has ended settled");
 }
+
+/// Each later run ends as the first did, with its state or without, and even if its app hangs up at once.
+#[test]
+fn a_later_run_copies_the_reason_for_which_its_party_ended() {
+    for (assurance, is_denied) in [Replicated, OneCopy].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut world = World::with_mailbox(assurance, 1);
+        world.apps[B].durable = true;
+        let mut world = world.joined();
+        if is_denied {
+            world.deny(A)
+        } else {
+            world.hang_up(A)
+        }
+        world.run(ms(5_000));
+        for (has_state, hangs_up) in [(true, false), (false, true), (false, false), (true, true)] {
+            world.apps[B].disk.take_if(|_| !has_state);
+            world.apps[B].events.clear();
+            world.join(B);
+            if hangs_up {
+                world.hang_up(B);
+            }
+            world.run(ms(5_000));
+            let refusals = world.apps[B].pick(|it| matches!(it, Event::Refused(_)).then_some(())).len();
+            let expected = if is_denied { (EndReason::Refused, 1) } else { (EndReason::PeerHungUp, 0) };
+            assert_eq!(
+                (world.apps[B].ended().unwrap().reason, refusals),
+                expected,
+                "{has_state}, {hangs_up}"
+            );
+        }
+    }
+}
+
+/// The store stalls as the message is sent, and its sender is away while its receiver ends and is run again.
+#[test]
+fn a_later_run_hides_no_acknowledgement_of_a_message_that_came_in_time() {
+    for (has_receipt, runs) in [(true, 1), (false, 1), (true, 3)] {
+        let mut world = World::talking(2);
+        (world.store.down, world.apps[B].lacks_peer) = (true, !has_receipt);
+        world.send(A, b"in time");
+        world.run(ms(500));
+        (world.store.down, world.apps[A].offline) = (false, true);
+        world.send(A, b"late");
+        world.hang_up(B);
+        for _ in 0..runs {
+            world.run(ms(5_000));
+            assert!(world.apps[B].ended().is_some_and(|it| it.settled));
+            world.join(B);
+        }
+        world.run(ms(5_000));
+        world.apps[A].offline = false;
+        world.run(ms(15_000));
+        assert_eq!((world.apps[A].acked(), world.apps[A].ended().map(|it| it.unacknowledged)), (1, Some(1)));
+    }
+}

@@ -1,0 +1,212 @@
+//! Both parties' goodbyes, and how far this incarnation is through its own.
+//!
+//! A party's goodbye is written once. Its [`Cause`] is kept in the state and in the record, and later incarnations only
+//! copy it. The one amendment is [`Control::handle_denial`].
+
+use wire::Instant;
+use wire::access::{Reason, Refusal};
+
+use super::Control;
+use super::fragment::Cursor;
+use super::record::Goodbye;
+use super::slot::{self, Slot};
+use crate::event::Events;
+
+/// Why a party said goodbye.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    HungUp,
+    /// The other party had hung up first.
+    PeerHungUp,
+    /// The call was refused, or one of its parties was denied.
+    Refused(Refusal),
+}
+
+impl Cause {
+    /// From the two fields that hold it in a checkpoint or a record.
+    pub fn of(refusal: Option<Refusal>, is_answer: bool) -> Self {
+        refusal.map_or(if is_answer { Self::PeerHungUp } else { Self::HungUp }, Self::Refused)
+    }
+
+    pub fn refusal(self) -> Option<Refusal> {
+        if let Self::Refused(refusal) = self { Some(refusal) } else { None }
+    }
+
+    pub fn is_denial(self) -> bool {
+        self.refusal().is_some_and(|it| it.reason == Reason::Denied)
+    }
+}
+
+/// How far this incarnation is through its part in the call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    #[default]
+    InCall,
+    /// It stores and collects what it can before it leaves.
+    WindingDown,
+    /// It has also written the goodbye into its stream.
+    Closed,
+    /// It takes no more messages.
+    Left,
+}
+
+/// What is known of the other party's goodbye before that has had its turn. Each holds the refusal in it, if any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Announcement {
+    #[default]
+    Absent,
+    /// A note of this stream has announced it, and the messages before it may yet come.
+    AfterMessages(Slot, Option<Refusal>),
+    /// They are not waited for.
+    Final(Option<Refusal>),
+}
+
+#[derive(Default)]
+pub struct Closing {
+    pub stage: Stage,
+    /// Present once any incarnation of this party has said goodbye.
+    pub cause: Option<Cause>,
+    /// An earlier incarnation said it, and may have ended settled. See [`super::fragment::Receipt::is_late`].
+    pub is_late: bool,
+    /// Edges pass on nothing but this party's goodbye and its fetches.
+    is_denied: bool,
+    announcement: Announcement,
+    /// The other party's last receipt that acknowledged nothing, because it was late.
+    pub late_receipt: Cursor,
+}
+
+impl Closing {
+    /// Goes on with the `cause` that a checkpoint holds.
+    pub fn new(cause: Option<Cause>) -> Self {
+        Self { cause, is_late: cause.is_some(), ..Self::default() }
+    }
+
+    /// Whether this party can store no fragment, or the other could not use one.
+    pub fn is_denied(&self) -> bool {
+        self.is_denied || self.cause.is_some_and(Cause::is_denial)
+    }
+
+    /// Handles a note of `stream` which says that a goodbye with this `refusal` waits behind its messages.
+    pub fn announce(&mut self, stream: Slot, refusal: Option<Refusal>) {
+        if self.announcement == Announcement::Absent {
+            self.announcement = Announcement::AfterMessages(stream, refusal);
+        }
+    }
+
+    /// Handles a note of `stream` that has no goodbye. If an earlier stream had one, its writer's state is lost.
+    pub fn handle_open_stream(&mut self, stream: Slot) {
+        if let Announcement::AfterMessages(announced, refusal) = self.announcement
+            && announced < stream
+        {
+            self.announcement = Announcement::Final(refusal);
+        }
+    }
+
+    /// Acts on a goodbye in the other party's record, without the messages before it. They are still collected.
+    pub fn stop_waiting(&mut self, refusal: Option<Refusal>) {
+        if self.announcement == Announcement::Absent {
+            self.announcement = Announcement::Final(refusal);
+        }
+    }
+}
+
+impl Control {
+    /// Prepares to leave.
+    pub fn wind_down(&mut self, now: Instant) {
+        (self.closing.stage, self.findings.is_dry, self.deadline) = (Stage::WindingDown, false, now);
+    }
+
+    /// Whether this incarnation has said goodbye.
+    pub fn has_closed(&self) -> bool {
+        self.closing.stage >= Stage::Closed
+    }
+
+    /// Says goodbye, after all that was sent. The `refusal` counts only if the party has not said it before.
+    pub fn close(&mut self, now: Instant, refusal: Option<Refusal>, events: &mut Events) {
+        if self.closing.cause.is_none() {
+            self.outside.iter_mut().for_each(|it| it.has_hung_up = true);
+            self.closing.cause = Some(Cause::of(refusal, self.peer_has_hung_up()));
+        }
+        self.write_goodbye(now, events);
+    }
+
+    /// Ends the stream with the party's goodbye, if it has one, and has the stream saved.
+    pub(super) fn write_goodbye(&mut self, now: Instant, events: &mut Events) {
+        if let Some(cause) = self.closing.cause {
+            (self.closing.stage, self.owes_note) = (self.closing.stage.max(Stage::Closed), true);
+            self.outgoing.close(&cause.refusal().map(|refusal| wire::encode(&refusal)).unwrap_or_default());
+        }
+        self.wrote(now, events);
+    }
+
+    /// Why this party said goodbye, if any of its incarnations has.
+    pub fn goodbye(&self) -> Option<Cause> {
+        self.closing.cause
+    }
+
+    /// Handles an edge's `denial`. If the goodbye follows messages that can now never leave, the denial becomes its
+    /// cause: the other party must not wait for them, nor take the hang-up for clean.
+    pub fn handle_denial(&mut self, now: Instant, denial: Refusal, events: &mut Events) {
+        let is_cut_short = self.outgoing.acked.seq < self.outgoing.written.seq;
+        if is_cut_short && self.closing.cause.is_some_and(|it| !it.is_denial()) {
+            self.closing.cause = Some(Cause::Refused(denial));
+            self.wrote(now, events);
+        }
+        self.closing.is_denied = true;
+    }
+
+    pub fn peer_has_hung_up(&self) -> bool {
+        self.incoming.is_closed() || self.closing.announcement != Announcement::Absent
+    }
+
+    /// Whether the other party has hung up behind messages that may yet come.
+    pub fn awaits_last_words(&self) -> bool {
+        matches!(self.closing.announcement, Announcement::AfterMessages(_, None))
+            && self.closing.cause.is_none()
+            && !self.incoming.is_closed()
+            && !self.has_given_up()
+    }
+
+    /// Whether the other party's record has a goodbye, though its messages may not all have come.
+    pub fn is_peer_closed(&self) -> bool {
+        self.findings.their_goodbye.is_some()
+    }
+
+    /// Acts on that goodbye without waiting for them any longer.
+    pub fn heed_recorded_goodbye(&mut self) {
+        self.findings.their_goodbye.into_iter().for_each(|it| self.closing.stop_waiting(it.refusal()));
+    }
+
+    /// The refusal in the other party's goodbye.
+    pub fn peer_refusal(&self) -> Option<Refusal> {
+        self.incoming.refusal.or(match self.closing.announcement {
+            Announcement::Absent => None,
+            Announcement::AfterMessages(_, refusal) | Announcement::Final(refusal) => refusal,
+        })
+    }
+
+    /// The denial in it. If an earlier incarnation had that goodbye, only the record shows it.
+    pub fn peer_denial(&self) -> Option<Refusal> {
+        let refusal = self.peer_refusal().or(self.findings.their_goodbye.and_then(Cause::refusal));
+        refusal.filter(|it| it.reason == Reason::Denied)
+    }
+
+    /// The goodbye as the record of `stream` must have it.
+    pub(super) fn own_goodbye(&self, stream: Slot) -> Option<Goodbye> {
+        let Closing { cause, is_late, .. } = self.closing;
+        let written = self.outgoing.written;
+        cause.map(|cause| Goodbye {
+            after: slot::at(stream, written.number - u64::from(written.closed)),
+            refusal: cause.refusal(),
+            is_late,
+            is_answer: cause == Cause::PeerHungUp,
+            ended_at: self.recorder.stored.as_ref().filter(|_| is_late).and_then(|it| it.timely_receipt()),
+        })
+    }
+
+    /// Sends the last receipt, and takes no more messages: there would be no time to record them.
+    pub fn leave(&mut self, now: Instant) {
+        self.closing.stage = Stage::Left;
+        self.owe_note(now);
+    }
+}
