@@ -25,7 +25,7 @@ import { fromBase64 } from "./seal.js";
 /**
  * The token's claims. A malformed token has none, and is left for a relay to refuse.
  * @param {Credential} credential
- * @returns {{exp?: number, cell?: number, pages?: boolean, since?: number, edges?: number[], one_file?: boolean} | undefined}
+ * @returns {{exp?: number, cell?: number, pages?: boolean, since?: number, edges?: number[]} | undefined}
  */
 function claimsOf({ token }) {
   try {
@@ -40,9 +40,6 @@ export const hasMailbox = (credential) => Number.isInteger(claimsOf(credential)?
 
 /** Whether the token has expired by this machine's clock, which may be wrong. @param {Credential} credential */
 export const hasLapsed = (credential) => Date.now() / 1000 >= (claimsOf(credential)?.exp ?? Infinity);
-
-/** Whether that cell acknowledges nothing. @param {Credential} credential */
-export const isOneFile = (credential) => claimsOf(credential)?.one_file === true;
 
 /**
  * Whether the other party may use the library, whose messages a page can't read. A token of `84367a9` has none of these claims,

@@ -6,7 +6,7 @@ import { Kind } from "../src/control/format.js";
 import { State } from "../src/state.js";
 import { STEP_MS, World, calm, hangUp, say, seedNoise } from "./world.mjs";
 
-const MAILBOXES = { "a cell": {}, "one file": { one_file: true }, "no mailbox": { cell: null } };
+const MAILBOXES = { "a cell": {}, "one file": { one_file: true } };
 
 async function calmWith(claims, seed = 1) {
   const world = Object.assign(new World(seed), { harm: 0, assurance: claims.one_file ? "one_copy" : "replicated" });
@@ -167,10 +167,10 @@ test("a new tab is handed nothing again after its party has ended settled", asyn
 });
 
 test("a page sends no fragment again while those before it keep arriving", async () => {
-  const [world, a, b] = await calmWith({ cell: null });
+  const [world, a, b] = await calmWith({ one_file: true });
   const [{ send }, queue] = [a, []];
   let fragments = 0;
-  a.send = (message) => (message.body.length > 1000 ? (queue.push(message), fragments++) : send(message));
+  a.send = (message) => (message.body?.length > 1000 ? (queue.push(message), fragments++) : send(message));
   say(a, "x".repeat(16_000));
   for (let left = 200; left > 0 && b.delivered.length === 0; left--, await world.run(3 * STEP_MS)) if (queue[0]) send(queue.shift());
   assert.ok(b.delivered.length === 1 && fragments < 30, `${fragments} were sent`);

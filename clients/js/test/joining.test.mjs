@@ -393,7 +393,7 @@ test("a page that every edge turns away says so", async () => {
 });
 
 test("a message whose listener throws waits for another, and has no receipt", async () => {
-  const [world, a, b] = empty({ cell: null });
+  const [world, a, b] = empty({ one_file: true });
   const [sender, receiver] = [new Tab(a), new Tab(b)];
   receiver.deafen();
   const stop = receiver.call.on("message", ({ body }) => JSON.parse(body));
@@ -407,7 +407,7 @@ test("a message whose listener throws waits for another, and has no receipt", as
 
 for (const cause of ["window", "storage"]) {
   test(`a listener whose answer found the ${cause} full is called again once that has room`, async () => {
-    const [world, a, b] = empty({ cell: null });
+    const [world, a, b] = empty({ one_file: true });
     let quota = Infinity;
     const storage = new (class extends Map {
       set(key, text) {
@@ -431,7 +431,7 @@ for (const cause of ["window", "storage"]) {
 }
 
 test("but not if it had sent something, which would then come twice", async () => {
-  const [world, a, b] = empty({ cell: null });
+  const [world, a, b] = empty({ one_file: true });
   const [sender, receiver] = [new Tab(a), new Tab(b)];
   let calls = 0;
   receiver.deafen();
@@ -653,7 +653,7 @@ test("a listener may answer the messages that came before a hang-up", async () =
 });
 
 test("a storage that is nearly full has space for the cursor of the message that is handed over", async () => {
-  const [world, a, b] = empty({ cell: null });
+  const [world, a, b] = empty({ one_file: true });
   let quota = Infinity;
   const storage = new (class extends Map {
     set(key, text) {
@@ -741,14 +741,4 @@ test("upgraded pages talk on, after that mail or after an error about what is mi
     await world.runUntil(() => sender.call.counts.acked === 1);
     assert.deepEqual(receiver.events.map(({ name, body }) => body ?? name), ["one", isWhole ? "two" : "error", "new"]);
   }
-});
-
-test("known_issue_without_a_mailbox_the_other_page_is_not_told_of_a_denial", async () => {
-  const [world, a, b] = empty({ cell: null });
-  const [denied, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
-  await world.run(2000);
-  [a.isDenied, denied.status] = [true, () => ({ refusal: { reason: "denied" } })];
-  await world.run(10_000);
-  assert.equal(denied.refusal, "denied");
-  assert.throws(() => assert.equal(other.refusal, "denied", "both are told"), /both are told/);
 });

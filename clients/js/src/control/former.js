@@ -1,7 +1,8 @@
-// Reads the mail that the *former* package, of `84367a9`, has left. It comes before any other message.
+// Reads what earlier packages have stored: mail, summaries and a page's storage.
 //
-// That package numbered a fragment by the state that wrote it, and then by its place. No log can follow such numbers, so a call
-// that has any goes on as if it had no mailbox, and never ends settled.
+// The mail of the *former* package, of `84367a9`, comes before any other message. That package numbered a fragment by the
+// state that wrote it, and then by its place. No log can follow such numbers, so a call that has any goes on without one, and
+// never ends settled.
 
 import { Kind } from "./format.js";
 import { OVERDUE_MS, POLL_MS } from "./log.js";
@@ -135,3 +136,12 @@ export class Former {
  */
 export const inherit = ({ peerId, cursor = 0, received = 0, wasAdmitted = false, ending = null }) =>
   peerId === undefined ? {} : { former: peerId * NUMBERS + cursor, received, wasAdmitted, ending, wasLetIn: true };
+
+/**
+ * Completes a summary that `61ee3f41` kept in one file, which has only a receipt and an ending.
+ * @param {any} header Of any record.
+ */
+export const asRecord = (header) =>
+  "by" in header
+    ? header
+    : { by: "", isFirst: true, isLast: true, isClosed: Boolean(header.ending), logged: 0, progress: [0, false], lastReceipt: header.lastSafe, ...header };

@@ -6,10 +6,11 @@
 // A record without messages is a summary. The store keeps only the last one, outside the quota and beyond the retention.
 // So each record names the last before it that held messages, and a reader passes over those between.
 //
-// A store that may have lost mail may have gone back, so that numbers are used again. Its logs take no more messages,
-// and their summaries say so. Those are written, read and waited for as ever, but they move no reader along the log.
+// A store that does not vouch, being one file or having lost mail, may go back, so that numbers are used again. Its logs
+// take no messages. Summaries are written, read and waited for as ever, but they move no reader along the log.
 
 import { stampOf } from "../seal.js";
+import { asRecord } from "./former.js";
 import { Batches, covers, cut, decode, encode, latest, upTo } from "./format.js";
 
 /** @typedef {import("./format.js").Message} Message */
@@ -73,7 +74,6 @@ const CHECK = 2 ** 48;
  * @property {(last: Cursor | null, lastReceipt: Cursor | null) => void} wereSafe An earlier incarnation knew that of its messages up to `last`.
  * @property {(message: Message) => void} arrived A message of the other party has been read.
  * @property {() => void} denied The log of one of the parties has ended with a denial.
- * @property {() => void} acknowledgesNothing The mailbox is a single copy, so it is given no message.
  * @property {(by: string, isClosed: boolean) => void} found Another incarnation of this party wrote its last record.
  */
 
@@ -93,8 +93,8 @@ export class Log {
   owesFetch = false;
   /** No other incarnation had taken over when the app's messages up to this one were sent. */
   checked = 0;
-  /** The store may have lost records of this call. What it has is still read, but only receipts acknowledge. */
-  isLossy = false;
+  /** @type {"replicated" | "one_copy" | "unknown"} The weakest that the store has given. Only the first acknowledges. */
+  #assurance = "replicated";
   /** An earlier incarnation had hung up, and may have ended settled. So no new message is stored, and none gets a receipt. */
   wasFoundClosed = false;
   /** @type {import("../call.js").Ending | undefined} Why, if its record says. */
@@ -164,6 +164,16 @@ export class Log {
     this.#hooks = hooks;
   }
 
+  /** Whether the store's word acknowledges messages. */
+  get vouches() {
+    return this.#assurance === "replicated";
+  }
+
+  /** Whether the store may have lost messages that it had acknowledged. What it has is still read. */
+  get isLossy() {
+    return this.#assurance === "unknown";
+  }
+
   /** Whether this incarnation knows what the others have stored. Until then no message may be sent or handed over. */
   get isCurrent() {
     return this.#reported !== undefined && this.#reported <= this.highest;
@@ -206,7 +216,8 @@ export class Log {
   /** Whether this party's hang-up is stored, and the app has all that the other had stored by then. */
   get isSettled() {
     const isWriting = this.#inbox.hasNews || this.#owesCursor || this.#owesFence || this.#batch !== undefined;
-    return this.#hasCollected && !this.isLossy && this.#inbox.logged.length === 0 && !isWriting;
+    const hasAll = this.vouches ? this.#hasCollected : this.#hasClosed && !this.isLossy;
+    return hasAll && this.#inbox.logged.length === 0 && !isWriting;
   }
 
   /** This incarnation has stood still. Answers that came meanwhile may be from before it was replaced. */
@@ -281,7 +292,7 @@ export class Log {
     if (this.isLossy) return;
     this.#dropBatch();
     // The last summary may be among what is lost.
-    [this.isLossy, this.#inbox.hasNews, this.#stored, this.#fenced] = [true, true, [], null];
+    [this.#assurance, this.#inbox.hasNews, this.#stored, this.#fenced] = ["unknown", true, [], null];
     this.#hooks.trouble("the mailbox can't tell what was stored for this call");
   }
 
@@ -295,13 +306,14 @@ export class Log {
       await this.#onRecalled(number, message.body ? { number, body: message.body } : summary);
     } else if (type === "fetched") {
       if (!["replicated", "one_copy"].includes(message.assurance)) this.noteLoss();
-      if (summary && (this.isLossy || summary.number >= this.#next)) {
+      else if (this.vouches) this.#assurance = message.assurance;
+      if (summary && (!this.vouches || summary.number >= this.#next)) {
         const plain = await this.#open(this.#seal.open(summary.number, summary.body));
         // Even a party that is denied can store one, so no message is taken from it.
-        this.#onRecord(summary.number, plain && encode(decode(plain)[0]));
+        this.#onRecord(summary.number, plain && encode(asRecord(decode(plain)[0])));
       }
       this.#onFetched(message);
-    } else if (record && (type === "stored" || (type === "carried" && this.isLossy))) {
+    } else if (record && (type === "stored" || (type === "carried" && !this.vouches))) {
       const isIt = stampOf(await record.body) === message.stamp;
       if (isIt && record === this.#record) this.#onStored(record.number);
     } else if (type === "carried") {
@@ -363,7 +375,7 @@ export class Log {
     if (this.#batch?.last && (isFinal || (owesSummary && this.#record?.isRefused))) this.#dropBatch();
     /** @param {Message} message Nothing that was said after a hang-up is stored. */
     const isOwed = (message) => !this.has(message) && !(this.wasFoundClosed && message.from === this.#state.id);
-    const rest = !isFinal && !this.isLossy && (isOverdue || isClosing) ? pending.filter(isOwed) : [];
+    const rest = !isFinal && this.vouches && (isOverdue || isClosing) ? pending.filter(isOwed) : [];
     const mustStore = isFinal ? !this.#isFinal : (isOverdue && rest.length > 0) || (isClosing && !this.#hasClosed);
     if (!this.#batch && (mustStore || owesSummary)) {
       const batch = cut(owesSummary && !this.#hasSummarized ? [] : rest);
@@ -412,11 +424,11 @@ export class Log {
     if (record.isSummary) [this.#recorded, this.#handed, this.#kept] = [record.cursors, record.handed, Math.max(this.#kept, record.safe)];
     if (batch.last) this.logged = number;
     [this.highest, this.#record, this.#put.attempt] = [number, undefined, 0];
-    if (record.isSummary && !this.isLossy && !this.#hasCarried) this.#vouch(record.fenced);
+    if (record.isSummary && this.vouches && !this.#hasCarried) this.#vouch(record.fenced);
     if (!batch.pieces.shift()?.isLast) return;
     this.#batch = undefined;
     if (batch.isClosing) this.#hasClosed = this.#wasClosed = true;
-    if (!this.isLossy && (batch.last || batch.isClosing)) this.#stored.push({ number, ...batch });
+    if (this.vouches && (batch.last || batch.isClosing)) this.#stored.push({ number, ...batch });
     this.#fetch.at = -Infinity;
   }
 
@@ -447,9 +459,11 @@ export class Log {
     const isReadBack = record && found?.body === (await record.body) && record === this.#record;
     this.#noteAnswer(true);
     if (isReadBack) return this.#onReadBack(record.number);
-    const [header, bytes] = plain ? decode(plain) : [];
+    const [fields, bytes] = plain ? decode(plain) : [];
+    const header = fields && asRecord(fields);
     this.#dropBatch();
-    this.highest = this.follows = number;
+    // One file holds no message, and the other page may never read it.
+    [this.highest, this.follows] = [number, this.#assurance === "one_copy" ? 0 : number];
     this.logged = found?.number === number && bytes?.length === 0 ? (header.logged ?? number) : number;
     if (!header) return;
     this.#isFinal ||= header.isFinal;
@@ -459,7 +473,7 @@ export class Log {
     this.#wasClosed ||= header.isClosed;
     this.foundEnding ??= header.ending;
     this.#foundReceipt = latest(this.#foundReceipt, header.lastReceipt);
-    if (!this.isLossy) this.#fenced = latest(this.#fenced, header.lastSafe);
+    if (this.vouches) this.#fenced = latest(this.#fenced, header.lastSafe);
     this.#inbox.merge(header.progress, header.cursors);
     this.#hooks.found(header.by, header.isClosed);
     this.#hooks.wereSafe(header.lastSafe ?? null, header.lastReceipt ?? null);
@@ -472,11 +486,11 @@ export class Log {
     // Records that an earlier incarnation had collected may have expired, and so may its word of that.
     this.#inbox.merge(header.echo ?? [0, false]);
     if (header.isLossy) this.noteLoss();
-    else if (number >= this.#next && !this.#inbox.isFull) this.#early.set(number, plain);
+    else if (this.#assurance !== "one_copy" && number >= this.#next && !this.#inbox.isFull) this.#early.set(number, plain);
     if (this.#early.size > MOST_EARLY) this.#early.delete(Math.max(...this.#early.keys()));
     // A hole may keep the reader from this record for good.
-    if (this.isLossy && header.isFinal) this.#hooks.denied();
-    this.#hasReadClosed ||= this.isLossy && header.isClosed;
+    if (!this.vouches && header.isFinal) this.#hooks.denied();
+    this.#hasReadClosed ||= !this.vouches && header.isClosed;
     for (const [number, plain] of [...this.#early].sort(([a], [b]) => a - b)) {
       const [{ isFirst, isLast, isClosed, isFinal, logged = number - 1 }, bytes] = decode(plain);
       if (logged >= this.#next) break;
@@ -504,11 +518,10 @@ export class Log {
   /** @param {Fetched} answer */
   #onFetched(answer) {
     const { from, highest, own_highest, expired, assurance } = answer;
-    if (assurance === "one_copy") return this.#hooks.acknowledgesNothing();
     this.owesFetch = false;
     const [wasCurrent, before] = [this.isCurrent, this.#reported];
     this.#reported = Math.max(assurance === "replicated" ? (before ?? 0) : 0, own_highest);
-    if (this.isLossy && own_highest < this.highest && this.#put.attempt > 1) this.#goBack(own_highest);
+    if (!this.vouches && own_highest < this.highest && this.#put.attempt > 1) this.#goBack(own_highest);
     this.peerHighest = Math.max(this.peerHighest, highest);
     if (from === this.#check?.from) {
       if (own_highest <= this.highest) this.checked = Math.max(this.checked, this.#check.sent);
@@ -518,7 +531,7 @@ export class Log {
     if (from === this.#next) this.#expiries = expired ? this.#expiries + 1 : 0;
     if (this.#expiries >= MOST_EXPIRIES) this.#hooks.trouble("a message waited in the mailbox for too long, and is gone");
     this.#inbox.checked = this.#read;
-    if (this.isLossy && this.#showsEnd(answer)) this.#inbox.pass(assurance === "replicated" ? highest : this.peerHighest);
+    if (!this.vouches && this.#showsEnd(answer)) this.#inbox.pass(assurance === "replicated" ? highest : this.peerHighest);
     for (const batch of this.#stored) if (batch.number <= own_highest) batch.fence ??= highest;
     const isLost = this.#fetch.isAwaited && from === this.#probe;
     if (isLost || from === this.#fetch.from) this.#fetch.isAwaited = false;
