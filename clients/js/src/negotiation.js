@@ -26,7 +26,7 @@ export class Negotiation {
   /**
    * @param {RTCPeerConnection} peer
    * @param {import("./credential.js").Credential} credential
-   * @param {string} incarnation
+   * @param {{id: string}} incarnation This load, whose name may change.
    * @param {{send: (signal: Signal) => void, candidates: () => string[], trouble: (message: string) => void}} hooks
    */
   constructor(peer, credential, incarnation, { send, candidates, trouble }) {
@@ -66,9 +66,9 @@ export class Negotiation {
 
   /** @param {Signal} signal */
   handle({ to, type, sdp }) {
-    this.hasDescription ||= to === this.#incarnation;
+    this.hasDescription ||= to === this.#incarnation.id;
     this.#queue(async () => {
-      if (to !== this.#incarnation) return;
+      if (to !== this.#incarnation.id) return;
       const proposal = this.#proposal;
       this.#proposal = undefined;
       if (proposal && type === "answer") await this.#peer.setLocalDescription(proposal);

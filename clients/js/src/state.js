@@ -17,6 +17,15 @@ export const SPARE = " ".repeat(48);
 /** Where a load that is held notes the name that it has yielded to. */
 const RIVAL = "rival";
 
+/** The time with which a load's name begins. @param {string} name */
+export const timeOf = (name) => parseInt(name.slice(0, 9), 36) || 0;
+
+/** A name for a load that begins now, which is greater than all `others`. @param {string[]} others */
+function nameAfter(...others) {
+  const time = Math.max(Date.now(), ...others.map((it) => timeOf(it) + 1));
+  return time.toString(36).padStart(9, "0") + crypto.getRandomValues(new Uint32Array(1))[0].toString(36);
+}
+
 const fresh = () => ({
   /** The latest incarnation of this party that is known. */
   latest: "",
@@ -25,6 +34,8 @@ const fresh = () => ({
   peerOrigin: "",
   /** The last incarnation that had this state and wrote to the mailbox. */
   writer: "",
+  /** @type {string[]} The last few that had written to the mailbox before this state's messages were carried over. */
+  known: [],
   /** @type {(Message & {seq?: number})[]} With no receipt, and not safe in the mailbox. The app's messages have a `seq`. */
   pending: [],
   /** @type {import("./control/format.js").Cursor[]} The last message handled here, of each incarnation. The latest is last. */
@@ -67,7 +78,7 @@ const fresh = () => ({
 export class State {
   /** @type {Readonly<Saved>} */
   saved;
-  /** Names this load of the page. A later one has a greater name, unless the clock went back and the state is lost. */
+  /** Names this load of the page. A later one has a greater name, or takes one: see `control/succession.js`. */
   id;
   #isWritten = true;
   #storage;
@@ -90,10 +101,7 @@ export class State {
     const { owner, ...head } = this.#read(this.#key);
     this.saved = { ...fresh(), ...inherit(this.#read(`meshline/${call}/${party}`)), ...head, ...(owner && this.#read(this.#keyOf(owner))) };
     this.isHeld = isLate && !this.saved.wasAdmitted;
-    const times = [this.saved, head, this.#read(this.#keyOf(RIVAL))].map(({ latest = "" }) => (parseInt(latest.slice(0, 9), 36) || 0) + 1);
-    const time = Math.max(Date.now(), ...times);
-    const random = crypto.getRandomValues(new Uint32Array(1))[0];
-    this.#owner = this.id = time.toString(36).padStart(9, "0") + random.toString(36);
+    this.#owner = this.id = nameAfter(...[this.saved, head, this.#read(this.#keyOf(RIVAL))].map(({ latest = "" }) => latest));
     const writers = [...new Set(this.saved.pending.map(({ from }) => from)), this.id];
     const pending = this.saved.pending.map((it) => ({ ...it, heirs: writers.slice(writers.indexOf(it.from) + 1) }));
     this.update({ latest: this.id, pending });
@@ -103,6 +111,15 @@ export class State {
   get successor() {
     const { latest } = this.#read(this.#key);
     return latest > this.id ? latest : undefined;
+  }
+
+  /** Takes a greater name than `rival`, also for the messages that this load has written. None of those may have left. @param {string} rival */
+  rename(rival) {
+    const [old, id] = [this.id, nameAfter(rival)];
+    const renamed = (/** @type {string} */ name) => (name === old ? id : name);
+    const pending = this.saved.pending.map((it) => ({ ...it, from: renamed(it.from), heirs: it.heirs?.map(renamed) }));
+    this.id = id;
+    this.update({ latest: id, pending });
   }
 
   /**

@@ -350,13 +350,11 @@ test("a page whose messages another tab has passed over collects with an expired
   assert.deepEqual([late.bodies, late.ended.reason, late.ended.unacknowledged], [["mail"], "peer-hung-up", 1]);
 });
 
-test("so does its next load, if that tab's clock was ahead", async () => {
+test("it does even if that tab's clock was ahead", async () => {
   const [world, b, storage] = await passedOver(3_600_000);
-  for (const bodies of [[], ["mail"]]) {
-    const late = new Tab(b, EXPIRED, storage);
-    await world.runUntil(() => late.ended);
-    assert.deepEqual(late.bodies, bodies);
-  }
+  const late = new Tab(b, EXPIRED, storage);
+  await world.runUntil(() => late.ended);
+  assert.deepEqual(late.bodies, ["mail"]);
 });
 
 test("it gives them up as any other does, if an edge lets it in after all", async () => {

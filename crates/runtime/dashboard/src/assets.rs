@@ -50,7 +50,7 @@ const PACKAGE: &[(&str, &str)] = files!["../../../../clients/js/src/" at "/meshl
     "control/inbox.js",
     "control/log.js",
     "control/outside.js",
-    "control/receipts.js",
+    "control/succession.js",
     "credential.js",
     "description.js",
     "expiry.js",

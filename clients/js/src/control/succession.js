@@ -1,0 +1,80 @@
+// Which load of a party may take over: only a fresh one, as in the library.
+//
+// Loads are ordered by their names, which begin with the time. A clock may be wrong, so a fresh load takes a greater name
+// than any that it finds, and no other load or storage replaces a writer that it has not heard of.
+
+import { timeOf } from "../state.js";
+
+/** How many of the log's writers a storage remembers. Any of the last few may have had the last write. */
+const MOST_KNOWN = 8;
+
+/**
+ * What a load does about the writer of its party's last record.
+ * - `goes-on`: that is an earlier load.
+ * - `yields`: it is a later one.
+ * - `is-lost`: it may be, since this load was paused or offline before its first record.
+ * - `gives-up`: it may have run after the storage's unacknowledged messages were written.
+ * @typedef {"goes-on" | "yields" | "is-lost" | "gives-up"} Verdict
+ */
+
+export class Succession {
+  /** @type {"fresh" | "delayed" | "recorded"} */
+  #standing = "fresh";
+  /** The other page has taken this load for the latest, so a greater name from there is a later load's. */
+  isAccepted = false;
+  #carriesMessages;
+  #state;
+
+  /** @param {import("../state.js").State} state */
+  constructor(state) {
+    this.#state = state;
+    this.#carriesMessages = state.saved.sent > state.saved.acked;
+    this.#remember(state.saved.writer);
+  }
+
+  /** Whether a later load may have begun while this one had no record. */
+  get isDelayed() {
+    return this.#standing === "delayed";
+  }
+
+  /** This load has stood still, or has had no socket. */
+  notePause() {
+    if (this.#standing === "fresh") this.#standing = "delayed";
+  }
+
+  /** This load has stored a record. */
+  noteRecord() {
+    this.#standing = "recorded";
+  }
+
+  /**
+   * Whether this load is later than the one with the greater `name`. It is if it is fresh, and by its own clock that one
+   * has yet to begin.
+   * @param {string} name
+   */
+  outranks(name) {
+    return this.#standing === "fresh" && timeOf(name) > Date.now();
+  }
+
+  /** @param {string} writer @returns {Verdict} */
+  judge(writer) {
+    const { id, saved } = this.#state;
+    if (writer > id && !this.outranks(writer)) return "yields";
+    const isKnown = ["", id, ...saved.known, ...saved.pending.map(({ from }) => from)].includes(writer) || this.#standing === "recorded";
+    if (!isKnown && this.#carriesMessages) return "gives-up";
+    if (!isKnown && this.#standing === "delayed") return "is-lost";
+    this.#remember(writer);
+    return "goes-on";
+  }
+
+  /** The storage has given up its messages, so it is as new. */
+  forgetMessages() {
+    this.#carriesMessages = false;
+  }
+
+  /** @param {string} writer */
+  #remember(writer) {
+    const { known } = this.#state.saved;
+    if (writer && !known.includes(writer)) this.#state.update({ known: [...known, writer].slice(-MOST_KNOWN) });
+  }
+}
