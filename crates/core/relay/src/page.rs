@@ -127,7 +127,8 @@ impl Relay {
             Admission::Admitted(..) => {
                 let route = self.page_route(now, leg).filter(|_| lead.edge == self.parts.view.me);
                 let is_heard = self.parts.webrtc.agent.hears(now, leg);
-                PageStatus { is_admitted: true, is_heard, route, ..status }
+                let refusal = self.edge.peer_denial(&self.parts, leg);
+                PageStatus { is_admitted: true, is_heard, route, refusal, ..status }
             }
         }
     }

@@ -474,7 +474,9 @@ impl ClientSession {
         }
         if let Some(state) = call_leg.news(cx) {
             call_leg.correct_lowered(cx);
-            self.tell(cx, state);
+            // A stock client can't be told, and a page asks.
+            let denial = call_leg.peer_denial().filter(|_| self.token.is_some());
+            self.tell(cx, denial.map_or(state, State::Refused));
         }
     }
 
@@ -508,7 +510,10 @@ impl ClientSession {
         let Some(reason) = self.objection(cx, true).filter(|_| !self.is_evicted) else {
             return false;
         };
-        if self.call_leg.is_some() {
+        if let Some(call_leg) = &mut self.call_leg {
+            if reason == Reason::Denied {
+                call_leg.announce_denial(cx);
+            }
             self.refuse(cx, reason);
         }
         self.detach(cx, if reason == Reason::Denied { Ending::Denied } else { Ending::Vanished });

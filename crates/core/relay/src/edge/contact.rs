@@ -4,6 +4,7 @@
 //! rendezvous points only if it has no reliable address for the other, or gets no answer there.
 
 use trunk::{Peer, Quality};
+use wire::access::{Reason, Refusal};
 use wire::{Address, Instant, Location, Rate, RelayId, STALL, SiteId, Span, mix};
 
 use super::leg_state::{LegState, Stage};
@@ -103,6 +104,27 @@ impl CallLeg {
         let has_new_rate = std::mem::replace(&mut self.rates.far, far) != far
             || known.is_some_and(|known| known.receivable != leg_state.receivable);
         self.has_news |= (has_moved || has_new_rate) && self.route_state.is_some();
+        self.has_news |= self.peer_denial().is_some();
+    }
+
+    /// Tells the other party's edge and standby that this party of an admitted call is denied. Its app may be dead or
+    /// asleep, and then no goodbye would say so.
+    pub fn announce_denial(&mut self, cx: &mut Context) {
+        if self.route_state.is_none() {
+            return;
+        }
+        self.contact.changed(cx.now);
+        let stage = Stage::Refused(Refusal { reason: Reason::Denied, retry_after: Span::ZERO });
+        let signal = LegState { stage, wants_answer: false, ..self.leg_state(cx) };
+        for relay in self.addressees(cx) {
+            cx.out.signal_of_call(relay.site, Address::Relay(relay.index), Signal::LegState(signal), true);
+        }
+    }
+
+    /// The other party's denial, which ends this party's admitted call too.
+    pub fn peer_denial(&self) -> Option<Refusal> {
+        let Stage::Refused(refusal) = self.contact.peer?.stage else { return None };
+        (refusal.reason == Reason::Denied && self.route_state.is_some()).then_some(refusal)
     }
 
     /// Sends the leg's state, if due, to the other edge and the rendezvous points, and returns the next deadline.

@@ -31,6 +31,11 @@ impl Edge {
         }
     }
 
+    /// See [`super::CallLeg::peer_denial`].
+    pub fn peer_denial(&self, parts: &Parts, leg: Leg) -> Option<wire::access::Refusal> {
+        self.clients.get(session_of(parts, leg)?.slot())?.as_ref()?.call_leg.as_ref()?.peer_denial()
+    }
+
     pub fn on_webrtc_signal(&mut self, now: Instant, parts: &mut Parts, leg: Leg, signal: Up) {
         let Some(id) = session_of(parts, leg) else { return };
         if self.with(now, parts, id, |client, cx| client.on_message(cx, signal)) == Some(Stay::No) {

@@ -57,6 +57,33 @@ fn a_call_that_is_denied_ends_and_its_ticket_resumes_it_nowhere() {
     assert_eq!((streams_held(&world), world.lost(bystanders)), (0.0, 0));
 }
 
+/// No goodbye can say so, since the denied party's app is dead.
+#[test]
+fn the_other_party_is_told_of_a_denial_by_its_edge() {
+    for is_page in [false, true] {
+        let mut world = three_sites(100.0);
+        let [for_eve, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+        let for_eve = amended(&for_eve, |claims| claims.sub = Some("eve".into()));
+        let leg = Claims::peek(&for_bob.token).unwrap().leg();
+        let [eve, bob] = [for_eve, for_bob.clone()].map(|it| match is_page {
+            true => world.browse(&attack::with_ice(it)),
+            false => world.join(&it, VideoRate::NONE),
+        });
+        world.run(Span::from_secs(3));
+        world.kill(eve);
+        let is_told = |world: &mut World| {
+            let (now, edges) = (world.now, for_bob.edges.iter());
+            let mut refusals = edges.filter_map(|edge| world.relay(edge.id).page_status(now, leg).refusal);
+            if is_page { refusals.any(|it| it.reason == Reason::Denied) } else { world.phone(bob).is_refused }
+        };
+        world.run(Span::from_secs(5));
+        assert!(!is_told(&mut world));
+        deny(&mut world, Denied { users: [UserId::named("eve")].into(), ..Denied::default() });
+        world.run(ms(300));
+        assert!(is_told(&mut world), "a page: {is_page}");
+    }
+}
+
 #[test]
 fn a_webrtc_user_is_denied() {
     let mut world = three_sites(100.0);
