@@ -105,6 +105,9 @@ enum Command {
     Sim(sim::Args),
     /// Run one etcd node of a cell, behind the gate that makes it safe to restart with any disk
     Store(store::Args),
+    /// Serve a mailbox of one file to the relays of a lab
+    #[command(hide = true)]
+    FileStore(store::Args),
     /// Measure one part of Meshline on this machine
     #[command(subcommand)]
     #[cfg(feature = "test-rigs")]
@@ -152,6 +155,7 @@ fn main() -> ExitCode {
         #[cfg(feature = "test-rigs")]
         Command::Sim(args) => args.run(),
         Command::Store(args) => args.run(),
+        Command::FileStore(args) => args.serve_file(),
         #[cfg(feature = "test-rigs")]
         Command::Bench(args) => args.run(),
     })

@@ -1,4 +1,4 @@
-//! `meshline store`
+//! `meshline store`, and the lab's `meshline file-store`
 
 use std::path::PathBuf;
 
@@ -18,6 +18,12 @@ impl Args {
     pub fn run(self) -> Outcome {
         show_logs();
         store::run(store::Config::read(&self.config)?)?;
+        Ok(Exit::OK)
+    }
+
+    pub fn serve_file(self) -> Outcome {
+        show_logs();
+        mailbox::FileStore::read(&self.config)?.serve()?;
         Ok(Exit::OK)
     }
 }

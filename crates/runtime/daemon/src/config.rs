@@ -149,7 +149,7 @@ impl Config {
             match &mut proxy.store.backend {
                 Backend::Redb { path } => paths.push(path),
                 Backend::Etcd { tls: Some(Tls { ca, cert, key }), .. } => paths.extend([ca, cert, key]),
-                Backend::Etcd { tls: None, .. } => {}
+                Backend::Etcd { tls: None, .. } | Backend::Remote { .. } => {}
             }
         }
         for path in paths {

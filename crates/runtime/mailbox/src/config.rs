@@ -1,5 +1,6 @@
 //! Configuration of a store proxy.
 
+use std::net::SocketAddrV4;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -26,6 +27,11 @@ pub enum Backend {
     Redb {
         /// The file. It is created if it is not there.
         path: PathBuf,
+    },
+    /// In the file of a [`crate::FileStore`] on this machine, as in a lab without etcd.
+    Remote {
+        /// Where that listens.
+        address: SocketAddrV4,
     },
     /// In a cell of etcd nodes, by any number of proxies.
     Etcd {
@@ -91,6 +97,7 @@ impl Config {
         self.limits.check()?;
         match &self.backend {
             Backend::Redb { .. } => Ok(()),
+            Backend::Remote { address } => crate::remote::check_address(*address),
             Backend::Etcd { endpoints, tls } => crate::etcd::endpoints(endpoints, tls.as_ref()).map(drop),
         }
     }

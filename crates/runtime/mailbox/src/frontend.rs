@@ -13,7 +13,7 @@ use wire::{Leg, Numbering, mix};
 
 use crate::embedded::Embedded;
 use crate::job::{Job, REQUEST_TIMEOUT, Tally};
-use crate::{Backend, Config, Error, History, etcd, rules};
+use crate::{Backend, Config, Error, History, etcd, remote, rules};
 
 /// Most queued requests: two seconds of a cell at its rated 8,000 a second, and 20 MB at most.
 const BACKLOG: usize = 16_384;
@@ -82,6 +82,10 @@ impl Mailbox {
             Backend::Redb { path } => {
                 let embedded = Embedded::open(path, config.limits);
                 Self::start(1, role, news, |mut queues| embedded.serve(queues.remove(0)))
+            }
+            Backend::Remote { address } => {
+                let socket = remote::connect(*address)?;
+                Self::start(1, role, news, |mut queues| remote::forward(socket, queues.remove(0)))
             }
             Backend::Etcd { endpoints, tls } => {
                 let endpoints = etcd::endpoints(endpoints, tls.as_ref())?;

@@ -12,6 +12,7 @@ mod job;
 mod keys;
 mod memory;
 mod note;
+mod remote;
 mod rules;
 pub mod store;
 mod tls;
@@ -23,6 +24,7 @@ pub use config::{Backend, Config, Limits};
 pub use etcd::history::{Epoch, History};
 pub use frontend::{Counters, Mailbox, Role};
 pub use memory::MemoryStore;
+pub use remote::FileStore;
 pub use tls::Tls;
 pub use wire::mail::FETCH_LIMIT;
 

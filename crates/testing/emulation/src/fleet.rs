@@ -63,12 +63,6 @@ impl Fleet {
         Self { directory: Arc::new(directory), cells: world.stores.clone(), root, issuer }
     }
 
-    /// The same fleet with other proxies for one cell. A store embedded in a relay has only that one.
-    pub fn with_proxies(mut self, cell: CellId, proxies: Vec<RelayId>) -> Self {
-        Arc::make_mut(&mut self.directory).cells.insert(cell, Cell { proxies });
-        self
-    }
-
     /// What is in a relay's key file.
     pub fn secret(&self, relay: RelayId) -> Secret {
         relay_secret(&self.root, relay)

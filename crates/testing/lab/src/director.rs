@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use emulation::{Act, Action, Faults, Script, StoreNode, Unresolved, Witness, Workload};
 use relay::Sighting;
 use scenario::{Disk, Fault, RelayHarm, StoreHarm};
-use wire::{CallId, CellId, Instant, RelayId, Span};
+use wire::{CallId, Instant, RelayId, Span};
 
 use crate::hosts::Hosts;
 use crate::loadgen::{Audience, LoadGenerators};
@@ -110,11 +110,7 @@ impl Director {
 
     fn act_on_store(&mut self, node: StoreNode, act: Act) {
         let (at, hosts) = (time::now() - self.zero, &mut self.machinery.hosts);
-        let Some(host) = hosts.stores.get_mut(&node) else {
-            // An embedded store starts and stops with its proxy, and is on the same disk.
-            let proxy = self.world.fleet.directory.cells[&CellId(node.cell as u16)].proxies[0];
-            return hosts.relay(proxy).act(at, act);
-        };
+        let Some(host) = hosts.stores.get_mut(&node) else { return };
         match act {
             Act::Kill => drop(self.world.network.dark.lock().insert(node)),
             Act::Start(_) => drop(self.world.network.dark.lock().remove(&node)),

@@ -68,7 +68,7 @@ impl Options {
 pub enum Store {
     /// Three etcd nodes for each cell, each behind `meshline store`.
     Etcd,
-    /// A file in one relay for each cell, which needs nothing installed.
+    /// One file for each cell, in a process of its own, which needs nothing installed.
     Redb,
 }
 

@@ -107,8 +107,8 @@ fn remarks(world: &World) -> Vec<String> {
     let store = match world.options.store {
         Store::Etcd => "Control messages were stored in etcd, whose traffic crossed the emulated network.",
         Store::Redb => {
-            "Control messages were stored in redb, inside one relay for each cell. Store faults struck that \
-             relay and its disk. One file acknowledges nothing, so only receipts did."
+            "Control messages were stored in one file for each cell, whose traffic did not cross the emulated \
+             network. One file acknowledges nothing, so only receipts did."
         }
     };
     let addresses = if sizing.shared_addresses {

@@ -11,7 +11,7 @@ use daemon::admin::Client;
 use daemon::udp::open_more_files;
 use emulation::{Fleet, StoreNode};
 use scenario::{CELL_NODES, Scenario};
-use wire::{CellId, Credential, RelayId, Secret, SiteId, Span, VideoRate};
+use wire::{Credential, RelayId, Secret, SiteId, Span, VideoRate};
 
 use crate::addresses::{Addresses, MAX_LANES, MAX_SITES, Service};
 use crate::cores::{Cores, confine, usable_cores};
@@ -120,9 +120,8 @@ impl World {
             scenario.world.sites.len() <= MAX_SITES,
             "the lab has room for {MAX_SITES} sites: list fewer"
         );
-        let nodes = if options.store == Store::Etcd { CELL_NODES } else { 1 };
         for sites in &mut scenario.world.stores {
-            *sites = sites.iter().copied().cycle().take(nodes).collect();
+            *sites = sites.iter().copied().cycle().take(CELL_NODES).collect();
         }
 
         let addresses = Addresses::claim()?;
@@ -130,10 +129,8 @@ impl World {
         let lanes = |relay| scenario.world.lanes(relay).unwrap_or(sizing.lanes);
         let mut fleet = Fleet::new(&scenario, root, lanes, |relay| addresses.advertised(relay, 0));
         if options.store == Store::Redb {
-            for (cell, sites) in (0..).map(CellId).zip(&scenario.world.stores) {
-                let last = scenario.world.site(sites[0]).relays - 1;
-                fleet = fleet.with_proxies(cell, vec![RelayId { site: sites[0], index: last }]);
-            }
+            // It has the proxies of a cell, and only the first of its nodes.
+            scenario.world.stores.iter_mut().chain(&mut fleet.cells).for_each(|sites| sites.truncate(1));
         }
         let network = Arc::new(Network::new(&scenario, addresses));
         Ok(Self { scenario, options, cores, sizing, fleet, turn_secret: root.derive(b"turn"), network })
@@ -149,7 +146,9 @@ impl World {
     fn await_readiness(&self, hosts: &mut Hosts, stop: &Stop) -> Result<()> {
         let limit = time::now() + START_LIMIT;
         let mut relays: Vec<_> = hosts.relays.keys().copied().collect();
-        let mut stores: Vec<_> = hosts.stores.keys().copied().collect();
+        // A file store answers as soon as it runs.
+        let is_etcd = self.options.store == Store::Etcd;
+        let mut stores: Vec<_> = hosts.stores.keys().copied().filter(|_| is_etcd).collect();
         loop {
             while relays.pop_if(|relay| self.is_ready(*relay, hosts)).is_some() {}
             while stores.pop_if(|node| self.store_status(*node).is_some_and(|is| is.serving)).is_some() {}

@@ -110,13 +110,27 @@ fn a_fault_that_can_not_start_says_why() {
 }
 
 #[test]
+fn without_etcd_messages_are_acknowledged_after_every_relay_of_the_stores_site_has_died() {
+    let _turn = take_turn();
+    let lab = Lab::start(&["--redb"]);
+    let cluster = lab.cluster();
+    for relay in cluster["relays"].as_array().unwrap().iter().filter(|relay| relay["site"] == "london") {
+        signal("KILL", relay["pid"].as_u64().unwrap());
+    }
+    let [mut a, b] = lab.call("paris", "new-york");
+    a.command(r#"{"send": "still here"}"#);
+    assert_eq!(b.event("control")["body"], "still here");
+    assert_eq!(a.event("acked")["seq"], 1);
+}
+
+#[test]
 fn a_store_fault_empties_the_disk_that_the_one_file_mailbox_is_on() {
     let _turn = take_turn();
     let lab = Lab::start(&["--redb"]);
     lab.cluster();
     let hosts = std::fs::read_dir(lab.dir.join("hosts")).unwrap();
     let mut files = hosts.map(|host| host.unwrap().path().join("disk/cell-0.redb"));
-    let file = files.find(|file| file.exists()).expect("the file is on a relay's disk");
+    let file = files.find(|file| file.exists()).expect("the file is on a store's disk");
     let neighbour = file.with_extension("neighbour");
     std::fs::write(&neighbour, "").unwrap();
     lab.fault(r#"kind = "store-crash", target = "all", disk = "empty", for_s = 1"#);

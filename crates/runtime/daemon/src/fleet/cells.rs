@@ -410,7 +410,7 @@ impl ListedCell<'_> {
         let founded = configs.map(|config| config.nodes.into_iter().map(|node| node.client).collect());
         let used = proxies_settings(self.id, directory, out).filter_map(|it| match it.backend {
             Backend::Etcd { endpoints, .. } => Some(endpoints),
-            Backend::Redb { .. } => None,
+            Backend::Redb { .. } | Backend::Remote { .. } => None,
         });
         founded.chain(used).next().is_some_and(|known| known.iter().any(|it| !listed.contains(it)))
     }

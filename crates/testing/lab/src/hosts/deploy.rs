@@ -1,6 +1,7 @@
 //! Writes the files that an operator would write for a fleet, and starts its programs.
 
 use std::collections::BTreeMap;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use anyhow::{Context, Result};
 use daemon::{Config, Listing, Proxy, TcpConfig, publish, secrets};
 use emulation::{Fleet, StoreNode};
 use mailbox::store::{self, Listen, Node};
+use mailbox::{Backend, FileStore};
 use scenario::Scenario;
 use wire::{CellId, Identity, RelayId, Secret, SiteId};
 
@@ -69,16 +71,23 @@ impl Deployment<'_> {
         world.relays().map(start).collect()
     }
 
-    /// Starts the store nodes. With redb there are none: each cell is inside its one proxy.
+    /// Starts the store nodes. With redb each cell has one.
     pub fn start_stores(&self) -> Result<BTreeMap<StoreNode, Host>> {
-        let cells = self.fleet.cells.iter().enumerate().filter(|_| self.options.store == Store::Etcd);
+        let cells = self.fleet.cells.iter().enumerate().filter(|_| !self.scenario.plain);
         let nodes =
             cells.flat_map(|(cell, sites)| (0..sites.len()).map(move |node| StoreNode { cell, node }));
         let start = |node| {
-            let recipe = self.recipe("store", &self.store_name(node))?;
-            let config = self.store_config(node, recipe.disk());
-            config.mark_as_new()?;
-            fs::write(recipe.config(), toml::to_string(&config)?)?;
+            let is_etcd = self.options.store == Store::Etcd;
+            let recipe = self.recipe(if is_etcd { "store" } else { "file-store" }, &self.store_name(node))?;
+            let config = if is_etcd {
+                let config = self.store_config(node, recipe.disk());
+                config.mark_as_new()?;
+                toml::to_string(&config)
+            } else {
+                let path = recipe.disk().join(format!("cell-{}.redb", node.cell));
+                toml::to_string(&FileStore { listen: self.file_store(node.cell), path })
+            };
+            fs::write(recipe.config(), config?)?;
             Ok((node, Host::start(self.store_name(node), recipe)?))
         };
         nodes.map(start).collect()
@@ -110,13 +119,16 @@ impl Deployment<'_> {
         config.policy = emulation::policy(self.scenario).context("in the scenario's [policy]")?;
         config.is_test_rig = config.policy.broken_promise().is_some();
         let cells = self.fleet.directory.cells.iter().filter(|(_, cell)| cell.proxies.contains(&relay));
-        config.mailbox = cells.map(|(&cell, _)| self.proxy(cell, relay.site, recipe)).collect();
+        config.mailbox = cells.map(|(&cell, _)| self.proxy(cell, relay.site)).collect();
         Ok(config)
     }
 
-    fn proxy(&self, cell: CellId, site: SiteId, recipe: &Recipe) -> Proxy {
+    fn proxy(&self, cell: CellId, site: SiteId) -> Proxy {
         let store = match self.options.store {
-            Store::Redb => mailbox::Config::redb(recipe.disk().join(format!("cell-{}.redb", cell.0))),
+            Store::Redb => {
+                let backend = Backend::Remote { address: self.file_store(cell.0.into()) };
+                mailbox::Config { backend, limits: Default::default() }
+            }
             Store::Etcd => {
                 let mut nodes: Vec<_> = self.fleet.cells[usize::from(cell.0)].iter().enumerate().collect();
                 nodes.sort_by_key(|&(_, &at)| self.scenario.world.link(site, at).delay);
@@ -126,6 +138,13 @@ impl Deployment<'_> {
             }
         };
         Proxy { cell, store }
+    }
+
+    /// Proxies reach it directly, and not across the emulated network.
+    fn file_store(&self, cell: usize) -> SocketAddrV4 {
+        let address = self.addresses.store(StoreNode { cell, node: 0 }, Service::Client);
+        let SocketAddr::V4(address) = address else { unreachable!("the lab's addresses are IPv4") };
+        address
     }
 
     fn store_name(&self, StoreNode { cell, node }: StoreNode) -> String {

@@ -21,7 +21,7 @@ pub struct Recipe {
     pub tether: PathBuf,
     /// The `meshline` program that the process runs.
     pub program: PathBuf,
-    /// Its command: `relay`, `forward` or `store`.
+    /// Its command: `relay`, `forward`, `store` or `file-store`.
     pub command: &'static str,
     /// The folder that has the host's configuration and disk.
     pub folder: PathBuf,

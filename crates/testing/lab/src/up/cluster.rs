@@ -20,7 +20,7 @@ pub struct Cluster {
     pub turn_secret: String,
     /// What stores control messages.
     pub store: Store,
-    /// The store nodes, which only etcd has.
+    /// The store nodes.
     pub stores: Vec<StoreEntry>,
 }
 
