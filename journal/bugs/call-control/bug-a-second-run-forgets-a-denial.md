@@ -1,6 +1,8 @@
 # With one file, a second run calls the other party's denial a hang-up
 
-Status: open
+Status: mended
+
+[A goodbye is now written once, and edges tell of a denial](../../decisions/call-control/a-goodbye-is-written-once.md). The rest of this entry is from before that.
 
 **Found by** a tester.
 

@@ -1,6 +1,8 @@
 # A receiver that is run again after its end can hide an acknowledgement
 
-Status: open
+Status: mended
+
+[A goodbye is now written once, and edges tell of a denial](../../decisions/call-control/a-goodbye-is-written-once.md). The rest of this entry is from before that.
 
 **Found by** a tester.
 

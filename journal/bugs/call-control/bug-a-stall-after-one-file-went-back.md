@@ -1,6 +1,8 @@
 # A message once stayed unacknowledged after a mailbox of one file had gone back
 
-Status: open. It was seen once, and has not been reproduced, so no test shows it.
+Status: mended, as far as is known. It was never reproduced
+
+[The protocol in which it was seen is gone](../../decisions/call-control/one-protocol-for-every-mailbox.md).
 
 **How it showed.** In one seeded history of some thousands, a message was not acknowledged though all was well again. Nothing was lost or repeated.
 The mailbox was one file that went back to an old copy three times, the parties had `always_store`, and replaced incarnations ran on in a split network. It also happened without [the wait of carried messages](bug-carried-messages-came-again-with-one-file.md).

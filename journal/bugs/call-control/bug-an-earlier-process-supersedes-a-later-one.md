@@ -1,6 +1,8 @@
 # A process that joined while its cell was down supersedes a later one
 
-Status: open
+Status: partly mended
+
+[Only a fresh start takes over](../../decisions/call-control/only-a-fresh-start-takes-over.md) now. Two processes that both stay awake still race. The rest of this entry is from before that.
 
 **Found by** a tester.
 

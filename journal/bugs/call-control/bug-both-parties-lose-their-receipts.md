@@ -1,6 +1,8 @@
 # Acknowledged messages came again when both parties lost their state
 
-Status: partly mended
+Status: mended
+
+[The second protocol is gone](../../decisions/call-control/one-protocol-for-every-mailbox.md), and with it what is described as left below. A file that loses its disk is like a cell that does.
 
 **How it showed.** Twenty messages were delivered and acknowledged. Their sender went back to a state from before the receipts, and the receiver lost its own. All twenty came again.
 If the state was from before the messages, its app sent them again under new identifiers, and got no error. Pages did the same.

@@ -1,6 +1,8 @@
 # One damaged copy made the former library's mail pass for another call's
 
-Status: partly mended. It came with [the fix for another call's mail](bug-another-calls-mail-held-up-messages.md).
+Status: mended
+
+What is described as left below took relays from before `61ee3f41`.
 
 **How it showed.** In a story, the former library had left one acknowledged message, and its sender had been upgraded since. One of the cell's three copies had a flipped bit. The message was never delivered, though the other two were sound.
 

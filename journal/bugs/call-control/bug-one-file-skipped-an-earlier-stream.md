@@ -1,6 +1,8 @@
 # With one file, messages that were already fetched were dropped
 
-Status: partly mended
+Status: mended
+
+[The second protocol is gone](../../decisions/call-control/one-protocol-for-every-mailbox.md), and with it what is described as left below. A file that loses its disk is like a cell that does.
 
 **Found by** a tester.
 

@@ -1,6 +1,8 @@
 # Messages between two versions of the library are acknowledged and lost
 
-Status: partly mended
+Status: no fix is possible for what is left
+
+Programs from before `61ee3f41` [no longer run beside this one](../../decisions/call-control/one-protocol-for-every-mailbox.md). What is left is about their stored mail, whose tests are in `stories/former.rs`.
 
 **How it shows.** One party has the library of `84367a9`, and the other has that of `2cbbbe1`. The fleet is sound and has a cell. Three messages are acknowledged, and none is delivered.
 The receiver says that the first is damaged. The older receiver then ends unsettled, but the newer one ended `settled`.

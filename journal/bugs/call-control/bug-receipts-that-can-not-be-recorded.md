@@ -1,6 +1,8 @@
 # Messages come again where their receipts can't be recorded
 
-Status: partly mended
+Status: mended
+
+[The second protocol is gone](../../decisions/call-control/one-protocol-for-every-mailbox.md), and with it what is described as left below. A file that loses its disk is like a cell that does.
 
 **How it showed.** More than [one message](bug-one-message-comes-again.md) came again, each with the identifier that it had before.
 

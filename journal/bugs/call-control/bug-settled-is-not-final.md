@@ -2,6 +2,8 @@
 
 Status: partly mended
 
+[One file now has records too](../../decisions/call-control/one-protocol-for-every-mailbox.md), so only the replaced receiver is left, and a mailbox that has lost its disks.
+
 **Found by** a tester.
 
 **How it showed.** A tester's sender was offline with a message while the receiver hung up and ended `settled`. The receiver was run again as the sender returned. It was handed the message, which was acknowledged. Nothing was lost.

@@ -1,6 +1,8 @@
 # A page with old storage sent its messages again to a new tab
 
-Status: partly mended
+Status: mended
+
+[The second protocol is gone](../../decisions/call-control/one-protocol-for-every-mailbox.md), and with it what is described as left below. A file that loses its disk is like a cell that does.
 
 **How it showed.** Eight messages were delivered while no receipt could be recorded: the cell was down, or the mailbox was one file. Their sender went back to storage from before the receipts, and the other page joined from a new tab. All eight came again.
 

@@ -1,6 +1,8 @@
 # A message of an old tab was acknowledged after those of a later one
 
-Status: partly mended
+Status: mended, but for a mailbox that has lost its records
+
+[Clocks no longer decide](../../decisions/call-control/only-a-fresh-start-takes-over.md), and [one file keeps a log too](../../decisions/call-control/one-protocol-for-every-mailbox.md). The rest of this entry is from before that.
 
 **How it showed.** A page said a message that nobody heard. A new tab joined, and had two acknowledged. Then the first storage was loaded again, or the first tab woke, and its message was delivered and acknowledged after those two.
 That took a mailbox of one file, or none. With a cell it took two later tabs, which both wrote between the old storage's read of the mailbox and its first write.

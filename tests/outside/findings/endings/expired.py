@@ -3,8 +3,6 @@ second:   an admitted call outlives its tokens. B is cut off for a few seconds, 
           (no state, so no ticket). The control leaves that run out.
 talks:    B has joined once, and has gone. After `exp` it is run again, three times, each with a message to send. In the control it has no mail.
 hang-up:  `echo '{"send":"x"}' | meshline connect` with the expired credential of a party that is in an admitted call. The control keeps stdin open.
-upgrade:  A rings beyond `exp` at relays of $BEFORE, which are then restarted as $MESHLINE. Both tokens are minted again, and both join.
-          In the control A's program is $BEFORE.
 """
 from rig import *
 
@@ -55,23 +53,4 @@ def hang_up():
     return bool(a.ended() or b.ended()), f"A ended {a.ended()} with {a.got()}, and B {b.ended()}; the second run: {brief(other)}"
 
 
-def upgrade():
-    fleet = Fleet(cell=True, start=False)
-    fleet.env["program"] = OLD
-    fleet.up()
-    files = fleet.mint("--valid-s", VALID_S)
-    a = Party(files[0], program=OLD if CONTROL else None)
-    time.sleep(VALID_S + 2)
-    del fleet.env["program"]
-    for name in fleet.relays:
-        fleet.signal(signal.SIGTERM, name), fleet.running.pop(name).wait(), fleet.start(name)
-        until(fleet.is_ready, 30, "the fleet"), time.sleep(2)
-    need(a.ended(15), "A still rings")
-    for file in files:
-        fleet.mint_again(file, exp=int(time.time()) + 3600)
-    again, b = Party(files[0], talks=True), Party(files[1], talks=True)
-    time.sleep(8)
-    return not b.hears(time.time() - 2), f"A: {brief(a)}; with new tokens A: {brief(again)}; B: {brief(b)}"
-
-
-main({"second": second, "talks": talks, "hang-up": hang_up, "upgrade": upgrade}[WORDS[0]])
+main({"second": second, "talks": talks, "hang-up": hang_up}[WORDS[0]])
