@@ -15,7 +15,7 @@ pub struct Copies {
     /// The digests of the bodies that did not open.
     unreadable: BTreeSet<u32>,
     sources: BTreeSet<Source>,
-    /// The last answer named no node, as those of one file, and of earlier proxies and edges, never do.
+    /// The last answer named no node, as those of one file never do.
     is_unnamed: bool,
 }
 

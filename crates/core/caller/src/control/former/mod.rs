@@ -3,10 +3,14 @@
 //! It gave each stream a *range* of numbers in the mailbox. A stream's fragment 1 follows its *base*, which is a whole
 //! range beyond the last number that was in use. Here a range is a stream of turn 0, so all come before ours.
 
+mod copies;
+mod reading;
+
 use serde::Deserialize;
 use wire::Leg;
 use wire::access::{Refusal, Ticket};
 
+pub use self::reading::Former;
 use super::Checkpoint;
 use super::fragment::{MessageFragment, MessageId, Role};
 use super::incoming::MARKS_KEPT;
