@@ -72,7 +72,7 @@ class Page {
 
   reload() {
     const token = `.${btoa(JSON.stringify({ cell: 0, ...this.claims }))}.`;
-    const credential = { call: "test", party: this.party, token, secret: btoa("s".repeat(32)) };
+    const credential = { call: "test", party: this.party, token, secret: btoa((this.secret ?? "s").repeat(32)) };
     const { storage } = Object.assign(this, { credential });
     this.state = new State(credential, {
       getItem: (key) => storage.get(key),

@@ -12,6 +12,10 @@ use crate::{Checkpoint, Credential, Error, Event};
 /// The pause before a disk that failed is tried again.
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
 
+fn decode(bytes: &[u8]) -> Option<Checkpoint> {
+    wire::decode(bytes).ok().or_else(|| Checkpoint::decode_former(bytes))
+}
+
 pub struct Saver {
     file: Mutex<StateFile>,
     syncing: Mutex<()>,
@@ -22,9 +26,10 @@ impl Saver {
     pub fn open(path: &Path, credential: &Credential) -> Result<(Self, Option<Checkpoint>), Error> {
         let wrong = |what: &dyn ToString| Error::State { path: path.into(), what: what.to_string() };
         let mut file = StateFile::open(path).map_err(|error| wrong(&error))?;
-        let decode = |bytes| wire::decode(bytes).or_else(|why| Checkpoint::decode_former(bytes).ok_or(why));
-        let saved = file.last().map(decode).transpose();
-        let saved = saved.map_err(|_| wrong(&"it was written by another version of Meshline"))?;
+        let saved = file
+            .last()
+            .map(|it| decode(it).ok_or_else(|| wrong(&"it was written by another version of Meshline")))
+            .transpose()?;
         if let Some(checkpoint) = &saved {
             if !checkpoint.belongs_to(credential) {
                 return Err(wrong(&"it belongs to another call or party"));
@@ -103,5 +108,30 @@ impl Saver {
 
     fn file(&self) -> MutexGuard<'_, StateFile> {
         self.file.lock().expect("no thread panics while saving")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The caller's stories resume from the same checkpoints.
+    #[test]
+    fn the_state_files_of_released_programs_open() {
+        let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/formats/calls");
+        for version in ["84367a9", "857a11e", "61ee3f41"] {
+            for (party, counts) in [("a", (3, 0)), ("b", (0, 1))] {
+                let (sample, folder) = (samples.join(version).join(party), tempfile::tempdir().unwrap());
+                let copy = folder.path().join("state");
+                std::fs::copy(sample.with_extension("state"), &copy).unwrap();
+                let file = StateFile::open(&copy).unwrap();
+                assert_eq!(
+                    file.last(),
+                    Some(&std::fs::read(sample.with_extension("checkpoint")).unwrap()[..])
+                );
+                let checkpoint = decode(file.last().unwrap()).unwrap();
+                assert_eq!((checkpoint.sent(), checkpoint.received()), counts, "{version}");
+            }
+        }
     }
 }
