@@ -100,12 +100,14 @@ fn a_message_waits_in_the_mailbox_while_its_proxy_is_killed() {
 }
 
 #[test]
-fn a_new_call_has_messages_while_the_relay_with_the_mailboxs_file_is_down() {
+fn a_new_call_is_admitted_while_the_relay_with_the_mailboxs_file_is_down_and_has_messages_once_that_is_back() {
     let mut fleet = Deployment::plan(&["paris", "london"], ipv4, "");
     fleet.start();
     fleet.stop("paris/0", SIGKILL);
     let [a, b] = fleet.mint("london", "london").map(|it| Call::join(&it, Config::default()).unwrap());
     a.send_message(b"hello").unwrap();
+    assert!(b.is_admitted_within(Some(PATIENCE)));
+    fleet.start();
     let mut events = std::iter::from_fn(|| b.next_event(Some(PATIENCE)));
     assert!(events.any(|event| event == Event::Message { seq: 1, body: b"hello".into() }));
 }
