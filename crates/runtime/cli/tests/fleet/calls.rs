@@ -100,7 +100,8 @@ fn a_message_waits_in_the_mailbox_while_its_proxy_is_killed() {
 }
 
 #[test]
-fn a_new_call_is_admitted_while_the_relay_with_the_mailboxs_file_is_down_and_has_messages_once_that_is_back() {
+fn a_new_call_is_admitted_while_the_relay_with_the_mailboxs_file_is_down_and_has_messages_once_that_is_back()
+{
     let mut fleet = Deployment::plan(&["paris", "london"], ipv4, "");
     fleet.start();
     fleet.stop("paris/0", SIGKILL);
