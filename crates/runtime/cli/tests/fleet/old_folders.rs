@@ -72,6 +72,8 @@ fn a_rotation_is_learnt_from_the_votes() {
         eventually("it has reloaded", || fleet.log(relay).contains("reloaded"));
     }
     assert!(refuses(&format!("publish --to {tunnel} --directory old/directory.toml"), "oslo-0/fleet.key"));
+    fs::remove_dir_all(fleet.shared("../old/oslo-0")).unwrap();
+    assert!(refuses(&format!("publish --to {tunnel} --directory old/directory.toml"), "old/fleet.key"));
 
     // Any command records the present secret, whichever folder it is run from.
     fleet.run(&format!("deny --user eve --to {tunnel} --directory old/directory.toml"));

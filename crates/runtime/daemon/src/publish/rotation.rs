@@ -76,7 +76,8 @@ pub(super) fn check_new_relays(old: &Edition, next: &Edition, out: &Path) -> Res
     let directory = &next.listing.directory;
     for id in directory.relays().filter(|&id| old.listing.directory.member(id).is_none()) {
         let folder = crate::fleet::folder(out, directory, id);
-        check(next, &folder, COPIED)?;
+        // A folder that has been moved to its host was made from the secrets here.
+        check(next, if folder.exists() { &folder } else { out }, COPIED)?;
         if let [Ok(secret), Ok(token)] = [out, &folder].map(|it| secrets::read(&it.join(ADMIN))) {
             check(next, out, [ADMIN])?;
             if token != token_of(&secret, &directory.relay_name(id)) {
