@@ -14,8 +14,10 @@ So behind a path that passed only tiny datagrams, a relay kept its lease, and ad
 
 **The choice.** Every probe and bare acknowledgement between relays has the sender's version: six bytes, while the serial is under 256.
 A neighbour counts by that alone, and a newer version costs its vote. If the path is too narrow even for that, the trunk is silent, which is safe too.
-On a busy trunk all acknowledgements ride on bundles, so there the version goes in a datagram of its own, twice a second. Only the first lane sends it.
+Only the first lane sends it. A neighbour whose version has not come for 2 s or more counts by its site's LSAs.
 A leader also puts what its siblings' probes say in its LSA, so it does not need their larger `Holds` signal to arrive.
+
+**Built, and taken out:** a datagram of its own, twice a second, on a trunk whose acknowledgements all ride on bundles. With it switched off every test still passed, even that of a trunk with twenty calls. A path that carries bundles carries LSAs too.
 
 **Options that were not built.**
 

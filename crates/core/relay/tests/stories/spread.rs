@@ -697,7 +697,7 @@ fn a_leader_that_can_send_only_probes_costs_no_other_relay_its_lease() {
     }
 }
 
-/// Calls keep the trunks so busy that every acknowledgement rides on a bundle.
+/// It sends no probes, but some of its acknowledgements find no bundle to ride on.
 #[test]
 fn a_busy_trunk_names_the_directory_too() {
     let (mut fleet, mut leases) = (voting_fleet(&[1, 1]), BTreeMap::new());

@@ -4,7 +4,7 @@ use wire::{IP_UDP_OVERHEAD, Instant, Outbox, Purpose, Span, TrafficClass};
 
 use super::loss_detection::AckRequest;
 use super::transmit::Load;
-use super::{Outflow, Session, Shared, Side, directory};
+use super::{Outflow, Session, Shared, Side};
 use crate::cipher::Framing;
 use crate::format::{BodyKind, SessionHeader, WALL_STEP};
 use crate::path::split;
@@ -55,12 +55,6 @@ impl Session {
             let [a, b, c, d] = step.to_le_bytes();
             self.write_aside(now, &[WALL_STEP, a, b, c, d], 0, out, shared);
         }
-        if let Some(notice) = shared.directory.filter(|_| self.side.is_relay() && !shared.ack.is_empty())
-            && now >= self.next_directory
-        {
-            self.next_directory = now + directory::TELL_EVERY;
-            self.write_aside(now, notice.bytes(), 0, out, shared);
-        }
     }
 
     /// Writes `load` whole or in halves, and says whether it was split.
@@ -84,12 +78,12 @@ impl Session {
             body_kind: BodyKind::Nothing,
         };
         let (mut draft, body_len) = self.draft(load, header, scratch);
-        // An acknowledgement may fill a datagram by itself. The notice then goes in one of its own.
+        // An acknowledgement may fill a datagram by itself.
         if let Some(notice) =
             directory.as_ref().filter(|_| self.side.is_relay() && matches!(load, Load::Nothing))
             && header.datagram_len() + notice.bytes().len() <= self.mtu.size()
         {
-            (draft.bytes, self.next_directory) = (Some(notice.bytes()), now + directory::TELL_EVERY);
+            draft.bytes = Some(notice.bytes());
         }
 
         let len = draft.header.datagram_len() + body_len;

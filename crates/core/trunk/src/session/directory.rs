@@ -3,12 +3,9 @@
 //! A relay counts the neighbours that answer towards its lease. So the answer itself names the version: a path that
 //! carries only the smallest datagrams can then not keep a trunk alive and hide a new directory.
 
-use wire::{Instant, ShortVersion, Span};
+use wire::{Instant, ShortVersion};
 
 use crate::format::DIRECTORY;
-
-/// How often a trunk says it in a datagram of its own, while all its acknowledgements ride on bundles.
-pub(super) const TELL_EVERY: Span = Span::from_millis(500);
 
 /// The body that names a version: [`DIRECTORY`], four bytes of digest, and the serial without its high zero bytes.
 #[derive(Clone, Copy)]

@@ -156,8 +156,7 @@ pub struct Session {
     last_sent: Instant,
     /// When the peer is next told of a step of the wall clock.
     next_wall_step: Instant,
-    /// When it must next be told which directory this relay holds, and what it has said of its own.
-    next_directory: Instant,
+    /// What the peer has said of its directory.
     pub directory: Option<HeldDirectory>,
     pub link: LinkId,
     /// The least time between probes that its link can afford.
@@ -242,7 +241,6 @@ impl Session {
             is_unsteady: false,
             last_sent: now,
             next_wall_step: now,
-            next_directory: now,
             directory: None,
             link: LinkId::LOCAL,
             probe_spacing: Span::ZERO,
