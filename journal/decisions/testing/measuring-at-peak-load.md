@@ -60,3 +60,6 @@ With `core_share`, a socket held 8 MB of payload, five times as many audio packe
 
 The lasting collapse shows. **An edge's crash is too kind, above all for WebRTC,** whose checks and takeovers have no price of their own. Trust a pass there only from the lab.
 A site of 60 at scale 0.1, offered 6,000 calls, admitted 5,574 and collapsed before its fault. That scale makes each relay's fixed work ten times too heavy. `sim-full-site.toml` offers 5,300.
+
+At `f88bbb29`, where senders heed overload but admission is as released, it admitted 5,249 of those. That is barely at its limit, and its own bound says so. The busiest relay's death left all 96 calls usable.
+Ten deaths at once dropped no call, but left a gap of 1,438 ms in audio, and 79% of all calls usable. **Both scenarios missed their `[expect]` there.**
