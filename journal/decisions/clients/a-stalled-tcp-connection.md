@@ -38,7 +38,7 @@ This is the longest gap in Chromium's audio, for both parties of two calls each,
 | 0.6 s | 0.8 to 2.4 s | 2.5 to 2.8 s |
 | 3 s | 3.1 to 4.0 s | 4.0 to 4.1 s |
 
-With the relay's own reset, the gaps were 1.0 to 1.1 s and 4.3 to 4.5 s. After one stall of 7 s the gap was 15 s.
+With the relay's own reset, the gaps were 1.0 to 1.1 s and 4.3 to 4.5 s. After a stall of 7 s they were 14.4 to 15.0 s, against 9.5 to 13.7 s at `61ee3f41`.
 
 So a reset costs up to about a second after a short stall, and ends three late packets. Time may be lost and a promise may not, so a connection whose first check is libwebrtc's is reset.
 That is done when a frame is 400 ms old, and not when it expires. On a long path it expires within one retransmission, so each lost segment would cost seconds.

@@ -43,6 +43,6 @@ These are 400 fresh seeds of `--realistic --webrtc`, from 73,000,000. The second
 | | seeds that broke promise 1 | 2 | 4 | usable, of the calls hit |
 |---|---|---|---|---|
 | `61ee3f41` | 50 | 0 | 27 | 47.5% |
-| with these changes | 47 | 0 | 31 | 48.2% |
+| with these changes | 47 | 0 | 31 | 48.3% |
 
 Six seeds fail anew and six no longer do, which is what any change of timing gives.
