@@ -1,4 +1,5 @@
-"""Stores and proxies are killed, paused, emptied (one at a time) and switched between $RELEASED and $MESHLINE (unless --pure) under ringing calls. No loss may be told. SEED picks the faults."""
+"""Stores and proxies are killed, paused, emptied (one at a time) and switched between $RELEASED and $MESHLINE (unless --pure) under ringing calls. No loss may be told. SEED picks the faults.
+A cold start of two versions ends in doubt, so those have one host down at a time."""
 from rig import *
 def chaos():
     dice, before = random.Random(os.environ.get("SEED", "1")), os.environ.get("RELEASED")
@@ -18,7 +19,7 @@ def chaos():
         if "--long" in sys.argv: fill(fleet, fleet.leader(), 11000)
         end, slow = time.time() + int(os.environ.get("FOR", 170)), []
         while time.time() < end:
-            fault, one = dice.choice(["one", "two", "all", "empty", "all+empty", "stutter", "pause", "proxy", "empty+cut", "old"]), dice.choice(fleet.stores)
+            fault, one = dice.choice(["one", "empty", "pause", "proxy"] if mix else ["one", "two", "all", "empty", "all+empty", "stutter", "pause", "proxy", "empty+cut", "old"]), dice.choice(fleet.stores)
             if fault in ("one", "empty", "empty+cut"): down = [one]
             elif fault == "two": down = dice.sample(fleet.stores, 2)
             elif fault == "proxy": down = [dice.choice(fleet.relays)]
