@@ -4,12 +4,19 @@
 //! be added at the end of any struct or struct variant, however deeply nested: an older reader skips it, and a newer
 //! reader takes its `#[serde(default)]` when it is absent. Tuples and tuple variants can't grow.
 
+mod writer;
+
 use postbag::cfg::Slim;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::writer::Writer;
+
 /// Leads every message. It changes only if old and new readers can no longer understand each other.
 const VERSION: u8 = 1;
+
+/// The bytes that are allocated for a message at first: enough for most that carry a ticket.
+const USUAL_LENGTH: usize = 256;
 
 /// Bytes that can't be decoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +30,15 @@ fn format() -> Slim {
 
 /// Encodes a message.
 pub fn encode<T: Serialize>(message: &T) -> Vec<u8> {
+    let mut writer = Writer(Vec::with_capacity(USUAL_LENGTH));
+    writer.0.push(VERSION);
+    match message.serialize(&mut writer) {
+        Ok(()) => writer.0,
+        Err(_) => encode_by_postbag(message),
+    }
+}
+
+fn encode_by_postbag<T: Serialize>(message: &T) -> Vec<u8> {
     let mut bytes = vec![VERSION];
     postbag::serialize(format(), &mut bytes, message).expect("messages are plain data");
     bytes
@@ -89,7 +105,46 @@ mod tests {
         assert_eq!(decode::<String>(&bytes), Err(Malformed));
     }
 
+    type Numbers = ((bool, u8, u16, u32, u64), (i8, i16, i32, i64), (f32, f64));
+
+    #[derive(Serialize)]
+    enum Shape {
+        Unit,
+        Newtype(Option<Numbers>),
+        Tuple(String, [u8; 3], ()),
+        Struct {
+            bytes: Vec<u8>,
+            inner: Vec<Shape>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            address: Option<std::net::SocketAddr>,
+        },
+    }
+
+    /// The lengths cover each size of a length field, the one that is escaped, and the first chunk's end.
+    #[test]
+    fn the_quick_writer_agrees_with_postbag_at_every_length() {
+        for length in (0..300).chain(16_370..16_390).chain(65_520..65_540) {
+            let inner = vec![Shape::Struct { bytes: vec![200; length], inner: Vec::new(), address: None }];
+            let message = (Shape::Struct { bytes: vec![1], inner, address: None }, Old { site: 7 });
+            assert_eq!(encode(&message), encode_by_postbag(&message), "{length}");
+        }
+    }
+
+    #[test]
+    fn what_the_quick_writer_declines_is_still_encoded() {
+        let message = (std::collections::BTreeMap::from([(1_u8, 'é')]), u128::MAX);
+        assert_eq!(decode(&encode(&message)), Ok(message));
+    }
+
     proptest! {
+        #[test]
+        fn the_quick_writer_agrees_with_postbag_on_every_shape(numbers: Option<Numbers>, name: String, address: Option<std::net::SocketAddr>) {
+            let inner = vec![Shape::Unit, Shape::Newtype(numbers), Shape::Tuple(name, [0, 128, 255], ())];
+            let (message, mut writer) = (Shape::Struct { bytes: Vec::new(), inner, address }, Writer(vec![VERSION]));
+            prop_assert!(message.serialize(&mut writer).is_ok());
+            prop_assert_eq!(writer.0, encode_by_postbag(&message));
+        }
+
         #[test]
         fn no_input_causes_a_panic(body in prop::collection::vec(prop_oneof![0..9_u8, any::<u8>()], 0..60)) {
             let bytes = [&[VERSION], &body[..]].concat();
