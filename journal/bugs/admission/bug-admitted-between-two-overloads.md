@@ -11,4 +11,4 @@ If so, it stays full until 2 s after that (`relay/load/mod.rs`).
 
 **What it cost.** If its callers have slowed down for another reason, a relay that was short of time refuses calls for up to 7 s more. Calls that it only passes on are not looked at, since they may have left.
 
-**Test.** `a_relay_admits_no_call_in_a_lull_between_two_spells_of_overload` in the relay's stories. The outside story showed this once in ten runs, so it can't confirm the fix.
+**Since then** an overloaded lane tells its senders so, and they no longer take it for a congested link. So the rule and its test were [deleted](../../decisions/admission/admitting-against-the-burst.md).

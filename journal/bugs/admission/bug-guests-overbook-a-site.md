@@ -21,7 +21,7 @@ The other four were over before any fault, and are [listed elsewhere](bug-what-s
 An idle link whose loss comes and goes is taken for a sound one sooner.
 
 **What is left.** The world of seed 73002503 stayed overbooked on 29 seeds of 101, and now does on none. As many of its calls stay usable.
-But on seed 30 a call whose video was already cut now has a gap of 962 ms in it, on another link, 4 s after the fault. None of the 101 had that before, so the fix may be its cause. Since later changes it is seeds 44 and 136 of the first 300 that show a gap, of 240 ms.
+But on seed 30 a call whose video was already cut now has a gap of 962 ms in it, on another link, 4 s after the fault. None of the 101 had that before, so the fix may be its cause. Since later changes it is seeds 44 and 136 of the first 300 that show a gap, of 240 ms. Since callers ask for room it is seed 52, the only one of the first 200.
 And `through-the-lossy-relay` still ends with a ledger over its lowered capacity, on 2 seeds of 32 (1 before). Neither was traced.
 
 A later fix, for changes of rate away from home, had a caller that was denied the link offer what it held in exchange for its video. The leader had never granted that, and this world was overbooked on 8 seeds of 160, against none before.

@@ -19,3 +19,5 @@ the first half of all shedding falls on callers that lost their edge.
 A relay could count the callers whose standby it is. The rule still takes a site's relays to be equally busy, and keeps no time for backups or for callers that flee a dark site.
 
 **Test.** `relays_keep_the_time_to_take_over_from_a_sibling_and_refuse_the_rest`, in `sim/tests/starved`. A second test looked for a seed on which one survivor gets too many callers. Once overloaded relays [said so](../../decisions/admission/a-relay-that-falls-behind.md), it found none in four minutes, and the first test took over its first seeds. The older tests there now raise `most_busy`, so that they still overload their relays.
+
+**Since then** the rule [counts the failover itself](../../decisions/admission/admitting-against-the-burst.md), and siblings that have more callers. That world admits about 70 calls. The survivors' shares are still taken to be equal.

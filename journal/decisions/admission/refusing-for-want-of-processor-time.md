@@ -25,3 +25,5 @@ and every call survived the edge's death. With 13,000 there were 3,649 refusals,
 
 **Limits.** It answers a second late, so a sudden surge gets past it. It takes a site's relays to be equally busy, and does not count the
 backups that a failure elsewhere would bring. It was not tried on real processes as a gateway, only in virtual time.
+
+The rule was later [replaced](admitting-against-the-burst.md) by one that counts the failover itself.

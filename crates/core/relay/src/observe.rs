@@ -212,6 +212,9 @@ pub struct Counters {
     pub policed: u64,
     /// Policed packets that were dropped.
     pub over_limit: u64,
+    /// Callers from other sites that failed over to this relay, and were turned away for lack of CPU time.
+    #[serde(default)]
+    pub guests_turned_away: u64,
     /// Packets of media dropped because their caller had no admitted call at this edge.
     pub unadmitted: u64,
     /// Duplicate packets dropped on the way to a caller.

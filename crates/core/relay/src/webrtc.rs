@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 
 use ice::{Action, Message, Watched};
 use trunk::{Health, Peer};
-use wire::{Instant, RelayId, SiteId};
+use wire::{Address, Instant, RelayId, SiteId};
 
+use crate::load::Chore;
 use crate::parts::Parts;
 use crate::signal::Signal;
 use crate::view::View;
@@ -63,6 +64,12 @@ impl Relay {
         }
     }
 
+    pub(super) fn send_for_agent(&mut self, site: SiteId, to: Address, message: Message) {
+        // One credential can be shown at every relay of the fleet.
+        let is_assured = !self.parts.webrtc.agent.is_stray(site, to, &message);
+        self.parts.out.signal_of_call(site, to, Signal::Ice(message), is_assured);
+    }
+
     /// Carries out the agent's next action, and says whether there was one.
     pub(super) fn act_for_agent(&mut self, now: Instant) -> bool {
         let Self { edge, parts, .. } = self;
@@ -84,11 +91,11 @@ impl Relay {
             Some(Action::Superseded(leg)) => edge.on_webrtc_superseded(now, parts, leg),
             Some(Action::Vanished(leg)) => edge.on_webrtc_departure(now, parts, leg, Ending::Vanished),
             Some(Action::Forgotten(leg, lead)) => edge.on_forgotten_lead(now, parts, leg, &lead),
-            Some(Action::Send { site, to, message }) => {
-                // One credential can be shown at every relay of the fleet.
-                let is_assured = !parts.webrtc.agent.is_stray(site, to, &message);
-                parts.out.signal_of_call(site, to, Signal::Ice(message), is_assured);
-            }
+            Some(Action::Send { site, to, message }) => self.send_for_agent(site, to, message),
+            Some(Action::Update(to, message)) => match parts.load.chores.try_now() {
+                true => self.send_for_agent(to.site, Address::Relay(to.index), message),
+                false => parts.load.chores.postpone(now, Chore::Ice(to, Box::new(message))),
+            },
             Some(Action::Ping { target, site, to, since }) => match hears(parts, target, site, since) {
                 true => parts.webrtc.agent.handle_message(now, parts.view.me, Message::Pong(target)),
                 false => parts.out.signal(site, to, Signal::Ice(Message::Ping(target))),

@@ -82,6 +82,9 @@ pub enum Up {
     StandBy {
         /// The caller's present epoch.
         epoch: Epoch,
+        /// "I would like to move to you, with this much video." The only answer is [`Down::NoRoom`].
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        wants_room: Option<VideoRate>,
     },
     /// "Forget me."
     Leave,
@@ -169,6 +172,8 @@ pub enum Down {
     Edges(Vec<ListedEdge>),
     /// "Your token's issuer may have been removed. Show this in your hellos."
     Vouched(Voucher),
+    /// "I lack the CPU time for your call, so stay where you are."
+    NoRoom,
 }
 
 /// Where a relay listens for one call.

@@ -92,7 +92,7 @@ impl Rogue {
     /// Asks the relay to be this caller's standby.
     pub fn stand_by(&mut self) {
         self.epoch.moves += 1;
-        self.tell(&Up::StandBy { epoch: self.epoch });
+        self.tell(&Up::StandBy { epoch: self.epoch, wants_room: None });
     }
 
     /// The bodies of the payloads of one kind that its edge has sent.

@@ -14,6 +14,10 @@ use crate::wire_cost::WireCost;
 /// The backoff before an unanswered `Attach` is retransmitted. It is short, because media is dropped meanwhile.
 const UNANSWERED: [Span; 2] = [Span::from_millis(60), Span::from_millis(250)];
 
+/// The same after a failover, if the trunk loses nothing. Its edge has most likely put the answer off, being busy with
+/// other callers' failovers, and a repeat would add to that. The trunk itself resends what was lost.
+const POSTPONED: [Span; 2] = [Span::from_millis(250); 2];
+
 /// The backoff while the call waits for admission. The edge announces admission by itself, but that may be lost.
 const WAITING: [Span; 2] = [Span::from_millis(100), Span::from_secs(8)];
 
@@ -220,8 +224,13 @@ impl Attachment {
         let Some(edge) = self.active.filter(|_| self.admission.retry.is_due(now)) else { return };
         // No answer can come sooner, and a site's callers would fill the link to a far edge with repeats.
         let round_trip = self.edge_quality().map_or(Span::ZERO, |trunk| trunk.rtt);
+        let is_lossless = self.edge_quality().is_some_and(|trunk| trunk.loss == 0.0) && !self.has_stalled;
         let admission = &mut self.admission;
-        let backoff = if admission.answer.is_none() { UNANSWERED } else { WAITING };
+        let backoff = match admission.answer {
+            None if is_lossless && admission.is_failover && admission.ticket.is_some() => POSTPONED,
+            None => UNANSWERED,
+            Some(_) => WAITING,
+        };
         admission.retry.tried(now, backoff.map(|wait| wait.max(round_trip)));
         let attach = Up::Attach {
             epoch: admission.epoch,

@@ -6,6 +6,7 @@ use wire::{EdgeHint, Instant, Span};
 
 use super::Attachment;
 use super::edges::{Edge, Fitness, Preference, Session};
+use super::failure_detection::HEARD_EVERY;
 use crate::backoff::Backoff;
 
 /// The backoff between rounds of dials while none is answered. Each hello costs both ends a key exchange, which would
@@ -93,11 +94,12 @@ impl Attachment {
     /// Probes each relay only as often as its role needs.
     pub(super) fn set_idle_probes(&mut self, now: Instant) {
         let (is_waiting, fallback) = (self.admission.is_waiting(), self.fallback());
-        let is_cut_off = self.is_cut_off();
+        let (is_cut_off, is_overdue) = (self.is_cut_off(), self.is_edge_overdue(now));
         for (index, edge) in self.candidates.iter().enumerate() {
             let every = match Some(index) {
                 role if role == self.active && is_waiting => EDGE_PROBE_WHILE_WAITING,
                 role if role == self.active => EDGE_PROBE,
+                role if role == self.standby && is_overdue => HEARD_EVERY,
                 role if role == fallback || role != self.standby && edge.distance > 0 && is_cut_off => {
                     FALLBACK_PROBE
                 }

@@ -5,6 +5,7 @@ use wire::access::{Addresses, Reason};
 use wire::{BaseRtt, EdgeHint, Instant, PublicKey, RelayId};
 
 use super::isolation::Report;
+use super::room::Room;
 use crate::backoff::Backoff;
 
 /// How well a relay works at present, best first.
@@ -42,6 +43,7 @@ pub struct Session {
     pub avoided_until: Instant,
     /// The RTT of the link between its site and the home site, if it has reported one.
     pub link: Option<BaseRtt>,
+    pub room: Room,
 }
 
 impl Session {
@@ -58,6 +60,7 @@ impl Session {
             rejected_at: None,
             avoided_until: now,
             link: None,
+            room: Room::Unknown,
         }
     }
 }

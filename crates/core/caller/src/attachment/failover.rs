@@ -164,8 +164,8 @@ impl Attachment {
         self.standby.filter(is_briefly_silent).or_else(|| self.runner_up(now)).filter(is_willing)
     }
 
-    /// Whether to make the relay at `next` the edge now.
-    fn should_move(&self, now: Instant, next: usize) -> bool {
+    /// Whether to make the relay at `next` the edge now. Before a move by choice, that relay is asked for room.
+    fn should_move(&mut self, now: Instant, next: usize) -> bool {
         let Some(active) = self.active else { return self.should_attach(now, next) };
         let (edge, candidate) = (&self.candidates[active], &self.candidates[next]);
         let as_near = candidate.distance <= edge.distance;
@@ -183,11 +183,25 @@ impl Attachment {
             {
                 true
             }
-            (Fitness::Poor, Fitness::Fit) => self.should_leave_lossy_edge(now, active, next),
+            // The edge has no time for this guest, and a nearer relay had time for it before.
+            (_, Fitness::Fit)
+                if candidate.distance < edge.distance
+                    && self.quality(active).is_some_and(|it| it.is_suspended) =>
+            {
+                self.quality(next).is_some_and(|it| !it.is_overloaded)
+            }
+            // A sibling has kept time for it. A farther relay is asked early, since the move can't wait for its answer.
+            (Fitness::Poor, Fitness::Fit) => {
+                (as_near || self.seek_room(now, next) != Some(false))
+                    && self.should_leave_lossy_edge(now, active, next)
+            }
             _ if edge.distance > 0 && candidate.distance == 0 && now < self.stays_away_until => false,
-            (Fitness::Fit, Fitness::Poor) => self.should_end_hold_down(now, active, next),
+            (Fitness::Fit, Fitness::Poor) => {
+                self.should_end_hold_down(now, active, next) && self.seek_room(now, next) == Some(true)
+            }
             (Fitness::Fit, Fitness::Fit) => {
-                self.recommended == Some(next) || self.should_revert(now, active, next)
+                self.recommended == Some(next)
+                    || self.should_revert(now, active, next) && self.seek_room(now, next) == Some(true)
             }
             _ => false,
         }
@@ -318,15 +332,11 @@ impl Attachment {
             if self.candidates[old].distance == self.candidates[next].distance && !is_lossy {
                 self.trunks.hand_over_uplink(now, id, self.session(next).id);
             }
-            self.tell(now, old, &Up::StandBy { epoch: self.admission.epoch });
+            self.tell(now, old, &Up::StandBy { epoch: self.admission.epoch, wants_room: None });
         }
         self.standby = None;
         self.standby = self.choose_standby(now);
         self.send_attach(now);
-        for (sent_at, payload) in unacknowledged.iter() {
-            if let Some((kind, body)) = super::split(payload).filter(|&(kind, _)| is_worth_replaying(kind)) {
-                self.send(now, sent_at.at, kind, body);
-            }
-        }
+        self.replay(now, &unacknowledged, is_worth_replaying);
     }
 }

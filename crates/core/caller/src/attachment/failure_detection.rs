@@ -13,7 +13,7 @@ use super::Attachment;
 use super::edges::Fitness;
 
 /// The longest normal silence of an edge during a call: 20 ms between audio packets, a delayed ACK, and some jitter.
-const HEARD_EVERY: Span = Span::from_millis(50);
+pub(super) const HEARD_EVERY: Span = Span::from_millis(50);
 
 /// How long another relay must stay ahead of the edge after recent loss or an outage, when any relay may be the first
 /// to answer. The longer time applies if the edge is still heard, or its witness reports no failure.
@@ -57,6 +57,20 @@ impl Attachment {
         }
     }
 
+    /// Whether an acknowledgement is overdue on a wired last mile, though the edge is not yet silent. A standby at its
+    /// site is then probed once, so that its answer is there by that time, and is not behind the other callers' failovers.
+    pub(super) fn is_edge_overdue(&self, now: Instant) -> bool {
+        let Some((edge, standby)) = self.active.zip(self.standby) else {
+            return false;
+        };
+        let is_overdue = |it: Quality| {
+            let delay = now - it.awaited;
+            it.health < Health::Silent && delay >= it.rtt + it.ack_delay + STEADY && self.is_cable(&it)
+        };
+        self.candidates[edge].distance == self.candidates[standby].distance
+            && self.quality(edge).is_some_and(is_overdue)
+    }
+
     /// While the edge is silent, probes it and then the witnesses: the best other relay, and the nearest at another site.
     ///
     /// The probes may be queueing in the caller's own network, so they back off, and wait for the last to be answered.
@@ -71,8 +85,8 @@ impl Attachment {
         let others = self.candidates.iter().enumerate();
         let abroad = others.filter(|(_, it)| it.hint.id.site != site && it.fitness(now) < Fitness::Dead);
         let abroad = abroad.min_by_key(|(_, it)| it.distance).map(|(index, _)| index);
-        let is_free =
-            |&index: &usize| self.quality(index).is_some_and(|it| !(since..=now).contains(&it.awaited));
+        let lately = since.min(now - HEARD_EVERY)..=now;
+        let is_free = |&index: &usize| self.quality(index).is_some_and(|it| !lately.contains(&it.awaited));
         let witnesses = [self.runner_up(now).filter(|&index| Some(index) != abroad), abroad];
         let witnesses = witnesses.map(|witness| witness.filter(is_free));
         if witnesses != [None; 2] {

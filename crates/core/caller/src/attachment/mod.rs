@@ -3,7 +3,7 @@
 //! The logic is level-triggered. Whenever something changes, `failure_detection` decides whether the edge has failed,
 //! `failover` assigns the roles among the existing trunks, `dialling` opens the missing trunks, and `admission` tells
 //! the edge. Before all that, `nearest_site` checks the credential's guess of the caller's home.
-//! `hearsay` keeps the credential's relays up to date.
+//! A move by choice first asks for `room`, and every move ends with a `replay`. `hearsay` keeps the credential's relays up to date.
 
 mod admission;
 mod dialling;
@@ -15,6 +15,8 @@ mod hearsay;
 mod isolation;
 mod nearest_site;
 mod rate;
+mod replay;
+mod room;
 
 use trunk::{AccessId, Endpoint, Health, Payload, Peer};
 use wire::access::{Down, Greeting, Isolation, Reason, STAY_AWAY_FOR, Up, Voucher};
@@ -28,6 +30,7 @@ use self::edges::{Edge, Fitness, Session};
 pub use self::hearsay::Hearsay;
 use self::nearest_site::NearestSite;
 pub use self::rate::Video;
+use self::replay::HeldVideo;
 use crate::backoff::Backoff;
 use crate::event::Events;
 
@@ -83,6 +86,7 @@ pub struct Attachment {
     jitter: f64,
     /// The RTT to the last edge at the home site.
     last_mile: Option<BaseRtt>,
+    held_video: Option<HeldVideo>,
     /// The count of video packets dropped for lack of uplink bandwidth.
     video_dropped: u64,
     need: Need,
@@ -124,6 +128,7 @@ impl Attachment {
             sent_home_until: Instant::default(),
             recommended: None,
             last_mile: None,
+            held_video: None,
             video_dropped: 0,
             need: Need::Anything,
             rounds: Backoff::default(),
@@ -226,10 +231,13 @@ impl Attachment {
             Down::Status { epoch, revision, state } if from_edge => {
                 self.handle_status(now, index, (epoch, revision), state, events);
             }
-            Down::Status { .. } => self.tell(now, index, &Up::StandBy { epoch: self.admission.epoch }),
+            Down::Status { .. } => {
+                self.tell(now, index, &Up::StandBy { epoch: self.admission.epoch, wants_room: None })
+            }
             Down::Detached if from_edge => self.admission.detached(now),
             Down::Detached => {}
             Down::Joined(proof) if from_edge => self.admission.joined = Some(proof),
+            Down::NoRoom => self.handle_no_room(now, index),
             Down::Elsewhere => self.note_rejection(now, index, Reason::Unreachable),
             Down::Prefer(sibling) if from_edge => self.prefer(now, sibling),
             Down::FallbackSite(site) if from_edge => self.fall_back_to(now, site),
@@ -269,7 +277,8 @@ impl Attachment {
     /// Acts on what the trunks have reported, and on the timers.
     pub fn advance(&mut self, now: Instant) {
         self.handle_trunk_events(now);
-        if now >= self.review_at {
+        self.finish_replay(now);
+        if now >= self.review_at || self.is_edge_overdue(now) {
             self.weigh_answers(now);
             self.choose(now);
             self.judge_rejections(now);
@@ -292,7 +301,8 @@ impl Attachment {
 
     pub fn deadline(&self) -> Instant {
         let admission = self.active.map_or(Instant::NEVER, |_| self.admission.deadline());
-        self.review_at.min(admission).min(self.nearest_site.deadline())
+        let replay = self.held_video.as_ref().map_or(Instant::NEVER, |held| held.due);
+        self.review_at.min(admission).min(replay).min(self.nearest_site.deadline())
     }
 
     /// Notes what the trunks have reported. Whatever follows from it is left to [`Self::advance`].
@@ -353,7 +363,7 @@ impl Attachment {
             if self.active == Some(index) {
                 self.admission.hurry(now);
             } else if self.session(index).attached {
-                self.tell(now, index, &Up::StandBy { epoch: self.admission.epoch });
+                self.tell(now, index, &Up::StandBy { epoch: self.admission.epoch, wants_room: None });
             }
         }
     }
@@ -364,7 +374,10 @@ impl Attachment {
             return if choosing { QUICK_REVIEW } else { REVIEW };
         }
         let waits = |(edge, standby)| self.waits_for_videos_sake(now, edge, standby);
-        if self.is_edge_in_doubt() || self.active.zip(self.standby).is_some_and(waits) {
+        if self.is_edge_in_doubt()
+            || self.is_edge_overdue(now)
+            || self.active.zip(self.standby).is_some_and(waits)
+        {
             return QUICK_REVIEW;
         }
         let roles = [self.active, self.standby, self.fallback()].iter().flatten().count();

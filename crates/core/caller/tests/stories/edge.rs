@@ -227,7 +227,7 @@ impl Edge {
     fn handle_signal(&mut self, now: Instant, id: AccessId, up: Up, fleet: &mut Fleet) {
         let client = self.clients.get_mut(&id).unwrap();
         match up {
-            Up::Attach { epoch, .. } | Up::StandBy { epoch }
+            Up::Attach { epoch, .. } | Up::StandBy { epoch, .. }
                 if client.epoch.is_some_and(|it| epoch.is_before(it)) => {}
             Up::Attach { .. } if self.mood == Mood::Elsewhere && !client.admitted => {
                 self.tell(now, id, &Down::Elsewhere)

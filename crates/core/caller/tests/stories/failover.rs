@@ -222,3 +222,14 @@ fn a_caller_that_changes_address_keeps_its_call() {
     assert!(world.apps.iter().all(|app| app.longest_gap() < ms(150)));
     assert_eq!(world.apps[B].missed(), 0);
 }
+
+/// Each round trip that is saved is time in which a busy standby may catch up.
+#[test]
+fn the_standbys_second_opinion_is_there_by_the_time_that_the_edge_is_silent() {
+    let mut world = World::talking(2);
+    world.weather.delay = ms(15);
+    world.run(ms(30_000));
+    world.edges.remove(&world.edge());
+    world.run(ms(1_000));
+    assert!(world.apps[B].longest_gap() < ms(80), "{:?}", world.apps[B].longest_gap());
+}

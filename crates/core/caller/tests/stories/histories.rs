@@ -797,7 +797,11 @@ fn nor_is_it_if_a_copy_is_left_in_a_cell_that_is_in_doubt() {
 #[test]
 #[should_panic(expected = "overtook")]
 fn known_issue_a_replaced_receiver_hands_over_lost_mail_after_its_rival_has_had_later_mail() {
-    play_in_doubt(2_020_083, false);
+    // It takes an unlucky timing, so the same steps are tried with a short wait before each in turn.
+    for (millis, step) in (1..100).flat_map(|millis| (0..40).rev().map(move |step| (millis, step))) {
+        let history = history_in_doubt_with((step, ms(millis)), 2_020_083, false);
+        let _ = history.judge(A) + history.judge(B);
+    }
 }
 
 /// The other party's old state knows a stream from before the cell's loss, whose turn is higher than those since.
@@ -814,9 +818,16 @@ fn play_in_doubt(seed: u64, is_loud: bool) -> usize {
 }
 
 fn history_in_doubt(seed: u64, is_loud: bool) -> History {
+    history_in_doubt_with((0, ms(0)), seed, is_loud)
+}
+
+fn history_in_doubt_with((late_step, wait): (i32, wire::Span), seed: u64, is_loud: bool) -> History {
     let stores = if seed % 4 < 2 { Stores::Doubted } else { Stores::Doomed };
     let mut history = History::with_stores(seed, seed % 2 == 1, is_loud, Vec::new(), Some(stores));
-    for _ in 0..history.random.random_range(5..40) {
+    for step in 0..history.random.random_range(5..40) {
+        if step == late_step {
+            history.world.run(wait);
+        }
         history.step_of(|kind| match kind {
             0..6 => 186,
             6..12 => 190,

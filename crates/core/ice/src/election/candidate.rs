@@ -279,7 +279,7 @@ impl Session {
             self.election.set(Timer::Detach, Some(until));
         } else if let Some(Lead { epoch, .. }) = self.election.lead {
             self.heard_since = None;
-            shared.actions.push_back(Action::Signal(self.leg(), Up::StandBy { epoch }));
+            shared.actions.push_back(Action::Signal(self.leg(), Up::StandBy { epoch, wants_room: None }));
         }
     }
 }

@@ -11,7 +11,7 @@ use routing::{Requester, Reservation, ReservationRequest, Resource, Stream, Trip
 use wire::access::{Reason, Refusal};
 use wire::{Instant, Party, Route, SiteId, Span, VideoRate};
 
-use super::balance::{is_full, is_repairing};
+use super::balance::{is_full, is_strained};
 use super::leg_state::{LegState, Stage};
 use super::route_state::RouteState;
 use super::startup_copies::StartupCopies;
@@ -168,7 +168,7 @@ impl CallLeg {
         let (is_alone, is_away) = (self.contact.peer.is_none(), self.pass.is_away(cx));
         match self.stage {
             _ if is_alone && is_away => {}
-            Stage::Waiting if is_repairing(cx) => self.enter(cx, Stage::EdgeFull),
+            Stage::Waiting if !is_alone && is_strained(cx) => self.enter(cx, Stage::EdgeFull),
             Stage::EdgeFull if is_alone && !is_full(cx, self.video()) => self.enter(cx, Stage::Waiting),
             _ => {}
         }

@@ -33,6 +33,7 @@ const MOST_WHILE_LOSSY: f64 = 0.5;
 #[derive(Default)]
 pub(super) struct LegLoad {
     reserved: Rate,
+    work: Rate,
     /// When `reserved` last rose.
     since: Instant,
     /// The sibling that the caller was last told to move to, and when. `leaving` counts there until
@@ -61,17 +62,18 @@ pub(super) fn is_full(cx: &Context, video: VideoRate) -> bool {
     let fits = cx.edge_state.load.staying() + price(cx, video) * 2 <= cx.view.bandwidth_model.each;
     let can_move = || cx.neighbours.siblings.iter().all(|&sibling| is_ready(cx, sibling));
     cx.view.policy.steering == Steering::Reserved
-        && (cx.load.own.is_full() || is_repairing(cx) || !(fits || can_move()))
+        && (cx.load.own.is_full() || is_strained(cx) || !(fits || can_move()))
 }
 
-/// Whether this edge is losing packets, and needs what bandwidth it has left to repair those of its admitted calls.
-pub(super) fn is_repairing(cx: &Context) -> bool {
-    cx.view.policy.steering == Steering::Reserved
-        && cx.now < cx.edge_state.lossy_until
-        && cx.load.bandwidth_used(cx.view) >= MOST_WHILE_LOSSY
+/// Whether this edge needs what it has left for its admitted calls: its CPU time, or bandwidth to repair their losses.
+/// No site leader counts either.
+pub(super) fn is_strained(cx: &Context) -> bool {
+    let is_repairing =
+        cx.now < cx.edge_state.lossy_until && cx.load.bandwidth_used(cx.view) >= MOST_WHILE_LOSSY;
+    cx.view.policy.steering == Steering::Reserved && (is_repairing || cx.load.lacks_time(cx.now, cx.view))
 }
 
-fn price(cx: &Context, video: VideoRate) -> Rate {
+pub(super) fn price(cx: &Context, video: VideoRate) -> Rate {
     cx.view.bandwidth_model.site.price(Load::of(video))
 }
 
@@ -150,7 +152,10 @@ impl CallLeg {
 
     fn count_load(&mut self, cx: &mut Context) {
         let reserved = self.reserved_at_most(cx, VideoRate::MOST);
+        let work =
+            self.route_state.map_or(Rate::ZERO, |_| price(cx, self.video()) + price(cx, self.rates.far));
         let (leg, edge) = (&mut self.load, &mut cx.edge_state.load);
+        edge.work = edge.work + work - std::mem::replace(&mut leg.work, work);
         let before = std::mem::replace(&mut leg.reserved, reserved);
         edge.reserved = edge.reserved + reserved - before;
         if reserved > before {

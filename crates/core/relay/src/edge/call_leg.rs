@@ -70,6 +70,8 @@ pub(super) struct CallLeg {
     pub next_inquiry: Instant,
     /// The caller's status and ticket are out of date.
     pub has_news: bool,
+    /// The last status that it was sent limited its video.
+    was_told_limit: bool,
     pub reroutes: u32,
     /// The leg was refused, and its caller may not know yet.
     pub is_refusal_in_doubt: bool,
@@ -132,6 +134,7 @@ impl CallLeg {
             is_path_denied: false,
             next_inquiry: cx.now,
             has_news: true,
+            was_told_limit: false,
             reroutes: 0,
             is_refusal_in_doubt: false,
             has_no_fallback_site: false,
@@ -274,12 +277,28 @@ impl CallLeg {
         Some(next.min(cx.in_about(review)))
     }
 
+    /// Whether the caller's status has changed, but not so that the caller must act: its call goes on at its full rate.
+    pub fn has_routine_news(&self, now: Instant) -> bool {
+        self.has_news
+            && matches!(self.stage, Stage::Admitted(_))
+            && !self.is_newly_admitted(now)
+            && !self.was_told_limit
+            && !self.is_limited()
+    }
+
+    fn is_limited(&self) -> bool {
+        self.route_state.is_some_and(|it| it.is_late || self.allowed_video().video < it.video)
+    }
+
     /// The status to send to the caller, if it has changed.
     pub fn news(&mut self, cx: &Context) -> Option<State> {
         let names = |path: Path| {
             path.sites().iter().map(|&site| cx.view.directory.site_name(site).to_owned()).collect()
         };
         let far_access = self.contact.peer.map_or(Span::ZERO, |peer| peer.last_mile_delay);
+        if self.has_news {
+            self.was_told_limit = self.is_limited();
+        }
         std::mem::take(&mut self.has_news).then(|| match (self.stage, self.route_state) {
             (Stage::Refused(refusal), _) => State::Refused(refusal),
             (_, None) => State::Waiting,

@@ -14,6 +14,7 @@ use super::policer::Allowance;
 use super::vouching::TokenDigest;
 use super::{CallLeg, Context, EdgeState, LegState};
 use crate::Ending;
+use crate::load::Chore;
 use crate::outputs::Message;
 use crate::parts::Parts;
 use crate::signal::Signal;
@@ -52,6 +53,8 @@ pub(super) struct ClientSession {
     pub allowance: Allowance,
     told_detached: Instant,
     is_sent_away: bool,
+    /// Its status is among the lane's chores.
+    is_status_queued: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -142,6 +145,7 @@ impl ClientSession {
             allowance: Allowance::default(),
             told_detached: Instant(0),
             is_sent_away: false,
+            is_status_queued: false,
         }
     }
 
@@ -299,6 +303,11 @@ impl ClientSession {
                 cx.out.counters.bad_tokens += 1;
                 return Stay::No;
             }
+            Up::Attach { ticket: Some(_), hung_up: false, video, .. }
+                if self.call_leg.is_none() && self.is_turned_away(cx, video.video) =>
+            {
+                return Stay::No;
+            }
             Up::Attach {
                 epoch,
                 standby,
@@ -323,7 +332,10 @@ impl ClientSession {
                     self.announce_ended(cx);
                 }
             }
-            Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, Ending::Moved),
+            Up::StandBy { epoch, wants_room } if self.advance_to(epoch) => {
+                self.detach(cx, Ending::Moved);
+                wants_room.into_iter().for_each(|video| self.answer_for_room(cx, video));
+            }
             Up::Mail { attempt, request } => self.post(cx, attempt, request),
             Up::Watch(edge) => self.watch(cx, edge),
             Up::CheckKey { relay, key } => self.check_key(cx, relay, key),
@@ -395,6 +407,7 @@ impl ClientSession {
                 };
             }
             self.call_leg = Some(Box::new(call_leg));
+            cx.load.processor.redeem(leg);
         }
         if let Some(call_leg) = &mut self.call_leg {
             let standby = standby.filter(|&standby| cx.view.directory.member(standby).is_some());
@@ -472,7 +485,23 @@ impl ClientSession {
         if self.alarm <= cx.now || next < self.alarm {
             self.alarm = next;
         }
-        if let Some(state) = call_leg.news(cx) {
+        if !call_leg.has_routine_news(cx.now) || cx.load.chores.try_now() {
+            self.send_news(cx);
+        } else if !std::mem::replace(&mut self.is_status_queued, true) {
+            cx.load.chores.postpone(cx.now, Chore::Status(self.id));
+        }
+    }
+
+    /// Sends the status that was among the chores, unless something urgent has had it sent already.
+    pub fn send_status(&mut self, cx: &mut Context) {
+        self.is_status_queued = false;
+        self.send_news(cx);
+    }
+
+    fn send_news(&mut self, cx: &mut Context) {
+        if let Some(call_leg) = &mut self.call_leg
+            && let Some(state) = call_leg.news(cx)
+        {
             call_leg.correct_lowered(cx);
             // A stock client can't be told, and a page asks.
             let denial = call_leg.peer_denial().filter(|_| self.token.is_some());

@@ -123,6 +123,7 @@ impl<'a> Context<'a> {
     }
 
     pub fn report_load(&mut self) {
+        self.load.work = self.edge_state.load.work;
         self.load.report(
             self.now,
             self.edge_state.load.staying(),
@@ -152,6 +153,8 @@ impl<'a> Context<'a> {
 #[derive(Default)]
 pub(super) struct EdgeLoad {
     pub(super) reserved: Rate,
+    /// The streams from and to all callers. Unlike `reserved` it grows with their CPU time, wherever the other party is.
+    pub(super) work: Rate,
     /// The part of `reserved` that is moving to each sibling.
     pub(super) leaving: BTreeMap<RelayId, Rate>,
     /// The part of `reserved` that is unused because video is limited to the minimum.

@@ -13,6 +13,7 @@
 //! - `rate`: raising and lowering a leg's video rate
 //! - `startup_copies`: copies of a new leg's media, on its backup
 //! - `balance`: moving callers to a sibling that has less load
+//! - `room`: CPU time for admitted calls that move here
 //! - `remote_access`: bandwidth for a caller that is attached away from its home site
 //! - `place_at_home`: what such a caller keeps of its home site, or must ask for before it goes there
 //! - `way_back`: what a displaced leg claims of the path that it had
@@ -50,6 +51,7 @@ mod rate;
 mod rekeying;
 mod remote_access;
 mod request_window;
+mod room;
 mod route_state;
 mod shortages;
 mod standby_watch;
@@ -134,7 +136,9 @@ impl Edge {
     /// Opens a session for a caller that has presented a token, if that is authentic and the relay is serving.
     pub fn on_greeting(&mut self, now: Instant, parts: &mut Parts, id: AccessId, token: &[u8]) {
         let client = ClientSession::greet(now, parts, &mut self.edge_state, id, token);
-        let Some(mut client) = client.filter(|_| !self.edge_state.is_draining && !parts.view.is_catching_up)
+        let is_open = !self.edge_state.is_draining && !parts.view.is_catching_up;
+        let Some(mut client) =
+            client.filter(|it| is_open && !it.is_unwelcome(&Context::new(now, parts, &mut self.edge_state)))
         else {
             return parts.neighbours.endpoint.close(id);
         };
@@ -207,6 +211,11 @@ impl Edge {
     /// What the caller's downlink can carry has changed.
     pub fn on_video_limit(&mut self, now: Instant, parts: &mut Parts, id: AccessId) {
         self.with_call_leg(now, parts, id, |_, _| {});
+    }
+
+    /// Sends a caller the status that was put off.
+    pub fn on_status_turn(&mut self, now: Instant, parts: &mut Parts, id: AccessId) {
+        self.with(now, parts, id, |client, cx| client.send_status(cx));
     }
 
     pub fn on_mail(&mut self, now: Instant, parts: &mut Parts, leg: Leg, reply: mail::Reply) {

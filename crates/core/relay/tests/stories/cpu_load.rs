@@ -30,8 +30,8 @@ fn edges_and_gateways_keep_time_for_the_calls_of_a_sibling_that_may_die() {
     for (site, when_cpu_is_short) in [(0, REFUSED), (1, DIRECT), (2, REFUSED)] {
         let (mut world, both) = (three_sites(100.0), [relay(site, 0), relay(site, 1)]);
         let first = world.call(VideoRate::NONE, [0, 2]);
-        assert_eq!(path(&mut world, &both, &[0.5; 4]), THROUGH_PARIS);
-        assert_eq!(path(&mut world, &both, &[0.6; 4]), when_cpu_is_short);
+        assert_eq!(path(&mut world, &both, &[0.4; 4]), THROUGH_PARIS);
+        assert_eq!(path(&mut world, &both, &[0.5; 4]), when_cpu_is_short);
         assert_eq!(path(&mut world, &both, &[0.3; 12]), THROUGH_PARIS);
         assert_eq!(world.lost(first), 0);
     }
@@ -88,47 +88,6 @@ fn a_busy_relay_reports_its_load_across_the_links_that_are_in_use_and_not_to_the
     let [_, calm, _, busy] = [0.1, 0.1, 0.5, 0.5].map(&mut handled);
     assert!(busy[0] >= calm[0] + 3 && busy[1] < calm[1] + 3, "{calm:?} {busy:?}");
     assert_eq!(world.lost(call), 0);
-}
-
-/// Its callers send less for a while, as they do when its lateness is taken for a congested link.
-#[test]
-fn a_relay_admits_no_call_in_a_lull_between_two_spells_of_overload() {
-    let (mut world, edge) = (World::new(attack::directory(&[1, 1], 100.0)), relay(0, 0));
-    let calls = [(); 3].map(|_| world.call(VideoRate::USUAL, [0, 1]));
-    let read = |world: &mut World, busy, readings| {
-        for _ in 0..readings {
-            world.relay(edge).note_busy(busy);
-            world.run(BUSY_EVERY);
-        }
-    };
-    let is_admitted = |world: &mut World| {
-        let [a, _] = world.mint(VideoRate::NONE, [0, 1]).map(|it| world.join(&it, VideoRate::NONE));
-        read(world, 0.3, 2);
-        world.phone(a).placement.is_some()
-    };
-    let send_video = |world: &mut World, is_on| {
-        calls.as_flattened().iter().for_each(|&party| world.phone(party).has_video = is_on);
-    };
-
-    read(&mut world, 1.0, 8);
-    send_video(&mut world, false);
-    read(&mut world, 0.3, 8);
-    assert!(!is_admitted(&mut world), "its calls had only slowed down");
-    send_video(&mut world, true);
-    read(&mut world, 0.3, 16);
-    assert!(is_admitted(&mut world), "it has time for all that they send");
-
-    read(&mut world, 1.0, 8);
-    send_video(&mut world, false);
-    read(&mut world, 0.3, 36);
-    assert!(is_admitted(&mut world), "no lull lasts so long");
-
-    send_video(&mut world, true);
-    read(&mut world, 1.0, 8);
-    let now = world.now;
-    world.phone(calls[0][0]).caller.hang_up(now);
-    read(&mut world, 0.3, 10);
-    assert!(is_admitted(&mut world), "a call has ended");
 }
 
 #[test]

@@ -49,7 +49,7 @@ impl Costs {
         unread: Span::from_micros(1),
         packet: Span::from_micros(1),
         signal: Span::from_micros(6),
-        takeover: Span::from_micros(60),
+        takeover: Span::from_micros(30),
         handshake: Span::from_micros(370),
         buffer: Buffer::Linux(1.0),
         is_starved: true,

@@ -313,8 +313,8 @@ fn a_call_without_a_reservation_does_not_stay_on_a_path_that_is_too_slow() {
 /// About three seeds in a hundred show it.
 #[test]
 #[should_panic(expected = "admission did not hold")]
-fn known_issue_a_call_is_slowed_on_the_third_seed_of_that_world() {
-    let report = run(&include_str!("stranded-on-a-slow-path.toml").replace("seed = 7200260", "seed = 3"));
+fn known_issue_a_call_is_slowed_on_another_seed_of_that_world() {
+    let report = run(&include_str!("stranded-on-a-slow-path.toml").replace("seed = 7200260", "seed = 41"));
     assert_eq!(report.promises.admission, Verdict::Held, "admission did not hold: {report}");
 }
 
