@@ -31,6 +31,9 @@ const STANDING: Span = Span::from_millis(20);
 /// It says so for this long afterwards, so that a sender hears it with every report of what was dropped.
 const SAID_FOR: Span = Span::from_millis(300);
 
+/// If there is video to drop, that has this long to show whether it is enough, before any call is suspended.
+const VIDEO_TRIAL: Span = Span::from_millis(120);
+
 /// Shedding hides the load that caused it. It takes this long for the senders to speed up again and be measured.
 pub(super) const HOLD_DOWN: Span = Span::from_secs(2);
 
@@ -46,6 +49,8 @@ pub(crate) struct CpuOverload {
     overloaded_until: Instant,
     held_down_until: Instant,
     video: VideoShedding,
+    video_trial_ends: Instant,
+    dropped: u64,
 }
 
 impl CpuOverload {
@@ -102,9 +107,13 @@ impl CpuOverload {
     }
 
     /// Ends a turn, and samples the backlog if that is due. Returns it if other calls' video is now limited.
-    pub fn review(&mut self, now: Instant, endpoint: &mut Endpoint) -> Option<Span> {
+    /// `dropped` counts all packets that the switch has [dropped](Self::drops).
+    pub fn review(&mut self, now: Instant, dropped: u64, endpoint: &mut Endpoint) -> Option<Span> {
         let (sample, before) = (self.backlog.end_turn(now)?, self.video.level);
-        if self.video.is_all_dropped() {
+        let is_dropping = std::mem::replace(&mut self.dropped, dropped) != dropped;
+        if !self.video.is_all_dropped() {
+            self.video_trial_ends = now + VIDEO_TRIAL;
+        } else if self.suspension.percent > 0.0 || !is_dropping || now >= self.video_trial_ends {
             let suspended = self.suspension.percent;
             self.suspension.review(now, sample, self.busy);
             self.suspension.resumed_since(suspended).for_each(|slot| endpoint.resume(now, slot));

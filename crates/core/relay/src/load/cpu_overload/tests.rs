@@ -8,13 +8,21 @@ struct Lane {
     now: Instant,
     overload: CpuOverload,
     endpoint: Endpoint,
+    has_video: bool,
+    dropped: u64,
 }
 
 impl Lane {
     fn new() -> Self {
         let now = Instant(10_000_000);
         let endpoint = Endpoint::for_caller(now, Settings::default(), [0; 32]);
-        let mut lane = Self { now, overload: CpuOverload { busy: 1.0, ..CpuOverload::default() }, endpoint };
+        let mut lane = Self {
+            now,
+            overload: CpuOverload { busy: 1.0, ..CpuOverload::default() },
+            endpoint,
+            has_video: false,
+            dropped: 0,
+        };
         lane.turns([0]);
         lane
     }
@@ -23,11 +31,12 @@ impl Lane {
     fn turns(&mut self, waits_ms: impl IntoIterator<Item = u64>) -> &mut Self {
         for wait in waits_ms {
             self.now += LOOK;
+            self.dropped += u64::from(self.has_video && self.overload.video.is_all_dropped());
             self.overload.backlog.note_wait(Span::from_millis(wait));
             if wait > 0 {
                 self.overload.backlog.note_unread();
             }
-            self.overload.review(self.now, &mut self.endpoint);
+            self.overload.review(self.now, self.dropped, &mut self.endpoint);
         }
         self
     }
@@ -74,6 +83,17 @@ fn video_gives_way_before_any_call_does() {
     assert_eq!(lane.overload.suspension.percent, 0.0);
     assert!(!lane.turns([0; 25]).overload.is_on());
     assert_eq!([1, 2].map(|it| lane.overload.is_recent(lane.now + Span::from_secs(it))), [true, false]);
+}
+
+#[test]
+fn dropped_video_is_given_time_to_show_whether_that_is_enough() {
+    let suspends = |has_video, waits: &[u64]| {
+        let mut lane = Lane { has_video, ..Lane::new() };
+        lane.turns((0..=150).step_by(10)).turns(waits.iter().copied()).overload.suspension.percent > 0.0
+    };
+    assert!(suspends(false, &[160]));
+    assert!(!suspends(true, &[160, 163, 160, 155, 150, 145, 140, 135]));
+    assert!(suspends(true, &[160, 165, 170, 175, 180, 185, 190]));
 }
 
 #[test]
