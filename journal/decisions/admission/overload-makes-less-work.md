@@ -77,6 +77,29 @@ No gain was measured, since the flag had already ended the loop. It bounds a sen
 The same numbers of seeds failed. `last-mile`, `lossy-links` and `lossy-long-haul` gave identical figures on seed 11.
 Replays are not charged: each packet is replayed once at most, and they are what saves the calls that a failure hits.
 
+With every step, and other changes of the same day, the first two rows were 82.34% and 80.56%, and 200 seeds of `--realistic --webrtc` from 750000 gave 47.49% against 46.55%.
+An earlier such build gave 72.29% in the third row.
+
+## On real processes
+
+`meshline bench peak`, old and new by turns, on seven cores of a machine whose other cores were all busy. A lane's speed changed by 1.6 times within a run,
+and lanes were up to 100% busy before the fault, so the work was often more than the row says. Several runs refused too few calls to count as at peak.
+
+| row | figure | `61ee3f41` | now |
+|---|---|---|---|
+| `one-double` | seconds until loss ended | never, three times | 0.4, 0.5, 0.5 |
+| | usable (the aim is 35%) | 0, 0, 0% | **32, 0, 0%**; 45% in an earlier run |
+| | delivered (35%) | 41, 38, 38% | 42, 37, **29%**; 48% |
+| `one-overload-video` | usable audio (95%) | 0, 0% | **70, 43%**; 64 and 57% before the change below |
+| | seconds until loss ended | 2.4, 0 | 0, 0.1 |
+| `lone-hiccup` | seconds until loss ended (1) | never, twice | **6.6, 1.8**; 6.9 and never in two earlier runs |
+
+A third pair of `lone-hiccup` was invalid. In the run that ended after 6.9 s, 885 callers had fled to Paris, and loss lasted until they went home.
+In the one that never ended, the relay was losing packets before the pause. These runs also showed the last video and a third of the calls giving way in one moment,
+so dropped video now has 120 ms to show whether it is enough. Why no call stayed whole in two runs of `one-double` was not looked into.
+
+**So the aims for 1.3 times and twice the work are met in the simulator, and not shown on real processes.**
+
 ## Wrong guesses
 
 - That real processes could tune a controller on a shared machine. A lane's speed varied by 1.7 times within seconds. The simulator's lane found every fault of steps 4 and 5 in one run.
@@ -84,6 +107,7 @@ Replays are not charged: each packet is replayed once at most, and they are what
 
 ## What is left
 
+- Callers that fled to a lone neighbour keep it overloaded until they go home.
 - With a quarter of the time that it needs, or less, a lane keeps no call usable. The first half second spoils them all. It still recovers within a second.
 - A relay can admit more WebRTC video than it can carry, since that video starts slowly. It then sheds video every two seconds, with no fault at all.
 - The TURN server's threads have sockets of their own, and shed nothing in order. A lane counts their queue as backlog, and drops their calls' media after taking it. No test covers that.
