@@ -4,33 +4,28 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 3 | 8 | 1 | 30 |
-| [Call control](call-control/README.md) | 8 | 9 | 2 | 70 |
+| [Admission](admission/README.md) | 2 | 9 | 1 | 30 |
+| [Call control](call-control/README.md) | 4 | 5 | 3 | 77 |
 | [Congestion](congestion/README.md) | 6 | 7 | 0 | 9 |
-| [`meshline connect`](connect/README.md) | 1 | 3 | 0 | 19 |
-| [Directory](directory/README.md) | 6 | 5 | 0 | 81 |
+| [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 23 |
+| [Directory](directory/README.md) | 3 | 2 | 0 | 87 |
 | [Failover](failover/README.md) | 4 | 8 | 0 | 21 |
-| [Mailbox](mailbox/README.md) | 5 | 5 | 2 | 78 |
-| [Packet age](packet-age/README.md) | 1 | 8 | 3 | 16 |
-| [Pages](pages/README.md) | 3 | 8 | 0 | 65 |
-| [Records](records/README.md) | 4 | 7 | 0 | 17 |
-| [Security](security/README.md) | 1 | 5 | 3 | 22 |
-| [Tests](tests/README.md) | 3 | 1 | 1 | 16 |
-| [TURN](turn/README.md) | 2 | 2 | 0 | 20 |
-| [WebRTC](webrtc/README.md) | 3 | 12 | 3 | 22 |
+| [Mailbox](mailbox/README.md) | 1 | 1 | 2 | 86 |
+| [Packet age](packet-age/README.md) | 1 | 6 | 4 | 17 |
+| [Pages](pages/README.md) | 2 | 5 | 0 | 69 |
+| [Records](records/README.md) | 0 | 2 | 0 | 26 |
+| [Security](security/README.md) | 0 | 6 | 3 | 22 |
+| [Tests](tests/README.md) | 3 | 1 | 1 | 17 |
+| [TURN](turn/README.md) | 2 | 2 | 0 | 21 |
+| [WebRTC](webrtc/README.md) | 3 | 12 | 3 | 23 |
 
 ## Open
 
 - [A fallback site admits calls to a link that is full from their home](admission/bug-a-fallback-site-admits-to-a-full-link.md)
-- [A leader that can send only probes stops new calls wherever its site's votes are needed](admission/bug-a-starved-leader-stops-new-calls.md)
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
-- [With one file, a second run calls the other party's denial a hang-up](call-control/bug-a-second-run-forgets-a-denial.md)
-- [A receiver that is run again after its end can hide an acknowledgement](call-control/bug-a-second-run-hides-an-acknowledgement.md)
-- [A message once stayed unacknowledged after a mailbox of one file had gone back](call-control/bug-a-stall-after-one-file-went-back.md)
 - [A superseded process leaves its successor deaf for 2.3 s](call-control/bug-a-superseded-process-deafens-its-successor.md)
-- [A process that joined while its cell was down supersedes a later one](call-control/bug-an-earlier-process-supersedes-a-later-one.md)
 - [After a loss of disks, two incarnations can't be put in order](call-control/bug-what-a-loss-of-disks-leaves-in-doubt.md)
 - [Video stops when a last mile narrows behind a deep queue](congestion/bug-a-last-mile-narrows.md)
 - [Callers away from home keep a narrow link's queue full](congestion/bug-away-behind-a-narrow-link.md)
@@ -38,31 +33,17 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [More than the excess leaves a congested link](congestion/bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
-- [A long line is taken for another writer, and comes again](connect/bug-a-long-line-is-taken-for-another-writer.md)
 - [Adding a site makes relays that have just started unready](directory/bug-a-new-site-makes-young-relays-unready.md)
 - [A split site loses its leases if most voters are at sites that it has no link to](directory/bug-a-split-site-in-a-ring-loses-its-leases.md)
-- [`publish --wait --to TUNNEL` fails in a fleet with `--open-admin`](directory/bug-a-wait-through-a-tunnel-has-no-token.md)
 - [After a new publisher's key, a relay without seeds that loses its state does not start](directory/bug-an-empty-relay-after-a-new-publisher.md)
-- [An old folder asks a relay that has moved at its old address](directory/bug-an-old-folder-asks-a-moved-relay-at-its-old-address.md)
-- [The check for rotated secrets can refuse right ones, and slows joins](directory/bug-the-check-of-secrets-is-in-the-way.md)
 - [The loss of a big edge degrades its siblings' own calls](failover/bug-a-big-edge-fails.md)
 - [A home that is paused again and again stalls new calls at its fallback site](failover/bug-a-flapping-home-stalls-new-calls.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](failover/bug-a-lone-lossy-relay-behind-thin-links.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
-- [A cell that is far beyond its quota hands out no mail](mailbox/bug-a-cell-far-beyond-its-quota-hands-out-no-mail.md)
-- [A store that once could not start keeps a cell with one garbled disk down](mailbox/bug-a-store-that-once-could-not-start-keeps-a-cell-down.md)
 - [One slow disk stops the mail of a cell whose other two stores are healthy](mailbox/bug-one-slow-disk-stops-a-cell.md)
-- [Slow clocks that are set right still hide a loss, if they differed or were very slow](mailbox/bug-steps-of-unequal-clocks-are-not-followed.md)
-- [Two usable disks are set aside for a host that can't start](mailbox/bug-two-disks-give-way-to-one-that-can-not-start.md)
-- [Video frames that are sent out of order can come late after a stall](packet-age/bug-reordered-frames-come-late-after-a-stall.md)
-- [A standby renews a page's voucher after its call has ended](pages/bug-a-standby-renews-a-voucher-after-the-call.md)
+- [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](pages/bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [Two pages whose listeners answer can stop each other's messages](pages/bug-two-pages-that-answer-stop-each-other.md)
-- [A denial is blamed on its user's last mile](records/bug-a-denial-was-blamed-on-a-last-mile.md)
-- [A drain logs a WebRTC call whose parties are both away for a moment](records/bug-a-drain-logs-calls-that-go-on.md)
-- [A call whose party dials again from another home site can have no record](records/bug-a-redial-from-another-home-has-no-record.md)
-- [Two small faults of `status`](records/bug-two-small-faults-of-the-status.md)
-- [A fixed SSRC lets anyone guess a party's stream, and take its leg once it has left](security/bug-a-fixed-ssrc-lets-a-stranger-guess-a-stream.md)
 - [What the check from outside still breaks, beyond the other known issues](tests/bug-what-the-outside-check-still-breaks.md)
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)

@@ -4,11 +4,13 @@
 
 - [A relay that falls behind](admission/a-relay-that-falls-behind.md)
 - [Admitted calls come first](admission/admitted-calls-come-first.md)
+- [Admitting against the burst](admission/admitting-against-the-burst.md)
 - [Calls admitted into a failure](admission/calls-admitted-into-a-failure.md)
 - [How much is admitted](admission/how-much-is-admitted.md)
 - [Moving without a stampede](admission/moving-without-a-stampede.md)
 - [One load figure for each relay](admission/one-load-figure.md)
 - [One steward for each site](admission/one-steward-for-each-site.md)
+- [Overload makes less work](admission/overload-makes-less-work.md)
 - [Pacing onto a link](admission/pacing-onto-a-link.md)
 - [Rates, not classes](admission/rates-not-classes.md)
 - [Refuges that are too far](admission/refuges-that-are-too-far.md)
@@ -20,22 +22,33 @@
 
 ## Call control
 
+- [A goodbye is written once, and edges tell of a denial](call-control/a-goodbye-is-written-once.md)
 - [Control messages: directly first, or always through the store?](call-control/direct-first-or-always-store.md)
 - [Hanging up without losing an acknowledged message](call-control/hanging-up-without-losing-messages.md)
 - [Lives without state, and disks that lie](call-control/lives-without-state-and-disks-that-lie.md)
+- [One protocol for every mailbox](call-control/one-protocol-for-every-mailbox.md)
+- [Only a fresh start takes over](call-control/only-a-fresh-start-takes-over.md)
 - [Printing a message exactly once](call-control/printing-a-message-exactly-once.md)
 
 ## Clients
 
 - [A packet's age, for a client that can't tell it](clients/a-packets-age-for-a-stock-client.md)
 - [A page that keeps its own call](clients/a-page-that-keeps-its-own-call.md)
+- [A queue on the uplink must not silence the downlink](clients/a-queue-on-the-uplink.md)
+- [A stalled TCP connection: stop writing, and reset it only for libwebrtc](clients/a-stalled-tcp-connection.md)
+- [An unknown age counts as old](clients/an-unknown-age-counts-as-old.md)
+- [Following a party by its stream](clients/following-a-party-by-its-stream.md)
 - [Reaching a relay: two families, TCP, and the nearest site](clients/reaching-a-relay.md)
+- [Receipts from the app, in place of guesses about its reader](clients/receipts-from-the-app.md)
 - [The edge as the far end of ICE](clients/the-edge-as-the-far-end-of-ice.md)
+- [The rules of the ICE agent](clients/the-rules-of-the-ice-agent.md)
+- [The rules of the TURN server](clients/the-rules-of-the-turn-server.md)
 - [TURN on the overlay](clients/turn-on-the-overlay.md)
 - [TURN without a caller](clients/turn-without-a-caller.md)
 
 ## Failover
 
+- [A cheap takeover](failover/a-cheap-takeover.md)
 - [A detour, or audio on both paths](failover/a-detour-or-audio-on-both-paths.md)
 - [A last mile that stops](failover/a-last-mile-that-stops.md)
 - [A witness for the edge](failover/a-witness-for-the-edge.md)
@@ -51,6 +64,8 @@
 
 ## Mailbox
 
+- [A host starts alone first](mailbox/a-host-starts-alone-first.md)
+- [An epoch in place of a date](mailbox/an-epoch-in-place-of-a-date.md)
 - [Copying the log between gates](mailbox/copying-the-log-between-gates.md)
 - [Keys, leases and compaction](mailbox/keys-leases-and-compaction.md)
 - [The gate before etcd](mailbox/the-gate-before-etcd.md)
@@ -73,8 +88,12 @@
 ## Operations
 
 - [A dashboard for 8,400 relays](operations/a-dashboard-for-8400-relays.md)
+- [An operator's old folder is not trusted](operations/an-old-folder-is-not-trusted.md)
 - [A record of each call](operations/call-records.md)
+- [Call records without keepers](operations/records-without-keepers.md)
+- [Safe defaults, and no silent guess in a typed file](operations/safe-defaults-and-typed-files.md)
 - [Spreading the directory](operations/spreading-the-directory.md)
+- [Whatever renews a lease names the directory](operations/what-renews-a-lease-names-the-directory.md)
 
 ## Security
 
@@ -101,6 +120,7 @@
 - [Emulating real queues and last miles](testing/emulating-real-queues-and-last-miles.md)
 - [Emulating the network outside the relays](testing/emulating-the-network.md)
 - [Load from hosts that do not confer](testing/load-from-hosts-that-do-not-confer.md)
+- [Measuring at peak load](testing/measuring-at-peak-load.md)
 - [Records that are cheap to write and hard to fool](testing/records-and-the-checker.md)
 - [Simulating on many cores, with the same result on any number](testing/simulating-on-many-cores.md)
 - [What modelled calls pay](testing/what-modelled-calls-pay.md)

@@ -1,12 +1,15 @@
 # Experiments
 
+- [`61ee3f41` at peak load](61ee3f41-at-peak-load.md)
 - [A thousand relays](a-thousand-relays.md)
+- [Acknowledged and not delivered: slow mail, or lost mail?](acknowledged-and-not-delivered.md)
 - [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)
 - [Each mechanism, switched off](each-mechanism-switched-off.md)
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
 - [Leads that were not followed](leads-that-were-not-followed.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
 - [The baseline](the-baseline.md)
+- [The library on other systems](the-library-on-other-systems.md)
 - [The runbook, followed by hand](the-runbook-followed-by-hand.md)
 - [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)

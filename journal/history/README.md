@@ -1,5 +1,13 @@
 # History
 
+- [Benchmarks until `61ee3f41`](benchmarks-until-61ee3f41.md)
+- [The rules of call control, as the manual had them at `61ee3f41`](call-control-at-61ee3f41.md)
 - [The changelog, as it stood at `61ee3f41`](changes-until-61ee3f41.md)
+- [The lab's results until `61ee3f41`](lab-results-until-61ee3f41.md)
+- [Large simulations until `61ee3f41`](large-simulations-until-61ee3f41.md)
+- [Runs on separate machines until `61ee3f41`](separate-machines-until-61ee3f41.md)
+- [Sweeps until `61ee3f41`](sweeps-until-61ee3f41.md)
+- [The directory in detail, as of `61ee3f41`](the-directory-in-detail.md)
+- [The judge's finer rules](the-judges-finer-rules.md)
 
 <!-- Written by scripts/journal_index.py. -->

@@ -3,7 +3,6 @@
 ## Open
 
 - [A fallback site admits calls to a link that is full from their home](bug-a-fallback-site-admits-to-a-full-link.md)
-- [A leader that can send only probes stops new calls wherever its site's votes are needed](bug-a-starved-leader-stops-new-calls.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 
 ## Partly mended
@@ -11,6 +10,7 @@
 - [A call that had to give way after a failure lost its audio too](bug-a-call-that-gave-way-was-silent.md)
 - [A relay that was losing packets admitted calls](bug-a-lossy-relay-admitted-calls.md)
 - [A WebRTC party that came back to its call was admitted to a full link](bug-a-returning-party-had-no-grant.md)
+- [A leader that can send only probes stops new calls wherever its site's votes are needed](bug-a-starved-leader-stops-new-calls.md)
 - [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
 - [Callers from another site kept a ledger overbooked after the fault](bug-guests-overbook-a-site.md)
 - [Relays had no processor time for a dead sibling's calls](bug-no-time-for-a-dead-siblings-calls.md)

@@ -4,22 +4,14 @@
 
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
-- [With one file, a second run calls the other party's denial a hang-up](bug-a-second-run-forgets-a-denial.md)
-- [A receiver that is run again after its end can hide an acknowledgement](bug-a-second-run-hides-an-acknowledgement.md)
-- [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
 - [A superseded process leaves its successor deaf for 2.3 s](bug-a-superseded-process-deafens-its-successor.md)
-- [A process that joined while its cell was down supersedes a later one](bug-an-earlier-process-supersedes-a-later-one.md)
 - [After a loss of disks, two incarnations can't be put in order](bug-what-a-loss-of-disks-leaves-in-doubt.md)
 
 ## Partly mended
 
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
 - [A full mailbox hides a hang-up](bug-a-full-mailbox-hides-a-hang-up.md)
-- [Acknowledged messages came again when both parties lost their state](bug-both-parties-lose-their-receipts.md)
-- [One damaged copy made the former library's mail pass for another call's](bug-one-damaged-copy-passed-for-another-calls-mail.md)
-- [With one file, messages that were already fetched were dropped](bug-one-file-skipped-an-earlier-stream.md)
-- [Messages between two versions of the library are acknowledged and lost](bug-parties-of-two-versions.md)
-- [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
+- [A process that joined while its cell was down supersedes a later one](bug-an-earlier-process-supersedes-a-later-one.md)
 - [A message can be acknowledged after its receiver has ended settled](bug-settled-is-not-final.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
 
@@ -27,6 +19,7 @@
 
 - [Mail for a party that never returns is not delivered](bug-mail-for-a-party-that-never-returns.md)
 - [A receiver without state can get one message again](bug-one-message-comes-again.md)
+- [Messages between two versions of the library are acknowledged and lost](bug-parties-of-two-versions.md)
 
 ## Mended
 
@@ -60,8 +53,11 @@
 - [After a restart, the wrong party was said to have hung up](bug-a-restart-forgot-who-hung-up.md)
 - [A sender that had resumed waited without end for a note that was lost](bug-a-resumed-sender-waited-for-a-lost-note.md)
 - [More than one message came again when the sender was replaced too](bug-a-second-repeat-when-both-restart.md)
+- [With one file, a second run calls the other party's denial a hang-up](bug-a-second-run-forgets-a-denial.md)
+- [A receiver that is run again after its end can hide an acknowledgement](bug-a-second-run-hides-an-acknowledgement.md)
 - [A sender that was there could not make up for what had expired](bug-a-sender-discarded-what-was-stored.md)
 - [After a hang-up, a sender gave up while receipts were coming](bug-a-sender-gave-up-amid-receipts.md)
+- [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
 - [A state file kept an old ticket](bug-a-state-file-kept-an-old-ticket.md)
 - [A state file could be readable by others, or be a device](bug-a-state-file-kept-its-drafts-mode.md)
 - [One flipped bit rolled a state file back, and two processes could share one](bug-a-state-file-rolled-back-or-had-two-users.md)
@@ -80,6 +76,7 @@
 - [An incarnation that missed the answer to its first write took the call back](bug-an-unheard-first-write-took-the-call-back.md)
 - [An old state that nobody had heard of was not found old](bug-an-unheard-state-is-not-found-old.md)
 - [Another call's mail kept acknowledged messages from being delivered](bug-another-calls-mail-held-up-messages.md)
+- [Acknowledged messages came again when both parties lost their state](bug-both-parties-lose-their-receipts.md)
 - [With one file, messages that a sender had carried over came again](bug-carried-messages-came-again-with-one-file.md)
 - [Messages were dropped, and the summary counted none](bug-dropped-messages-were-not-counted.md)
 - [Former mail behind much of another call's was lost](bug-former-mail-behind-another-calls-was-lost.md)
@@ -92,6 +89,9 @@
 - [Two parties' notes answered each other without end](bug-notes-answered-each-other.md)
 - [An app that resumed from old state sent its messages twice](bug-old-state-understates-what-was-sent.md)
 - [A sender with old state used its numbers again](bug-old-state-used-numbers-again.md)
+- [One damaged copy made the former library's mail pass for another call's](bug-one-damaged-copy-passed-for-another-calls-mail.md)
+- [With one file, messages that were already fetched were dropped](bug-one-file-skipped-an-earlier-stream.md)
+- [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
 - [Several messages came again whose receipts no record had](bug-repeats-around-a-hang-up.md)
 - [A receiver asked for the one damaged copy again and again](bug-the-damaged-copy-was-asked-for-again.md)
 - [A party that joins again and its earlier process fight over the call](bug-two-incarnations-fight-over-the-media.md)

@@ -1,22 +1,16 @@
 # Bugs: `meshline connect`
 
-## Open
-
-- [A long line is taken for another writer, and comes again](bug-a-long-line-is-taken-for-another-writer.md)
-
-## Partly mended
-
-- [Another writer hid that `connect`'s reader had died with a line unread](bug-a-blocked-writer-hid-a-readers-death.md)
-- [A kill during a write to a file repeated a message](bug-a-kill-in-a-write-repeated-a-message.md)
-- [A shared output, or a named pipe, could repeat the last message](bug-a-shared-output-repeats-a-message.md)
-
 ## Mended
 
+- [Another writer hid that `connect`'s reader had died with a line unread](bug-a-blocked-writer-hid-a-readers-death.md)
 - [A call ended while its reader was busy, and messages were lost or repeated](bug-a-busy-reader-was-left-behind.md)
 - [The example backends left a credential file readable by others](bug-a-credential-file-kept-its-mode.md)
 - [After a failed sync of its output, `connect` skipped the message](bug-a-failed-sync-of-the-output-skipped-a-message.md)
+- [A kill during a write to a file repeated a message](bug-a-kill-in-a-write-repeated-a-message.md)
 - [A kill repeated the first message in a file that had been emptied](bug-a-line-behind-a-hole-was-not-found.md)
+- [A long line is taken for another writer, and comes again](bug-a-long-line-is-taken-for-another-writer.md)
 - [A named pipe repeated a message after its reader's death](bug-a-named-pipe-repeated-a-message.md)
+- [A shared output, or a named pipe, could repeat the last message](bug-a-shared-output-repeats-a-message.md)
 - [On a Unix socket that is also an input, `connect` can repeat a message](bug-a-shared-socket-hides-its-readers-death.md)
 - [`connect` printed a message twice into a file that was opened for appending](bug-an-appended-message-was-printed-twice.md)
 - [A run with an expired token replaces an admitted party whose reader is busy](bug-an-expired-run-replaces-a-busy-reader.md)

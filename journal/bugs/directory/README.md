@@ -4,18 +4,12 @@
 
 - [Adding a site makes relays that have just started unready](bug-a-new-site-makes-young-relays-unready.md)
 - [A split site loses its leases if most voters are at sites that it has no link to](bug-a-split-site-in-a-ring-loses-its-leases.md)
-- [`publish --wait --to TUNNEL` fails in a fleet with `--open-admin`](bug-a-wait-through-a-tunnel-has-no-token.md)
 - [After a new publisher's key, a relay without seeds that loses its state does not start](bug-an-empty-relay-after-a-new-publisher.md)
-- [An old folder asks a relay that has moved at its old address](bug-an-old-folder-asks-a-moved-relay-at-its-old-address.md)
-- [The check for rotated secrets can refuse right ones, and slows joins](bug-the-check-of-secrets-is-in-the-way.md)
 
 ## Partly mended
 
-- [One relay in a crash loop stops new calls, even between other sites](bug-a-crash-loop-stops-new-calls.md)
-- [A host was given secrets that had been rotated](bug-a-join-gave-out-rotated-secrets.md)
 - [`publish` counted the old hosts of relays that it moved](bug-publish-counted-the-old-hosts-of-moved-relays.md)
 - [`publish` refused lanes that the relays already ran](bug-publish-refused-to-undo-lanes.md)
-- [A relay that got only small datagrams kept its lease, and missed a denial](bug-small-datagrams-kept-a-lease.md)
 
 ## Mended
 
@@ -25,6 +19,7 @@
 - [A comment was taken for the directory's record](bug-a-comment-was-taken-for-the-record.md)
 - [A confirmed denial was lost, or undone by another operator](bug-a-confirmed-denial-was-lost.md)
 - [A relay in a crash loop let its minority keep their lease](bug-a-crash-loop-kept-a-minoritys-lease.md)
+- [One relay in a crash loop stops new calls, even between other sites](bug-a-crash-loop-stops-new-calls.md)
 - [A relay voted that a deleted directory was on its disk](bug-a-deleted-directory-passed-for-stored.md)
 - [`deny` published edits that were not ready](bug-a-denial-published-edits.md)
 - [A diverged file passed once it had lost its `# replaces` line](bug-a-diverged-file-passed-without-its-line.md)
@@ -32,6 +27,7 @@
 - [A `--serial` that failed overruled later changes](bug-a-failed-serial-overruled-later-changes.md)
 - [A folder that was dated in the future passed for a backup](bug-a-folder-from-the-future-passed-for-a-backup.md)
 - [A host was given another host's configuration](bug-a-host-got-anothers-configuration.md)
+- [A host was given secrets that had been rotated](bug-a-join-gave-out-rotated-secrets.md)
 - [A join made a site anew, without its position and links](bug-a-join-made-a-site-anew.md)
 - [An unrelated join undid confirmed changes](bug-a-join-undid-confirmed-changes.md)
 - [A join went by the operator's file, and not by the fleet's directory](bug-a-join-went-by-the-operators-file.md)
@@ -62,8 +58,10 @@
 - [A space in a site's name made voters of relays that had never run](bug-a-space-in-a-sites-name-made-voters.md)
 - [A relay behind a starved link kept its lease without a denial](bug-a-starved-link-hides-a-denial.md)
 - [A TURN secret of any text stopped every join](bug-a-turn-secret-of-any-text-stopped-joins.md)
+- [`publish --wait --to TUNNEL` fails in a fleet with `--open-admin`](bug-a-wait-through-a-tunnel-has-no-token.md)
 - [A removal that was interrupted could not be run again](bug-an-interrupted-removal-stopped-the-fleet.md)
 - [An editor's old buffer undid a colleague's denial](bug-an-old-buffer-undid-a-denial.md)
+- [An old folder asks a relay that has moved at its old address](bug-an-old-folder-asks-a-moved-relay-at-its-old-address.md)
 - [An old folder undid a colleague's change of a cell's limits](bug-an-old-folder-lowered-a-cells-limits.md)
 - [`publish --serial` dropped denials that the relays showed](bug-an-overruling-dropped-denials.md)
 - [A change that was not confirmed could not be undone](bug-an-unconfirmed-change-could-not-be-undone.md)
@@ -93,7 +91,9 @@
 - [Relays that woke together vouched for each other's old directory](bug-relays-that-woke-vouched-for-each-other.md)
 - [Relays without trunks became voters](bug-relays-without-trunks-became-voters.md)
 - [Rotating keys, and then restarting relays, ended calls](bug-rotating-keys-and-restarting-ended-calls.md)
+- [A relay that got only small datagrams kept its lease, and missed a denial](bug-small-datagrams-kept-a-lease.md)
 - [systemd gave a relay up after five seconds](bug-systemd-gave-a-relay-up.md)
+- [The check for rotated secrets can refuse right ones, and slows joins](bug-the-check-of-secrets-is-in-the-way.md)
 - [The date of `hosts` misled a join](bug-the-date-of-hosts-misled-a-join.md)
 - [The Python backend kept an old directory](bug-the-python-backend-kept-an-old-directory.md)
 - [The guide's steps for browsers stopped each relay](bug-the-steps-for-browsers-stopped-each-relay.md)

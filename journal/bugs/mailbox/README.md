@@ -2,19 +2,11 @@
 
 ## Open
 
-- [A cell that is far beyond its quota hands out no mail](bug-a-cell-far-beyond-its-quota-hands-out-no-mail.md)
-- [A store that once could not start keeps a cell with one garbled disk down](bug-a-store-that-once-could-not-start-keeps-a-cell-down.md)
 - [One slow disk stops the mail of a cell whose other two stores are healthy](bug-one-slow-disk-stops-a-cell.md)
-- [Slow clocks that are set right still hide a loss, if they differed or were very slow](bug-steps-of-unequal-clocks-are-not-followed.md)
-- [Two usable disks are set aside for a host that can't start](bug-two-disks-give-way-to-one-that-can-not-start.md)
 
 ## Partly mended
 
 - [One flipped bit overruled two sound logs, beside a store that had been off for long](bug-a-flipped-bit-overruled-two-sound-logs.md)
-- [A live backup makes sound stores report a loss](bug-a-live-backup-passes-for-a-restore.md)
-- [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
-- [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
-- [A store of the last version reports a loss that did not happen](bug-an-earlier-host-reports-a-false-loss.md)
 
 ## No fix is possible
 
@@ -24,6 +16,7 @@
 ## Mended
 
 - [After a restore from `tar` backups of running stores, new acknowledged mail was lost](bug-a-backup-of-running-stores-lost-later-mail.md)
+- [A cell that is far beyond its quota hands out no mail](bug-a-cell-far-beyond-its-quota-hands-out-no-mail.md)
 - [A new cell could be founded at the addresses of one in use](bug-a-cell-was-founded-on-another.md)
 - [The runbook took a cell out while its mail was still due](bug-a-cell-was-retired-before-its-mail.md)
 - [A cell whose lines had been taken out was published](bug-a-cell-without-lines-was-published.md)
@@ -56,6 +49,7 @@
 - [A host stood down though its sound disk had the only copy](bug-a-host-stood-down-with-the-only-copy.md)
 - [One follower's hung disk stopped the whole cell](bug-a-hung-follower-stopped-its-cell.md)
 - [A jump of one store's clock deleted the cell's mail](bug-a-jump-of-one-clock-deleted-mail.md)
+- [A live backup makes sound stores report a loss](bug-a-live-backup-passes-for-a-restore.md)
 - [Two who recorded a loss at once could leave the earlier time](bug-a-loss-could-be-backdated.md)
 - [A loss that was dated in the future spoiled every call until then](bug-a-loss-was-dated-in-the-future.md)
 - [A proxy's mark froze when a reload moved `directory`](bug-a-mark-froze-when-its-directory-moved.md)
@@ -66,6 +60,7 @@
 - [A proxy's wrong clock misdated the last use of a `memory_s`](bug-a-proxys-clock-misdated-the-memory.md)
 - [Rolling a proxy back made acknowledged mail undeliverable](bug-a-proxys-rollback-dropped-records.md)
 - [A quick loss was dated before a token that was 2 s ahead](bug-a-quick-loss-was-dated-too-early.md)
+- [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
 - [A loss that was recorded was declared again](bug-a-recorded-loss-was-declared-again.md)
 - [A rejoin that etcd refused, and one lost disk, kept a cell down](bug-a-refused-learner-kept-a-cell-down.md)
 - [A restore into etcd's existing folder is not noticed](bug-a-restore-into-the-member-folder.md)
@@ -76,9 +71,12 @@
 - [An edge whose clock was stepped right hid that mail had expired](bug-a-stepped-clock-hid-expired-mail.md)
 - [A store that got a snapshot refuses all writes, and its proxies stay with it](bug-a-store-refuses-writes-after-a-snapshot.md)
 - [A store that had lost mail said that there was none](bug-a-store-that-lost-mail-said-nothing.md)
+- [A store that once could not start keeps a cell with one garbled disk down](bug-a-store-that-once-could-not-start-keeps-a-cell-down.md)
 - [A store that vanished during a TLS handshake was lost to its proxies for good](bug-a-store-that-vanished-in-a-handshake-was-lost-to-its-proxies.md)
+- [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
 - [Files that were copied back within ten minutes passed for a power cut](bug-a-young-backup-passed-for-a-power-cut.md)
 - [One disk of a younger cell wiped the two sound ones](bug-a-younger-cells-disk-won.md)
+- [A store of the last version reports a loss that did not happen](bug-an-earlier-host-reports-a-false-loss.md)
 - [A cell went on answering `DiskFull` after its mail had expired](bug-an-emptied-cell-stayed-full.md)
 - [A proxy with an empty certificate authority passed `--check`, and started](bug-an-empty-authority-passed-the-check.md)
 - [An etcd that could not start for a while kept its cell down for good](bug-an-etcd-that-could-not-start-filled-the-room-aside.md)
@@ -98,8 +96,10 @@
 - [Proxies were certified by an authority that was not their cell's](bug-proxies-got-another-authoritys-certificates.md)
 - [Raising `memory_s` hid a loss](bug-raising-the-memory-hid-a-loss.md)
 - [Setting two stores' clocks right invented a loss](bug-setting-clocks-right-invented-a-loss.md)
+- [Slow clocks that are set right still hide a loss, if they differed or were very slow](bug-steps-of-unequal-clocks-are-not-followed.md)
 - [After a long power cut the gate wiped both sound disks](bug-the-gate-wiped-sound-disks.md)
 - [The default mailbox acknowledged from one disk](bug-the-one-file-mailbox-acknowledged.md)
+- [Two usable disks are set aside for a host that can't start](bug-two-disks-give-way-to-one-that-can-not-start.md)
 - [Half-way through an upgrade, one damaged database keeps the cell down](bug-two-versions-wait-for-an-unfit-host.md)
 
 <!-- Written by scripts/journal_index.py. -->

@@ -2,17 +2,15 @@
 
 ## Open
 
-- [Video frames that are sent out of order can come late after a stall](bug-reordered-frames-come-late-after-a-stall.md)
+- [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
 
 ## Partly mended
 
 - [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
+- [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
 - [A stream whose timestamps stepped far back was silent for a second](bug-a-step-back-silenced-a-stream.md)
-- [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
-- [Packets were late after a wrong step that followed many right ones](bug-late-after-many-right-steps.md)
 - [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
 - [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
-- [A TURN client fell silent when its ICE agent stopped answering](bug-silent-once-ice-stopped-answering.md)
 - [Video whose timestamps lagged was dropped for good](bug-video-that-lagged-fell-silent.md)
 
 ## No fix is possible
@@ -20,22 +18,24 @@
 - [A wall clock that is a little wrong can silence a long link](bug-a-wrong-clock-silences-a-long-link.md)
 - [A packet that is held up after the last edge reaches a stock client late](bug-held-up-after-the-last-edge.md)
 - [A path that is only just in time carries nothing](bug-silent-on-a-path-just-in-time.md)
+- [A TURN client fell silent when its ICE agent stopped answering](bug-silent-once-ice-stopped-answering.md)
 
 ## Mended
 
-- [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
 - [A clock that was put right was not believed](bug-a-clock-that-was-put-right-was-not-believed.md)
 - [A WebRTC party's media is delivered up to 2 s late when its uplink stalls or slows](bug-a-new-edge-takes-a-queue-for-fresh.md)
-- [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
 - [After a step of a clock, a failover on a full link cuts admitted video](bug-a-stepped-clock-makes-tickets-lapse.md)
 - [A stream whose numbers or timestamps seemed to have gone back was no longer timed](bug-a-stream-that-seemed-to-go-back-was-no-longer-timed.md)
 - [The first packets on an idle trunk were dropped as late](bug-an-idle-trunk-lost-its-clock.md)
+- [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
 - [Audio that was once taken for Opus fell silent](bug-audio-taken-for-opus-fell-silent.md)
 - [A long link with jitter counted twice, and its packets were dropped as late](bug-jittery-link-counted-twice.md)
 - [Packets were late after a right clock was stepped, or with a wrong position](bug-late-after-a-clock-was-stepped.md)
 - [A paused or starved relay sent stock clients late packets](bug-late-after-a-relays-pause.md)
+- [Packets were late after a wrong step that followed many right ones](bug-late-after-many-right-steps.md)
 - [Packets were delivered late behind two full links that grew longer](bug-late-behind-two-full-links.md)
 - [A packet from a WebRTC party that is away was delivered late](bug-late-from-a-party-that-is-away.md)
+- [Video frames that are sent out of order can come late after a stall](bug-reordered-frames-come-late-after-a-stall.md)
 - [Calls went silent some minutes after their link's route had grown longer](bug-silent-after-a-longer-route.md)
 - [A TURN client's timestamps that went back hid its queue](bug-timestamps-that-went-back-hid-a-queue.md)
 - [Video whose timestamps never moved was dropped after each pause](bug-video-without-a-clock-was-taken-for-late.md)

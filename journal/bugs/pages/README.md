@@ -2,18 +2,14 @@
 
 ## Open
 
-- [A standby renews a page's voucher after its call has ended](bug-a-standby-renews-a-voucher-after-the-call.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [Two pages whose listeners answer can stop each other's messages](bug-two-pages-that-answer-stop-each-other.md)
 
 ## Partly mended
 
-- [A page with old storage sent its messages again to a new tab](bug-a-page-resent-to-a-new-tab.md)
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
-- [With one file, the other page was not told of a denial](bug-a-page-was-not-told-of-a-denial.md)
 - [A TURN call in Firefox does not outlive an outage of 30 s](bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
 - [One word of an expired token ended a call for both pages](bug-an-expired-token-ended-a-pages-call.md)
-- [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [Mail that a backup brought back reached a page after later messages](bug-mail-that-a-backup-brought-back-to-a-page.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
 
@@ -41,10 +37,12 @@
 - [A page ran out of records for its receipts](bug-a-page-ran-out-of-records.md)
 - [The messages of many loads of a page came again](bug-a-page-repeated-the-messages-of-many-loads.md)
 - [A page repeated messages that a reload had carried over](bug-a-page-repeated-what-a-reload-carried-over.md)
+- [A page with old storage sent its messages again to a new tab](bug-a-page-resent-to-a-new-tab.md)
 - [A page's `send` altered anything but a string](bug-a-page-sent-what-was-no-string.md)
 - [A page stayed on a relay that was cut off from the others](bug-a-page-stayed-on-a-relay-that-was-cut-off.md)
 - [A message was acknowledged for a page that had ended settled](bug-a-page-took-a-message-after-it-had-settled.md)
 - [A page's messages waited for ever after its cell was in doubt](bug-a-page-waited-for-a-lost-record.md)
+- [With one file, the other page was not told of a denial](bug-a-page-was-not-told-of-a-denial.md)
 - [A page whose clock was behind had to join three times](bug-a-page-whose-clock-was-behind-joined-three-times.md)
 - [A page whose home site was removed never got its mail](bug-a-page-whose-home-was-removed.md)
 - [A page with an expired token sends, and can end a page that rings](bug-a-page-with-an-expired-token-sends.md)
@@ -52,6 +50,7 @@
 - [A page's socket was read at 800 Mbit/s](bug-a-pages-socket-was-not-paced.md)
 - [A page ended settled without recording its last message](bug-a-settled-page-repeated-a-message.md)
 - [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
+- [A standby renews a page's voucher after its call has ended](bug-a-standby-renews-a-voucher-after-the-call.md)
 - [After one page had stopped its first transceiver, the other could not negotiate](bug-a-stopped-transceiver-ended-negotiation.md)
 - [A tab that woke overwrote a later tab's storage](bug-a-tab-that-woke-overwrote-the-storage.md)
 - [A tab that woke was handed a message that a later tab had had](bug-a-tab-that-woke-repeated-a-message.md)
@@ -59,6 +58,7 @@
 - [After an issuer's removal, callers were slow to reach a relay of an earlier version](bug-a-voucher-shuts-out-an-earlier-relay.md)
 - [A tab with an expired token ended `superseded` at every load](bug-an-expired-tab-never-collected.md)
 - [A call of pages that had outlasted its token did not survive a restart of the whole fleet](bug-an-old-call-of-pages-died-with-the-fleet.md)
+- [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [Offers that crossed left two pages without their new tracks](bug-crossed-offers-lose-a-track.md)
 - [After Firefox had restarted ICE, a Chromium page could add no track](bug-firefox-changed-its-dtls-role.md)
 - [Firefox could stop watching its call for good](bug-firefox-stops-watching.md)

@@ -1,40 +1,37 @@
 # Bugs: Records
 
-## Open
-
-- [A denial is blamed on its user's last mile](bug-a-denial-was-blamed-on-a-last-mile.md)
-- [A drain logs a WebRTC call whose parties are both away for a moment](bug-a-drain-logs-calls-that-go-on.md)
-- [A call whose party dials again from another home site can have no record](bug-a-redial-from-another-home-has-no-record.md)
-- [Two small faults of `status`](bug-two-small-faults-of-the-status.md)
-
 ## Partly mended
 
-- [A TURN call that outlived a long cut was logged as short and usable](bug-a-cut-turn-call-was-logged-as-usable.md)
-- [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
 - [A party's restart wiped a cut from its call's record](bug-a-restart-wiped-a-cut-from-the-record.md)
-- [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
 - [The library dropped large packets that its edge would have carried](bug-key-frames-of-large-packets-were-dropped.md)
-- [A rolling restart loses call records, and a party that joins again shortens one](bug-records-are-lost-or-shortened.md)
-- [Records blamed the overlay for a party that was offline](bug-records-blamed-the-overlay-for-an-absence.md)
 
 ## Mended
 
 - [A restart while a party was closing logged its call twice](bug-a-closing-party-was-logged-again.md)
 - [`route` and the dashboard show a dead link as up, if the relay that they ask is cut off](bug-a-cut-off-relay-shows-dead-links-as-up.md)
+- [A TURN call that outlived a long cut was logged as short and usable](bug-a-cut-turn-call-was-logged-as-usable.md)
+- [A denial is blamed on its user's last mile](bug-a-denial-was-blamed-on-a-last-mile.md)
+- [A drain logs a WebRTC call whose parties are both away for a moment](bug-a-drain-logs-calls-that-go-on.md)
 - [A silence that lasts until the hang-up is blamed on the listener's last mile](bug-a-final-silence-is-blamed-on-the-last-mile.md)
+- [A call whose party dials again from another home site can have no record](bug-a-redial-from-another-home-has-no-record.md)
+- [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
 - [The crash of an edge that comes back is blamed on the last mile](bug-a-restarted-edge-is-not-blamed.md)
 - [A silent G.711 sender made its call unusable in the record](bug-a-silent-telephone-was-a-gap.md)
 - [A stand-in keeper gave up its half, and the call had no record](bug-a-stand-in-gave-up-its-half.md)
 - [A stuck lane or TURN worker left its relay half alive](bug-a-stuck-thread-goes-unnoticed.md)
 - [A sound fleet raises `MeshlineLinkDown` for two sites that have no link](bug-an-alert-for-a-link-that-does-not-exist.md)
+- [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
 - [With all of a cell's proxies down, nothing pages](bug-no-alert-when-all-proxies-are-down.md)
 - [No alert, and no line of `status`, showed a store that was out](bug-nothing-showed-a-store-that-was-out.md)
 - [`quality` and `over_rate` give untrue figures](bug-quality-and-over-rate-are-untrue.md)
 - [`quality` reported no loss for an outage](bug-quality-hid-an-outage.md)
 - [`quality` left out packets that grew late inside the library](bug-quality-left-out-late-packets.md)
 - [A relay that started no calls passed `/readyz`, and counted no refusal](bug-ready-without-a-lease.md)
+- [A rolling restart loses call records, and a party that joins again shortens one](bug-records-are-lost-or-shortened.md)
+- [Records blamed the overlay for a party that was offline](bug-records-blamed-the-overlay-for-an-absence.md)
 - [The dashboard stayed empty, for want of a file of the package](bug-the-dashboard-lacked-a-file-of-the-package.md)
 - [The dashboard stayed blank after the package for pages gained a file](bug-the-dashboard-lacked-a-file.md)
 - [`status` and `trace` left out relays that the file lacked](bug-the-status-left-out-new-relays.md)
+- [Two small faults of `status`](bug-two-small-faults-of-the-status.md)
 
 <!-- Written by scripts/journal_index.py. -->

@@ -1,12 +1,9 @@
 # Bugs: Security
 
-## Open
-
-- [A fixed SSRC lets anyone guess a party's stream, and take its leg once it has left](bug-a-fixed-ssrc-lets-a-stranger-guess-a-stream.md)
-
 ## Partly mended
 
 - [A denied WebRTC party returned on another credential of its leg](bug-a-denied-party-returned-on-another-credential.md)
+- [A fixed SSRC lets anyone guess a party's stream, and take its leg once it has left](bug-a-fixed-ssrc-lets-a-stranger-guess-a-stream.md)
 - [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
 - [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
 - [Calls that a stolen relay began outlived its removal](bug-a-thiefs-calls-outlive-its-removal.md)

@@ -24,6 +24,7 @@
 - [The random histories seldom lost a call](bug-histories-seldom-lost-a-call.md)
 - [The simulator's judge excuses more than the promises allow](bug-judge-excuses-too-much.md)
 - [The judge blamed relays for a last mile's loss, and for a long first path](bug-judge-false-verdicts.md)
+- [Late packets under overload](bug-late-packets-under-overload.md)
 - [The pages' seeded tests did not repeat from run to run](bug-page-tests-did-not-repeat.md)
 - [The test rigs did not notice a machine that spins](bug-spins-went-unnoticed.md)
 - [The `ice` fuzz target stopped on a false alarm](bug-the-ice-fuzzer-raises-a-false-alarm.md)

@@ -27,6 +27,7 @@
 - [A TURN client's repeated messages were taken for copies](bug-repeated-messages-were-taken-for-copies.md)
 - [A burst cost a TURN call 15 s of audio](bug-turn-audio-taken-for-video.md)
 - [A TURN call dies with its own server](bug-turn-call-dies-with-its-server.md)
+- [TURN calls of aiortc and werift ended after five minutes](bug-turn-calls-ended-after-five-minutes.md)
 - [One TURN user took a link from admitted calls, or stalled the relay](bug-turn-calls-opened-without-limit.md)
 - [Honest TURN traffic crashed a relay of several lanes](bug-turn-divides-by-zero.md)
 - [One TURN user locked all new clients out of a server](bug-turn-ports-used-up.md)

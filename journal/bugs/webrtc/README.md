@@ -29,6 +29,7 @@
 
 ## Mended
 
+- [A browser and the library were admitted to one call](bug-a-browser-and-the-library-were-admitted-together.md)
 - [A browser kept a place at home that it never took](bug-a-browser-keeps-a-place-it-never-takes.md)
 - [A browser was not heard for 2 s after a move, or heard nothing](bug-a-browser-sent-to-its-former-edge.md)
 - [A site that is cut off keeps a party whose other party is at a site with one link](bug-a-cut-off-hub-kept-its-party.md)
