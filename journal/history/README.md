@@ -9,5 +9,6 @@
 - [Sweeps until `61ee3f41`](sweeps-until-61ee3f41.md)
 - [The directory in detail, as of `61ee3f41`](the-directory-in-detail.md)
 - [The judge's finer rules](the-judges-finer-rules.md)
+- [The README's results and limits, as they stood at `61ee3f41`](the-readmes-results-at-61ee3f41.md)
 
 <!-- Written by scripts/journal_index.py. -->
