@@ -11,7 +11,7 @@ The guard was that at least three quarters as many calls are admitted as before.
 | factor on inherited work | a site of two refuses at | calls admitted, computed against the old rule | on real processes, on a busy machine |
 |---|---|---|---|
 | 1.25 | 43% | 79% | 635 calls against 862, or 74%. All usable |
-| **1.2** | 44% | 81% | see below |
+| **1.2** | 44% | 81% | 1,030 calls, all usable, though none had yet been refused. The old rule, a minute earlier, admitted 1,112 and kept none |
 | 1.1 | 45.5% | 85% | two runs of four failed. The takeover was over in 140 ms, but the survivor then stayed at 100% for seconds. Other work was running on its cores |
 
 A site of eight would have refused at 78% and one of 60 at 88%, which leaves nothing for a pause, or for ten relays that fail at once.
@@ -58,6 +58,23 @@ The old rule took the least of four readings, each scaled by at most three times
 is left out, the rule is applied to each call and not every 100 ms, and a party that was kept waiting is judged again when the other joins.
 
 So `packets_per_s` is no longer needed against surges. A default from the number of lanes was considered and dropped: any one figure refuses calls on a fast host, or is no limit on a slow one.
+
+## In the simulator
+
+| run | result |
+|---|---|
+| `sim-full-site`: 60 relays at their limit lose the busiest | 4,546 calls, all usable. The longest gap was 112 ms |
+| `sim-full-site-loses-ten` | 4,708 calls, none dropped. The longest gap was 188 ms |
+
+The sweeps ran on 160 fresh seeds from 7,300,000, which is too few to show a small change. The new side has all of that day's changes, and not only these.
+
+| sweep | usable of the calls hit, at `61ee3f41` and after | seeds that failed |
+|---|---|---|
+| plain | 80.5%, 81.0% | 1, 2 |
+| realistic | 75.4%, 76.0% | 7, 7 |
+| WebRTC | 52.7%, 52.8% | 27, 27 |
+
+`sim-big-relays` was not run.
 
 ## What was deleted
 
