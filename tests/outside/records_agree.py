@@ -53,8 +53,10 @@ def draw_fault(dice: random.Random, world: dict) -> dict:
     link = {"target": dice.sample(SITES, 2)}
     kinds = {
         "crash": relay, "pause": relay, "drain": relay, "isolate": relay, "lossy": relay | {"loss_percent": 20},
-        "cut": link, "degrade": link | {"loss_percent": 10}, "outage": {"target": dice.choice(SITES)},
+        "cut": link, "degrade": link | {"loss_percent": 10},
     }
+    if "--outages" in sys.argv:
+        kinds["outage"] = {"target": dice.choice(SITES)}
     kind = dice.choice(["crash", *kinds])
     return {"kind": kind, **kinds[kind], "for_s": round(dice.uniform(5 if kind == "drain" else 0.5, 6), 1)}
 
@@ -136,9 +138,10 @@ def compare(program: Path, folder: Path, calls: list[Call], tally: collections.C
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--program", type=lambda path: Path(path).resolve(), default=Path(__file__).resolve().parents[2] / "target/release/meshline")
     parser.add_argument("--calls", type=int, default=1000, help="at least so many, a third of each kind")
+    parser.add_argument("--outages", action="store_true", help="also black out whole sites, which is more than a single fault")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--out", type=Path, default=Path(tempfile.gettempdir()) / f"records-{int(time.time())}")
     args, tally = parser.parse_args(), collections.Counter()

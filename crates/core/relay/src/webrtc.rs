@@ -90,7 +90,7 @@ impl Relay {
             Some(Action::Release(media, packet)) => self.send_webrtc_media(now, media, &packet),
             Some(Action::Superseded(leg)) => edge.on_webrtc_superseded(now, parts, leg),
             Some(Action::Vanished(leg)) => edge.on_webrtc_departure(now, parts, leg, Ending::Vanished),
-            Some(Action::Forgotten(leg, lead)) => edge.on_forgotten_lead(now, parts, leg, &lead),
+            Some(Action::Forgotten(claims, lead)) => edge.on_forgotten_lead(now, parts, claims, lead),
             Some(Action::Send { site, to, message }) => self.send_for_agent(site, to, message),
             Some(Action::Update(to, message)) => match parts.load.chores.try_now() {
                 true => self.send_for_agent(to.site, Address::Relay(to.index), message),

@@ -175,6 +175,7 @@ impl CallLeg {
     pub fn on_attach(&mut self, cx: &mut Context, epoch: Epoch, standby: Option<RelayId>, hung_up: bool) {
         if self.refresh_from == Instant::NEVER {
             self.take_over(cx);
+            self.skip_time_away(cx);
         }
         if (self.epoch, self.location.standby) != (epoch, standby) {
             (self.epoch, self.location.standby) = (epoch, standby);

@@ -51,6 +51,7 @@ pub(super) struct EdgeState {
     pub clocks: super::clocks::Clocks,
     /// When each trunk peer last restarted.
     pub restarts: BTreeMap<RelayId, Instant>,
+    pub forgotten: super::orphans::Forgotten,
     pub far_edges: super::stretch_end::FarEdges,
     pub vouched: Vouched,
     pub changes: FleetChanges,
@@ -85,6 +86,7 @@ impl EdgeState {
             wall_clock,
             clocks: Default::default(),
             restarts: BTreeMap::new(),
+            forgotten: Default::default(),
             far_edges: Default::default(),
             changes: FleetChanges::default(),
             vouched: Vouched::default(),

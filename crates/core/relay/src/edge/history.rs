@@ -4,11 +4,11 @@
 //! logs it when the edge ceases to carry the leg.
 
 use serde::{Deserialize, Serialize};
-use wire::reception::{Meter, PACKET_MS, Packed, Reception};
-use wire::{Path, RelayId, STALL, Span};
+use wire::reception::{Meter, PACKET_MS, Packed, Reception, Tally};
+use wire::{Instant, Path, RelayId, STALL, Span};
 
 use super::route_state::RouteState;
-use super::stretch_end::Signs;
+use super::stretch_end::{Signs, as_ms};
 use super::{CallLeg, Context};
 use crate::record::{Cause, Media};
 
@@ -17,6 +17,10 @@ const MOVES_KEPT: usize = 5;
 
 /// The least time in which another site takes over a WebRTC party whose own has gone dark.
 const SITE_TAKEOVER: Span = Span::from_millis(300);
+
+/// What a failover has lost is counted this long after it. With more packets missing, the sender has paused.
+const LOSS_COUNTED_AFTER: Span = Span::from_secs(1);
+const MOST_LOST: u32 = 15;
 
 /// A caller whose ticket is this old has missed two renewals.
 const OUT_OF_TOUCH: Span = Span::from_secs(25);
@@ -63,6 +67,8 @@ pub(super) struct Recorder {
     pub at_party: Option<Reception>,
     /// Whether the leg was hit, and whether its media was unusable, when it was last reviewed.
     reviewed: [bool; 3],
+    /// When the party's failed edge was last heard, until what was lost since then has been counted.
+    lost_since: Option<Instant>,
     pub signs: Signs,
 }
 
@@ -144,6 +150,9 @@ impl CallLeg {
         let trunk = cx.neighbours.quality(before).filter(|_| has_failed && before.site == here);
         if let Some(trunk) = trunk.filter(|_| cx.webrtc.legs.contains_key(&self.id)) {
             history.for_party.0.audio.note_gap(cx.now - trunk.heard + Span::from_millis(PACKET_MS.into()));
+            // With a third relay as their witness, the standby delivers what was sent to the failed edge.
+            let has_witness = cx.view.directory.relays_at(here).nth(2).is_some();
+            self.recorder.lost_since = Some(trunk.heard).filter(|_| !has_witness);
         }
         // No standby at home has timed the silence. A site that drains hands its parties over while it still answers.
         let is_dark = || {
@@ -199,6 +208,13 @@ impl CallLeg {
         }
     }
 
+    /// The party is back from another edge, which has measured what this one missed.
+    pub fn skip_time_away(&mut self, cx: &mut Context) {
+        self.recorder.from_party.skip();
+        let port = cx.ports.get_mut(&self.pass.leg).and_then(|port| port.meter.as_mut());
+        port.into_iter().for_each(|it| it.meter.skip());
+    }
+
     /// What this edge has measured.
     pub fn carried(&self, cx: &Context) -> Media {
         let port = cx.ports.get(&self.pass.leg).and_then(|port| port.meter.as_ref());
@@ -217,9 +233,24 @@ impl CallLeg {
         )
     }
 
+    /// Counts the audio for a WebRTC party that went to its failed edge. No meter saw the packet before that gap, so the
+    /// time shows how many there were.
+    fn count_failover_loss(&mut self, cx: &Context) -> Option<()> {
+        let since = self.recorder.lost_since.take_if(|_| cx.now >= self.started + LOSS_COUNTED_AFTER)?;
+        let meter = &cx.ports.get(&self.pass.leg)?.meter.as_ref()?.meter;
+        let (span, Tally { received, lost, .. }) =
+            (cx.now - meter.idle(cx.now)? - since, meter.reception().audio);
+        let missing = (as_ms(span) / PACKET_MS).checked_sub(received + lost).filter(|&it| it <= MOST_LOST)?;
+        let audio = &mut self.recorder.history.for_party.0.audio;
+        audio.lost = audio.lost.saturating_add(missing);
+        audio.note_gap(Span::from_millis(((missing + 1) * PACKET_MS).into()));
+        Some(())
+    }
+
     /// Gives the caller a new ticket as soon as there is trouble to remember, and not at its next refresh.
     pub fn review_history(&mut self, cx: &mut Context) {
         self.review_signs(cx);
+        self.count_failover_loss(cx);
         let (from_party, for_party, is_hit) = self.measure(cx);
         let trouble = [is_hit, from_party.harm() >= 1.0, for_party.harm() >= 1.0];
         self.has_news |= std::mem::replace(&mut self.recorder.reviewed, trouble) != trouble;

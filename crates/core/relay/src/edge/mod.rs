@@ -363,6 +363,7 @@ impl Edge {
             self.give_notice(parts);
             self.review_watches(now, parts);
             self.expire_absentees(now, parts);
+            self.review_forgotten(now, parts);
         }
     }
 

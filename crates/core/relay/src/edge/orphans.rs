@@ -1,40 +1,71 @@
 //! The stretch of a WebRTC party whose edge died after it had left. An edge logs such a party only after 20 s of silence,
 //! and no successor takes over one that does not answer. So its standby logs the stretch, from the edge's last ticket.
 
+use std::collections::VecDeque;
+
 use ice::{Admission, FORGOTTEN, Lead};
 use trunk::Health;
 use wire::access::Isolation;
-use wire::{Instant, Leg, RelayId, Span};
+use wire::{IceClaims, Instant, RelayId, Span};
 
 use super::stretch_end::as_ms;
 use super::{Context, Edge};
 use crate::parts::Parts;
 use crate::{Ending, Event, Stretch};
 
+/// A party's checks of one candidate can be this far apart, so its edge may wait for it so much longer than a standby.
+const CHECKS_APART: Span = Span::from_secs(12);
+
+/// The parties that a standby has given up and that their edge may still wait for, with when it did so.
+pub(super) type Forgotten = VecDeque<(Instant, IceClaims, Box<Lead>)>;
+
 impl Edge {
     pub fn on_peer_restart(&mut self, now: Instant, relay: RelayId) {
         self.edge_state.restarts.insert(relay, now);
     }
 
-    /// Logs the stretch of a party that has fallen silent, if its edge is gone and no earlier successor is left to.
-    pub fn on_forgotten_lead(&mut self, now: Instant, parts: &mut Parts, leg: Leg, lead: &Lead) {
+    /// The party with these `claims` has fallen silent at this candidate, which was not its edge.
+    pub fn on_forgotten_lead(&mut self, now: Instant, parts: &mut Parts, claims: IceClaims, lead: Box<Lead>) {
         let cx = &mut Context::new(now, parts, &mut self.edge_state);
-        let (me, Admission::Admitted(ticket, _)) = (cx.view.me, &lead.admission) else { return };
-        let Some(place) = lead.successors.iter().position(|&it| it == me) else { return };
-        let Some(ticket) = cx.edge_state.seal.open(ticket, leg) else { return };
-        let age = cx.unix_time_at(Some(lead.edge)).saturating_sub(ticket.written);
-        let written = now - Span::from_secs(age.min(u32::MAX.into()));
-        let mut earlier = [&lead.edge].into_iter().chain(&lead.successors[..place]);
-        if cx.edge_state.isolation == Isolation::None && earlier.all(|&it| is_gone(cx, it, written)) {
-            let (directory, end) = (&cx.view.directory, (Ending::Vanished, cx.unix_time()));
-            cx.out.events.push_back(Event::Stretch(Box::new(Stretch {
-                edge: directory.relay_name(lead.edge),
-                written_by: Some(directory.relay_name(me)),
-                gone_ms: as_ms(FORGOTTEN),
-                ..Stretch::of_history(leg, lead.epoch, &ticket.history, end, directory)
-            })));
+        if log_if_orphaned(cx, now, claims, &lead).is_none() {
+            cx.edge_state.forgotten.push_back((now, claims, lead));
         }
     }
+
+    /// Looks once more at the parties that their edge must have given up by now.
+    pub(super) fn review_forgotten(&mut self, now: Instant, parts: &mut Parts) {
+        let cx = &mut Context::new(now, parts, &mut self.edge_state);
+        while let Some((at, claims, lead)) =
+            cx.edge_state.forgotten.pop_front_if(|it| now >= it.0 + CHECKS_APART)
+        {
+            log_if_orphaned(cx, at, claims, &lead);
+        }
+    }
+}
+
+/// Logs the stretch of a party that was `forgotten` then, if its edge is gone and no earlier candidate is left to.
+fn log_if_orphaned(cx: &mut Context, forgotten: Instant, claims: IceClaims, lead: &Lead) -> Option<()> {
+    let (me, Admission::Admitted(ticket, _)) = (cx.view.me, &lead.admission) else { return None };
+    // Nearly every edge is well, and that needs no look at its ticket.
+    if lead.edge == me || !is_gone(cx, lead.edge, forgotten - FORGOTTEN - CHECKS_APART) {
+        return None;
+    }
+    let ticket = cx.edge_state.seal.open(ticket, claims.leg)?;
+    let age = cx.unix_time_at(Some(lead.edge)).saturating_sub(ticket.written);
+    let written = cx.now - Span::from_secs(age.min(u32::MAX.into()));
+    // The lead's successors are no guide: a candidate withdraws some seconds before it gives a party up.
+    let mut candidates = cx.view.directory.ice_candidates(claims.homes[0], claims.leg.call);
+    candidates.sort_by_key(|it| it.site != lead.edge.site);
+    let mut earlier = [&lead.edge].into_iter().chain(candidates.iter().take_while(|&&it| it != me));
+    (cx.edge_state.isolation == Isolation::None && earlier.all(|&it| is_gone(cx, it, written))).then(|| {
+        let (directory, end) = (&cx.view.directory, (Ending::Vanished, cx.unix_time()));
+        cx.out.events.push_back(Event::Stretch(Box::new(Stretch {
+            edge: directory.relay_name(lead.edge),
+            written_by: Some(directory.relay_name(me)),
+            gone_ms: as_ms(cx.now - forgotten + FORGOTTEN),
+            ..Stretch::of_history(claims.leg, lead.epoch, &ticket.history, end, directory)
+        })));
+    })
 }
 
 /// Whether `relay` is out of reach, or has restarted `since` then.

@@ -53,7 +53,8 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
         at_party.iter_mut().for_each(|it| it.audio.note_gap(missed));
     }
 
-    let blame = worst_part(&receiver, at_far_edge.unwrap_or_default(), at_edge, at_party);
+    let at_senders = sender.zip(at_far_edge).map(|(sender, at_far_edge)| sender.in_full(at_far_edge));
+    let blame = worst_part(&receiver, at_senders.unwrap_or_default(), receiver.in_full(at_edge), at_party);
     // Without the sender's stretch, only a failure tells the overlay's harm from that of the sender's last mile.
     let is_guess = sender.is_none() && !receiver.is_hit && blame == Some(Blame::Overlay);
     PartyRecord {
@@ -88,7 +89,7 @@ fn worst_part(
     let party = receiver.last.party;
     let mut in_all = at_party.unwrap_or(at_edge).harm();
     // A party that has restarted knows nothing of what it missed before.
-    if at_party.is_some_and(|it| packets(it) + UNDER_WAY < packets(at_edge)) {
+    if at_party.is_some_and(|it| packets(it) + UNDER_WAY < packets(receiver.media.for_party)) {
         in_all = in_all.max(at_edge.harm());
     }
     // No edge sees the silence between a failed edge and its successor, so the last mile is not blamed for that.

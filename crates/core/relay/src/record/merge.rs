@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::reception::Reception;
+use wire::reception::{PACKET_MS, Reception};
 use wire::{Party, Span};
 
 use super::blame::{judge, packets, was_silenced};
@@ -127,6 +127,17 @@ impl<'a> LegTotals<'a> {
             placements: ends().flat_map(placements).collect(),
             moves: ends().map(|it| it.moves).reduce(|a, b| a.saturating_add(b).saturating_add(1))?,
         })
+    }
+
+    /// What was `measured` at its edges, with the audio that a failed one had received since its last ticket. Without that,
+    /// a few lost packets would be too large a share.
+    pub fn in_full(&self, mut measured: Reception) -> Reception {
+        let seconds = self.last.left().saturating_sub(self.last.admitted).min(u16::MAX.into()) as u32;
+        if self.has_lost_edge {
+            let expected = (seconds * (1_000 / PACKET_MS)).saturating_sub(measured.audio.lost);
+            measured.audio.received = measured.audio.received.max(expected);
+        }
+        measured
     }
 
     /// The longest for which the party may have sent nothing, at that second since 1970.

@@ -289,6 +289,45 @@ fn a_webrtc_call_that_ended_just_before_an_edge_died_has_a_whole_record() {
 }
 
 #[test]
+fn an_edge_that_dies_after_its_standby_has_given_a_party_up_and_before_it_has_leaves_a_record() {
+    let (mut world, _, parties, [edge, _]) = webrtc_call([0, 0]);
+    let others = Vec::from_iter(world.directory.relays().filter(|&it| it != edge).map(address));
+    others.iter().for_each(|&relay| parties.into_iter().for_each(|it| world.sever(it, relay, true)));
+    world.run(Span::from_secs(3));
+    parties.into_iter().for_each(|it| world.kill(it));
+    world.run(Span::from_secs(19));
+    assert_eq!(world.stretches, []);
+    world.kill(address(edge));
+    assert!(record(world).is_complete);
+}
+
+#[test]
+fn the_record_has_what_a_webrtc_party_lost_with_its_edge_and_weighs_that_against_the_whole_call() {
+    let mut world = World::new(directory(&[2, 2], 100.0));
+    let [a, b] = world.mint_ice(VideoRate::NONE, [0, 1]).map(|it| world.browse(&it));
+    world.run(Span::from_secs(28));
+    let (edge, before) = (edge_of(&mut world, a), world.browser(b).said[0] - world.browser(a).heard[0]);
+    world.kill(address(edge));
+    world.run(Span::from_secs(3));
+    let lost = world.browser(b).said[0] - world.browser(a).heard[0] - before;
+    let gap = (lost as u32 + 1) * 20;
+    [a, b].into_iter().for_each(|it| world.kill(it));
+    world.run(Span::from_secs(25));
+    let audio = logged(&world).unwrap().parties[0].at_edge.audio;
+    assert!(lost >= 2 && lost.abs_diff(audio.lost.into()) <= 1, "{lost} were lost: {audio:?}");
+    assert!(gap.abs_diff(audio.worst_gap_ms) <= 20, "the gap was {gap} ms: {audio:?}");
+    // Only 3 s of the call's 1,500 packets were counted.
+    for (lost, blame) in [(12, None), (20, Some(Blame::Overlay))] {
+        world
+            .stretches
+            .iter_mut()
+            .filter(|it| it.has_lost_edge)
+            .for_each(|it| it.before.for_party.audio.lost = lost);
+        assert_eq!(logged(&world).unwrap().blame, blame);
+    }
+}
+
+#[test]
 fn a_standbys_line_says_that_the_edge_before_had_failed() {
     let (mut world, _, [a, b], [edge, _]) = webrtc_call([0, 1]);
     world.pause(address(edge));
