@@ -49,7 +49,27 @@ These were weighed, and only the last was built. It sends no signal at a call's 
 
 ## Beside the judge
 
-The results are added with the last run.
+`tests/outside/records_agree.py` keeps 32 calls of 12 s on average going between four sites of two or three relays, on two cores. Every 11 s a relay crashes, pauses, drains, is isolated or loses packets, or a link is cut or lossy.
+The lab's judge gives the verdict on library and WebRTC calls. The lab has no TURN client, so the outside check's judge, which has the same bar, gives it on TURN calls. Those are between two different sites.
+
+| run | calls | without one record | agree: library, WebRTC, TURN | in all |
+|---|---|---|---|---|
+| seed 1, the first version, with outages of whole sites too | 627 | 0 | 165 of 165, 143 of 144, 309 of 318 | 98.4% |
+| seed 2, after the first two fixes below, with outages | 1,301 | 2 | 494 of 494, 444 of 456, 350 of 351 | 99.0% |
+| **seed 3, after all of them, single faults only** | **1,340** | **0** | 510 of 510, 492 of 495, 331 of 335 | **99.5%** |
+
+Most calls are usable, so that share flatters. In the last run the judge found 50 unusable. The records missed 3 of them, and wrongly blamed 4 others.
+Outages became an option (`--outages`) after the second run, since the judge counts one as several failures. One caused a missing record there, which is not mended: a call of 0.15 s, whose site went dark before another had its ticket.
+
+What the check found, and what each fix was for:
+
+| fault in the records | calls | fix |
+|---|---|---|
+| a TURN call that ended within 3 s of losing its far server, or during a cut that then healed, was usable | 9 of 318 | one missed note is enough, and the silence is remembered when notes come again |
+| a standby's line did not say that the edge before had failed, so that edge's false loss counted | 1 of 144 | it takes the cause from the ticket |
+| at a site of two relays a WebRTC party loses about 7 packets with its edge, and no meter saw that | 7 of 456 | the successor counts them by the time. They are weighed against the whole call, and not only the packets that were counted |
+| a standby gives a party up some seconds before its edge does. An edge that died in between left no line | 1 of 456 | the standby looks again 12 s later. My first try used the edge's list of successors, from which it has withdrawn by then |
+| an edge that lost a party for a moment and got it back counted the time between as a gap | 1 of 456 | its meters skip that time. No test shows this alone |
 
 ## What is left
 
@@ -57,4 +77,6 @@ The results are added with the last run.
 - A TURN call whose far server dies, and whose client releases its allocation within 1.2 s, is recorded as usable. No note is overdue by then.
 - If a WebRTC party leaves, the other talks on for a second, and the first one's edge dies within about 2 s, the call is recorded as having died with it.
 - A WebRTC party's gap at a failover is an estimate, so a call near the bar of 200 ms can fall on either side.
+- If its edge fails while a WebRTC call is still connecting, the time before the first packet is taken for loss. That was 2 of 495 calls.
+- A TURN client's packets that waited for admission count as slow on its last mile. In a call of a few seconds that can make it unusable.
 - During an upgrade from `61ee3f41`, a half that an old edge sends to an old relay is logged there in the old form, which `trace` does not read.

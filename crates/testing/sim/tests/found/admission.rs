@@ -313,9 +313,11 @@ fn a_call_without_a_reservation_does_not_stay_on_a_path_that_is_too_slow() {
 /// About three seeds in a hundred show it.
 #[test]
 #[should_panic(expected = "admission did not hold")]
-fn known_issue_a_call_is_slowed_on_another_seed_of_that_world() {
-    let report = run(&include_str!("stranded-on-a-slow-path.toml").replace("seed = 7200260", "seed = 41"));
-    assert_eq!(report.promises.admission, Verdict::Held, "admission did not hold: {report}");
+fn known_issue_a_call_is_slowed_on_some_seeds_of_that_world() {
+    let world = include_str!("stranded-on-a-slow-path.toml").replace("seed = 7200260", "seed = 41");
+    for report in on_more_seeds(&world, 300) {
+        assert_eq!(report.promises.admission, Verdict::Held, "admission did not hold: {report}");
+    }
 }
 
 /// A caller took the stall for its edge's death, and went to a site where there was no bandwidth for its video.

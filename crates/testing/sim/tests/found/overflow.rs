@@ -48,11 +48,13 @@ fn the_trickle_of_video_does_not_wait_behind_the_rest() {
     assert_eq!(report.get("calls.dropped").unwrap(), 0, "{report}");
 }
 
-/// It passes by luck of timing: other seeds fail.
+/// About one seed in twelve shows it. The world's own comes and goes with each change of timing.
 #[test]
-fn video_flows_behind_that_gate_on_the_worlds_own_seed() {
-    let report = run(include_str!("trickle-behind-the-gate.toml"));
-    assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second: {report}");
+#[should_panic(expected = "media flows again within a second")]
+fn known_issue_video_stops_for_a_second_behind_that_gate() {
+    for report in crate::on_more_seeds(include_str!("trickle-behind-the-gate.toml"), 100) {
+        assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second: {report}");
+    }
 }
 
 /// The only link fell to a third. Its queue dropped the same streams every time, audio in one world and video in the other.
