@@ -110,10 +110,12 @@ impl Collecting {
         self.is_unchecked |= self.checked.is_none_or(|checked| now - checked > BATCH * 5);
     }
 
-    /// Handles the end of the answer to a fetch.
-    pub fn handle_fetched(&mut self, now: Instant, highest: u64, incoming: &Incoming) {
+    /// Handles the end of the answer to a fetch. If it `is_unclear` about who is live, it counts as no check.
+    pub fn handle_fetched(&mut self, now: Instant, highest: u64, is_unclear: bool, incoming: &Incoming) {
         self.unanswered = false;
-        if !self.is_unasked {
+        if is_unclear {
+            self.owe();
+        } else if !self.is_unasked {
             (self.is_owing, self.is_in_doubt, self.is_unchecked, self.checked) =
                 (false, false, false, Some(now));
         }

@@ -405,11 +405,9 @@ impl Control {
         if self.has_nothing_earlier() {
             self.incoming.begin(self.incoming.latest, events);
         }
-        self.collecting.handle_fetched(now, snapshot.highest, &self.incoming);
-        if !self.findings.vouches() && snapshot.is_behind && self.recorder.doubt() {
-            // The answer is late, or the store has gone back. The next will show which.
-            self.collecting.owe();
-        }
+        // The answer is late, or the store has gone back. The next will show which.
+        let is_unclear = !self.findings.vouches() && snapshot.is_behind && self.recorder.doubt();
+        self.collecting.handle_fetched(now, snapshot.highest, is_unclear, &self.incoming);
         if self.hand_over(events) {
             self.read_on(now, &snapshot, events);
         }

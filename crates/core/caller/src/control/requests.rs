@@ -19,6 +19,12 @@ impl Control {
         self.recorder.stored.as_ref().filter(is_ours).filter(|_| self.is_live())
     }
 
+    /// Whether the mailbox has gone back, and no longer names this incarnation. Another may be taking the messages, until
+    /// this one has written the record again.
+    pub(super) fn has_lost_record(&self) -> bool {
+        self.keeps_record() && self.succession.was_recorded() && self.own_record().is_none()
+    }
+
     /// The slot up to which the next message need not wait for the record.
     pub(super) fn recorded_slot(&self) -> Slot {
         self.own_record().map_or(0, |record| record.received.cursor.slot)

@@ -92,6 +92,11 @@ impl Succession {
         if let Standing::Yielded(reason) = self.standing { Some(reason) } else { None }
     }
 
+    /// Whether the record has named this incarnation, and it has not yielded since.
+    pub fn was_recorded(&self) -> bool {
+        self.standing == Standing::Recorded
+    }
+
     /// Notes that the record has been read.
     pub fn handle_read(&mut self, now: Instant) {
         if self.standing == Standing::Fresh {

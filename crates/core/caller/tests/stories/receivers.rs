@@ -72,6 +72,44 @@ fn only_the_last_message_that_the_earlier_receiver_was_handed_can_come_again() {
     assert!(broken.is_empty(), "{} seeds, with the count of their repeats: {broken:?}", broken.len());
 }
 
+/// B is offline while one file loses its record, and is then given A's messages. B joins again without state, and so takes
+/// an earlier stream than its first process has. That comes back `millis` later. Returns the messages that each was handed.
+fn come_back_to_a_record_that_was_lost(millis: u64, jitter: u64) -> [BTreeSet<Vec<u8>>; 2] {
+    let mut world = World::with_mailbox(Assurance::OneCopy, millis);
+    world.apps.iter_mut().for_each(|app| (app.talks, app.pace) = (false, Some(ms(0))));
+    for _ in 0..3 {
+        world.join(B);
+        world.run(ms(1_000));
+    }
+    let mut earlier = world.apps[B].pause();
+    earlier.offline = true;
+    world.replaced.push(earlier);
+    (world.store.fragments, world.store.records) = Default::default();
+    world.join(A);
+    (0..20).for_each(|number| world.send(A, &[number]));
+    world.run(ms(4_000));
+    world.apps[A].caller = None;
+    (world.apps[B].pace, world.weather.jitter) = (Some(ms(0)), ms(jitter));
+    world.join(B);
+    world.run(ms(millis));
+    world.replaced[0].offline = false;
+    world.run(ms(20_000));
+    [&world.replaced[0], &world.apps[B]].map(|app| BTreeSet::from_iter(app.messages()))
+}
+
+#[test]
+fn a_receiver_whose_record_was_lost_takes_no_message_until_it_has_written_that_again() {
+    let (mut shared, mut broken) = (0, Vec::new());
+    for (millis, jitter) in (0..1_000).step_by(10).flat_map(|millis| [(millis, 0), (millis, 100)]) {
+        let [earlier, later] = come_back_to_a_record_that_was_lost(millis, jitter);
+        assert_eq!(earlier.union(&later).count(), 20);
+        shared += usize::from(!earlier.is_empty() && !later.is_empty());
+        broken.extend((earlier.intersection(&later).count() > 1).then_some((millis, jitter)));
+    }
+    assert!(shared > 50, "both processes were at work only {shared} times");
+    assert!(broken.is_empty(), "more than one message came again {} times: {broken:?}", broken.len());
+}
+
 #[test]
 fn a_receiver_stays_for_a_backlog_that_takes_longer_than_it_lingers() {
     let mut world = World::new(2, true, 1);
