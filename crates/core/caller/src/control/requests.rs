@@ -66,7 +66,9 @@ impl Control {
     /// See [`Record::is_reading`].
     fn is_reading(&self) -> bool {
         let is_ending = self.closing.cause.is_some() || self.is_peer_closed() || self.peer_has_hung_up();
-        is_ending && self.keeps_record() && self.incoming.is_reading()
+        // One that has left may have ended settled, and will take no message that comes since.
+        let may_read = self.closing.stage != Stage::Left || self.recorder.may_say_reading();
+        is_ending && may_read && self.keeps_record() && self.incoming.is_reading()
     }
 
     /// Whether the record lacks something that another incarnation, of either party, could need.

@@ -243,6 +243,33 @@ fn a_party_that_joins_again_after_a_settled_end_acknowledges_nothing() {
     }
 }
 
+/// A is unheard until `millis` after B's hang-up. Its message may then reach B between B's verdict and its last packet.
+#[test]
+fn nor_does_it_if_a_message_came_just_as_the_party_was_leaving() {
+    let mut missed = 0;
+    for millis in (0..400).step_by(5) {
+        let mut world = World::talking(2);
+        (world.apps[A].lacks_peer, world.apps[A].lacks_store) = (true, true);
+        world.run(ms(3_000));
+        world.apps[B].lacks_peer = true;
+        world.hang_up(B);
+        world.run(ms(millis));
+        world.apps[A].lacks_peer = false;
+        world.send(A, b"late");
+        world.run(ms(2_000));
+        if world.apps[B].ended().is_some_and(|it| it.settled) && world.apps[B].messages().is_empty() {
+            missed += 1;
+            world.apps[B].lacks_peer = false;
+            world.join(B);
+            world.run(ms(2_000));
+            world.apps[A].lacks_store = false;
+            world.run(ms(10_000));
+            assert_eq!(world.apps[A].acked(), 0, "acknowledged after a settled end, at {millis} ms");
+        }
+    }
+    assert!((1..80).contains(&missed), "the timings span B's end: {missed}");
+}
+
 /// The echo that the next message waits for can't come, and the goodbye follows that message.
 #[test]
 fn a_party_learns_of_the_others_denial_though_its_last_messages_wait_their_turn() {
