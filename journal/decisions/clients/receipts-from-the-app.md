@@ -16,6 +16,9 @@ a write recorded itself. Each guess had been added for one bug, and the last two
 **With receipts** nothing else counts. The library gained `defer_confirmation` and `confirm`, so that other events go on while the app holds a message.
 Without those, an app that waits for `acked` of its reply before it gives its receipt would wait for ever.
 
+The first version read its input strictly in order, so a receipt waited behind a `send` that waited for room. With a mailbox of one file, where only a receipt makes room,
+a tester had two apps stop each other for good by sending nine long messages each. Receipts now overtake a `send` that waits, and only such a one.
+
 **Without them,** a pipe's test is exact, and stays. A Unix socket's line counts only if its queue has drained and the reader is still there, since a close empties the queue too and
 its error can be taken by anyone. `connect` is now woken by each read (edge-triggered `EPOLLOUT`) where it polled every 10 ms, so the time in which a close leaves doubt is that of a wake-up.
 A TCP socket shows nothing, and is refused.

@@ -1,6 +1,6 @@
 //! `meshline connect`
 
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, Write};
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -8,8 +8,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use connect::{Bridge, Input, Ports, Printer, Proof, Receipts};
-use sdk::{Call, Config, EndReason, Event, Placement, Quality, Stream, VideoRate};
+use connect::{Bridge, InputLines, Ports, Printer, Proof, Receipts};
+use sdk::{Call, Config, EndReason, Event, Placement, Quality, SendError, Stream, VideoRate};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -19,6 +19,9 @@ use crate::{Exit, Outcome};
 
 /// How often the round trip and the loss are printed.
 const QUALITY_EVERY: Duration = Duration::from_secs(2);
+
+/// How often a message that waits for room is tried again, while receipts are read behind it.
+const TRY_SENDING_EVERY: Duration = Duration::from_millis(5);
 
 /// With so many errors unprinted, the input waits for the reader.
 const WAITING_COMPLAINTS: usize = 1_024;
@@ -196,20 +199,22 @@ impl Session {
     }
 
     fn obey_input(&self) {
-        for line in BufReader::new(Input).split(b'\n') {
+        let mut lines = InputLines::start();
+        while let Some(line) = lines.next() {
             // A hang-up can't be undone, so only the end of input is one.
             let line = line.unwrap_or_else(|error| give_up(&format!("cannot read standard input ({error})")));
-            match serde_json::from_slice::<Command>(&line) {
+            match serde_json::from_slice::<Command>(&line.text) {
                 Ok(Command { send: Some(_), send_base64: Some(_), .. }) => {
                     self.complain("nothing was sent: give each message a line of its own");
                 }
                 Ok(Command { send, send_base64, done, video_kbps, jointly, hangup }) => {
+                    let mut done = done.filter(|_| !line.was_previewed);
                     let request = if jointly { Call::request_video_jointly } else { Call::request_video };
                     if let Some(Err(error)) = video_kbps.map(|video| request(&self.call, video)) {
                         self.complain(&format!("the rate was not asked for: {error}"));
                     }
                     let body = send.map(String::into_bytes).or(send_base64);
-                    if let Some(Err(error)) = body.map(|body| self.call.send_message(&body)) {
+                    if let Some(Err(error)) = body.map(|body| self.send(&body, &mut done, &mut lines)) {
                         self.complain(&format!("the message was not sent: {error}"));
                     }
                     done.into_iter().for_each(|seq| self.take_receipt(seq));
@@ -220,7 +225,7 @@ impl Session {
                         (true, None) => break,
                     }
                 }
-                Err(_) if line.trim_ascii().is_empty() => {}
+                Err(_) if line.text.trim_ascii().is_empty() => {}
                 Err(error) => self.complain(&format!(
                     "{error}; write {{\"send\": \"text\"}}, {{\"video_kbps\": 900}} or {{\"hangup\": true}}"
                 )),
@@ -229,6 +234,22 @@ impl Session {
         self.hang_up();
         if let Some(Err(unanswered)) = self.receipts.as_ref().map(Receipts::end) {
             give_up(&unanswered.to_string());
+        }
+    }
+
+    /// Sends a message once there is room. Receipts overtake it while it waits, its own line's `done` first: the other
+    /// party may be waiting for them in the same way.
+    fn send(&self, body: &[u8], done: &mut Option<u64>, lines: &mut InputLines) -> Result<u64, SendError> {
+        if self.receipts.is_none() {
+            return self.call.send_message(body);
+        }
+        loop {
+            match self.call.try_send_message(body) {
+                Err(SendError::Full) => {}
+                sent => return sent,
+            }
+            let later = || serde_json::from_slice::<Command>(lines.preview(TRY_SENDING_EVERY)?).ok()?.done;
+            done.take().or_else(later).into_iter().for_each(|seq| self.take_receipt(seq));
         }
     }
 

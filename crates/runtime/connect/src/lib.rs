@@ -15,7 +15,7 @@ mod writer;
 use std::io;
 
 pub use bridge::{Bridge, Ports};
-pub use input::Input;
+pub use input::{InputLines, Line};
 pub use output::{needs_receipts, shares_output_with_errors};
 pub use printer::{Printer, Proof};
 pub use receipts::{ReceiptError, Receipts};

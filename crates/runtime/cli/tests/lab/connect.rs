@@ -143,6 +143,7 @@ fn parties_that_are_killed_again_and_again_skip_nothing_and_repeat_nothing() {
         }
         parties[round % 3 % 2].crash();
     }
+    let began = std::time::Instant::now();
     for (sender, receiver) in [(0, 1), (1, 0)] {
         let sent = parties[sender].sent;
         // The backlog drains at a message for every few round trips, which takes about a minute.
@@ -154,6 +155,7 @@ fn parties_that_are_killed_again_and_again_skip_nothing_and_repeat_nothing() {
         assert_eq!(parties[receiver].received(), (1..=sent).collect::<Vec<_>>());
         parties[sender].party.reaches(&parties[receiver].party, 0..400);
     }
+    assert!(began.elapsed() < Duration::from_secs(240), "the two backlogs take about 100 s together");
 }
 
 #[test]

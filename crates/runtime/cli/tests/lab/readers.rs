@@ -296,6 +296,33 @@ fn a_message_whose_receipt_can_no_longer_come_is_left_for_the_next_run() {
     assert_eq!(Party::connect(&for_b, &flags).event("control")["body"], "text");
 }
 
+/// With one file only a receipt makes room for more, and each app's receipts are behind its own messages.
+#[test]
+fn two_apps_that_give_receipts_and_both_fill_their_windows_do_not_stop_each_other() {
+    const MESSAGES: u64 = 20;
+    let (_turn, lab) = (take_turn(), Lab::start(&["--redb"]));
+    let mut parties = lab.credentials("london", "london").map(|it| Party::connect(&it, &["--receipts"]));
+    thread::scope(|scope| {
+        let apps = parties.each_mut().map(|party| {
+            let mut input = party.process.0.stdin.take().unwrap();
+            let (receipts, to_write) = std::sync::mpsc::channel();
+            thread::spawn(move || {
+                let messages = (0..MESSAGES).map(|_| json!({"send": "x".repeat(sdk::MAX_MESSAGE)}));
+                messages.chain(to_write).try_for_each(|line| writeln!(input, "{line}"))
+            });
+            scope.spawn(move || {
+                for seq in 1..=MESSAGES {
+                    assert_eq!(party.event("control")["seq"], seq);
+                    receipts.send(json!({"done": seq})).unwrap();
+                }
+                // The input must stay open until the other party has had its messages too.
+                receipts
+            })
+        });
+        drop(apps.map(|app| app.join().unwrap()));
+    });
+}
+
 #[test]
 fn the_example_stores_each_message_once_though_its_connect_is_killed() {
     let (_turn, lab) = (take_turn(), Lab::start(&[]));

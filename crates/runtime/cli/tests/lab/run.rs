@@ -143,7 +143,7 @@ pub fn await_time_zero(lab: &Running) {
     eventually("time 0", || threads().map(|thread| thread.path().join("comm")).any(is_loadgen).then_some(()));
 }
 
-/// All six relays get one core, and share it with four busy loops. A storm would show as links given up,
+/// All six relays and the mailbox's process get one core, and share it with four busy loops. A storm would show as links given up,
 /// calls moved, and traffic multiplied by detours and replays.
 #[test]
 fn relays_that_are_short_of_processor_time_do_not_turn_on_each_other() {
@@ -161,7 +161,7 @@ fn relays_that_are_short_of_processor_time_do_not_turn_on_each_other() {
     };
     assert_eq!(
         pids_in(dir.path()).filter(|pid| on_core("-apc").arg(pid).status().unwrap().success()).count(),
-        6
+        7
     );
     let _loops =
         [(); 4].map(|()| Running(on_core("-c").args(["sh", "-c", "while :; do :; done"]).spawn().unwrap()));
