@@ -1,6 +1,6 @@
 # Two apps with `--receipts` can stop each other for good
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -11,6 +11,6 @@ A cell only makes the window larger: in one run with 400 such messages each, 273
 **Cause.** `obey_input` in `cli/src/connect.rs` reads its input in order, and waits in a `send` that finds no room. With one file, room needs the other app's receipt, which waits behind that app's own `send`.
 [Pages have the same circle](../pages/bug-two-pages-that-answer-stop-each-other.md).
 
-**Untried fix.** Go on reading while a `send` waits, and act on `done` at once. Past a bound on waiting messages, refuse with an error. An app avoids it by keeping under 128 KiB and 1,024 messages unacknowledged.
+**Fix.** While a `send` waits, `connect` reads up to 16 MB ahead, and takes the receipts in that. Other lines keep their order. Two apps that each write more than that before their first receipt still stop each other.
 
-**Tests.** Expected to fail: `endings/receipts_wait.py` among [the findings' cases](../../../tests/outside/findings/README.md).
+**Tests.** `two_apps_that_give_receipts_…` (lab), and `endings/receipts_wait.py` among [the findings' cases](../../../tests/outside/findings/README.md).

@@ -1,6 +1,6 @@
 # Publishing old contents drops a renewed number, and its mail
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -10,6 +10,6 @@ The cell was in doubt again, and was renewed again. The receiver got no message 
 **Cause.** `publish` refuses to drop a cell that is not retiring, but it compares only first numbers (`publish/proposal.rs`). The renewed number is forgotten, so its tokens reach no mailbox.
 The next renewal takes `former` from the fleet's directory, which no longer has that number.
 
-**Untried fix.** Keep the fleet's renewals when the file lacks them, as is done for denials.
+**Fix.** `publish` refuses a file that lacks a listed cell's latest number, and says what to copy. `--serial` overrules that, as it does the other checks.
 
-**Tests.** Expected to fail: `restores/renewal_undone.py` among [the findings' cases](../../../tests/outside/findings/README.md).
+**Tests.** `restores/renewal_undone.py` among [the findings' cases](../../../tests/outside/findings/README.md).

@@ -569,7 +569,7 @@ fn only_adds(old: &Edition, next: &Edition) -> bool {
         && before.relays().all(|id| key(old, id) == key(next, id))
 }
 
-/// Refuses to drop a cell that backends are still giving calls to, or to put what may be another store in its place.
+/// Refuses to drop a cell that backends are still giving calls to, or its renewed number, or to put what may be another store in its place.
 fn keeps_cells(old: &wire::Directory, next: &wire::Directory) -> Result<(), Problem> {
     let is_replaced = |(id, cell): &(&wire::CellId, &wire::Cell)| {
         next.cells.get(id).is_some_and(|new| !new.proxies.iter().any(|proxy| cell.proxies.contains(proxy)))
@@ -579,6 +579,16 @@ fn keeps_cells(old: &wire::Directory, next: &wire::Directory) -> Result<(), Prob
         return Err(Problem::new(
             what,
             "replace its proxies one at a time, or give a new store another number",
+        ));
+    }
+    let mut still_listed = old.renewals.iter().filter(|(cell, _)| next.cells.contains_key(cell));
+    if let Some((_, lost)) = still_listed.find(|(cell, it)| next.cell_named(it.number).0 != **cell) {
+        return Err(Problem::new(
+            format!(
+                "the file lacks the renewed number {}, whose messages would be out of reach",
+                lost.number.0
+            ),
+            "copy that cell's `id`, `former` and `epoch` from the fleet's directory",
         ));
     }
     match old.cells.keys().find(|id| !next.cells.contains_key(id) && !old.retiring.contains(id)) {
