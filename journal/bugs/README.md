@@ -7,17 +7,17 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Admission](admission/README.md) | 2 | 9 | 1 | 30 |
 | [Call control](call-control/README.md) | 4 | 5 | 3 | 77 |
 | [Congestion](congestion/README.md) | 6 | 7 | 0 | 9 |
-| [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 23 |
+| [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
 | [Directory](directory/README.md) | 3 | 2 | 0 | 87 |
 | [Failover](failover/README.md) | 4 | 8 | 0 | 21 |
-| [Mailbox](mailbox/README.md) | 1 | 1 | 2 | 86 |
+| [Mailbox](mailbox/README.md) | 2 | 1 | 2 | 87 |
 | [Packet age](packet-age/README.md) | 1 | 6 | 4 | 17 |
 | [Pages](pages/README.md) | 2 | 5 | 0 | 69 |
-| [Records](records/README.md) | 0 | 2 | 0 | 26 |
+| [Records](records/README.md) | 2 | 2 | 0 | 26 |
 | [Security](security/README.md) | 0 | 6 | 3 | 22 |
-| [Tests](tests/README.md) | 3 | 1 | 1 | 17 |
+| [Tests](tests/README.md) | 4 | 1 | 1 | 17 |
 | [TURN](turn/README.md) | 2 | 2 | 0 | 21 |
-| [WebRTC](webrtc/README.md) | 3 | 12 | 3 | 23 |
+| [WebRTC](webrtc/README.md) | 5 | 12 | 3 | 23 |
 
 ## Open
 
@@ -40,17 +40,23 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A home that is paused again and again stalls new calls at its fallback site](failover/bug-a-flapping-home-stalls-new-calls.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](failover/bug-a-lone-lossy-relay-behind-thin-links.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
+- [A restore in the middle of an upgrade goes untold](mailbox/bug-a-restore-amid-an-upgrade-goes-untold.md)
 - [One slow disk stops the mail of a cell whose other two stores are healthy](mailbox/bug-one-slow-disk-stops-a-cell.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](pages/bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [Two pages whose listeners answer can stop each other's messages](pages/bug-two-pages-that-answer-stop-each-other.md)
+- [A denied TURN user is recorded as having hung up](records/bug-a-denied-turn-user-is-recorded-as-hung-up.md)
+- [A WebRTC redial is recorded as a failure](records/bug-a-webrtc-redial-is-recorded-as-a-failure.md)
 - [What the check from outside still breaks, beyond the other known issues](tests/bug-what-the-outside-check-still-breaks.md)
+- [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [Short pauses silence a TURN client without ICE](turn/bug-short-pauses-silence-a-turn-client.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](webrtc/bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
+- [Two libraries are refused as `incompatible` after browsers have left their call](webrtc/bug-libraries-are-refused-after-browsers.md)
+- [Resets silence a browser on TCP whose downlink loses many segments](webrtc/bug-resets-silence-a-lossy-tcp-client.md)
 - [Two rarer ways in which a stock client is without media for a second](webrtc/bug-webrtc-gaps-that-are-left.md)
 
 <!-- Written by scripts/journal_index.py. -->

@@ -21,6 +21,7 @@
 - [As a container's first process, `connect --state` ignored SIGTERM](bug-connect-ignored-sigterm-as-process-1.md)
 - [`connect` hung up if its input was non-blocking, and exited if its output was](bug-non-blocking-input-hung-up.md)
 - [`connect` is slow and busy when it prints to TCP](bug-output-to-tcp-is-slow.md)
+- [Two apps with `--receipts` can stop each other for good](bug-receipts-wait-behind-each-others-sends.md)
 - [When runs shared their output, `resumed` was lost in a cut line, or held up media](bug-resumed-was-lost-in-a-cut-line.md)
 - [Runs of `connect` overwrote each other's messages in a file](bug-runs-overwrote-each-other-in-a-file.md)
 - [`connect` counted packets that it dropped, printed after `ended`, and took port 0](bug-three-small-untruths-of-connect.md)

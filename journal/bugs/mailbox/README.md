@@ -2,6 +2,7 @@
 
 ## Open
 
+- [A restore in the middle of an upgrade goes untold](bug-a-restore-amid-an-upgrade-goes-untold.md)
 - [One slow disk stops the mail of a cell whose other two stores are healthy](bug-one-slow-disk-stops-a-cell.md)
 
 ## Partly mended
@@ -80,6 +81,7 @@
 - [A cell went on answering `DiskFull` after its mail had expired](bug-an-emptied-cell-stayed-full.md)
 - [A proxy with an empty certificate authority passed `--check`, and started](bug-an-empty-authority-passed-the-check.md)
 - [An etcd that could not start for a while kept its cell down for good](bug-an-etcd-that-could-not-start-filled-the-room-aside.md)
+- [Publishing old contents drops a renewed number, and its mail](bug-an-undo-drops-a-renewed-number.md)
 - [An upgrade from `84367a9` invented a loss](bug-an-upgrade-invented-a-loss.md)
 - [Adding or removing a site, a cell or a proxy stranded mail](bug-changing-the-fleet-stranded-mail.md)
 - [The default limits counted as not set](bug-default-limits-counted-as-unset.md)

@@ -1,5 +1,10 @@
 # Bugs: Records
 
+## Open
+
+- [A denied TURN user is recorded as having hung up](bug-a-denied-turn-user-is-recorded-as-hung-up.md)
+- [A WebRTC redial is recorded as a failure](bug-a-webrtc-redial-is-recorded-as-a-failure.md)
+
 ## Partly mended
 
 - [A party's restart wiped a cut from its call's record](bug-a-restart-wiped-a-cut-from-the-record.md)

@@ -4,6 +4,8 @@
 
 - [A bridge that passes on another call's stream is silenced until its next check](bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
+- [Two libraries are refused as `incompatible` after browsers have left their call](bug-libraries-are-refused-after-browsers.md)
+- [Resets silence a browser on TCP whose downlink loses many segments](bug-resets-silence-a-lossy-tcp-client.md)
 - [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
 
 ## Partly mended
