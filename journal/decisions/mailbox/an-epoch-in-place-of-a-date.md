@@ -45,7 +45,22 @@ If the directory itself goes back to before a renewal, tokens with the forgotten
   Before, that cost nothing for ten minutes, and then only earlier calls. In return, a cut of the stores alone now costs nothing however long it lasts, and neither does copying their files.
 - After a true loss, new calls used to recover by themselves. They no longer do, so a lab whose `store-crash` empties all disks stays in doubt.
 - A cold start restarts etcd once more, to keep proxies out until the check is open. From the start of three killed stores to the next acknowledgement took 1.2 to 2.0 s before, and takes 2.5 to 4.9 s (six times each, side by side on three busy cores; the new program was not a release build).
-- A cold start in the middle of an upgrade from `61ee3f41` ends in doubt, since the old proxies don't vote.
+- A check in the middle of an upgrade from `61ee3f41` counts as a loss, even after a short cut. The old proxies tell it to earlier calls, and the cell is in doubt once a new proxy has failed the check.
+
+## Proxies that don't vote
+
+We first wrote that such a cold start "ends in doubt, since the old proxies don't vote". That was wrong: only a new proxy can fail a check, and the old ones ignored it and served. [A restore went untold](../../bugs/mailbox/bug-a-restore-amid-an-upgrade-goes-untold.md).
+
+| option | why not, or why |
+|---|---|
+| the gates record a loss if a check stays open | old proxies end calls `settled` until then |
+| hide the date until the check closes | with only old proxies it never closes, so no mail flows and nobody is told |
+| both | a timer in the gates, which also fails the check when new proxies are only cut off for a while |
+| **write the date so that an old proxy records the loss itself** | no window and no timer, and it survives a rollback |
+
+Before it opens a check, a gate writes the date as three numbers: the date of a loss now, the largest number, and the date as it was.
+A proxy of `61ee3f41` takes the first two for stores' clocks that differ. It answers nobody until it has put its own time in their place, or the first number if that is later. New proxies read the last number, and write it back alone when the check passes.
+An old proxy whose clock is ahead dates the loss ahead, and calls are then told of it until that time or a renewal.
 
 ## What is left
 

@@ -110,10 +110,38 @@ impl History {
     /// What records a loss, in a cell that is known to have reached an `earlier` epoch too.
     fn changes_for_loss(self, earlier: Epoch) -> impl Iterator<Item = Operation> {
         let epoch = Epoch::draw(self.epoch.losses().max(earlier.losses()).saturating_add(1));
-        // A proxy of `61ee3f41` goes by the date alone. A disk's label needs it to change with each loss.
-        let date = date_of_loss(unix_time()).max(self.date + 1);
         let close_check = Operation::Delete(Delete { key: keys::CHECK.into() });
-        [epoch.put()].into_iter().chain(put_date(date)).chain([close_check])
+        [epoch.put()].into_iter().chain(put_date(self.date_after_loss())).chain([close_check])
+    }
+
+    /// A proxy of `61ee3f41` goes by the date alone. A disk's label needs it to change with each loss.
+    fn date_after_loss(self) -> u64 {
+        date_of_loss(unix_time()).max(self.date + 1)
+    }
+
+    /// What makes the date read as a loss to a proxy of `61ee3f41`, which ignores a check, and to no later one.
+    ///
+    /// Such a proxy answers nobody until it has replaced the first two numbers by its own time, kept between them.
+    /// Later ones read the last number. The copy is left alone, since that proxy may act before it could be written.
+    pub(super) async fn question_date(self, client: &Client) -> Result<Txn, Status> {
+        let value = format!("{} {} {}", self.date_after_loss(), u64::MAX, self.date).into();
+        self.if_date_stands(client, [Operation::Put(Put { key: keys::DATE.into(), value })]).await
+    }
+
+    /// What undoes that, unless such a proxy has recorded its loss.
+    pub(super) async fn confirm_date(self, client: &Client) -> Result<Txn, Status> {
+        self.if_date_stands(client, put_date(self.date)).await
+    }
+
+    async fn if_date_stands(
+        self,
+        client: &Client,
+        changes: impl IntoIterator<Item = Operation>,
+    ) -> Result<Txn, Status> {
+        let entry = client.range(Range::of(keys::DATE)).await?.found.pop();
+        let stands = entry.filter(|it| parse_date(it) == Some(self.date));
+        let value = stands.ok_or(Status::aborted("the cell's date has changed"))?.value;
+        Ok(Txn::new(Some(Compare::holds(keys::DATE.into(), value)), changes).or_else([super::level()]))
     }
 
     /// Has a proxy begin a new epoch, if the `condition` holds and nobody else has done so.
@@ -132,7 +160,7 @@ impl History {
     }
 }
 
-/// `61ee3f41` wrote two dates while its stores' clocks differed. The later is the safe one.
+/// The last number counts. `61ee3f41` wrote two while its stores' clocks differed, and an open check has three.
 fn parse_date(entry: &KeyValue) -> Option<u64> {
     std::str::from_utf8(&entry.value).ok()?.rsplit(' ').next()?.parse().ok()
 }

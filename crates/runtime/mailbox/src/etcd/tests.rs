@@ -122,6 +122,42 @@ async fn the_cell_keeps_the_start_of_the_latest_call_under_a_memory_whatever_the
     }
 }
 
+#[tokio::test]
+async fn an_open_check_is_a_loss_to_a_released_proxy_and_one_that_has_passed_is_none() {
+    let dir = tempfile::tempdir().unwrap();
+    let stores = store::Config::local(dir.path());
+    let client = Client::new(&endpoints(&[stores[0].nodes[0].client.clone()], None).unwrap()[0]);
+    let _stores: JoinSet<_> = stores.into_iter().map(store::serve).collect();
+    let recorded = async || match history::read(&client).await {
+        Ok(Recorded::History(history)) => Some(history),
+        _ => None,
+    };
+    let stored_date = async || -> Vec<u64> {
+        let entry = insist(async || client.range(Range::of(keys::DATE)).await.ok()?.found.pop()).await;
+        str::from_utf8(&entry.value).unwrap().split(' ').map(|it| it.parse().unwrap()).collect()
+    };
+    let open = async || insist(async || check::open(&client).await.ok()).await;
+    let pass = async || {
+        let voter = || check::Voter { name: 1, says_yes: true, proxies: 1, waited: Duration::ZERO };
+        insist(async || check::vote(&client, recorded().await?, voter()).await.ok()).await;
+        insist(recorded).await
+    };
+    let (founded, last_call) = (insist(recorded).await, unix_time() + SKEW_S);
+
+    // A proxy of `61ee3f41` takes its own time, but no earlier than the first number and no later than the second.
+    open().await;
+    let date = stored_date().await;
+    assert!(matches!(date[..], [earliest, u64::MAX, _] if earliest > last_call), "{date:?}");
+    assert_eq!(insist(recorded).await.date, founded.date);
+    assert_eq!((pass().await, stored_date().await), (founded, vec![founded.date]));
+
+    // A loss that it has recorded stays.
+    open().await;
+    let decided = Operation::Put(Put { key: keys::DATE.into(), value: date[0].to_string().into() });
+    insist(async || client.transact(Txn::new(None, [decided.clone()])).await.ok()).await;
+    assert_eq!(pass().await, History { date: date[0], ..founded });
+}
+
 /// The request that never succeeds is a fetch of a ledger that no node can read.
 #[tokio::test]
 async fn a_request_that_fails_again_and_again_holds_up_no_other() {
