@@ -1,6 +1,6 @@
 # A restore in the middle of an upgrade goes untold
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,8 +8,9 @@ Status: open
 The receiver got no message and no error, and ended `settled`. With stores of `61ee3f41` it is told, if the snapshot is older than `longest_outage_s`. With upgraded relays it is told too.
 
 **Cause.** The gates no longer judge a disk by its age. They open a check (`store/gate/hosting.rs`), which only a proxy can fail (`etcd/check.rs`).
-A proxy of `61ee3f41` does not know of checks, and goes on answering. So a cold start in the middle of an upgrade [ends in doubt](../../decisions/mailbox/an-epoch-in-place-of-a-date.md#the-price) only once a proxy is upgraded.
+A proxy of `61ee3f41` does not know of checks, and goes on answering.
 
-**Untried fix.** Have the gates record a loss if a check is not closed in time. Earlier proxies must be kept out until then, or they end calls `settled` meanwhile.
+**Fix.** A gate that opens a check also writes the date so that such a proxy [records the loss itself](../../decisions/mailbox/an-epoch-in-place-of-a-date.md#proxies-that-dont-vote), before it answers anybody.
+The case also held with only one store upgraded, and with two (once each).
 
-**Tests.** Expected to fail: `restores/half_upgraded.py` among [the findings' cases](../../../tests/outside/findings/README.md).
+**Tests.** `an_open_check_is_a_loss_to_a_released_proxy_and_one_that_has_passed_is_none`, and `restores/half_upgraded.py` among [the findings' cases](../../../tests/outside/findings/README.md).
