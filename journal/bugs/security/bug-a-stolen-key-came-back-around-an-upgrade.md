@@ -19,4 +19,4 @@ Without `hosts.applied`, any line with no relay is refused until a run without i
 **Tests.** In `cli/tests/fleet`: `a_removed_host_does_not_join_with_its_key_though_the_record_is_gone`, `a_line_whose_past_is_not_known_brings_no_relay_back` and `a_key_that_an_earlier_version_removed_is_learnt_from_its_folder`. Among [the findings' cases](../../../tests/outside/findings/README.md): `fleet/amendments.py old-tool`.
 Expected to fail: `known_issue_a_removed_host_that_has_kept_only_its_key_joins_once_the_record_is_gone`.
 
-**Since `61ee3f41`.** No command that drops the record may be used any more, so its cases and the test that was expected to fail were deleted. What is left is a key that `857a11e` or earlier removed, and that no folder shows.
+**Since `61ee3f41`.** No command that drops the record may be used any more, so its cases were deleted. What is left is a key that `857a11e` or earlier removed, and that no folder shows.
