@@ -1,6 +1,6 @@
 # A relay admitted a call between two spells of overload
 
-Status: mended
+Status: partly mended
 
 **How it showed.** In the story `starved` of the check from outside, a relay said that it was full, admitted a call 2.7 s later, and dropped video a second after that.
 
@@ -11,4 +11,9 @@ If so, it stays full until 2 s after that (`relay/load/mod.rs`).
 
 **What it cost.** If its callers have slowed down for another reason, a relay that was short of time refuses calls for up to 7 s more. Calls that it only passes on are not looked at, since they may have left.
 
-**Since then** an overloaded lane tells its senders so, and they no longer take it for a congested link. So the rule and its test were [deleted](../../decisions/admission/admitting-against-the-burst.md).
+**Since then** an overloaded lane tells its senders so, and they no longer take it for a congested link. So the rule was [deleted](../../decisions/admission/admitting-against-the-burst.md).
+
+**What is left.** Nothing now covers callers that slow down by themselves, as a browser may when its packets come late. A relay that has shed video refuses calls for 3 s afterwards.
+One that was fully busy and 60 ms behind, and so shed nothing, admits a call 2 s into such a lull. That was seen only in a story with given readings, and not on real processes.
+
+**Tests,** in `relay/tests/stories/cpu_load.rs`: `a_relay_that_has_shed_video_admits_no_call_in_the_lull_that_follows` and `known_issue_a_relay_that_has_shed_nothing_admits_a_call_in_a_lull`.

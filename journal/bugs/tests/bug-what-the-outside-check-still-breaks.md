@@ -19,7 +19,7 @@ The stories are not part of `scripts/test`, and **only those that name one have 
 | P60: the same | A burst from a party with a state file is not delivered either until the store returns | It is the price of [recording each receipt of a burst](../call-control/bug-repeats-around-a-hang-up.md), without which messages came again. Test: `known_issue_a_burst_…` in the caller's stories | `stores_out_of_reach` |
 | P61: a healthy call costs the store no write | Each party writes its record as it joins and as it leaves. Every run | It is the price of [acknowledging nothing after a hang-up](../call-control/bug-acknowledged-after-a-hang-up.md), which was the worse bug. Only the mailbox can tell a later incarnation of a takeover or a goodbye. Test: `known_issue_a_healthy_call_writes_…` in the caller's stories | `details` |
 | P49: only the excess leaves a congested link | Where 32 calls of 40 fit, 27 stayed, at `84367a9`, `9ddcb85` and `d2e2235`. The story asks for 28, and passed at `d330fef` and in three earlier runs. In the quiet runs 26, 31, 31 and 26 stayed, and at `6e28a7f` 28 and 27. It passed at `2ff90d6` | [Calls are shed in bands, and with slack](../congestion/bug-more-than-the-excess-leaves.md). `known_issue_only_the_excess_leaves_a_congested_link` shows it | `way_round` |
-| P11, P50: a starved relay refuses new calls | At `6e28a7f` on seed 251854, a relay said that it was full, admitted a call 2.7 s later, and was full again and dropped video a second after that. The story held in three more runs on that seed, and in the six other whole runs from `a55d299` on | The first spell was taken for a congested link, so the relay's own hold-down of 2 s never began. Its senders were at the minimum rate for 1.2 s, and it judges its load by the least of its recent samples. That is from the logs and the code. It is [mended](../admission/bug-admitted-between-two-overloads.md) | `starved` |
+| P11, P50: a starved relay refuses new calls | At `6e28a7f` on seed 251854, a relay said that it was full, admitted a call 2.7 s later, and was full again and dropped video a second after that. The story held in three more runs on that seed, and in the six other whole runs from `a55d299` on | The first spell was taken for a congested link, so the relay's own hold-down of 2 s never began. Its senders were at the minimum rate for 1.2 s, and it judges its load by the least of its recent samples. That is from the logs and the code. It is [partly mended](../admission/bug-admitted-between-two-overloads.md) | `starved` |
 | P1, P15: a path of 370 ms carries media | At `2ff90d6` it carried 64%, and was a trickle for 2.4 s. At `6e28a7f` it once carried 91%. Three more runs on each seed gave 99% or more | The story's 370 ms is the quickest packet's, and most take 3 ms more. Both last miles count for 20 ms, and `connect` [drops at 396 ms](../packet-age/bug-silent-on-a-path-just-in-time.md), so 3 ms are left. On a busy machine twelve calls got 40% to 86% at 370 ms, under 8% at 373 and nothing at 375. `quality` hid most of that loss, which the new story `told_of_lateness` looks for | `only_just` |
 | P3, P15: no packet after 400 ms | At `2ff90d6`, one packet came through a lying relay after 1.5 s | The liar sends each packet four times, which is over its rate, and about 30% never come. So a late copy can be the first. This was #580 of about 600, so it seems that the lying had ended and [no later one overtook it](../security/bug-a-stolen-relay-hides-a-packets-age.md). At `6d78640` one in mid-stream took 429 ms; the packet that overtakes may itself have 100 ms hidden | `hostile_party` |
 | P1, P6, P103: media within 1 s | Gaps of 1 to 5 s, in both runs of the first story and one of the second | Overload: the checker's six cores were about 95% busy, and it stalled for 0.3 to 1.5 s in each gap. Each story held when run alone on the same seed, the first at `d2e2235`, and in every quiet run | `one_at_a_time`, `full_relays` |

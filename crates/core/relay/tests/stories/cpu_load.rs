@@ -90,6 +90,50 @@ fn a_busy_relay_reports_its_load_across_the_links_that_are_in_use_and_not_to_the
     assert_eq!(world.lost(call), 0);
 }
 
+/// A relay is fully busy for 2 s, and falls so far `behind`. Its callers then stay, but send no video for `lull`.
+/// Returns whether it admits a call after that.
+fn admits_after_a_lull(behind: Span, lull: Span) -> bool {
+    let (mut world, edge) = (World::new(attack::directory(&[1, 1], 100.0)), relay(0, 0));
+    let calls = [(); 3].map(|_| world.call(VideoRate::USUAL, [0, 1]));
+    let read = |world: &mut World, busy, span: Span| {
+        for _ in 0..span.0 / BUSY_EVERY.0 {
+            world.relay(edge).note_busy(busy);
+            world.run(BUSY_EVERY);
+        }
+    };
+    read(&mut world, 1.0, ms(2_000));
+    // The world's datagrams never wait, so the relay is driven by hand meanwhile.
+    world.pause(address(edge));
+    for wait in (60..140).map(|it| ms(it).min(behind)) {
+        let (now, lane) = (world.now, world.relay(edge));
+        lane.handle_waited(now, now - wait, address(relay(0, 99)), &mut []);
+        lane.note_backlog(now);
+        lane.advance(now, &mut wire::Outbox::default());
+        world.run(ms(1));
+    }
+    world.wake(address(edge));
+    assert!(world.status(edge).lane_loads[0].overloaded);
+
+    calls.as_flattened().iter().for_each(|&party| world.phone(party).has_video = false);
+    read(&mut world, 0.3, lull);
+    let [a, _] = world.mint(VideoRate::NONE, [0, 1]).map(|it| world.join(&it, VideoRate::NONE));
+    read(&mut world, 0.3, ms(500));
+    world.phone(a).placement.is_some()
+}
+
+#[test]
+fn a_relay_that_has_shed_video_admits_no_call_in_the_lull_that_follows() {
+    assert!(!admits_after_a_lull(ms(140), ms(2_000)), "its calls had only slowed down");
+    assert!(admits_after_a_lull(ms(140), ms(9_000)), "no lull lasts so long");
+}
+
+/// It is not far enough behind to shed video, and its callers slow down by themselves.
+#[test]
+#[should_panic(expected = "its calls had only slowed down")]
+fn known_issue_a_relay_that_has_shed_nothing_admits_a_call_in_a_lull() {
+    assert!(!admits_after_a_lull(ms(60), ms(2_000)), "its calls had only slowed down");
+}
+
 #[test]
 fn a_party_that_joined_a_full_relay_is_admitted_if_the_other_joins_when_it_has_time_again() {
     let mut world = World::new(attack::directory(&[1, 1], 100.0));
