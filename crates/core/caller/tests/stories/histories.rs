@@ -844,6 +844,13 @@ fn nor_is_it_if_tokens_expire_and_parties_are_denied_at_any_moment() {
     play_each("0..1000", 3, play_with_expiries);
 }
 
+/// Its own goodbye is not in its record, and the other party's follows messages that never come.
+#[test]
+#[should_panic(expected = "can't settle though all is well")]
+fn known_issue_a_party_with_an_expired_token_whose_goodbye_was_not_recorded_can_not_settle() {
+    play_with_expiries(6_018_010, false);
+}
+
 /// The receipt is from a receiver that was replaced, and has yet to learn of it.
 #[test]
 fn a_replaced_receiver_acknowledges_no_message_after_its_party_has_ended_settled() {
