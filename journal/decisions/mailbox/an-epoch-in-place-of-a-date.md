@@ -46,6 +46,7 @@ If the directory itself goes back to before a renewal, tokens with the forgotten
 - After a true loss, new calls used to recover by themselves. They no longer do, so a lab whose `store-crash` empties all disks stays in doubt.
 - A cold start restarts etcd once more, to keep proxies out until the check is open. From the start of three killed stores to the next acknowledgement took 1.2 to 2.0 s before, and takes 2.5 to 4.9 s (six times each, side by side on three busy cores; the new program was not a release build).
 - A check in the middle of an upgrade from `61ee3f41` counts as a loss, even after a short cut. The old proxies tell it to earlier calls, and the cell is in doubt once a new proxy has failed the check.
+- A cell that stores of both versions found together begins in doubt, since those of `61ee3f41` don't report the file `new`.
 
 ## Proxies that don't vote
 
