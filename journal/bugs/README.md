@@ -4,13 +4,13 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 2 | 9 | 1 | 30 |
-| [Call control](call-control/README.md) | 4 | 5 | 3 | 77 |
+| [Admission](admission/README.md) | 2 | 10 | 1 | 29 |
+| [Call control](call-control/README.md) | 5 | 5 | 3 | 79 |
 | [Congestion](congestion/README.md) | 6 | 7 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
 | [Directory](directory/README.md) | 3 | 2 | 0 | 87 |
 | [Failover](failover/README.md) | 4 | 8 | 0 | 21 |
-| [Mailbox](mailbox/README.md) | 2 | 1 | 2 | 87 |
+| [Mailbox](mailbox/README.md) | 1 | 1 | 2 | 88 |
 | [Packet age](packet-age/README.md) | 1 | 6 | 4 | 17 |
 | [Pages](pages/README.md) | 2 | 5 | 0 | 69 |
 | [Records](records/README.md) | 2 | 2 | 0 | 26 |
@@ -26,6 +26,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](call-control/bug-a-superseded-process-deafens-its-successor.md)
+- [A party with an expired token can't settle if its hang-up was not recorded](call-control/bug-an-expired-party-can-not-settle.md)
 - [After a loss of disks, two incarnations can't be put in order](call-control/bug-what-a-loss-of-disks-leaves-in-doubt.md)
 - [Video stops when a last mile narrows behind a deep queue](congestion/bug-a-last-mile-narrows.md)
 - [Callers away from home keep a narrow link's queue full](congestion/bug-away-behind-a-narrow-link.md)
@@ -40,7 +41,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A home that is paused again and again stalls new calls at its fallback site](failover/bug-a-flapping-home-stalls-new-calls.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](failover/bug-a-lone-lossy-relay-behind-thin-links.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
-- [A restore in the middle of an upgrade goes untold](mailbox/bug-a-restore-amid-an-upgrade-goes-untold.md)
 - [One slow disk stops the mail of a cell whose other two stores are healthy](mailbox/bug-one-slow-disk-stops-a-cell.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](pages/bug-pages-without-their-issuer-die-with-the-fleet.md)

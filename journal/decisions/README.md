@@ -123,6 +123,7 @@
 - [Measuring at peak load](testing/measuring-at-peak-load.md)
 - [Records that are cheap to write and hard to fool](testing/records-and-the-checker.md)
 - [Simulating on many cores, with the same result on any number](testing/simulating-on-many-cores.md)
+- [Tests side by side](testing/tests-side-by-side.md)
 - [What modelled calls pay](testing/what-modelled-calls-pay.md)
 
 <!-- Written by scripts/journal_index.py. -->

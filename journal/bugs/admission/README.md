@@ -11,6 +11,7 @@
 - [A relay that was losing packets admitted calls](bug-a-lossy-relay-admitted-calls.md)
 - [A WebRTC party that came back to its call was admitted to a full link](bug-a-returning-party-had-no-grant.md)
 - [A leader that can send only probes stops new calls wherever its site's votes are needed](bug-a-starved-leader-stops-new-calls.md)
+- [A relay admitted a call between two spells of overload](bug-admitted-between-two-overloads.md)
 - [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
 - [Callers from another site kept a ledger overbooked after the fault](bug-guests-overbook-a-site.md)
 - [Relays had no processor time for a dead sibling's calls](bug-no-time-for-a-dead-siblings-calls.md)
@@ -35,7 +36,6 @@
 - [A slow stand-in and the returned leader both lead, and overbook a link](bug-a-slow-stand-in-overbooked-a-link.md)
 - [A stale ticket started a call that its token could not](bug-a-stale-ticket-started-a-call.md)
 - [A caller that missed its admission was sent away by a drain](bug-admitted-and-sent-away.md)
-- [A relay admitted a call between two spells of overload](bug-admitted-between-two-overloads.md)
 - [Calls were admitted, and then every packet was dropped as late](bug-admitted-into-silence.md)
 - [A call is admitted though its way back is known to be too slow](bug-admitted-though-the-way-back-is-too-slow.md)
 - [An increase is refused because the other direction is full](bug-an-increase-is-refused-for-the-other-direction.md)

@@ -5,6 +5,7 @@
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](bug-a-superseded-process-deafens-its-successor.md)
+- [A party with an expired token can't settle if its hang-up was not recorded](bug-an-expired-party-can-not-settle.md)
 - [After a loss of disks, two incarnations can't be put in order](bug-what-a-loss-of-disks-leaves-in-doubt.md)
 
 ## Partly mended
@@ -41,11 +42,13 @@
 - [A device that was left behind hung up the call](bug-a-lost-device-hung-up-the-call.md)
 - [A message inside a torn record could pass for the state](bug-a-message-passed-for-a-record.md)
 - [A party that has been started 1,024 times in a call is never heard again](bug-a-party-is-not-heard-after-1024-starts.md)
+- [A party that had left wrote that it was still reading](bug-a-party-that-had-left-said-it-was-reading.md)
 - [Without a mailbox, a party that woke after three replacements was not heard](bug-a-party-that-wakes-is-not-heard.md)
 - [A receiver paused for 3 s in the middle of a backlog](bug-a-pause-in-a-backlog.md)
 - [A receipt was given before the app had the message](bug-a-receipt-before-the-app-had-the-message.md)
 - [Messages came again because a receipt named only the last writer](bug-a-receipt-named-only-the-last-writer.md)
 - [A receiver that found no record took itself for the first](bug-a-receiver-that-found-no-record-took-itself-for-the-first.md)
+- [A receiver whose record was lost went on taking messages](bug-a-receiver-whose-record-was-lost-took-messages.md)
 - [A receiver that could not write its record was handed every message at once](bug-a-receiver-without-a-record-took-no-turns.md)
 - [A receiver without its latest state stuck, or started again](bug-a-receiver-without-state-stuck-or-started-again.md)
 - [A record that named the middle of a stream kept its reader fetching](bug-a-record-named-the-middle-of-a-stream.md)
