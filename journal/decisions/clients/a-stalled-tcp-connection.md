@@ -1,4 +1,4 @@
-# A stalled TCP connection: stop writing, and reset it only for libwebrtc
+# A stalled TCP connection: stop writing, and do not reset it
 
 **The problem.** A stock client on TCP was handed seconds of old media after one stall of its last mile, in either direction.
 A frame's expiry was checked only as it was written, and the kernel's queue was limited in bytes: 32 KiB for TURN, which is over 7 s of audio.
@@ -17,7 +17,7 @@ The socket notes when each frame of media was written. If the oldest that the cl
 
 These are the late packets in three stalls of 3 s, in a call of audio on real processes (`stock/tcp_stall.py`). Each is one run, on a busy machine.
 
-| client, and what is dropped | before | no writes in a stall | with the reset too |
+| client, and what is dropped | before | no writes in a stall | with a reset too, since deleted |
 |---|---|---|---|
 | TURN, the way down | 483 | 10 | the same |
 | TURN over TLS, the way down | 489 | 9 | the same |
@@ -40,14 +40,14 @@ This is the longest gap in Chromium's audio, for both parties of two calls each,
 
 With the relay's own reset, the gaps were 1.0 to 1.1 s and 4.3 to 4.5 s. After a stall of 7 s they were 14.4 to 15.0 s, against 9.5 to 13.7 s at `61ee3f41`.
 
-So a reset costs up to about a second after a short stall, and ends three late packets. Time may be lost and a promise may not, so a connection whose first check is libwebrtc's is reset.
-That is done when a frame is 400 ms old, and not when it expires. On a long path it expires within one retransmission, so each lost segment would cost seconds.
+So a reset seemed to cost about a second, and it ended three late packets. At first we therefore reset libwebrtc's connection when a frame was 400 ms old.
+
+That was wrong, since we had measured only single stalls. Under steady loss the reset came again and again, and [silenced the call both ways](../../bugs/webrtc/bug-resets-silence-a-lossy-tcp-client.md).
+A longer threshold, or a limit of one reset a minute, would still lengthen the gap after a long stall. So we tried neither, and deleted the reset.
 
 ## What is left
 
-- A TURN client, and any ICE agent but libwebrtc's, gets the packets of a stall's first moments late. So may libwebrtc, after a stall of under 400 ms on a long path.
-- A page with `clients/js` drops late packets itself, and is reset all the same, since the socket can't tell.
-- If only its uplink is down, libwebrtc gets the reset at once and can't connect. We expect it to give up that candidate sooner than the usual 15 s, but did not measure that.
+Every stock client gets the packets of a stall's first moments late. A page with `clients/js` drops them itself.
 
 ## The late packet from the client
 

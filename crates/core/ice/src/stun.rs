@@ -32,11 +32,6 @@ pub fn call_of_check(datagram: &[u8]) -> Option<CallId> {
     Some(check.claims.leg.call)
 }
 
-/// Whether `datagram` is a check from libwebrtc, which opens a TCP connection again by itself when that is reset.
-pub fn is_check_of_libwebrtc(datagram: &[u8]) -> bool {
-    matches!(Incoming::parse(datagram), Some(Incoming::Check(check)) if check.follows_media())
-}
-
 /// What a party may send.
 pub enum Incoming<'a> {
     Check(Check<'a>),

@@ -1,22 +1,14 @@
 #!/usr/bin/env python3
 """A stock client on TCP, whose last mile stops three times for 3 s. Control: the client uses UDP.
-down, tls: what its TURN server sends it is dropped. up: what it sends is. ice-down: as down, for a WebRTC party that connects again when it is reset, as Chromium does.
+down, tls: what its TURN server sends it is dropped. up: what it sends is. ice-down: as down, for a WebRTC party.
 
-A packet that was written before a stall could be known can't be taken back. So a TURN client may get those late that were sent
+A packet that was written before a stall could be known can't be taken back. So the client may get those late that were sent
 in the first FIRST_S of a stall. No other packet may be late, in either direction, and the call must go on."""
 import subprocess
 
-from rig import CONTROL, Fleet, Ice, Stream, Turn, connected, loop, main, now, pair
+from rig import CONTROL, Fleet, Ice, Turn, connected, loop, main, now, pair
 
 FIRST_S, LATE_S = 0.25, 0.4
-
-
-def reconnect(party):
-    for candidate in [candidate for candidate, stream in party.streams.items() if not stream.is_open]:
-        def deliver(data, at, source=candidate):
-            party.handle(data[2:], source, at)
-
-        party.streams[candidate] = Stream(candidate, lambda data: 2 + int.from_bytes(data[:2]), deliver)
 
 
 def story(how):
@@ -25,7 +17,6 @@ def story(how):
         if how == "ice-down":
             one, two = fleet.call("london", "paris")
             client, peer = Ice(one, protocol), Ice(two)
-            loop.every(0.02, lambda: reconnect(client))
         else:
             client, peer = Turn(fleet, "london/0", protocol), Turn(fleet, "paris/0")
         connected(pair(client, peer))
@@ -41,7 +32,7 @@ def story(how):
         to_client, to_peer = ([at - age for at, age in it.ages if age > LATE_S] for it in (client, peer))
         depths = [min((sent - cut for cut in cuts), key=abs) for sent in to_client]
         heard = [it.heard(now() - 1) for it in (client, peer)]
-        is_broken = any(how == "ice-down" or depth > FIRST_S for depth in depths) or to_peer or min(heard) < 25
+        is_broken = any(depth > FIRST_S for depth in depths) or to_peer or min(heard) < 25
         return is_broken, (f"the client got {len(to_client)} late, sent up to {max(depths, default=0):.2f} s into a stall; "
                            f"its peer got {len(to_peer)}; heard in the last second: {heard}")
 

@@ -4,7 +4,6 @@
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -28,17 +27,11 @@ const TLS_MARGIN: Duration = Duration::from_millis(25);
 pub(crate) struct Expiry {
     at: Arc<Mutex<Option<Duration>>>,
     is_tls: bool,
-    may_reset: Arc<AtomicBool>,
 }
 
 impl Expiry {
     pub fn new(is_tls: bool) -> Self {
         Self { is_tls, ..Self::default() }
-    }
-
-    /// Says whether the client connects again by itself, so that a reset may discard the frames that have expired.
-    pub fn allow_reset(&self, may_reset: bool) {
-        self.may_reset.store(may_reset, Relaxed);
     }
 
     /// Writes a `frame` to this connection's `stream`, unless it expires `at` a time before that can be done.
@@ -185,8 +178,8 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        let Self { stream, unacknowledged, expiry, .. } = &mut *self;
-        unacknowledged.poll_flowing(cx, stream, expiry.may_reset.load(Relaxed))
+        let Self { stream, unacknowledged, .. } = &mut *self;
+        unacknowledged.poll_flowing(cx, stream).map(Ok)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
@@ -257,19 +250,5 @@ mod tests {
         let mut heard = String::new();
         client.read_to_string(&mut heard).await.unwrap();
         assert_eq!(heard, "first next");
-    }
-
-    #[tokio::test]
-    async fn a_reset_discards_that_one_too() {
-        let expiry = Expiry::new(false);
-        expiry.allow_reset(true);
-        let (mut client, mut socket) = stalled(&expiry).await;
-        expiry.write(&mut socket, b"next", None).await.unwrap_err();
-
-        drop(socket);
-        SockRef::from(&client).detach_filter().unwrap();
-        client.write_all(b"anyone there?").await.ok();
-        let outcome = client.read(&mut [0; 16]).await;
-        assert!(!matches!(outcome, Ok(1..)), "{outcome:?}");
     }
 }

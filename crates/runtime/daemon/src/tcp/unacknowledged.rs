@@ -1,17 +1,15 @@
 //! Detects that a TCP connection has stalled, from the age of the oldest media that its client has not acknowledged.
 //!
 //! What has been written can't be taken back, and TCP delivers it however late. So no more is written during a stall.
-//! Only a reset discards what was written before, and that would end a TURN client's allocation. So it is kept for clients
-//! that connect again by themselves (`journal/decisions/clients/a-stalled-tcp-connection.md`).
+//! A reset would discard what was written before, but it ends a TURN call, and silences a browser on a lossy link
+//! (`journal/decisions/clients/a-stalled-tcp-connection.md`).
 
 use std::collections::VecDeque;
-use std::io;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
@@ -41,25 +39,13 @@ impl Unacknowledged {
     }
 
     /// Ready when no acknowledgement of media is overdue.
-    ///
-    /// If it `may_reset`, a stall that outlasts any packet's lifetime is an error, and closing the stream then resets it.
-    /// That leaves time for one retransmission.
-    pub fn poll_flowing(
-        &mut self,
-        cx: &mut Context,
-        stream: &TcpStream,
-        may_reset: bool,
-    ) -> Poll<io::Result<()>> {
+    pub fn poll_flowing(&mut self, cx: &mut Context, stream: &TcpStream) -> Poll<()> {
         while let Some(stall) = self.stall(stream) {
-            if may_reset && stall >= Duration::from(wire::LIFETIME) {
-                SockRef::from(stream).set_linger(Some(Duration::ZERO))?;
-                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
-            }
             let interval = LONGEST_POLL.min(stall / POLLING);
             ready!(self.next_poll.get_or_insert_with(|| Box::pin(sleep(interval))).as_mut().poll(cx));
             self.next_poll = None;
         }
-        Poll::Ready(Ok(()))
+        Poll::Ready(())
     }
 
     /// The age of the oldest unacknowledged frame, if it is overdue. The kernel is asked only about one that may be.

@@ -69,7 +69,6 @@ impl Connection {
         let first = reader.next().await?;
         let preface = read_preface(&first);
         let call = preface.or_else(|| ice::call_of_check(&first)).ok_or(io::ErrorKind::InvalidData)?;
-        self.expiry.allow_reset(ice::is_check_of_libwebrtc(&first));
         let lane = &self.shared.lanes[usize::from(call.lane(self.shared.lanes.len() as u8))];
         let (output, is_dismissed) = lane.open(self.address, (call, self.is_proven.clone())).await;
         match preface {
