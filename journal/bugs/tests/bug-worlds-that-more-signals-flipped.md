@@ -33,5 +33,5 @@ On seed 3 of `stranded-on-a-slow-path` 24 packets are slow at a full relay; of 1
 
 **Tests.** Since leads name a party's streams, `away-from-a-full-home` holds again, and `late-in-the-receivers-stall` has no gap. That is only a change of timing. The third has held again since the choice of backups changed.
 `last-mile-taken-for-a-queue` passes again on its own seed, probably only by timing. The seed of `stranded-on-a-slow-path` is `known_issue_a_call_is_slowed_on_some_seeds_of_that_world`. It is 41 since callers probe their standby early; 3 seeds of 120 then failed.
-The fourth is `known_issue_nor_does_it_delay_audio_on_the_first_seed`, and its own test now runs on the second.
+The fourth passes again, and `one_that_they_have_not_costs_some_video_and_no_audio` runs it on both seeds.
 The last is `known_issue_media_flows_on_a_path_that_is_only_just_in_time`. Both seeds are still checked for late packets, and the first for its audio.
