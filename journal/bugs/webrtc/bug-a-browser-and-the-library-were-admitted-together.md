@@ -7,7 +7,7 @@ Status: mended
 **Cause.** One credential serves both kinds of client, and neither edge knew which kind the other party was. No document, scenario or test mixes them on purpose, but for two tests of hostile callers.
 
 **Fix** (`relay/src/edge/admission.rs`). A WebRTC party's leg state says what it is, and a library's edge answers that with its own kind. An edge that hears of the other kind from the other edge itself refuses the call as `incompatible`.
-It only waits if the news is from a rendezvous point, since that party may have joined again as the other kind. A browser gets the reason as the phrase of its error 403.
+It first [makes sure that the other party is still there](bug-libraries-are-refused-after-browsers.md), since that may join again as the other kind. A browser gets the reason as the phrase of its error 403.
 
 At first every leg state said its kind. Those three bytes cost an admitted call one packet in the story of a flood of attaches across a thin link. Now calls of the library send no more than before.
 

@@ -40,6 +40,9 @@ pub(super) struct Contact {
     /// When leg state last came from the other edge itself.
     pub last_word: Instant,
     owes_answer: bool,
+    /// When this edge learned that the other party is the other kind of client. An acknowledgement then refuses the call.
+    /// A party that has gone must not cause that, so nothing is sent until this one has been heard again.
+    mixed_since: Option<Instant>,
     /// The other party is a WebRTC client whose edge has forgotten it, and it has not been admitted since.
     is_peer_gone: bool,
     /// What the last mile counted for in the leg state that was last sent.
@@ -58,6 +61,7 @@ impl Contact {
             is_hearsay: true,
             last_word: Instant(0),
             owes_answer: false,
+            mixed_since: None,
             is_peer_gone: false,
             told_last_mile: Span::ZERO,
             next_measurement: cx.now,
@@ -87,6 +91,7 @@ impl CallLeg {
         }
         let has_moved =
             known.is_none_or(|known| (known.location, known.epoch) != (leg_state.location, leg_state.epoch));
+        let is_mixed = leg_state.is_webrtc == Some(!self.is_webrtc(cx));
         let contact = &mut self.contact;
         (contact.peer, contact.is_hearsay) = (Some(leg_state), !first_hand);
         if first_hand {
@@ -96,6 +101,13 @@ impl CallLeg {
             contact.is_known = true;
         } else if has_moved {
             (contact.is_known, contact.tries, contact.next_try) = (false, 0, cx.now);
+        }
+        if !is_mixed {
+            contact.mixed_since = None;
+        } else if has_moved || contact.mixed_since.is_none() {
+            // The new version says this party's kind, which an earlier one may have left out.
+            contact.mixed_since = Some(cx.now);
+            contact.changed(cx.now);
         }
         contact.owes_answer |= first_hand && leg_state.wants_answer;
         // A party that has restarted without its ticket reports the rate that it wants, which is not yet reserved.
@@ -137,7 +149,7 @@ impl CallLeg {
             self.contact.next_try = cx.now + if self.contact.tries < 3 { FIRST_RETRY } else { LATER_RETRIES };
             self.contact.tries = self.contact.tries.saturating_add(1);
         }
-        if (is_due || owes_answer) && self.is_present(cx) {
+        if (is_due || owes_answer) && self.is_present(cx) && self.is_heard_since_mixed(cx) {
             let leg_state = self.leg_state(cx);
             let sent = cx.edge_state.states_sent.entry(self.pass.leg).or_default();
             let is_assured = !self.pass.is_stray && sent.take(cx.now, 1, ASSURED.0, ASSURED.1);
@@ -253,9 +265,18 @@ impl CallLeg {
         let (Contact { peer, is_hearsay, is_known, .. }, own) = (&self.contact, self.is_webrtc(cx));
         match peer.as_ref()?.is_webrtc {
             Some(far) if far == own => Some(true),
-            // After hearsay, the other party may have joined again as the other kind of client.
-            Some(_) => (!is_hearsay).then_some(false),
+            // The other party may have gone, and join again as this kind. Only an acknowledgement shows that it is there.
+            Some(_) => (!is_hearsay && *is_known).then_some(false),
             None => (!own || *is_known).then_some(true),
+        }
+    }
+
+    /// See [`Contact::mixed_since`].
+    fn is_heard_since_mixed(&self, cx: &Context) -> bool {
+        let Some(since) = self.contact.mixed_since else { return true };
+        match cx.neighbours.endpoint.quality(Peer::Access(self.id)) {
+            Some(trunk) => trunk.heard >= since,
+            None => cx.webrtc.agent.silence(cx.now, self.pass.leg).is_some_and(|it| it <= cx.now - since),
         }
     }
 

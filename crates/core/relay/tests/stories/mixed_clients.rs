@@ -43,3 +43,28 @@ fn a_browser_can_not_take_a_partys_place_in_a_call_of_the_library() {
     world.run(Span::from_secs(5));
     assert!(world.browser(browser).is_refused);
 }
+
+#[test]
+fn libraries_are_admitted_to_a_call_that_browsers_have_just_left() {
+    for (browsers, first) in [(0..2, 0), (0..2, 1), (0..1, 1), (1..2, 0)] {
+        for (wait_ms, apart_ms) in [(0, 0), (0, 6_000), (1_000, 0), (1_000, 1_500), (2_500, 300)] {
+            let mut world = three_sites(100.0);
+            let credentials = world.mint_ice(VideoRate::NONE, [1, 0]);
+            let gone: Vec<_> = credentials[browsers.clone()].iter().map(|it| world.browse(it)).collect();
+            world.run(Span::from_secs(3));
+            gone.into_iter().for_each(|it| world.kill(it));
+            let phones = [(first, wait_ms), (1 - first, apart_ms)].map(|(party, after_ms)| {
+                world.run(ms(after_ms));
+                world.join(&credentials[party], VideoRate::NONE)
+            });
+            world.run(Span::from_secs(8));
+
+            let story = format!("{browsers:?}, {first} after {wait_ms} ms, the other {apart_ms} ms later");
+            for phone in phones {
+                let phone = world.phone(phone);
+                assert!(phone.placement.is_some() && !phone.is_refused, "{story}: {:?}", phone.answers);
+                assert!(phone.heard.len() >= 50, "{story}: it heard {}", phone.heard.len());
+            }
+        }
+    }
+}
