@@ -17,7 +17,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Security](security/README.md) | 0 | 6 | 3 | 22 |
 | [Tests](tests/README.md) | 4 | 1 | 1 | 17 |
 | [TURN](turn/README.md) | 2 | 2 | 0 | 21 |
-| [WebRTC](webrtc/README.md) | 5 | 12 | 3 | 23 |
+| [WebRTC](webrtc/README.md) | 3 | 12 | 3 | 25 |
 
 ## Open
 
@@ -55,8 +55,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Short pauses silence a TURN client without ICE](turn/bug-short-pauses-silence-a-turn-client.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](webrtc/bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
-- [Two libraries are refused as `incompatible` after browsers have left their call](webrtc/bug-libraries-are-refused-after-browsers.md)
-- [Resets silence a browser on TCP whose downlink loses many segments](webrtc/bug-resets-silence-a-lossy-tcp-client.md)
 - [Two rarer ways in which a stock client is without media for a second](webrtc/bug-webrtc-gaps-that-are-left.md)
 
 <!-- Written by scripts/journal_index.py. -->

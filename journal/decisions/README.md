@@ -35,7 +35,7 @@
 - [A packet's age, for a client that can't tell it](clients/a-packets-age-for-a-stock-client.md)
 - [A page that keeps its own call](clients/a-page-that-keeps-its-own-call.md)
 - [A queue on the uplink must not silence the downlink](clients/a-queue-on-the-uplink.md)
-- [A stalled TCP connection: stop writing, and reset it only for libwebrtc](clients/a-stalled-tcp-connection.md)
+- [A stalled TCP connection: stop writing, and do not reset it](clients/a-stalled-tcp-connection.md)
 - [An unknown age counts as old](clients/an-unknown-age-counts-as-old.md)
 - [Following a party by its stream](clients/following-a-party-by-its-stream.md)
 - [Reaching a relay: two families, TCP, and the nearest site](clients/reaching-a-relay.md)

@@ -4,8 +4,6 @@
 
 - [A bridge that passes on another call's stream is silenced until its next check](bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
-- [Two libraries are refused as `incompatible` after browsers have left their call](bug-libraries-are-refused-after-browsers.md)
-- [Resets silence a browser on TCP whose downlink loses many segments](bug-resets-silence-a-lossy-tcp-client.md)
 - [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
 
 ## Partly mended
@@ -46,7 +44,9 @@
 - [One empty packet from a caller crashed a relay](bug-an-empty-packet-crashes-a-relay.md)
 - [A relay that had lost the other relays took WebRTC parties from edges that worked](bug-cut-off-relay-takes-webrtc-parties.md)
 - [A WebRTC party was sent some packets twice](bug-duplicates-to-a-stock-client.md)
+- [Two libraries are refused as `incompatible` after browsers have left their call](bug-libraries-are-refused-after-browsers.md)
 - [News of a browser's move could cross two calls](bug-news-of-a-move-crossed-two-calls.md)
+- [Resets silence a browser on TCP whose downlink loses many segments](bug-resets-silence-a-lossy-tcp-client.md)
 - [Two WebRTC calls with one SSRC were crossed when their NAT restarted](bug-two-calls-with-one-ssrc-were-crossed.md)
 - [A WebRTC call was admitted onto a path on which all its packets were dropped](bug-webrtc-admitted-into-silence.md)
 - [Relays took a WebRTC party from each other when it came back online, or its home did](bug-webrtc-bidders-fight.md)
