@@ -7,6 +7,7 @@
 - [Each mechanism, switched off](each-mechanism-switched-off.md)
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
 - [Leads that were not followed](leads-that-were-not-followed.md)
+- [Failures at peak load, before and after the redesign](peak-load-before-and-after.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
 - [The baseline](the-baseline.md)
 - [The library on other systems](the-library-on-other-systems.md)

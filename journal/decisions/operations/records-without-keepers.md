@@ -80,3 +80,5 @@ What the check found, and what each fix was for:
 - If its edge fails while a WebRTC call is still connecting, the time before the first packet is taken for loss. That was 2 of 495 calls.
 - A TURN client's packets that waited for admission count as slow on its last mile. In a call of a few seconds that can make it unusable.
 - During an upgrade from `61ee3f41`, a half that an old edge sends to an old relay is logged there in the old form, which `trace` does not read.
+
+**Run again** at `32683799`, with the other redesigns in place and a fresh seed (487641): 1,574 calls each had one record, and 1,569 (99.7%) agreed with the judge. Four of the five others were TURN calls.
