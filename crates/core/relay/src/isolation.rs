@@ -9,9 +9,9 @@ use trunk::{Health, Peer, Quality};
 use wire::access::Isolation;
 use wire::{Instant, RelayId, SiteId, Span};
 
-use crate::neighbours::Neighbours;
-use crate::parts::Parts;
-use crate::signal::Signal;
+use forward::neighbours::Neighbours;
+use forward::parts::Parts;
+use forward::signal::Signal;
 
 /// A silence that ends sooner than this causes no probes.
 const LASTING: Span = Span::from_millis(40);

@@ -1,4 +1,4 @@
-//! What one lane of a relay tells the others. The shell carries these messages between its threads; no media goes this way.
+//! How a relay's lanes work together, by [`LaneMessage`]s.
 //!
 //! Every lane forwards packets and serves callers. Only the first keeps link state up to date, leads the site and probes
 //! idle trunks often, so an idle relay costs about the same however many lanes it has.
@@ -10,34 +10,13 @@ use trunk::{Health, Peer};
 use wire::{Instant, Lane, RelayId, Span};
 
 use crate::Relay;
-use crate::parts::Parts;
-use crate::signal::Envelope;
+use forward::lane_message::{LaneMessage, News};
+use forward::parts::Parts;
+use forward::signal::Envelope;
 
 /// A lane other than the first stops its periodic work when it has had no caller and no media for this long. By then
 /// it has withdrawn its reservations, and has reported that its load is gone.
 const SLEEP_AFTER: Span = Span::from_secs(3);
-
-/// A message for another lane of the same relay.
-#[derive(Debug)]
-pub struct LaneMessage {
-    /// That lane's number.
-    pub to: u8,
-    /// Whether that lane must be woken. If not, it is enough that it reads this before its next datagram.
-    pub is_urgent: bool,
-    news: News,
-}
-
-#[derive(Clone, Debug)]
-enum News {
-    /// A signal that came on another lane's trunk.
-    Signal(Box<Envelope>),
-    /// From the first lane: the LSAs that have changed.
-    LinkState(Arc<[Lsa]>),
-    /// This neighbour has gone silent, which a lane that sends it nothing would not notice.
-    Silent(RelayId),
-    /// This lane uses so much of an even share of the relay's bandwidth.
-    Uses(Lane, f64),
-}
 
 impl Relay {
     /// The next message for another lane.

@@ -4,28 +4,12 @@
 //! gateway's [`Forwarding`]. It writes one thing: how much it sends over a link, which the gateway's estimator counts as
 //! load and its scheduler leaves free.
 
-use wire::{Instant, Leg, Path, Rate, RelayId, Route, SiteId, VideoRate};
+use wire::{Instant, Leg, Path, Rate, SiteId};
 
-use crate::links::{Offload, Trust};
-use crate::parts::Parts;
 use crate::{Counters, Relay};
-
-/// What an edge would write in the header of each of a leg's packets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Dispatch {
-    /// Its paths.
-    pub route: Route,
-    /// The other party's edge.
-    pub far_edge: RelayId,
-    /// Whether its route is reserved. If not, its video is carried in the lower, protection class.
-    pub is_reserved: bool,
-    /// The video that it may send.
-    pub video: VideoRate,
-    /// What the other party has reserved.
-    pub far_video: VideoRate,
-    /// A best-effort copy of its audio is sent on the backup.
-    pub is_audio_doubled: bool,
-}
+use edge::Dispatch;
+use forward::links::{Offload, Trust};
+use forward::parts::Parts;
 
 /// What a gateway is doing with the media for one of its links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,8 +9,8 @@ use ice::Admission;
 use wire::access::{Ticket, Voucher};
 use wire::{Claims, Instant, Leg, RelayId, SiteId, mail};
 
-use crate::signal::Signal;
 use crate::{Event, ForPage, Hop, PageRoute, PageStatus, Relay};
+use forward::signal::Signal;
 
 impl Relay {
     /// Passes a page's request to the call's mailbox. Each `attempt` goes to a different store proxy. With

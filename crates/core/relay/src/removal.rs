@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use wire::{Directory, Instant, Rate, RelayId, Site, Span};
 
-use crate::parts::Parts;
-use crate::signal::Signal;
+use forward::parts::Parts;
+use forward::signal::Signal;
 
 /// Time for the directory to reach most of their neighbours, and for their callers to move. A relay whose keys
 /// were stolen is heard for this much longer.

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use wire::{Instant, Leg, Span};
 
-use crate::edge::LegState;
-use crate::outputs::Outputs;
-use crate::signal::Signal;
+use forward::outputs::Outputs;
+use forward::signal::LegState;
+use forward::signal::Signal;
 
 /// How long an entry is kept: long enough to survive one lost repeat.
 const NOTICE_LIFETIME: Span = Span::from_millis(2_500);

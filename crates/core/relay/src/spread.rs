@@ -6,52 +6,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use routing::LinkStatus;
 use trunk::Health;
-use wire::{Advertised, Directory, Instant, RelayId, ShortVersion, SiteId, SiteVersions, Span};
+use wire::{Advertised, Directory, Instant, RelayId, ShortVersion, SiteId, Span};
 
 use crate::Relay;
-use crate::leader::QUIET_GAP_PER_SITE;
-use crate::neighbours::PROBES_INSIDE_SITE;
-use crate::signal::{Local, Signal};
+use forward::signal::{Local, Signal};
+use leader::time_to_notice_a_cut;
 
-/// How often a relay tells its site leader which directory it holds, and for how long that is believed.
+/// How often a relay tells its site leader which directory it holds.
 const TELL_EVERY: Span = Span::from_secs(1);
-const BELIEVED_FOR: Span = Span::from_secs(3);
 
 /// How much longer than [`time_to_notice_a_cut`] a site whose relays are heard may go without a new LSA.
 pub const CHANGE_OF_LEADER: Span = Span::from_secs(1);
-
-/// Which directories the relays of this site hold.
-#[derive(Default)]
-pub(crate) struct Versions {
-    next_told: Instant,
-    /// By index: this relay's, and those of which siblings have told it, and until when each is believed.
-    held: BTreeMap<u8, (ShortVersion, Instant)>,
-    /// What link state should say of them. One relay may hold what no other will take, and must not cost their votes.
-    pub site: SiteVersions,
-    /// The sequence number of each site's LSA, and when it was first seen.
-    lsas_seen: BTreeMap<SiteId, (u64, Instant)>,
-}
-
-impl Versions {
-    /// Notes what these relays hold, by their indices.
-    pub fn note(&mut self, now: Instant, said: impl IntoIterator<Item = (u8, ShortVersion)>) {
-        self.held.retain(|_, &mut (_, until)| now < until);
-        self.held.extend(said.into_iter().map(|(index, version)| (index, (version, now + BELIEVED_FOR))));
-        let held = || self.held.iter().map(|(&index, &(version, _))| (version, index));
-        let (newest, holder) = held().max().unwrap_or_default();
-        let others = held().filter(|it| it.1 != holder).map(|it| it.0).max();
-        self.site = SiteVersions { newest, alone: others.filter(|&it| it < newest).map(|it| (holder, it)) };
-    }
-}
-
-/// How long a relay of this fleet may take to notice that it is cut off. Idle trunks are probed less often in a large site,
-/// and with many sites an idle link is tried only by each LSA. The news may then wait as long again for its own LSA.
-pub fn time_to_notice_a_cut(directory: &Directory) -> Span {
-    let largest = directory.sites.values().map(|site| site.relays.len()).max().unwrap_or(0);
-    let between_lsas = QUIET_GAP_PER_SITE * directory.sites.len() as u64 * 6 / 5;
-    let idle = Span::from_secs(largest as u64) / PROBES_INSIDE_SITE + between_lsas * 2;
-    Span::from_secs(2).max(Span::from_millis(1_500) + idle)
-}
 
 /// About the most neighbours that a relay of this fleet has. A link usually has four gateways at each end, and a site's
 /// relays share its links between them.

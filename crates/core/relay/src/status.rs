@@ -3,10 +3,11 @@
 use routing::Trip;
 use wire::{CallId, Instant, Rate, Route, SiteId, Span, TrafficClass};
 
-use crate::observe::health_name;
-use crate::parts::Parts;
-use crate::view::View;
 use crate::{CallStatus, Census, Counters, Hop, Relay, Status, TrunkStatus};
+use forward::hop;
+use forward::observe::health_name;
+use forward::parts::Parts;
+use forward::view::View;
 
 /// A relay is not ready until its site's leader can have had a refresh of every reservation made before it started.
 const WARM_UP: Span = Span::from_millis(2_800);
@@ -147,18 +148,5 @@ impl Relay {
     /// The calls seen since [`Self::start_census`].
     pub fn take_census(&mut self) -> Census {
         std::mem::take(&mut self.parts.out.census)
-    }
-}
-
-pub(crate) fn hop(view: &View, from: SiteId, to: SiteId) -> Hop {
-    let (link, name) = (view.table.link(from, to), |site| view.directory.site_name(site).to_owned());
-    Hop {
-        from: name(from),
-        to: name(to),
-        link_status: link.link_status,
-        delay_ms: link.delay().as_millis_f64(),
-        loss: link.loss(),
-        load: link.load(),
-        shed: link.shed,
     }
 }

@@ -7,11 +7,11 @@ use ice::{Action, Message, Watched};
 use trunk::{Health, Peer};
 use wire::{Address, Instant, RelayId, SiteId};
 
-use crate::load::Chore;
-use crate::parts::Parts;
-use crate::signal::Signal;
-use crate::view::View;
 use crate::{Ending, Relay};
+use forward::load::Chore;
+use forward::parts::Parts;
+use forward::signal::Signal;
+use forward::view::View;
 
 impl Relay {
     pub(super) fn handle_webrtc_datagram(

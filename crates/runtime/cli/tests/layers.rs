@@ -8,7 +8,7 @@ use std::path::Path;
 const FLOORS: [&[&str]; 8] = [
     &["wire"],
     &["trunk", "routing", "directory"],
-    &["ice", "relay", "caller", "turn"],
+    &["ice", "record", "forward", "edge", "leader", "relay", "caller", "turn"],
     &["mailbox", "sdk", "ffi", "connect", "daemon", "dashboard"],
     &["scenario", "check"],
     &["emulation", "attack"],
@@ -17,7 +17,20 @@ const FLOORS: [&[&str]; 8] = [
 ];
 
 /// The state machines, which are given their time, their datagrams and their randomness.
-const PURE: [&str; 8] = ["wire", "trunk", "routing", "directory", "ice", "relay", "caller", "turn"];
+const PURE: &[&str] = &[
+    "wire",
+    "trunk",
+    "routing",
+    "directory",
+    "ice",
+    "record",
+    "forward",
+    "edge",
+    "leader",
+    "relay",
+    "caller",
+    "turn",
+];
 
 fn crates_folder() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
@@ -47,6 +60,12 @@ fn each_crate_imports_only_from_below() {
             assert!(height(&import) < height(&name), "`{name}` imports `{import}`, which stands above it");
         }
     }
+}
+
+#[test]
+fn the_edge_and_the_leader_know_each_other_only_by_signals() {
+    let imports = imports();
+    assert!(!imports["edge"].contains("leader") && !imports["leader"].contains("edge"));
 }
 
 #[test]

@@ -1,0 +1,477 @@
+//! A call leg at its edge: its admission state, its timers, and the headers of its media.
+
+use routing::Reservation;
+use trunk::{AccessId, Peer};
+use wire::access::{Epoch, Reason, State, Ticket, VideoRequest, VideoStatus};
+use wire::{Address, Header, Instant, Kind, Location, Path, RelayId, SiteId, Span, TrafficClass, VideoRate};
+
+use super::Context;
+use super::admission::RequestState;
+use super::balance::LegLoad;
+use super::contact::Contact;
+use super::history::Recorder;
+use super::pass::Pass;
+use super::policer::Allowance;
+use super::rate::Rates;
+use super::remote_access::RemoteAccess;
+use super::route_state::RouteState;
+use super::startup_copies::StartupCopies;
+use super::ticket::TicketContents;
+use super::way_back::WayBack;
+use forward::CallStatus;
+use forward::ice_agent::WebRtc;
+use forward::neighbours::Neighbours;
+use forward::signal::leg_state::{LegState, Stage};
+use forward::switch::Ports;
+use forward::view::View;
+use record::Ending;
+
+/// Every leg is reviewed about this often, even if nothing happens to it.
+const REVIEW: Span = Span::from_secs(1);
+
+/// A refusal is kept for this long, so that the other party hears of it too.
+const REFUSAL_LIFETIME: Span = Span::from_secs(2);
+
+/// The longest that a refusal is hidden from the other party, unless the refused caller leaves first. A caller that is
+/// moving to another edge may never see its refusal, and be admitted there. News of that move must arrive first.
+const REFUSAL_DOUBT: Span = Span::from_secs(1);
+
+pub(super) struct CallLeg {
+    pub id: AccessId,
+    pub pass: Pass,
+    pub epoch: Epoch,
+    pub location: Location,
+    pub stage: Stage,
+    /// Why it may not start a call. It came with a stale ticket, and can only rejoin one that goes on.
+    pub bar: Option<Reason>,
+    pub contact: Contact,
+    pub requests: RequestState,
+    pub remote_access: Option<Box<RemoteAccess>>,
+    pub way_back: WayBack,
+    pub rates: Rates,
+    /// The number of the caller's latest request for a rate.
+    video_request: Option<u32>,
+    pub load: LegLoad,
+    pub startup_copies: StartupCopies,
+    /// The leg's paths and reserved rate, while it is admitted.
+    pub route_state: Option<RouteState>,
+    /// The reservation that this edge refreshes for the leg, and when it may begin to.
+    pub refreshed: Option<Reservation>,
+    pub refresh_from: Instant,
+    /// Its reservation is another call's, so all its media ranks below theirs until it is granted one again.
+    pub has_given_way: bool,
+    /// It did so because a site leader chose it, and not because its ticket claimed what it no longer had.
+    pub was_preempted: bool,
+    /// A party has just gone home, which frees what it had of the link to its fallback site. So until this leg has an
+    /// answer of its own, it does not give up its video because others were denied.
+    pub is_homecoming: bool,
+    /// It has no reservation, and its present path was found full.
+    pub is_path_denied: bool,
+    /// When to ask next whether the caller has moved, if it is silent.
+    pub next_inquiry: Instant,
+    /// The caller's status and ticket are out of date.
+    pub has_news: bool,
+    /// The last status that it was sent limited its video.
+    was_told_limit: bool,
+    pub reroutes: u32,
+    /// The leg was refused, and its caller may not know yet.
+    pub is_refusal_in_doubt: bool,
+    /// This is the last relay at the caller's home site, and the call would not work from any other site.
+    pub has_no_fallback_site: bool,
+    pub next_advice: Instant,
+    pub started: Instant,
+    pub recorder: Recorder,
+    pub stage_since: Instant,
+    pub packets: u64,
+    is_odd_audio: bool,
+    policed: u64,
+    /// How many of the app's packets that makes, and whether the audio and the video packet at hand are among them.
+    over_rate: u32,
+    is_counted: [bool; 2],
+}
+
+impl CallLeg {
+    pub fn new(
+        cx: &mut Context,
+        id: AccessId,
+        pass: Pass,
+        epoch: Epoch,
+        mut admission: Option<TicketContents>,
+        overheard: Option<LegState>,
+        wanted: VideoRate,
+    ) -> Self {
+        let mut remembered = admission.as_ref().and_then(|admission| admission.peer);
+        // A stale ticket's call may have ended long ago, so the other edge must confirm it, or it
+        // must be admitted again.
+        if admission.take_if(|admission| admission.is_stale(cx.unix_time_at(admission.edge))).is_some() {
+            cx.out.counters.bad_tickets += 1;
+            remembered.iter_mut().for_each(|peer| peer.stage = Stage::Waiting);
+        }
+        let newer = overheard.filter(|heard| !remembered.is_some_and(|known| heard.is_before(&known)));
+        let video =
+            admission.as_ref().map_or(wanted.min(pass.video_limit), |admission| admission.route_state.video);
+        let far = newer.or(remembered).map_or(VideoRate::NONE, |peer| peer.video);
+        let mut call_leg = Self {
+            id,
+            pass,
+            epoch,
+            location: Location { edge: cx.view.me, standby: None },
+            stage: if super::balance::is_full(cx, video) { Stage::EdgeFull } else { Stage::Waiting },
+            bar: None,
+            contact: Contact::new(cx, newer.or(remembered)),
+            requests: RequestState::new(cx),
+            remote_access: RemoteAccess::needed(cx, id, &pass, video.max(far), admission.as_ref()),
+            way_back: WayBack::default(),
+            rates: Rates { far, ..Rates::default() },
+            video_request: None,
+            load: LegLoad::default(),
+            startup_copies: StartupCopies::default(),
+            route_state: None,
+            refreshed: None,
+            refresh_from: cx.now,
+            has_given_way: admission.as_ref().is_some_and(|it| it.has_lapsed(cx.unix_time_at(it.edge))),
+            was_preempted: false,
+            is_homecoming: false,
+            is_path_denied: false,
+            next_inquiry: cx.now,
+            has_news: true,
+            was_told_limit: false,
+            reroutes: 0,
+            is_refusal_in_doubt: false,
+            has_no_fallback_site: false,
+            next_advice: cx.now,
+            started: cx.now,
+            recorder: Recorder::default(),
+            stage_since: cx.now,
+            packets: 0,
+            is_odd_audio: false,
+            policed: 0,
+            over_rate: 0,
+            is_counted: [false; 2],
+        };
+        admission.iter_mut().for_each(|ticket| call_leg.check_ticket(cx, ticket));
+        if let Some(TicketContents { route_state, edge, history, written, .. }) = admission {
+            call_leg.inherit_history(
+                cx,
+                history,
+                (edge.unwrap_or(cx.view.me), written),
+                route_state.route.primary,
+            );
+            if let Some(edge) = edge.filter(|edge| edge.site == cx.view.me.site) {
+                cx.edge_state.load.arrivals.insert(edge, cx.now);
+            }
+            cx.out.counters.resumed += 1;
+            call_leg.load.has_fled = true;
+            call_leg.load.keeps_place = call_leg.is_back_at_once(cx);
+            call_leg.stage = Stage::Admitted(route_state.route);
+            call_leg.take_over(cx);
+            call_leg.resume(cx, route_state.at(route_state.video.min(pass.video_limit)));
+        } else {
+            call_leg.want_video(cx, video, false);
+        }
+        call_leg.end_absence(cx);
+        call_leg
+    }
+
+    pub fn on_attach(&mut self, cx: &mut Context, epoch: Epoch, standby: Option<RelayId>, hung_up: bool) {
+        if self.refresh_from == Instant::NEVER {
+            self.take_over(cx);
+            self.skip_time_away(cx);
+        }
+        if (self.epoch, self.location.standby) != (epoch, standby) {
+            (self.epoch, self.location.standby) = (epoch, standby);
+            self.contact.changed(cx.now);
+        }
+        if hung_up && self.stage != Stage::HungUp {
+            self.pass_on_refusal(cx);
+            self.route_state.inspect(|_| self.announce_lowered(cx, None));
+            self.end(cx, Ending::HungUp);
+            self.enter(cx, Stage::HungUp);
+        }
+        self.has_news = true;
+    }
+
+    /// Handles the caller's request for a video rate, unless it is a duplicate.
+    pub fn on_video_request(&mut self, cx: &mut Context, request: VideoRequest) {
+        if self.video_request.replace(request.number) != Some(request.number) {
+            self.want_video(cx, request.video, request.is_joint);
+        }
+    }
+
+    pub fn video_status(&self) -> VideoStatus {
+        let answered = self.video_request.filter(|_| !self.awaits_increase());
+        VideoStatus {
+            answered,
+            reserved: self.video(),
+            allowed: self.allowed_video(),
+            over_rate: self.over_rate,
+        }
+    }
+
+    pub fn enter(&mut self, cx: &Context, stage: Stage) {
+        (self.stage, self.stage_since, self.has_news) = (stage, cx.now, true);
+        self.is_refusal_in_doubt = matches!(stage, Stage::Refused(_));
+        self.contact.changed(cx.now);
+    }
+
+    /// Whether it was admitted here so lately that its caller may not have a ticket yet.
+    pub fn is_newly_admitted(&self, now: Instant) -> bool {
+        matches!(self.stage, Stage::Admitted(_))
+            && !self.load.has_fled
+            && now < self.stage_since + forward::switch::SIGNAL_PATIENCE * 2
+    }
+
+    /// Lets the other party know of a refusal that was being hidden from it.
+    pub fn pass_on_refusal(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.is_refusal_in_doubt) {
+            self.contact.changed(cx.now);
+            self.keep_in_touch(cx);
+        }
+    }
+
+    /// Releases the leg's reservations, and logs how it went if it was admitted.
+    pub fn end(&mut self, cx: &mut Context, ending: Ending) {
+        self.requests.abandon(cx);
+        if self.route_state.is_some() {
+            self.end_stretch(cx, ending);
+        }
+        self.set_route_state(cx, None);
+        self.end_remote_access(cx);
+        self.balance(cx);
+    }
+
+    /// Runs the leg's timers. Returns the next deadline, or `None` if the leg is over.
+    pub fn attend(&mut self, cx: &mut Context) -> Option<Instant> {
+        if matches!(self.stage, Stage::Waiting | Stage::Admitted(_)) {
+            self.seek_remote_access(cx);
+        }
+        self.advise_fallback_site(cx);
+        // Hold the call back from the other party's edge, so that it can't be admitted before it has remote access.
+        if let Some(next) = self
+            .awaits_remote_access()
+            .filter(|_| self.contact.peer.is_none_or(|peer| peer.stage == Stage::Waiting))
+        {
+            return Some(next);
+        }
+        match self.stage {
+            Stage::Waiting | Stage::EdgeFull => self.seek_admission(cx),
+            Stage::Admitted(_) => self.steer(cx),
+            Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_LIFETIME => return None,
+            Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_DOUBT => self.pass_on_refusal(cx),
+            Stage::Refused(_) | Stage::HungUp => {}
+        }
+        self.seek_place_at_home(cx);
+        self.balance(cx);
+        self.review_receivable(cx);
+        self.review_remote_increase(cx);
+        self.review_history(cx);
+        self.ask_after_caller(cx);
+        let next = self
+            .review_last_mile(cx)
+            .min(self.keep_in_touch(cx))
+            .min(self.requests.deadline(cx.now))
+            .min(self.remote_access_deadline(cx.now));
+        let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };
+        let next = if cx.now < self.refresh_from { next.min(self.refresh_from) } else { next };
+        // A link that improves wakes no leg, so a leg whose packets are late is reviewed more often.
+        let review =
+            if self.route_state.is_some_and(|route_state| route_state.is_late) { REVIEW / 4 } else { REVIEW };
+        Some(next.min(cx.in_about(review)))
+    }
+
+    /// Whether the caller's status has changed, but not so that the caller must act: its call goes on at its full rate.
+    pub fn has_routine_news(&self, now: Instant) -> bool {
+        self.has_news
+            && matches!(self.stage, Stage::Admitted(_))
+            && !self.is_newly_admitted(now)
+            && !self.was_told_limit
+            && !self.is_limited()
+    }
+
+    fn is_limited(&self) -> bool {
+        self.route_state.is_some_and(|it| it.is_late || self.allowed_video().video < it.video)
+    }
+
+    /// The status to send to the caller, if it has changed.
+    pub fn news(&mut self, cx: &Context) -> Option<State> {
+        let names = |path: Path| {
+            path.sites().iter().map(|&site| cx.view.directory.site_name(site).to_owned()).collect()
+        };
+        let far_access = self.contact.peer.map_or(Span::ZERO, |peer| peer.last_mile_delay);
+        if self.has_news {
+            self.was_told_limit = self.is_limited();
+        }
+        std::mem::take(&mut self.has_news).then(|| match (self.stage, self.route_state) {
+            (Stage::Refused(refusal), _) => State::Refused(refusal),
+            (_, None) => State::Waiting,
+            (_, Some(route_state)) => State::Admitted {
+                ticket: self.ticket(cx, route_state),
+                path: names(route_state.route.primary),
+                backup: route_state.route.backup.map(names),
+                video: self.video_status(),
+                is_late: route_state.is_late,
+                is_fallback_site_narrow: route_state.is_fallback_site_narrow,
+                round_trip: (cx.view.table.delay(&route_state.route.primary) + far_access) * 2,
+            },
+        })
+    }
+
+    pub fn ticket(&self, cx: &Context, route_state: RouteState) -> Ticket {
+        let (leg, peer) = (self.pass.leg, self.contact.peer);
+        let (edge, is_fallback_site_narrow) = (Some(cx.view.me), route_state.is_fallback_site_narrow);
+        let written = TicketContents::date(cx.unix_time(), self.has_given_way);
+        cx.edge_state.seal.close(&TicketContents {
+            leg,
+            route_state,
+            peer,
+            written,
+            edge,
+            is_fallback_site_narrow,
+            history: self.history(cx),
+        })
+    }
+
+    /// Writes the header for a caller's packet of so many `bytes`, and one for each copy that it gets.
+    pub fn write_headers(&mut self, cx: &mut Context, allowance: &mut Allowance, kind: Kind, bytes: usize) {
+        let Some(peer) = self.contact.peer else {
+            return cx.out.counters.unadmitted += u64::from(kind.is_media());
+        };
+        let to = Address::Caller(self.pass.leg.other(), peer.location);
+        let is_assured = !std::mem::take(&mut allowance.is_unreserved)
+            && !self.pass.is_stray
+            && self.was_admitted()
+            && (kind != Kind::Control || allowance.prioritises_control(cx.now, bytes));
+        let class = if is_assured { kind.class() } else { TrafficClass::BestEffort };
+        let Some(route_state) =
+            self.route_state.filter(|route_state| route_state.leads_to(peer.location.edge.site))
+        else {
+            if kind == Kind::Control {
+                let header =
+                    Header { class, ..Header::new(kind, to, cx.view.path_to(peer.location.edge.site)) };
+                cx.out.headers.push(header);
+            } else {
+                cx.out.counters.unadmitted += 1;
+            }
+            return;
+        };
+        let mut header = Header {
+            backup: route_state.route.backup,
+            class,
+            ..Header::new(kind, to, route_state.route.primary)
+        };
+        if kind.is_media() {
+            let Some(class) = self.police(cx, allowance, kind, bytes) else { return };
+            if is_assured {
+                header.class =
+                    if self.has_given_way || (class == TrafficClass::Video && !route_state.is_reserved) {
+                        class.max(TrafficClass::VideoProtection)
+                    } else {
+                        class
+                    };
+                // Like a detour, its audio then shares the class of admitted video while a link's queue is short.
+                header.detours = u8::from(self.was_preempted && class == TrafficClass::Audio);
+            }
+            cx.out.census.saw(&header, true, None);
+        }
+        cx.out.headers.push(header);
+
+        self.is_odd_audio ^= kind == Kind::Audio;
+        let is_its_turn = self.is_odd_audio || !route_state.skips_copies;
+        let is_doubled = self.startup_copies.covers(cx.now, kind)
+            || (kind == Kind::Audio && route_state.is_audio_doubled && is_its_turn);
+        if let Some(path) = route_state.route.backup.filter(|_| is_doubled) {
+            let header = Header { class: TrafficClass::BestEffort, ..Header::new(kind, to, path) };
+            cx.out.headers.push(header);
+        }
+        if let Some(path) =
+            route_state.hedge(cx.view.planner()).filter(|_| header.class == TrafficClass::Audio)
+        {
+            // Forbid detours, so that gateways try the broken link itself. A detour would only take
+            // the slow path again.
+            let header = Header {
+                path,
+                backup: None,
+                class: TrafficClass::BestEffort,
+                detours: Header::MAX_DETOURS,
+                ..header
+            };
+            cx.out.headers.push(header);
+        }
+    }
+
+    /// The class of a media packet, or `None` if it is so far beyond the leg's reservation that it is dropped.
+    fn police(
+        &mut self,
+        cx: &mut Context,
+        allowance: &mut Allowance,
+        kind: Kind,
+        bytes: usize,
+    ) -> Option<TrafficClass> {
+        self.packets += 1;
+        if std::mem::take(&mut allowance.is_excess) {
+            return allowance.tolerates(cx.now, kind, bytes).then_some(TrafficClass::BestEffort);
+        }
+        let is_minimal = kind == Kind::Video && self.allowed_video().video <= wire::VideoRate::LEAST;
+        let is_shaped = is_minimal && cx.webrtc.legs.contains_key(&self.id);
+        allowance.classify(cx.now, self.video(), (is_minimal, is_shaped), kind, bytes).or_else(|| {
+            // The caller hears of it at the leg's next review.
+            (self.policed, self.has_news) = (self.policed + 1, true);
+            let was_counted = std::mem::replace(&mut self.is_counted[usize::from(kind == Kind::Video)], true);
+            self.over_rate = self.over_rate.wrapping_add((!was_counted).into());
+            cx.out.counters.policed += 1;
+            let is_tolerated = allowance.tolerates(cx.now, kind, bytes);
+            cx.out.counters.over_limit += u64::from(!is_tolerated);
+            is_tolerated.then_some(TrafficClass::BestEffort)
+        })
+    }
+
+    /// The last piece of one of the app's packets has passed.
+    pub fn end_packet(&mut self, kind: Kind) {
+        self.is_counted[usize::from(kind == Kind::Video)] = false;
+    }
+
+    pub fn crosses(&self, is_meant: impl Fn((SiteId, SiteId)) -> bool) -> bool {
+        self.route_state.is_some_and(|RouteState { route, .. }| {
+            route.primary.links().chain(route.backup.iter().flat_map(Path::links)).any(&is_meant)
+        })
+    }
+
+    pub fn describe(
+        &self,
+        now: Instant,
+        view: &View,
+        neighbours: &Neighbours,
+        ports: &Ports,
+        webrtc: &WebRtc,
+    ) -> CallStatus {
+        let name = |relay| view.directory.relay_name(relay);
+        let hops = |path: Path| path.links().map(|(from, to)| forward::hop(view, from, to)).collect();
+        let access = neighbours.endpoint.quality(Peer::Access(self.id));
+        let access_rtt = access.map(|trunk| trunk.rtt).or(webrtc.agent.round_trip(now, self.pass.leg));
+        let stage = match self.stage {
+            Stage::Waiting | Stage::EdgeFull => "waiting",
+            Stage::Admitted(_) => "admitted",
+            Stage::Refused(_) => "refused",
+            Stage::HungUp => "hung-up",
+        };
+        CallStatus {
+            call: self.pass.leg.call.to_string(),
+            party: self.pass.leg.party,
+            video_kbps: self.video(),
+            stage: stage.to_owned(),
+            edge: name(self.location.edge),
+            standby: self.location.standby.map(name),
+            far_edge: self.contact.peer.map(|peer| name(peer.location.edge)),
+            path: self.route_state.map(|route_state| hops(route_state.route.primary)).unwrap_or_default(),
+            backup: self.route_state.and_then(|route_state| route_state.route.backup).map(hops),
+            seconds: (now - self.started).as_millis_f64() / 1e3,
+            access_rtt_ms: access_rtt.unwrap_or_default().as_millis_f64(),
+            access_loss: access.map_or(0.0, |trunk| trunk.loss),
+            packets_up: self.packets,
+            packets_down: ports.get(&self.pass.leg).map_or(0, |port| port.packets),
+            packets_policed: self.policed,
+            reroutes: self.reroutes,
+            moves: self.recorder.history.move_count,
+        }
+    }
+}

@@ -1,0 +1,576 @@
+//! A client session: one authenticated caller at this relay.
+//!
+//! Until the caller attaches, this relay is its standby: it delivers packets that reach it, and has no call leg.
+
+use trunk::AccessId;
+use wire::access::{Down, Epoch, Greeting, LONGEST_WAIT_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
+use wire::reception::{Sample, has_more_pieces};
+use wire::{BaseRtt, Claims, IceClaims, Instant, Kind, LIFETIME, MAX_SEALED, RelayId, Span, VideoRate, mail};
+
+use super::history::Account;
+use super::pass::Pass;
+use super::policer::Allowance;
+use super::{CallLeg, Context, EdgeState, LegState};
+use forward::load::Chore;
+use forward::outputs::Message;
+use forward::parts::Parts;
+use forward::signal::Signal;
+use forward::signal::TokenDigest;
+use forward::signal::leg_state::Stage;
+use forward::switch::{Port, Repeats};
+use record::Ending;
+
+/// The least time between `Detached` messages to a caller that sends through the wrong relay.
+const DETACHED_EVERY: Span = Span::from_millis(50);
+
+pub(super) struct ClientSession {
+    pub id: AccessId,
+    pub call_leg: Option<Box<CallLeg>>,
+    pub alarm: Instant,
+    /// The sibling that is the caller's edge, while this relay is its standby.
+    pub watches: Option<RelayId>,
+    /// The caller has yet to be told that this relay is lossy.
+    pub owes_report: bool,
+    /// It has yet to be told how far this relay is cut off from the others.
+    pub owes_isolation: bool,
+    /// It has not been told all, while the other party has a head start.
+    pub is_held_back: bool,
+    /// When it was last told what has changed in the fleet, and last sent a list of edges.
+    pub told_changes: Instant,
+    pub told_edges: Instant,
+    /// A digest of the relays that its token names, if it names any.
+    pub named: Option<u32>,
+    /// The issuer that signed its token, if that was listed when it came.
+    pub issuer: Option<wire::PublicKey>,
+    /// Its token is void, and its session is about to be closed.
+    is_evicted: bool,
+    pub pass: Pass,
+    pub token: Option<TokenDigest>,
+    epoch: Option<Epoch>,
+    revision: u32,
+    /// The other party's latest location, kept by a standby in case both parties move at once.
+    overheard: Option<Box<LegState>>,
+    pub allowance: Allowance,
+    told_detached: Instant,
+    is_sent_away: bool,
+    /// Its status is among the lane's chores.
+    is_status_queued: bool,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum Stay {
+    Yes,
+    No,
+}
+
+impl ClientSession {
+    pub fn greet(
+        now: Instant,
+        parts: &mut Parts,
+        edge_state: &mut EdgeState,
+        id: AccessId,
+        greeting: &[u8],
+    ) -> Option<Self> {
+        let Greeting { token, home: measured, voucher } = Greeting::parse(greeting);
+        let wire::Directory { issuers, audience, .. } = &*parts.view.directory;
+        let signed_by = |&key| Some((key, Claims::verify(token, &[key], audience.as_deref()).ok()?));
+        let (issuer, claims) = issuers.iter().find_map(signed_by).unzip();
+        let claims = claims.or_else(|| {
+            let (token_digest, unix_time) = (TokenDigest::of(token), edge_state.wall_clock.unix_time(now));
+            if voucher.is_some_and(|it| edge_state.seal.honours(it, token_digest, unix_time)) {
+                edge_state.vouched.note(now, token_digest);
+            }
+            edge_state.vouched.claims(now, parts, token, measured)
+        });
+        let claims = claims.filter(|claims| !claims.call.starts_with(Claims::FLEET_CALLS));
+        parts.out.counters.bad_tokens += u64::from(claims.is_none());
+        let Claims { video_kbps, home, peer_home, cell, exp: expires, .. } = *claims.as_ref()?;
+        let claims = claims?;
+        let (leg, user, guessed_home) = (claims.leg(), claims.user(), home);
+        let cell = cell.map(|cell| (cell, claims.term()));
+        let is_offered = |site: &_| parts.view.directory.edge_sites(home, leg.call).any(|it| it == *site);
+        let homes = [measured.filter(is_offered).unwrap_or(home), peer_home];
+        // The credential is from before this relay changed its number of lanes. No media would reach the caller here.
+        if !parts.view.lane.carries(leg.call) {
+            parts.out.counters.strays += 1;
+            return None;
+        }
+        let is_stray =
+            !claims.names(parts.view.me) && !parts.view.directory.is_near(home, leg.call, parts.view.me);
+        let video_limit = video_kbps.min(VideoRate::MOST);
+        let pass = Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray };
+        let named = (!claims.edges.is_empty()).then(|| super::rekeying::digest(claims.edges.iter().copied()));
+        Some(Self { token: Some(TokenDigest::of(token)), named, issuer, ..Self::new(id, pass) })
+    }
+
+    pub fn of_webrtc(parts: &Parts, id: AccessId, claims: IceClaims) -> Self {
+        let IceClaims { leg, video_limit, homes, expires, user } = claims;
+        let video_limit = video_limit.min(VideoRate::MOST);
+        let (directory, me) = (&parts.view.directory, parts.view.me);
+        let is_stray = !directory.is_near(homes[0], leg.call, me)
+            && !directory.ice_candidates(homes[0], leg.call).contains(&me);
+        let (guessed_home, cell) = (homes[0], None);
+        Self::new(id, Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray })
+    }
+
+    /// Takes the claims of a WebRTC party's new credential.
+    pub fn renew(&mut self, IceClaims { video_limit, expires, user, .. }: IceClaims) {
+        self.pass = Pass { video_limit: video_limit.min(VideoRate::MOST), expires, user, ..self.pass };
+        self.call_leg.iter_mut().for_each(|it| it.pass.video_limit = self.pass.video_limit);
+    }
+
+    pub fn set_user(&mut self, user: wire::UserId) {
+        self.pass.user = Some(user);
+    }
+
+    pub fn new(id: AccessId, pass: Pass) -> Self {
+        Self {
+            id,
+            call_leg: None,
+            alarm: Instant::NEVER,
+            watches: None,
+            owes_report: false,
+            owes_isolation: false,
+            is_held_back: false,
+            told_changes: Instant(0),
+            told_edges: Instant(0),
+            named: None,
+            issuer: None,
+            is_evicted: false,
+            pass,
+            token: None,
+            epoch: None,
+            revision: 0,
+            overheard: None,
+            allowance: Allowance::default(),
+            told_detached: Instant(0),
+            is_sent_away: false,
+            is_status_queued: false,
+        }
+    }
+
+    /// Whether the caller uses the library, and so has shown a token.
+    pub fn has_token(&self) -> bool {
+        self.token.is_some()
+    }
+
+    /// Whether the holder of `token` is in an admitted call here, or was until it hung up.
+    pub fn vouches_for(&self, token: TokenDigest) -> bool {
+        self.token == Some(token) && self.call_leg.as_deref().is_some_and(CallLeg::was_admitted)
+    }
+
+    /// Directs the leg's packets to this session, and returns the session that had them before.
+    pub fn open_port(&self, cx: &mut Context) -> Option<AccessId> {
+        if self.is_void(cx) || cx.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
+            return None;
+        }
+        if let Some(link) = self.describe_path(cx, None) {
+            cx.out.tell_caller(self.id, Down::Away { link });
+        }
+        if self.pass.is_away(cx) {
+            cx.out.messages.push_back(Message::ShareLink(self.id, self.pass.homes[0]));
+        }
+        let port = Port {
+            id: self.id,
+            is_webrtc: cx.webrtc.legs.contains_key(&self.id),
+            is_embedded: cx.out.embedded.sessions.contains_key(&self.id),
+            last_packet: cx.now,
+            packets: 0,
+            // The earlier session has yet to log it.
+            meter: cx.ports.get_mut(&self.pass.leg).and_then(|earlier| earlier.meter.take()),
+            repeats: self.pass.is_away(cx).then(|| Repeats::until(Instant::NEVER)),
+            is_thinned: false,
+            is_surplus: false,
+        };
+        cx.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
+    }
+
+    /// Tells the caller's trunk what is known of its path. If the caller is away from home, returns
+    /// that link's base RTT.
+    fn describe_path(&self, cx: &mut Context, last_mile: Option<BaseRtt>) -> Option<BaseRtt> {
+        let (here, home) = (cx.view.me.site, self.pass.homes[0]);
+        let link = (here != home).then(|| {
+            // Link state gives the present delay, which may include queueing. For a dark site it may give none.
+            let advertised = Some(cx.view.table.said(here, home).delay() * 2).filter(|&rtt| rtt > Span::ZERO);
+            cx.neighbours
+                .endpoint
+                .even_rtt_to(cx.now, home)
+                .unwrap_or(BaseRtt::unproven(advertised.unwrap_or(LIFETIME)))
+        });
+        link.inspect(|link| cx.webrtc.agent.set_link(self.pass.leg, link.shortest));
+        cx.neighbours.endpoint.describe_path(cx.now, self.id, link.unwrap_or_default(), last_mile);
+        link
+    }
+
+    /// The other party's site, and its edge if that is known.
+    pub fn other_party(&self) -> (wire::SiteId, Option<RelayId>) {
+        let known = self.call_leg.as_ref().map_or(self.overheard.as_deref().copied(), |it| it.contact.peer);
+        let edge = known.map(|peer| peer.location.edge);
+        (edge.map_or(self.pass.homes[1], |edge| edge.site), edge)
+    }
+
+    /// Takes over the token buckets of the leg's previous session.
+    pub fn inherit(&mut self, cx: &mut Context) {
+        if let Some(allowance) = cx.edge_state.debts.remove(&self.pass.leg) {
+            self.allowance = allowance;
+        }
+    }
+
+    fn close_port(&self, cx: &mut Context) {
+        if cx.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
+            cx.ports.remove(&self.pass.leg);
+        }
+    }
+
+    pub fn depart(mut self, cx: &mut Context, ending: Ending) {
+        self.detach(cx, ending);
+        self.close_port(cx);
+        if cx.edge_state.parting.get(&self.pass.leg) == Some(&self.id) {
+            cx.edge_state.parting.remove(&self.pass.leg);
+        }
+        if let Some(leg) = cx.webrtc.legs.remove(&self.id) {
+            // The leg of a user who was denied may have another's session by now.
+            if !cx.ports.get(&leg).is_some_and(|port| port.is_webrtc) {
+                cx.webrtc.agent.close(leg);
+            }
+            cx.neighbours.endpoint.release(self.id);
+        } else if cx.out.embedded.sessions.remove(&self.id).is_some() {
+            cx.neighbours.endpoint.release(self.id);
+        } else {
+            cx.out.messages.push_back(Message::Close(self.id));
+        }
+        if self.allowance.is_in_debt(cx.now) {
+            cx.edge_state.debts.insert(self.pass.leg, self.allowance);
+        }
+    }
+
+    pub fn on_payload(&mut self, cx: &mut Context, sent_at: Instant, payload: &[u8]) -> Stay {
+        let split = payload.split_first().filter(|(_, body)| body.len() <= MAX_SEALED);
+        let Some((kind, body)) = split.and_then(|(&kind, body)| Some((Kind::from_byte(kind)?, body))) else {
+            cx.out.counters.malformed += 1;
+            return Stay::Yes;
+        };
+        self.meter(cx, Sample::sealed(kind, sent_at, body));
+        self.on_packet(cx, kind, body)
+    }
+
+    /// Measures the caller's last mile by a packet of its media, unless that has waited for this relay.
+    pub fn meter(&mut self, cx: &Context, sample: Option<Sample>) {
+        let Some((call_leg, sample)) = self.call_leg.as_mut().zip(sample) else { return };
+        if cx.edge_state.on_time.contains(&cx.now) {
+            call_leg.recorder.from_party.note(cx.now, sample);
+        } else {
+            call_leg.recorder.from_party.skip();
+        }
+    }
+
+    pub fn on_packet(&mut self, cx: &mut Context, kind: Kind, body: &[u8]) -> Stay {
+        if !kind.is_media() && !self.allowance.accepts_control(cx.now, body.len()) {
+            cx.out.counters.policed += 1;
+            cx.out.counters.over_limit += 1;
+            return Stay::Yes;
+        }
+        match (kind, &mut self.call_leg) {
+            (Kind::Signal, _) => match wire::decode(body) {
+                Ok(Up::Attach { .. }) if !self.allowance.accepts_attach(cx.now) => {
+                    cx.out.counters.policed += 1;
+                    cx.out.counters.over_limit += 1;
+                }
+                Ok(message) => return self.on_message(cx, message),
+                Err(_) => cx.out.counters.malformed += 1,
+            },
+            (_, Some(call_leg)) => {
+                call_leg.write_headers(cx, &mut self.allowance, kind, body.len());
+                if kind.is_media() && !(self.token.is_some() && has_more_pieces(kind, body)) {
+                    call_leg.end_packet(kind);
+                }
+            }
+            (_, None) => {
+                cx.out.counters.unadmitted += u64::from(kind.is_media());
+                if cx.now >= self.told_detached + DETACHED_EVERY {
+                    self.told_detached = cx.now;
+                    cx.out.tell_caller(self.id, Down::Detached);
+                }
+            }
+        }
+        Stay::Yes
+    }
+
+    pub fn on_message(&mut self, cx: &mut Context, message: Up) -> Stay {
+        match message {
+            // It must greet again, which is where such a token is judged.
+            Up::Attach { ref ticket, hung_up: false, .. } if self.lacks_standing(cx, ticket.as_ref()) => {
+                cx.out.counters.bad_tokens += 1;
+                return Stay::No;
+            }
+            Up::Attach { ticket: Some(_), hung_up: false, video, .. }
+                if self.call_leg.is_none() && self.is_turned_away(cx, video.video) =>
+            {
+                return Stay::No;
+            }
+            Up::Attach {
+                epoch,
+                standby,
+                ticket,
+                hung_up,
+                video,
+                last_mile,
+                reception,
+                is_failover,
+                is_goodbye,
+            } if self.advance_to(epoch) => {
+                self.describe_path(cx, last_mile);
+                self.attach(
+                    cx,
+                    epoch,
+                    standby,
+                    ticket.as_ref(),
+                    hung_up,
+                    (video, Account { reception, is_failover }),
+                );
+                if is_goodbye {
+                    self.announce_ended(cx);
+                }
+            }
+            Up::StandBy { epoch, wants_room } if self.advance_to(epoch) => {
+                self.detach(cx, Ending::Moved);
+                wants_room.into_iter().for_each(|video| self.answer_for_room(cx, video));
+            }
+            Up::Mail { attempt, request } => self.post(cx, attempt, request),
+            Up::Watch(edge) => self.watch(cx, edge),
+            Up::CheckKey { relay, key } => self.check_key(cx, relay, key),
+            Up::CheckPort { relay, port } => self.check_port(cx, self.pass.leg.call, relay, port),
+            Up::CheckEdges => self.tell_edges(cx),
+            Up::Leave => {
+                self.call_leg.iter_mut().for_each(|call_leg| call_leg.pass_on_refusal(cx));
+                return Stay::No;
+            }
+            Up::Attach { .. } | Up::StandBy { .. } => {}
+        }
+        Stay::Yes
+    }
+
+    /// Records the caller's epoch. Returns false if the message is older than one already seen.
+    fn advance_to(&mut self, epoch: Epoch) -> bool {
+        let is_current = !self.epoch.is_some_and(|latest| epoch.is_before(latest));
+        if is_current {
+            self.epoch = Some(epoch);
+        }
+        is_current
+    }
+
+    fn attach(
+        &mut self,
+        cx: &mut Context,
+        epoch: Epoch,
+        standby: Option<RelayId>,
+        ticket: Option<&Ticket>,
+        hung_up: bool,
+        (video, account): (VideoRequest, Account),
+    ) {
+        if self.call_leg.is_none() {
+            let admission = ticket.and_then(|ticket| cx.edge_state.seal.open(ticket, self.pass.leg));
+            let Pass { leg, expires, .. } = self.pass;
+            let has_joined = admission.is_none()
+                && ticket.is_some_and(|proof| cx.edge_state.seal.proves_joining(proof, leg, expires));
+            cx.out.counters.bad_tickets += u64::from(ticket.is_some() && admission.is_none() && !has_joined);
+            let may_wait = has_joined && cx.unix_time() < expires.saturating_add(LONGEST_WAIT_S);
+            if let Some(reason) = self.objection(cx, admission.is_some() || may_wait) {
+                return self.refuse(cx, reason);
+            }
+            if !hung_up && self.has_ended_for_good(cx, admission.as_ref().map(|it| it.written)) {
+                return self.refuse(cx, Reason::Expired);
+            }
+            cx.out.counters.strays += u64::from(self.pass.is_stray);
+            // A new caller may give up when it is sent away, so this attach must not get the other party admitted.
+            if (self.pass.is_stray || (self.is_sent_away && !hung_up)) && admission.is_none() {
+                return self.send_away(cx);
+            }
+            if admission.is_none() && cx.now >= cx.view.current_until {
+                // A WebRTC party that is sent away never returns, not even in a failure. It can wait for the lease.
+                return match cx.webrtc.legs.contains_key(&self.id) {
+                    true => cx.out.tell_caller(self.id, Down::Detached),
+                    false => {
+                        cx.out.counters.refused += 1;
+                        self.send_away(cx)
+                    }
+                };
+            }
+            let overheard = self.overheard.take().map(|leg_state| *leg_state);
+            let has_ticket = admission.is_some();
+            let mut call_leg = CallLeg::new(cx, self.id, self.pass, epoch, admission, overheard, video.video);
+            // Its ticket got it past those checks, but was too old to admit it.
+            if has_ticket && !call_leg.was_admitted() && self.has_token() {
+                call_leg.bar = match cx.edge_state.wall_clock.earliest(cx.now) >= expires {
+                    true => Some(Reason::Expired),
+                    false => (cx.now >= cx.view.current_until).then_some(Reason::Unreachable),
+                };
+            }
+            self.call_leg = Some(Box::new(call_leg));
+            cx.load.processor.redeem(leg);
+        }
+        if let Some(call_leg) = &mut self.call_leg {
+            let standby = standby.filter(|&standby| cx.view.directory.member(standby).is_some());
+            call_leg.rates.caller_receivable = video.receivable;
+            call_leg.recorder.note_account(account);
+            call_leg.on_attach(cx, epoch, standby, hung_up);
+            call_leg.on_video_request(cx, video);
+            let Pass { leg, expires, .. } = self.pass;
+            let may_outwait_token = cx.unix_time() + LONGEST_WAIT_S >= expires;
+            if call_leg.stage == Stage::Waiting
+                && may_outwait_token
+                && self.token.is_some()
+                && ticket.is_none()
+            {
+                let proof = cx.edge_state.seal.prove_joining(leg, expires);
+                cx.out.tell_caller(self.id, Down::Joined(proof));
+            }
+        }
+        self.repeat_changes(cx);
+        if cx.edge_state.is_draining {
+            self.send_away(cx);
+        }
+        self.attend(cx);
+    }
+
+    /// Tells the caller to move to another edge.
+    ///
+    /// Not while it awaits admission: it might give up on a call that the other party is being told is admitted. Nor if
+    /// it has nowhere to go, since a relay that drains may be only restarting. One that has only just been admitted may
+    /// have missed that, and is told again in the same breath.
+    pub fn send_away(&mut self, cx: &mut Context) {
+        if let Some(call_leg) = self.call_leg.as_mut().filter(|it| it.is_newly_admitted(cx.now)) {
+            call_leg.has_news = true;
+            call_leg.news(cx).into_iter().for_each(|state| self.tell(cx, state));
+        }
+        if self
+            .call_leg
+            .as_ref()
+            .is_none_or(|call_leg| call_leg.stage != Stage::Waiting && !call_leg.has_no_fallback_site)
+        {
+            self.is_sent_away = true;
+            cx.out.tell_caller(self.id, Down::Elsewhere);
+        }
+    }
+
+    fn detach(&mut self, cx: &mut Context, ending: Ending) {
+        if let Some(mut call_leg) = self.call_leg.take() {
+            self.overheard = call_leg.contact.peer.map(Box::new);
+            if !matches!(ending, Ending::Vanished | Ending::Denied) {
+                call_leg.hand_over(cx);
+            }
+            call_leg.end(cx, ending);
+            call_leg.brief_successor(cx);
+        }
+    }
+
+    pub fn on_leg_state(&mut self, cx: &mut Context, leg_state: LegState, first_hand: bool) {
+        if let Some(call_leg) = &mut self.call_leg {
+            call_leg.on_leg_state(cx, leg_state, first_hand);
+            self.attend(cx);
+        } else if first_hand && !self.overheard.as_ref().is_some_and(|known| leg_state.is_before(known)) {
+            self.overheard = Some(Box::new(leg_state));
+        }
+    }
+
+    /// Runs the leg's timers, sends the caller any new status, and sets the next alarm.
+    pub fn attend(&mut self, cx: &mut Context) {
+        self.report_on_edge(cx);
+        let Some(call_leg) = &mut self.call_leg else { return };
+        let Some(next) = call_leg.attend(cx) else {
+            call_leg.end(cx, Ending::Left);
+            self.call_leg = None;
+            return;
+        };
+        if self.alarm <= cx.now || next < self.alarm {
+            self.alarm = next;
+        }
+        if !call_leg.has_routine_news(cx.now) || cx.load.chores.try_now() {
+            self.send_news(cx);
+        } else if !std::mem::replace(&mut self.is_status_queued, true) {
+            cx.load.chores.postpone(cx.now, Chore::Status(self.id));
+        }
+    }
+
+    /// Sends the status that was among the chores, unless something urgent has had it sent already.
+    pub fn send_status(&mut self, cx: &mut Context) {
+        self.is_status_queued = false;
+        self.send_news(cx);
+    }
+
+    fn send_news(&mut self, cx: &mut Context) {
+        if let Some(call_leg) = &mut self.call_leg
+            && let Some(state) = call_leg.news(cx)
+        {
+            call_leg.correct_lowered(cx);
+            // A stock client can't be told, and a page asks.
+            let denial = call_leg.peer_denial().filter(|_| self.token.is_some());
+            self.tell(cx, denial.map_or(state, State::Refused));
+        }
+    }
+
+    fn tell(&mut self, cx: &mut Context, state: State) {
+        let Some(epoch) = self.epoch else { return };
+        self.revision += 1;
+        cx.out.tell_caller(self.id, Down::Status { epoch, revision: self.revision, state });
+    }
+
+    fn post(&self, cx: &mut Context, attempt: u8, request: mail::Request) {
+        // A party that is denied must still record its goodbye, or the mailbox would go on acknowledging messages for
+        // it, and must collect those that it has acknowledged.
+        let is_parting = self.objection(cx, true) == Some(Reason::Denied) && request.is_parting();
+        if is_parting {
+            cx.edge_state.parting.insert(self.pass.leg, self.id);
+        }
+        if let Some((cell, term)) = self.pass.cell.filter(|_| is_parting || !self.is_void(cx))
+            && let Some(proxy) = cx.view.store_proxy(cell, self.pass.leg.call, attempt)
+        {
+            let validity = Some(term.validity(&request, cx.unix_time()));
+            cx.out.tell(proxy, Signal::Mail { cell, leg: self.pass.leg, request, validity, is_own: false });
+        }
+    }
+
+    pub fn on_mail(&self, cx: &mut Context, reply: mail::Reply) {
+        cx.out.tell_caller(self.id, Down::Mail(reply));
+    }
+
+    /// Stops all media to and from the caller if its token has become void, and says whether it did.
+    pub fn evict_if_void(&mut self, cx: &mut Context) -> bool {
+        let Some(reason) = self.objection(cx, true).filter(|_| !self.is_evicted) else {
+            return false;
+        };
+        if let Some(call_leg) = &mut self.call_leg {
+            if reason == Reason::Denied {
+                call_leg.announce_denial(cx);
+            }
+            self.refuse(cx, reason);
+        }
+        self.detach(cx, if reason == Reason::Denied { Ending::Denied } else { Ending::Vanished });
+        self.close_port(cx);
+        self.is_evicted = true;
+        true
+    }
+
+    fn refuse(&mut self, cx: &mut Context, reason: Reason) {
+        cx.out.counters.bad_tokens += 1;
+        self.tell(cx, State::Refused(Refusal { reason, retry_after: Span::ZERO }));
+    }
+
+    /// Whether its token is denied, or is too old even for a call that was admitted.
+    fn is_void(&self, cx: &Context) -> bool {
+        self.objection(cx, true).is_some()
+    }
+
+    /// Why its token is not honoured, which for a call that was admitted is long after it expires.
+    fn objection(&self, cx: &Context, is_admitted: bool) -> Option<Reason> {
+        if cx.view.directory.denied.lists(self.pass.leg.call, self.pass.user) {
+            return Some(Reason::Denied);
+        }
+        let has_expired = match is_admitted {
+            true => cx.edge_state.wall_clock.has_outlived_any_call(cx.now, self.pass.expires),
+            false if !self.has_token() && cx.webrtc.agent.is_waiting(cx.now, self.pass.leg) => false,
+            false => cx.unix_time() >= self.pass.expires,
+        };
+        has_expired.then_some(Reason::Expired)
+    }
+}

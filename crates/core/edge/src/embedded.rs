@@ -1,0 +1,43 @@
+//! The edge's side of [`forward::embedded`]: client sessions that have a queue in place of a trunk.
+
+use trunk::AccessId;
+use wire::embedded::{Envelope, Packet, ToEdge};
+use wire::reception::Sample;
+use wire::{Instant, Leg};
+
+use super::client::Stay;
+use super::pass::Pass;
+use super::{ClientSession, Edge};
+use forward::parts::Parts;
+use record::Ending;
+
+impl Edge {
+    pub fn on_embedded(&mut self, now: Instant, parts: &mut Parts, envelope: Envelope<ToEdge>) {
+        let Envelope { worker, leg, message } = envelope;
+        match (message, session_of(parts, leg)) {
+            (ToEdge::Join { video_limit, homes, last_mile }, _) => {
+                let id = parts.neighbours.endpoint.reserve();
+                parts.out.embedded.sessions.insert(id, (worker, leg, last_mile));
+                self.register(now, parts, ClientSession::new(id, Pass::trusted(leg, video_limit, homes)));
+                self.on_proof(now, parts, id);
+            }
+            (ToEdge::Signal(signal), Some(id)) => {
+                if self.with(now, parts, id, |client, cx| client.on_message(cx, signal)) == Some(Stay::No) {
+                    self.on_closed(now, parts, id, Ending::Left);
+                }
+            }
+            (ToEdge::Packet(Packet { kind, sent_at, body }), Some(id)) => {
+                self.with(now, parts, id, |client, cx| {
+                    client.meter(cx, Sample::numbered(kind, sent_at, &body));
+                    client.on_packet(cx, kind, &body)
+                });
+                parts.switch().originate(now, sent_at.into(), &body);
+            }
+            (_, None) => {}
+        }
+    }
+}
+
+fn session_of(parts: &Parts, leg: Leg) -> Option<AccessId> {
+    parts.ports.get(&leg).filter(|port| port.is_embedded).map(|port| port.id)
+}

@@ -1,0 +1,233 @@
+//! What has happened to a leg since its admission, for the call's [record].
+//!
+//! It travels in the ticket, so it outlives any edge, less what happened after that edge's last ticket. `stretch_end`
+//! logs it when the edge ceases to carry the leg.
+
+use wire::reception::{Meter, PACKET_MS, Packed, Reception, Tally};
+use wire::{Instant, Path, RelayId, STALL, Span};
+
+use super::route_state::RouteState;
+use super::stretch_end::{Signs, as_ms};
+use super::{CallLeg, Context};
+use record::{Cause, History, Media, Move};
+
+/// A ticket holds the first move and the latest few.
+const MOVES_KEPT: usize = 5;
+
+/// The least time in which another site takes over a WebRTC party whose own has gone dark.
+const SITE_TAKEOVER: Span = Span::from_millis(300);
+
+/// What a failover has lost is counted this long after it. With more packets missing, the sender has paused.
+const LOSS_COUNTED_AFTER: Span = Span::from_secs(1);
+const MOST_LOST: u32 = 15;
+
+/// A caller whose ticket is this old has missed two renewals.
+const OUT_OF_TOUCH: Span = Span::from_secs(25);
+
+/// What a caller says of itself in an `Attach`.
+pub(super) struct Account {
+    pub reception: Option<Packed>,
+    pub is_failover: bool,
+}
+
+/// The part of a call leg that makes its history.
+#[derive(Default)]
+pub(super) struct Recorder {
+    /// What the ticket said, and the moves since. The meters are added when it is read.
+    pub history: History,
+    /// Why this edge took the leg.
+    pub cause: Cause,
+    pub from_party: Meter,
+    /// What the party says has reached it. A WebRTC party says nothing.
+    pub at_party: Option<Reception>,
+    /// Whether the leg was hit, and whether its media was unusable, when it was last reviewed.
+    reviewed: [bool; 3],
+    /// When the party's failed edge was last heard, until what was lost since then has been counted.
+    lost_since: Option<Instant>,
+    pub signs: Signs,
+}
+
+impl Recorder {
+    pub fn note_account(&mut self, Account { reception, is_failover }: Account) {
+        if let Some(Packed(mut account)) = reception {
+            // The party counts a final silence as a gap too. Only the other party's stretch shows whether it was one.
+            if account.final_silence_ms > 0 && account.audio.worst_gap_ms == account.final_silence_ms {
+                account.audio.worst_gap_ms = self.at_party.map_or(0, |it| it.audio.worst_gap_ms);
+            }
+            self.at_party = Some(account);
+        }
+        // A caller may notice its edge's failure before the standby does.
+        if is_failover {
+            self.note_failover();
+        }
+    }
+
+    /// Notes that the last change of edge was for a failure.
+    pub fn note_failover(&mut self) {
+        let arrival = self.history.moves.iter_mut().rfind(|it| it.cause.is_of_edge());
+        if let Some(arrival) = arrival {
+            (arrival.cause, self.history.is_hit, self.history.has_lost_edge) =
+                (Cause::EdgeFailed, true, true);
+            if self.cause == Cause::EdgeChanged {
+                self.cause = Cause::EdgeFailed;
+            }
+        }
+    }
+
+    fn note_move(&mut self, cx: &Context, cause: Cause, path: Path) {
+        let history = &mut self.history;
+        if cause == Cause::Admitted {
+            history.began = cx.unix_time();
+        } else {
+            history.move_count += 1;
+        }
+        history.is_hit |= matches!(cause, Cause::EdgeFailed | Cause::PathFailed);
+        if history.moves.len() >= MOVES_KEPT {
+            history.moves.remove(1);
+        }
+        let after_s = cx.unix_time().saturating_sub(history.began);
+        history.moves.reserve_exact(1);
+        history.moves.push(Move { after_s, cause, edge: cx.view.me, path });
+    }
+}
+
+impl CallLeg {
+    /// Whether the leg is admitted, or was until it hung up.
+    pub fn was_admitted(&self) -> bool {
+        !self.recorder.history.moves.is_empty()
+    }
+
+    pub fn has_lost_edge(&self) -> bool {
+        self.recorder.history.has_lost_edge
+    }
+
+    /// When it was admitted, in seconds since 1970.
+    pub fn admitted_at(&self) -> u64 {
+        self.recorder.history.began
+    }
+
+    /// Takes up the history from the ticket that the edge `before` had `written`.
+    pub fn inherit_history(
+        &mut self,
+        cx: &Context,
+        mut history: History,
+        (before, written): (RelayId, u64),
+        path: Path,
+    ) {
+        let (here, is_new_here) = (cx.view.me.site, !super::succession::is_of_this_run(cx, written));
+        // No trunk need join two sites' edges, but a party leaves its home site only when that fails.
+        let has_failed = match before.site == here {
+            true if before == cx.view.me => is_new_here,
+            true => cx.neighbours.has_failed(before),
+            false => before.site == self.pass.homes[0],
+        };
+        history.has_lost_edge |= has_failed;
+        let trunk = cx.neighbours.quality(before).filter(|_| has_failed && before.site == here);
+        if let Some(trunk) = trunk.filter(|_| cx.webrtc.legs.contains_key(&self.id)) {
+            history.for_party.0.audio.note_gap(cx.now - trunk.heard + Span::from_millis(PACKET_MS.into()));
+            // With a third relay as their witness, the standby delivers what was sent to the failed edge.
+            let has_witness = cx.view.directory.relays_at(here).nth(2).is_some();
+            self.recorder.lost_since = Some(trunk.heard).filter(|_| !has_witness);
+        }
+        // No standby at home has timed the silence. A site that drains hands its parties over while it still answers.
+        let is_dark = || {
+            let mut trunks =
+                cx.view.directory.relays_at(before.site).filter_map(|it| cx.neighbours.quality(it));
+            trunks.all(|trunk| cx.now >= trunk.heard + STALL)
+        };
+        if has_failed && before.site != here && cx.webrtc.legs.contains_key(&self.id) && is_dark() {
+            history.for_party.0.audio.note_gap(SITE_TAKEOVER);
+        }
+        // The party has long been out of touch with an edge that ran. No meter saw both ends of that.
+        let age = Span::from_secs(cx.unix_time_at(Some(before)).saturating_sub(written).min(u32::MAX.into()));
+        if age >= OUT_OF_TOUCH
+            && !has_failed
+            && !is_new_here
+            && !self.has_given_way
+            && !cx.webrtc.legs.contains_key(&self.id)
+        {
+            history.from_party.0.audio.note_gap(age);
+        }
+        self.recorder.history = history;
+        self.recorder.cause = if has_failed { Cause::EdgeFailed } else { Cause::EdgeChanged };
+        self.recorder.note_move(cx, self.recorder.cause, path);
+    }
+
+    /// Notes that the leg has the route `after`, and had the one `before`.
+    pub fn record_route(&mut self, cx: &mut Context, before: Option<RouteState>, after: RouteState) {
+        let cause = match before {
+            Some(before) if before.route.primary == after.route.primary => return,
+            Some(before) if after.displacements > before.displacements => Cause::PathFailed,
+            Some(_) => Cause::PathChanged,
+            None => {
+                // A standby sees only scraps of the media, so the meter starts afresh.
+                if let Some(port) = cx.ports.get_mut(&self.pass.leg) {
+                    port.meter = Some(Default::default());
+                }
+                if !self.recorder.history.moves.is_empty() {
+                    return;
+                }
+                Cause::Admitted
+            }
+        };
+        self.recorder.note_move(cx, cause, after.route.primary);
+    }
+
+    pub fn history(&self, cx: &Context) -> History {
+        let (from_party, for_party, is_hit) = self.measure(cx);
+        History {
+            from_party: Packed(from_party),
+            for_party: Packed(for_party),
+            is_hit,
+            ..self.recorder.history.clone()
+        }
+    }
+
+    /// The party is back from another edge, which has measured what this one missed.
+    pub fn skip_time_away(&mut self, cx: &mut Context) {
+        self.recorder.from_party.skip();
+        let port = cx.ports.get_mut(&self.pass.leg).and_then(|port| port.meter.as_mut());
+        port.into_iter().for_each(|it| it.meter.skip());
+    }
+
+    /// What this edge has measured.
+    pub fn carried(&self, cx: &Context) -> Media {
+        let port = cx.ports.get(&self.pass.leg).and_then(|port| port.meter.as_ref());
+        let for_party = port.map(|it| it.meter.reception()).unwrap_or_default();
+        Media { from_party: self.recorder.from_party.reception(), for_party }
+    }
+
+    /// The media from the party and for it since its admission, and whether it was hit.
+    pub fn measure(&self, cx: &Context) -> (Reception, Reception, bool) {
+        let (history, carried) = (&self.recorder.history, self.carried(cx));
+        let port = cx.ports.get(&self.pass.leg).and_then(|port| port.meter.as_ref());
+        (
+            history.from_party.0.then(carried.from_party),
+            history.for_party.0.then(carried.for_party),
+            history.is_hit || port.is_some_and(|it| it.is_rerouted),
+        )
+    }
+
+    /// Counts the audio for a WebRTC party that went to its failed edge. No meter saw the packet before that gap, so the
+    /// time shows how many there were.
+    fn count_failover_loss(&mut self, cx: &Context) -> Option<()> {
+        let since = self.recorder.lost_since.take_if(|_| cx.now >= self.started + LOSS_COUNTED_AFTER)?;
+        let meter = &cx.ports.get(&self.pass.leg)?.meter.as_ref()?.meter;
+        let (span, Tally { received, lost, .. }) =
+            (cx.now - meter.idle(cx.now)? - since, meter.reception().audio);
+        let missing = (as_ms(span) / PACKET_MS).checked_sub(received + lost).filter(|&it| it <= MOST_LOST)?;
+        let audio = &mut self.recorder.history.for_party.0.audio;
+        audio.lost = audio.lost.saturating_add(missing);
+        audio.note_gap(Span::from_millis(((missing + 1) * PACKET_MS).into()));
+        Some(())
+    }
+
+    /// Gives the caller a new ticket as soon as there is trouble to remember, and not at its next refresh.
+    pub fn review_history(&mut self, cx: &mut Context) {
+        self.review_signs(cx);
+        self.count_failover_loss(cx);
+        let (from_party, for_party, is_hit) = self.measure(cx);
+        let trouble = [is_hit, from_party.harm() >= 1.0, for_party.harm() >= 1.0];
+        self.has_news |= std::mem::replace(&mut self.recorder.reviewed, trouble) != trouble;
+    }
+}

@@ -1,0 +1,262 @@
+//! The end of a leg's stretch at this edge: what it takes to say how it ended, and its line for the log.
+//!
+//! A stock client can't say that it leaves, and a meter can't tell a final silence from a hang-up. So while a leg lasts
+//! its edge notes when the party was last there, and whether the far edge still answered when the media stopped.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ice::{Message, Watched};
+use wire::access::Isolation;
+use wire::reception::PACKET_MS;
+use wire::{Address, Instant, Leg, RelayId, Span};
+
+use super::{CallLeg, Context, Edge};
+use forward::Event;
+use forward::parts::Parts;
+use forward::signal::Signal;
+use forward::switch::Port;
+use record::{Cause, Ending, Stretch};
+
+/// The other party sends something each second, and a failover takes less. So after this long its edge is pinged.
+const SILENT: Span = Span::from_millis(1_500);
+
+/// That edge is pinged at most this often, for all legs together, and is lost if it does not answer for the second span.
+const PINGS: (Span, Span) = (Span::from_millis(400), Span::from_secs(2));
+
+/// A TURN server sends a note each second. One that has sent none for this long is dead, or cut off.
+const NOTE_MISSED: Span = Span::from_millis(1_200);
+
+/// A muted Opus sender sends a packet every 400 ms.
+const PAUSE: Span = Span::from_millis(500);
+
+/// A party that talks on for this long after the other's media has stopped did not just hang up together with it.
+const TALKS_ON: Span = Span::from_secs(1);
+
+/// A leg that was not reviewed for this long has been through a pause of its relay.
+const PAUSED: Span = Span::from_millis(2_500);
+
+/// After a pause or a cut, an edge needs this long to find out whether its party has moved.
+const CATCHING_UP: Span = Span::from_secs(3);
+
+/// A page's last packets may come this long after its goodbye.
+const LAST_PACKETS: Span = Span::from_secs(2);
+
+/// A change of the far edge with such a gap was a failover. A planned move leaves none, and an absence a longer one.
+const FAILOVER_GAP_MS: Range<u32> = 3 * PACKET_MS..3_000;
+
+/// What an edge has noted about how a leg may end.
+#[derive(Default)]
+pub(super) struct Signs {
+    reviewed: Option<Instant>,
+    /// When the edge was last found to be cut off, or to have been paused.
+    interrupted: Option<Instant>,
+    /// When the party was last heard, as of the last review at which it sent no media.
+    heard: Instant,
+    /// When its page said that it had hung up.
+    goodbye: Option<Instant>,
+    far_edge: Option<RelayId>,
+    has_far_edge_changed: bool,
+    far_silence: FarSilence,
+    /// The longest that the party has talked on after the overlay had cut off the other's media.
+    unanswered: Span,
+}
+
+/// Why nothing comes from the other party.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum FarSilence {
+    /// Something does.
+    #[default]
+    None,
+    /// Its edge has been pinged since then.
+    Asking(Instant),
+    /// Its edge answers, so the party has left or is silent.
+    OfParty,
+    /// Its edge does not.
+    OfOverlay,
+}
+
+/// When each far edge was last pinged, and when it last answered.
+pub(super) type FarEdges = BTreeMap<RelayId, [Instant; 2]>;
+
+pub(super) fn as_ms(span: Span) -> u32 {
+    span.as_millis_f64() as u32
+}
+
+impl Edge {
+    /// Notes that the page of `leg` has hung up.
+    pub fn note_page_goodbye(&mut self, now: Instant, parts: &mut Parts, leg: Leg) {
+        if let Some(&Port { id, is_webrtc: true, .. }) = parts.ports.get(&leg) {
+            self.with(now, parts, id, |client, _| {
+                client.call_leg.iter_mut().for_each(|it| it.recorder.signs.goodbye = Some(now));
+            });
+        }
+    }
+
+    pub fn on_pong(&mut self, now: Instant, from: RelayId) {
+        self.edge_state.far_edges.entry(from).and_modify(|[_, answered]| *answered = now);
+    }
+
+    pub fn take_last_stretches(&mut self, now: Instant, parts: &mut Parts) -> Vec<Stretch> {
+        let cx = &mut Context::new(now, parts, &mut self.edge_state);
+        let call_legs = self.clients.iter().flatten().filter_map(|client| client.call_leg.as_deref());
+        call_legs.filter_map(|it| it.take_stretch(cx, Ending::Interrupted)).collect()
+    }
+}
+
+impl CallLeg {
+    pub fn review_signs(&mut self, cx: &mut Context) {
+        let (signs, far_edge) = (&mut self.recorder.signs, self.contact.peer.map(|it| it.location.edge));
+        if signs.is_out_of_touch(cx) {
+            signs.interrupted = Some(cx.now);
+        }
+        signs.reviewed = Some(cx.now);
+        if self.route_state.is_none() {
+            return;
+        }
+        let before = std::mem::replace(&mut signs.far_edge, far_edge);
+        signs.has_far_edge_changed |= before.is_some() && before != far_edge;
+        if cx.now >= self.last_sent(cx) + PAUSE {
+            self.recorder.signs.heard = self.last_heard(cx);
+        }
+        self.recorder.signs.far_silence = self.explain_far_silence(cx);
+        self.recorder.signs.unanswered = self.unanswered(cx);
+    }
+
+    /// When the party's last media came, or else when this edge took it.
+    fn last_sent(&self, cx: &Context) -> Instant {
+        self.recorder.from_party.idle(cx.now).map_or(self.started, |idle| cx.now - idle)
+    }
+
+    /// When the party was last there. A TURN server keeps a call for a minute after its clients' last packet.
+    fn last_heard(&self, cx: &Context) -> Instant {
+        let silence = match cx.ports.get(&self.pass.leg) {
+            Some(port) if port.is_webrtc => cx.webrtc.agent.silence(cx.now, self.pass.leg),
+            Some(port) if port.is_embedded => port.meter.as_ref().and_then(|it| it.meter.idle(cx.now)),
+            _ => cx.neighbours.endpoint.quality(trunk::Peer::Access(self.id)).map(|_| self.silence(cx)),
+        };
+        silence.map_or(self.recorder.signs.heard, |it| cx.now - it).max(self.last_sent(cx))
+    }
+
+    fn explain_far_silence(&self, cx: &mut Context) -> FarSilence {
+        let state = self.recorder.signs.far_silence;
+        let (Some(port), Some(peer)) = (cx.ports.get(&self.pass.leg), self.contact.peer) else {
+            return state;
+        };
+        let (silence, far_edge) = (cx.now - port.last_packet.max(self.started), peer.location.edge);
+        if silence < SILENT || far_edge == cx.view.me || port.is_embedded {
+            return FarSilence::None;
+        }
+        let talks_on = self.last_sent(cx) >= port.last_packet + TALKS_ON;
+        let since = match state {
+            FarSilence::None if peer.is_admitted() && talks_on => cx.now,
+            FarSilence::Asking(since) => since,
+            _ => return state,
+        };
+        let [pinged, answered] = cx.edge_state.far_edges.entry(far_edge).or_default();
+        if *answered >= since {
+            return FarSilence::OfParty;
+        } else if cx.now >= since + PINGS.1 {
+            return FarSilence::OfOverlay;
+        }
+        if cx.now >= *pinged + PINGS.0 {
+            *pinged = cx.now;
+            let ping = Signal::Ice(Message::Ping(Watched::Relay(far_edge)));
+            cx.out.signal_of_call(far_edge.site, Address::Relay(far_edge.index), ping, false);
+        }
+        FarSilence::Asking(since)
+    }
+
+    /// See [`Signs::unanswered`]. No meter sees that gap, unless the media comes back.
+    fn unanswered(&self, cx: &Context) -> Span {
+        let signs = &self.recorder.signs;
+        let present = cx.ports.get(&self.pass.leg).and_then(|port| {
+            let is_cut = match port.is_embedded {
+                true => cx.now >= port.last_packet + NOTE_MISSED && self.contact.peer?.is_admitted(),
+                false => signs.far_silence == FarSilence::OfOverlay,
+            };
+            let last_media = cx.now - port.meter.as_ref().filter(|_| is_cut)?.meter.idle(cx.now)?;
+            (last_media + PAUSE >= port.last_packet).then(|| self.last_sent(cx) - port.last_packet)
+        });
+        signs.unanswered.max(present.unwrap_or_default())
+    }
+
+    /// Stops measuring, and logs the stretch.
+    pub fn end_stretch(&mut self, cx: &mut Context, ending: Ending) {
+        if let Some(stretch) = self.take_stretch(cx, ending) {
+            cx.out.events.push_back(Event::Stretch(stretch.into()));
+        }
+    }
+
+    fn take_stretch(&self, cx: &mut Context, ending: Ending) -> Option<Stretch> {
+        let port = cx.ports.get(&self.pass.leg).filter(|_| self.route_state.is_some())?;
+        let (recorder, far_idle) = (&self.recorder, port.meter.as_ref()?.meter.idle(cx.now));
+        let (mut carried, (.., mut is_hit)) = (self.carried(cx), self.measure(cx));
+        let audio = &mut carried.for_party.audio;
+        let is_stranded = port.is_webrtc
+            && recorder.cause != Cause::Admitted
+            && self.packets == 0
+            && Span::from_millis(u64::from(audio.received) * u64::from(PACKET_MS)) >= TALKS_ON;
+        let (ending, left) = self.explain_ending(cx, ending, is_stranded, port.is_embedded);
+
+        // An edge that lost its party may itself have been the one that was cut off.
+        let unanswered = if ending.is_final() { self.unanswered(cx) } else { Span::ZERO };
+        if recorder.at_party.is_none() {
+            audio.note_gap(unanswered);
+        }
+        if ending == Ending::Stranded {
+            audio.note_gap(Span::from_millis(u64::from(audio.received) * u64::from(PACKET_MS)));
+        }
+        is_hit |= unanswered >= wire::STALL || ending == Ending::Stranded;
+        let may_be_far_failover =
+            recorder.signs.has_far_edge_changed && FAILOVER_GAP_MS.contains(&audio.worst_gap_ms);
+
+        let missed = recorder.at_party.unwrap_or_default().final_silence();
+        let (end, directory) = ((ending, cx.unix_time()), &cx.view.directory);
+        let stretch = Stretch {
+            edge: directory.relay_name(cx.view.me),
+            began: cx.unix_time().saturating_sub(u64::from(as_ms(cx.now - self.started) / 1_000)),
+            cause: recorder.cause,
+            gone_ms: as_ms(cx.now - left),
+            idle_ms: recorder.from_party.idle(cx.now).map(as_ms),
+            missed_ms: as_ms(missed),
+            missed_at_edge_ms: as_ms(far_idle.unwrap_or(missed).min(missed)),
+            is_hit,
+            may_be_far_failover,
+            carried,
+            at_party: recorder.at_party.map(|it| wire::reception::Reception { final_silence_ms: 0, ..it }),
+            ..Stretch::of_history(self.pass.leg, self.epoch, &recorder.history, end, directory)
+        };
+        cx.ports.get_mut(&self.pass.leg)?.meter = None;
+        Some(stretch)
+    }
+
+    /// How the stretch really ended, where its session's `ending` only says that the party fell silent; and when.
+    fn explain_ending(
+        &self,
+        cx: &Context,
+        ending: Ending,
+        is_stranded: bool,
+        is_turn: bool,
+    ) -> (Ending, Instant) {
+        let (signs, heard) = (&self.recorder.signs, self.last_heard(cx));
+        let was_interrupted =
+            signs.is_out_of_touch(cx) || signs.interrupted.is_some_and(|at| cx.now < at + CATCHING_UP);
+        match (ending, signs.goodbye.filter(|&at| heard <= at + LAST_PACKETS)) {
+            (Ending::Vanished | Ending::Interrupted, Some(at)) => (Ending::HungUp, at),
+            // Another relay has said that it has the party.
+            (Ending::Vanished, _) if self.refresh_from == Instant::NEVER => (Ending::Moved, heard),
+            (Ending::Vanished, _) if was_interrupted => (Ending::Interrupted, heard),
+            (Ending::Vanished, _) if is_stranded => (Ending::Stranded, self.started),
+            (Ending::Vanished | Ending::Interrupted, _) => (ending, heard),
+            _ => (ending, if is_turn { heard } else { cx.now }),
+        }
+    }
+}
+
+impl Signs {
+    /// Whether the relay is cut off, or has been paused since the last review.
+    fn is_out_of_touch(&self, cx: &Context) -> bool {
+        cx.edge_state.isolation != Isolation::None || self.reviewed.is_some_and(|at| cx.now >= at + PAUSED)
+    }
+}

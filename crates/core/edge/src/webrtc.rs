@@ -1,0 +1,76 @@
+//! Stock WebRTC parties: client sessions that have the ICE agent in place of a trunk.
+
+use trunk::AccessId;
+use wire::access::Up;
+use wire::reception::Sample;
+use wire::{IceClaims, Instant, Leg, MAX_SEALED, UserId};
+
+use super::client::Stay;
+use super::{ClientSession, Edge};
+use forward::parts::Parts;
+use record::Ending;
+
+impl Edge {
+    pub fn on_webrtc_arrival(&mut self, now: Instant, parts: &mut Parts, claims: IceClaims) {
+        let id = parts.neighbours.endpoint.reserve();
+        parts.webrtc.legs.insert(id, claims.leg);
+        self.register(now, parts, ClientSession::of_webrtc(parts, id, claims));
+        self.on_proof(now, parts, id);
+    }
+
+    pub fn on_webrtc_renewal(&mut self, now: Instant, parts: &mut Parts, claims: IceClaims) {
+        if let Some(id) = session_of(parts, claims.leg) {
+            self.with(now, parts, id, |client, _| client.renew(claims));
+        }
+    }
+
+    /// Its pass is from its latest credential, which may name another user.
+    pub fn on_webrtc_denial(&mut self, now: Instant, parts: &mut Parts, leg: Leg, user: UserId) {
+        if let Some(id) = session_of(parts, leg) {
+            self.with(now, parts, id, |client, _| client.set_user(user));
+        }
+    }
+
+    /// See [`super::CallLeg::peer_denial`].
+    pub fn peer_denial(&self, parts: &Parts, leg: Leg) -> Option<wire::access::Refusal> {
+        self.clients.get(session_of(parts, leg)?.slot())?.as_ref()?.call_leg.as_ref()?.peer_denial()
+    }
+
+    pub fn on_webrtc_signal(&mut self, now: Instant, parts: &mut Parts, leg: Leg, signal: Up) {
+        let Some(id) = session_of(parts, leg) else { return };
+        if self.with(now, parts, id, |client, cx| client.on_message(cx, signal)) == Some(Stay::No) {
+            self.on_closed(now, parts, id, Ending::Left);
+        }
+    }
+
+    pub fn on_webrtc_media(&mut self, now: Instant, parts: &mut Parts, media: ice::Media, packet: &[u8]) {
+        if packet.len() > MAX_SEALED {
+            parts.out.counters.malformed += 1;
+        } else if let Some(id) = session_of(parts, media.leg) {
+            self.with(now, parts, id, |client, cx| {
+                client.meter(cx, Sample::rtp(media.kind, media.sent, packet));
+                client.allowance.is_excess = media.is_excess;
+                client.allowance.is_unreserved = media.is_unreserved;
+                client.on_packet(cx, media.kind, packet)
+            });
+        }
+    }
+
+    pub fn on_webrtc_superseded(&mut self, now: Instant, parts: &mut Parts, leg: Leg) {
+        if let Some(id) = session_of(parts, leg) {
+            self.with(now, parts, id, |client, cx| {
+                client.call_leg.iter_mut().for_each(|it| it.hand_over(cx))
+            });
+        }
+    }
+
+    pub fn on_webrtc_departure(&mut self, now: Instant, parts: &mut Parts, leg: Leg, ending: Ending) {
+        if let Some(id) = session_of(parts, leg) {
+            self.on_closed(now, parts, id, ending);
+        }
+    }
+}
+
+fn session_of(parts: &Parts, leg: Leg) -> Option<AccessId> {
+    parts.ports.get(&leg).filter(|port| port.is_webrtc).map(|port| port.id)
+}

@@ -1,0 +1,41 @@
+//! A census of the calls that pass through this relay. Transit keeps no state per call, so it runs only on request.
+
+use rustc_hash::FxHashSet;
+use wire::{Address, CallId, Header, SiteId};
+
+use crate::Sighting;
+
+/// The calls that a relay has seen: for each, whether it has a caller here, and the site that it was sent to.
+///
+/// A busy relay fills it at every packet, so all sorting is left to whoever reads it, on another thread.
+#[derive(Default)]
+pub struct Census(Option<FxHashSet<(CallId, bool, Option<SiteId>)>>);
+
+impl Census {
+    pub fn start(&mut self) {
+        self.0 = Some(FxHashSet::default());
+    }
+
+    /// Records a packet of admitted media. Other classes are copies or best effort, which a call does not depend on.
+    pub fn saw(&mut self, header: &Header, own_caller: bool, link: Option<SiteId>) {
+        if let Some(seen) = &mut self.0
+            && let Address::Caller(leg, _) = header.to
+            && header.kind.is_media()
+            && header.class.is_admitted()
+        {
+            seen.insert((leg.call, own_caller, link));
+        }
+    }
+
+    /// One sighting for each call, sorted by call.
+    pub fn sightings(self) -> Vec<Sighting> {
+        let mut seen = Vec::from_iter(self.0.unwrap_or_default());
+        seen.sort_unstable_by_key(|&(call, _, link)| (call, link));
+        let sighting = |seen: &[(CallId, bool, Option<SiteId>)]| {
+            let mut links: Vec<_> = seen.iter().filter_map(|&(.., link)| link).collect();
+            links.dedup();
+            Sighting { call: seen[0].0, own_caller: seen.iter().any(|&(_, is_own, _)| is_own), links }
+        };
+        seen.chunk_by(|a, b| a.0 == b.0).map(sighting).collect()
+    }
+}

@@ -1,0 +1,31 @@
+//! A relay's ICE agent, and how its datagrams pass through the scheduler.
+
+use rustc_hash::FxHashMap;
+use trunk::{AccessId, Endpoint, Payload};
+use wire::{IP_UDP_OVERHEAD, Instant, Leg, Outbox};
+
+use crate::Counters;
+
+/// The agent, and the sessions that stand for its parties at the edge.
+pub struct WebRtc {
+    pub agent: ice::Agent,
+    pub legs: FxHashMap<AccessId, Leg>,
+}
+
+impl WebRtc {
+    /// Writes out the agent's datagrams.
+    pub fn transmit(&mut self, now: Instant, endpoint: &mut Endpoint, out: &mut Outbox) {
+        for (_, to, datagram, expires) in self.agent.outbox().with_expiry() {
+            // The scheduler has been charged for the bytes of each packet, and for nothing else.
+            let unpaid = if ice::is_stun(datagram) { datagram.len() } else { 0 };
+            endpoint.charge(now, unpaid + IP_UDP_OVERHEAD);
+            out.push_until(to, datagram, expires);
+        }
+        self.agent.outbox().clear();
+    }
+
+    pub fn send(&mut self, now: Instant, leg: Leg, payload: Payload, counters: &mut Counters) {
+        let is_in_time = self.agent.send(now, leg, payload.sent_at.earliest(), payload.body);
+        *if is_in_time { &mut counters.delivered } else { &mut counters.late } += 1;
+    }
+}

@@ -1,0 +1,83 @@
+//! The one measure of how far a lane is behind: how long its input waits to be read.
+//!
+//! As in CoDel (RFC 8289), the least wait in an interval counts, so that one stall is not taken for a standing queue.
+
+use wire::{Instant, Span};
+
+/// The sampling interval.
+pub const LOOK: Span = Span::from_millis(20);
+
+/// Input that has waited this long could no longer keep a call usable. It is dropped, so no backlog is longer.
+pub const TOO_OLD: Span = Span::from_millis(300);
+
+/// Samples this far apart have a pause between them, which is no growth.
+const PAUSE: Span = Span::from_millis(100);
+
+/// The weight of each sample in the moving average of the growth.
+const GROWTH_WEIGHT: f64 = 0.2;
+
+/// The growth that is assumed while the backlog is at its limit, where none can be seen.
+const GROWTH_AT_LIMIT: f64 = 0.3;
+
+/// The backlog that has stood for one interval. It is zero if every turn read all that had come.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    pub backlog: Span,
+    /// The last sample's, and how long ago that was.
+    pub before: Span,
+    pub elapsed: Span,
+    /// It has grown twice in a row. A stall makes it jump only once.
+    pub is_growing: bool,
+    /// Its recent growth as a share of the time, which is the share of its input that the lane has no time for.
+    pub growth: f64,
+}
+
+#[derive(Default)]
+pub struct Backlog {
+    /// The longest wait of any input in this turn of the event loop.
+    turn: Option<Span>,
+    /// The least of those over the turns since the last sample.
+    least: Option<Span>,
+    /// Input has been left unread since the last sample.
+    has_unread: bool,
+    /// The input wait at the last sample.
+    pub wait: Span,
+    last: (Instant, Sample),
+}
+
+impl Backlog {
+    pub fn note_wait(&mut self, wait: Span) {
+        self.turn = self.turn.max(Some(wait));
+    }
+
+    pub fn note_unread(&mut self) {
+        self.has_unread = true;
+    }
+
+    /// Ends a turn, and takes a sample if one is due.
+    pub fn end_turn(&mut self, now: Instant) -> Option<Sample> {
+        self.least = self.least.into_iter().chain(self.turn.take()).min();
+        let (at, last) = self.last;
+        if now < at + LOOK {
+            return None;
+        }
+        self.wait = self.least.take().unwrap_or_default();
+        let backlog = if std::mem::take(&mut self.has_unread) { self.wait.min(TOO_OLD) } else { Span::ZERO };
+        let (before, elapsed) = (last.backlog, (now - at).min(TOO_OLD));
+        let is_at_limit = backlog.min(before).min(last.before) >= TOO_OLD - LOOK;
+        let growth = match (backlog.as_millis_f64() - before.as_millis_f64()) / elapsed.as_millis_f64() {
+            _ if is_at_limit => GROWTH_AT_LIMIT,
+            _ if elapsed >= PAUSE => 0.0,
+            growth => growth.clamp(-1.0, 1.0),
+        };
+        let sample = Sample {
+            backlog,
+            before,
+            elapsed,
+            is_growing: is_at_limit || backlog > before && before > last.before,
+            growth: last.growth + (growth - last.growth) * GROWTH_WEIGHT,
+        };
+        self.last = (now, sample);
+        Some(sample)
+    }
+}

@@ -1,0 +1,128 @@
+//! Which whole calls give way when audio does not fit: those that came to this edge last.
+//!
+//! A suspended call keeps its sessions, its reservations and its control messages. Only its media is dropped.
+//!
+//! A moment's suspension spoils a call, so the share moves in a few measured steps, and does not hunt. It rises by what
+//! the backlog's growth shows to be too much, and falls by what the lane's idle time shows to fit.
+
+use rustc_hash::FxHashMap;
+use wire::{CallId, Instant, Span};
+
+use super::backlog::Sample;
+use crate::load::{BUSY_EVERY, WAKING};
+
+/// The backlog at which calls begin to be suspended.
+const FROM: Span = Span::from_millis(130);
+
+/// Enough calls are suspended for the backlog to shrink by this share of the time.
+const DRAIN: f64 = 0.05;
+
+/// The time between two rises. Telling the callers is work too, so at first the backlog goes on growing.
+const SETTLING: Span = Span::from_millis(450);
+
+/// Some calls always stay, since the load may not be the calls'.
+const LEAST_KEPT: f64 = 0.1;
+
+/// As many calls come back as would make the lane this busy. It is over 1, or a full lane's last calls would never return.
+const REFILL_TO: f64 = 1.1;
+
+/// They all come back if this share would, or if the lane is less busy than this. That saves a step.
+const NEARLY_ALL: f64 = 0.8;
+const HALF_IDLE: f64 = 0.5;
+
+/// How often the calls are put in order, while any are suspended.
+const RANK_EVERY: Span = Span::from_millis(100);
+
+/// One datagram of a suspended caller's media is read this often. Its acknowledgement tells the caller to stop, and
+/// keeps one that can't from failing over: this is less than a trunk's patience with an overloaded peer.
+const KEEPALIVE: Span = Span::from_millis(150);
+
+#[derive(Default)]
+pub struct Suspension {
+    /// The percentage of calls that are suspended.
+    pub percent: f64,
+    /// The percentage of this edge's legs that are newer than each call.
+    ranks: FxHashMap<CallId, f32>,
+    /// The same by each caller's slot, with when one of its datagrams was last read.
+    callers: Vec<(f32, Instant)>,
+    next_ranking: Instant,
+    /// When the share last changed, and which way.
+    stepped: Instant,
+    has_risen: bool,
+    /// The last reading of how busy the lane is.
+    busy: f64,
+}
+
+impl Suspension {
+    /// Suspends more calls or fewer, given a sample of the backlog and the share of its time that the lane is `busy`.
+    pub fn review(&mut self, now: Instant, sample: Sample, busy: f64) {
+        let is_short = sample.growth > -DRAIN && (sample.is_growing || self.percent > 0.0);
+        let is_settled = now >= self.stepped + SETTLING || !self.has_risen;
+        let is_news = std::mem::replace(&mut self.busy, busy) != busy || now >= self.stepped + BUSY_EVERY * 2;
+        let kept = 1.0 - self.percent / 100.0;
+        let kept = if sample.backlog >= FROM && is_short && is_settled {
+            kept * (1.0 - sample.growth - DRAIN)
+        } else if sample.backlog == Span::ZERO && is_news {
+            Some(kept * (REFILL_TO - WAKING) / (busy - WAKING).max(0.01))
+                .filter(|&it| it < NEARLY_ALL && busy >= HALF_IDLE)
+                .unwrap_or(1.0)
+        } else {
+            return;
+        };
+        let percent = 100.0 * (1.0 - kept.clamp(LEAST_KEPT, 1.0));
+        if percent != self.percent {
+            (self.has_risen, self.percent, self.stepped) = (percent > self.percent, percent, now);
+        }
+    }
+
+    /// Whether the media of `call` is dropped. Calls in transit have no age here, and give way by their hash.
+    pub fn has_call(&self, call: CallId) -> bool {
+        self.percent > 0.0
+            && self.ranks.get(&call).map_or(call.hash_bucket().into(), |&rank| f64::from(rank)) < self.percent
+    }
+
+    /// Whether the caller in `slot` is a party to such a call.
+    pub fn has_caller(&self, slot: usize) -> bool {
+        self.percent > 0.0 && self.callers.get(slot).is_some_and(|&(rank, _)| f64::from(rank) < self.percent)
+    }
+
+    /// The slots of the callers that have come back since the percentage was `before`.
+    pub fn resumed_since(&self, before: f64) -> impl Iterator<Item = usize> {
+        let callers = if before > self.percent { &self.callers[..] } else { &[] };
+        let has_returned = move |rank: f32| (self.percent..before).contains(&rank.into());
+        callers.iter().enumerate().filter(move |(_, (rank, _))| has_returned(*rank)).map(|(slot, _)| slot)
+    }
+
+    /// Whether to read a datagram with media from the suspended caller in `slot` all the same.
+    pub fn take_keepalive(&mut self, now: Instant, slot: usize) -> bool {
+        let (_, read) = &mut self.callers[slot];
+        let is_due = now >= *read + KEEPALIVE;
+        if is_due {
+            *read = now;
+        }
+        is_due
+    }
+
+    /// Puts the calls in order, if that is due. `legs` gives when each came here, and its caller's slot.
+    pub fn rank<I: Iterator<Item = (Instant, CallId, usize)>>(
+        &mut self,
+        now: Instant,
+        legs: impl FnOnce() -> I,
+    ) {
+        if self.percent == 0.0 || now < self.next_ranking {
+            return;
+        }
+        self.next_ranking = now + RANK_EVERY;
+        let mut legs: Vec<_> = legs().collect();
+        legs.sort_unstable();
+        self.ranks.clear();
+        self.callers.iter_mut().for_each(|(rank, _)| *rank = f32::MAX);
+        for (newer, &(_, call, slot)) in legs.iter().rev().enumerate() {
+            let rank = *self.ranks.entry(call).or_insert(100.0 * newer as f32 / legs.len() as f32);
+            if slot >= self.callers.len() {
+                self.callers.resize(slot + 1, (f32::MAX, Instant::default()));
+            }
+            self.callers[slot].0 = rank;
+        }
+    }
+}

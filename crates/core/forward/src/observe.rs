@@ -1,0 +1,333 @@
+//! The types that a relay gives its shell: events, counters and status reports.
+
+use std::fmt;
+
+use routing::LinkStatus;
+use serde::{Deserialize, Serialize};
+use wire::access::Refusal;
+use wire::{CallId, CellId, Leg, Party, RelayId, SiteId, VideoRate, mail};
+
+use record::Stretch;
+
+/// Something for the shell to act on or to log.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A job for this relay as a store proxy: run it, and give the replies to `handle_mail`.
+    Mail(MailJob),
+    /// For the page of this leg, if it has a socket here.
+    Page(Leg, ForPage),
+    /// A neighbour's message about the signed directory.
+    Directory(RelayId, Vec<u8>),
+    /// A line for the log, from which the call's record is made.
+    Stretch(Box<Stretch>),
+    /// A failure, a recovery or a move.
+    Notice(Notice),
+}
+
+/// A request for a mailbox.
+#[derive(Clone, Debug)]
+pub struct MailJob {
+    /// Which store.
+    pub cell: CellId,
+    /// The leg that made the request, as authenticated by its edge. Its own fragments are fetched as by the other leg.
+    pub leg: Leg,
+    /// The request.
+    pub request: mail::Request,
+    /// What the requester's token says. An edge of an earlier version leaves it out.
+    pub validity: Option<mail::Validity>,
+    /// Where the replies go.
+    pub reply_to: ReplyTo,
+}
+
+/// The way back to a caller that asked something of a mailbox.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplyTo {
+    pub edge: RelayId,
+    pub leg: Leg,
+    /// It asked for its own fragments.
+    pub is_own: bool,
+}
+
+/// One leg, as its edge sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallStatus {
+    /// The call's identifier, in hexadecimal.
+    pub call: String,
+    /// Which end.
+    pub party: Party,
+    /// The video rate that is reserved for it, or that it requests until it is admitted.
+    pub video_kbps: VideoRate,
+    /// `waiting`, `admitted`, `refused` or `hung-up`.
+    pub stage: String,
+    /// This relay.
+    pub edge: String,
+    /// The caller's standby.
+    pub standby: Option<String>,
+    /// The other party's edge.
+    pub far_edge: Option<String>,
+    /// The links that its media crosses.
+    pub path: Vec<Hop>,
+    /// Those of its backup.
+    pub backup: Option<Vec<Hop>>,
+    /// How long this relay has been its edge.
+    pub seconds: f64,
+    /// The RTT to the caller.
+    pub access_rtt_ms: f64,
+    /// The share of datagrams to the caller that are lost before repair.
+    pub access_loss: f32,
+    /// Media packets from the caller.
+    pub packets_up: u64,
+    /// Packets to the caller.
+    pub packets_down: u64,
+    /// Packets from the caller that were over its reservation.
+    pub packets_policed: u64,
+    /// Changes of path at this edge.
+    pub reroutes: u32,
+    /// Changes of edge or path since its admission.
+    #[serde(default)]
+    pub moves: u32,
+}
+
+/// One direction of a link, by the link state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hop {
+    /// The near site.
+    pub from: String,
+    /// The far site.
+    pub to: String,
+    /// Whether it may be used.
+    pub link_status: LinkStatus,
+    /// The one-way latency.
+    pub delay_ms: f64,
+    /// The share of packets lost before repair.
+    pub loss: f32,
+    /// The share of its capacity in use.
+    pub load: f32,
+    /// The percentage of calls that it sheds because of congestion.
+    pub shed: u8,
+}
+
+/// A failure, a recovery or a move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+#[allow(missing_docs, reason = "the Display text says what each field is")]
+pub enum Notice {
+    Trunk { peer: String, health: String },
+    Link { to: String, link_status: LinkStatus, shed: u8 },
+    Leader { leading: bool },
+    Rerouted { calls: u64 },
+    Resumed { calls: u64 },
+    Full { bandwidth_percent: u8, processor_percent: u8 },
+    CpuOverloaded { behind_ms: u32 },
+    Draining,
+}
+
+impl fmt::Display for Notice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Trunk { peer, health } => write!(f, "the trunk to {peer} is {health}"),
+            Self::Link { to, link_status, shed } => {
+                write!(f, "the link to {to} is {}", format!("{link_status:?}").to_lowercase())?;
+                if *shed > 0 { write!(f, ", and sheds {shed}% of calls") } else { Ok(()) }
+            }
+            Self::Leader { leading: true } => f.write_str("became its site's leader"),
+            Self::Leader { leading: false } => f.write_str("is no longer its site's leader"),
+            Self::Rerouted { calls } => write!(f, "moved {calls} callers to another path"),
+            Self::Resumed { calls } => write!(f, "took over {calls} callers from another edge"),
+            Self::Full { bandwidth_percent: bandwidth, processor_percent: processor } => write!(
+                f,
+                "takes no new calls: it needs {bandwidth}% of its bandwidth and {processor}% of a core"
+            ),
+            Self::CpuOverloaded { behind_ms } => write!(f, "sheds load, being {behind_ms} ms behind"),
+            Self::Draining => f.write_str("is draining"),
+        }
+    }
+}
+
+/// A call whose media passed during a census.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// The call.
+    pub call: CallId,
+    /// One of its parties sends or receives through this relay.
+    pub own_caller: bool,
+    /// The sites to which this relay sent it.
+    pub links: Vec<SiteId>,
+}
+
+/// Running totals.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    /// Packets sent to other relays.
+    pub forwarded: u64,
+    /// Packets sent to callers.
+    pub delivered: u64,
+    /// Packets sent on a detour round a link.
+    pub detoured: u64,
+    /// Packets replayed after a trunk fell silent.
+    pub replayed: u64,
+    /// Packets dropped because they could no longer arrive in time.
+    pub late: u64,
+    /// Packets dropped because there was no next hop.
+    pub stranded: u64,
+    /// Packets dropped for lack of CPU time.
+    pub overloaded: u64,
+    /// Datagrams dropped for the same reason, before they were decrypted.
+    #[serde(default)]
+    pub unread: u64,
+    /// Packets of admitted audio that expired in the scheduler's queues.
+    pub expired_audio: u64,
+    /// Packets of admitted video that expired there.
+    pub expired_video: u64,
+    /// Copies, messages and best-effort packets that expired there.
+    pub expired_other: u64,
+    /// Packets that callers sent beyond their reservations. The first of them are still carried, as best effort.
+    pub policed: u64,
+    /// Policed packets that were dropped.
+    pub over_limit: u64,
+    /// Callers from other sites that failed over to this relay, and were turned away for lack of CPU time.
+    #[serde(default)]
+    pub guests_turned_away: u64,
+    /// Packets of media dropped because their caller had no admitted call at this edge.
+    pub unadmitted: u64,
+    /// Duplicate packets dropped on the way to a caller.
+    pub repeats: u64,
+    /// Authentic datagrams whose contents could not be parsed or were invalid.
+    pub malformed: u64,
+    /// Tokens that were forged, expired or denied.
+    pub bad_tokens: u64,
+    /// Tickets that were forged, stale, or another leg's.
+    pub bad_tickets: u64,
+    /// Callers that attached here although their credentials should not name this relay.
+    pub strays: u64,
+    /// Link state dropped because its sender was not authorised to send it.
+    pub bad_link_state: u64,
+    /// Signals from relays that were acted on.
+    pub signals: u64,
+    /// Legs admitted here.
+    pub admitted: u64,
+    /// Legs refused here.
+    pub refused: u64,
+    /// Legs taken over from another edge.
+    pub resumed: u64,
+    /// Changes of path.
+    pub reroutes: u64,
+}
+
+/// A relay's state, for operators and tests.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Its name.
+    pub name: String,
+    /// Since it started.
+    pub uptime_s: f64,
+    /// Whether calls can be placed.
+    pub ready: bool,
+    /// Whether it is draining before it stops.
+    pub draining: bool,
+    /// Whether it is its site's leader.
+    pub leader: bool,
+    /// Callers whose edge it is.
+    pub callers: u64,
+    /// Callers whose standby it is.
+    pub standbys: u64,
+    /// Its own totals.
+    pub counters: Counters,
+    /// The totals of its trunks.
+    pub trunk_counters: trunk::Counters,
+    /// The totals of its ICE agent.
+    pub ice_counters: ice::Counters,
+    /// Its trunks to other relays.
+    pub trunks: Vec<TrunkStatus>,
+    /// The ledgers that are not empty, if it is the site leader.
+    pub ledgers: Vec<Ledger>,
+    /// How short of CPU time each lane is, in order.
+    #[serde(default)]
+    pub lane_loads: Vec<LaneLoad>,
+}
+
+/// How short of CPU time a lane is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LaneLoad {
+    /// The share of its time for which it has lately been busy, apart from handshakes.
+    pub busy: f64,
+    /// How long its input has lately waited to be read.
+    pub wait_ms: f64,
+    /// The datagrams that its socket has dropped.
+    pub overflows: u64,
+    /// Whether it tells its senders that it is overloaded.
+    pub overloaded: bool,
+    /// The share of its calls whose media it drops, so that the rest stay usable.
+    pub suspended: f64,
+}
+
+/// A trunk to another relay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TrunkStatus {
+    /// The other relay.
+    pub peer: String,
+    /// `good`, `lossy`, `silent` or `down`.
+    pub health: String,
+    /// The RTT.
+    pub rtt_ms: f64,
+    /// The share of datagrams lost before repair.
+    pub loss: f32,
+    /// The sending rate.
+    pub mbps: f64,
+}
+
+/// The bandwidth reserved on a link, or on a site's relays.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The site that the link leads to, or nothing for this site's relays.
+    pub to: Option<String>,
+    /// The most that may be reserved.
+    pub capacity_mbps: f64,
+    /// What is reserved for primary paths.
+    pub primary_mbps: f64,
+    /// That, plus the backups that the worst single failure would trigger.
+    pub peak_mbps: f64,
+}
+
+pub fn health_name(health: trunk::Health) -> String {
+    format!("{health:?}").to_lowercase()
+}
+
+/// Something for a page, if it has a socket here.
+#[derive(Clone, Debug)]
+pub enum ForPage {
+    /// Sealed bytes from the other party's page, and the relay that it gave them to.
+    Note(RelayId, Vec<u8>),
+    /// From the call's mailbox.
+    Mail(mail::Reply),
+    /// The same, in answer to a fetch of its own fragments.
+    OwnMail(mail::Reply),
+}
+
+/// Where a page's call stands, as far as one relay knows.
+#[derive(Clone, Debug, Default)]
+pub struct PageStatus {
+    /// The call is admitted, and this relay holds its ticket.
+    pub is_admitted: bool,
+    /// The party's media is arriving here.
+    pub is_heard: bool,
+    /// This relay has lost the others, so the page should use another.
+    pub is_cut_off: bool,
+    /// Why it was not admitted.
+    pub refusal: Option<Refusal>,
+    /// The party's route. Only its edge knows this.
+    pub route: Option<PageRoute>,
+}
+
+/// The way that a party's media takes, by name.
+#[derive(Clone, Debug, Serialize)]
+pub struct PageRoute {
+    /// Its edge.
+    pub edge: String,
+    /// The relay that would take over.
+    pub standby: Option<String>,
+    /// The sites that its media crosses.
+    pub path: Vec<String>,
+    /// Those of the backup path.
+    pub backup: Option<Vec<String>>,
+}

@@ -1,0 +1,106 @@
+//! The state that a relay's roles share. Each part has its own rules, and a role is lent only those that it needs.
+
+use std::sync::Arc;
+
+use trunk::{Endpoint, LinkId, Peer};
+use wire::{Directory, Instant, Outbox};
+
+use crate::ice_agent::WebRtc;
+use crate::links::{Link, Links};
+use crate::load::Load;
+use crate::neighbours::{Neighbours, ServedLink};
+use crate::outputs::{Message, Outputs};
+use crate::switch::{Ports, Switch};
+use crate::view::View;
+
+pub struct Parts {
+    pub view: View,
+    pub neighbours: Neighbours,
+    pub links: Links,
+    /// The switch's output ports, not UDP ports: the callers attached here, by call leg.
+    pub ports: Ports,
+    pub webrtc: WebRtc,
+    pub load: Load,
+    pub out: Outputs,
+}
+
+/// What the roles that measure and publish link state are lent. They change no trunk, link or caller.
+pub struct Control<'a> {
+    pub view: &'a mut View,
+    pub neighbours: &'a Neighbours,
+    pub links: &'a Links,
+    pub load: &'a Load,
+    pub out: &'a mut Outputs,
+}
+
+impl Parts {
+    pub fn new(now: Instant, view: View, endpoint: Endpoint, webrtc: WebRtc) -> Self {
+        let (neighbours, directory) = (Neighbours::new(now, view.me, endpoint), view.directory.clone());
+        let (links, ports, load, out) = Default::default();
+        let mut parts = Self { view, neighbours, links, ports, webrtc, load, out };
+        parts.follow(now, directory);
+        parts
+    }
+
+    /// Works out this relay's links and trunks from `directory`.
+    pub fn follow(&mut self, now: Instant, directory: Arc<Directory>) {
+        self.view.follow(directory);
+        self.links.follow(now, &self.view, &self.neighbours);
+        self.neighbours.endpoint.set_rate(now, self.view.rate);
+        self.link_neighbours(now);
+    }
+
+    /// Keeps substitutes for the gateways that are listed but not yet running.
+    pub fn review_gateways(&mut self, now: Instant) {
+        if self.links.review_gateways(now, &self.view, &self.neighbours) {
+            self.link_neighbours(now);
+        }
+    }
+
+    fn link_neighbours(&mut self, now: Instant) {
+        let served = self.links.iter().map(|(_, link)| link).filter(|link| link.is_served);
+        let served =
+            served.map(|link| ServedLink { near: &link.near, far: &link.far, capacity: link.capacity });
+        self.neighbours.follow(now, &self.view.directory, &served.collect::<Vec<_>>());
+    }
+
+    /// Sends the messages that the roles have queued.
+    pub fn send_messages(&mut self, now: Instant) {
+        while let Some(message) = self.out.messages.pop_front() {
+            match message {
+                Message::Signal(to, signal) => self.switch().send_signal(now, to, signal),
+                Message::ToCaller(id, message) => self.switch().send_to_caller(now, id, &message),
+                Message::ShareLink(id, home) => {
+                    if self.links.get_mut(home).and_then(Link::bandwidth).is_some() {
+                        self.neighbours.endpoint.set_link(Peer::Access(id), LinkId::to_site(home));
+                    }
+                }
+                Message::Close(id) => self.neighbours.endpoint.close(id),
+            }
+        }
+    }
+
+    /// Writes out the trunks' datagrams, and passes on the packets for parties without a trunk whose turn has come.
+    pub fn transmit(&mut self, now: Instant, out: &mut Outbox) {
+        let endpoint = &mut self.neighbours.endpoint;
+        endpoint.advance(now, out);
+        while let Some(packet) = endpoint.poll_plain() {
+            let Peer::Access(id) = packet.to else { continue };
+            match self.webrtc.legs.get(&id) {
+                Some(&leg) => self.webrtc.send(now, leg, packet.payload(), &mut self.out.counters),
+                None => self.out.embedded.deliver(id, packet.payload()),
+            }
+        }
+        self.webrtc.transmit(now, endpoint, out);
+    }
+
+    pub fn control(&mut self) -> Control<'_> {
+        let Self { view, neighbours, links, load, out, .. } = self;
+        Control { view, neighbours, links, load, out }
+    }
+
+    pub fn switch(&mut self) -> Switch<'_> {
+        let Self { view, neighbours, links, ports, webrtc, load, out } = self;
+        Switch { view, neighbours, links, ports, webrtc, cpu_overload: &load.cpu_overload, out }
+    }
+}

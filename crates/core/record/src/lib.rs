@@ -1,0 +1,102 @@
+//! A call's record: how each party's media fared, and what was to blame if it was unusable.
+//!
+//! - `history`, `ending`: what has happened to a leg, and how it left an edge
+//! - `stretch`: what one edge logs of one leg
+//! - `merge`: from any edges' stretches to the call's record
+//! - `blame`: which part of the way did the harm
+//! - `half`: the form in which release `61ee3f41` sent and stored a stretch
+
+mod blame;
+mod ending;
+mod half;
+mod history;
+mod merge;
+mod stretch;
+
+use serde::{Deserialize, Serialize};
+use wire::Party;
+use wire::reception::Reception;
+
+pub use self::blame::Blame;
+pub use self::ending::Ending;
+pub use self::half::Half;
+pub use self::history::{History, Move};
+pub use self::merge::merge;
+pub use self::stretch::{Media, Stretch};
+
+/// How a call went.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CallRecord {
+    /// The call's identifier, in hexadecimal.
+    pub call: String,
+    /// When it was admitted, in seconds since 1970.
+    pub began: u64,
+    /// From then until the first party left for good.
+    pub seconds: u64,
+    /// Both parties are known to have left. Otherwise the call may go on, or a stretch is missing.
+    pub is_complete: bool,
+    /// Whether a failure in the overlay touched it.
+    pub is_hit: bool,
+    /// What made it unusable, if it was. If both directions were, the overlay's fault is named first.
+    pub blame: Option<Blame>,
+    /// Both parties, or one if there is no stretch of the other.
+    pub parties: Vec<PartyRecord>,
+}
+
+/// Where one party was, and what it received.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PartyRecord {
+    /// Which end.
+    pub party: Party,
+    /// How its last stretch ended.
+    pub ending: Ending,
+    /// Its first edge and path, and its latest few.
+    pub placements: Vec<Placement>,
+    /// How often it changed either.
+    pub moves: u32,
+    /// The other party's media as it reached that party's own edge.
+    pub at_far_edge: Option<Reception>,
+    /// As it reached this party's edge.
+    pub at_edge: Reception,
+    /// As it reached this party, unless that is a WebRTC client, which does not say.
+    pub at_party: Option<Reception>,
+    /// What made that media unusable, if it was.
+    pub blame: Option<Blame>,
+}
+
+/// An edge and a path that a party had.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Placement {
+    /// From how long after its admission.
+    pub after_s: u64,
+    /// Why it took them.
+    pub cause: Cause,
+    /// The edge.
+    pub edge: String,
+    /// The sites that its media crossed.
+    pub path: Vec<String>,
+}
+
+/// Why a party took an edge or a path.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Cause {
+    /// The call began.
+    #[default]
+    Admitted,
+    /// Its edge, or its site, failed.
+    EdgeFailed,
+    /// Its edge was draining or busy, or a better one came back.
+    EdgeChanged,
+    /// Its path failed, or was congested.
+    PathFailed,
+    /// There was a better path, or one of the parties had changed site.
+    PathChanged,
+}
+
+impl Cause {
+    /// Whether the party came from another edge.
+    pub fn is_of_edge(self) -> bool {
+        matches!(self, Self::EdgeFailed | Self::EdgeChanged)
+    }
+}

@@ -1,0 +1,138 @@
+//! A stretch: the time for which one edge carried one leg, and what that edge measured. It is one line of its log.
+//!
+//! Logs outlive programs, so a field may be added if it has a default, and none may be renamed.
+
+use serde::{Deserialize, Serialize};
+use wire::access::Epoch;
+use wire::reception::Reception;
+use wire::{Directory, Leg, Party};
+
+use super::{CallRecord, Cause, Placement};
+use crate::Ending;
+use crate::History;
+
+/// What one edge knows of one leg when it ceases to carry it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// The call's identifier, in hexadecimal.
+    pub call: String,
+    /// Which end.
+    pub party: Party,
+    /// The party's last epoch at this edge. It orders the stretches of a leg without any clock.
+    pub epoch: Epoch,
+    /// The edge.
+    pub edge: String,
+    /// The standby that wrote this from the edge's last ticket, because the edge had died.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub written_by: Option<String>,
+    /// When the leg was admitted, in seconds since 1970. A party that comes back without a ticket is admitted again.
+    pub admitted: u64,
+    /// When this edge took the leg.
+    pub began: u64,
+    /// When it wrote this.
+    pub ended: u64,
+    /// Why it took the leg.
+    pub cause: Cause,
+    /// Why it ceased to carry it.
+    pub ending: Ending,
+    /// For how long before `ended` the party had been gone.
+    pub gone_ms: u32,
+    /// For how long it had sent no media, if it ever did.
+    pub idle_ms: Option<u32>,
+    /// For how long it says that it had heard nothing, when it should have.
+    pub missed_ms: u32,
+    /// For how much of that time nothing had come for it to this edge.
+    pub missed_at_edge_ms: u32,
+    /// A failure in the overlay has touched the leg since its admission.
+    pub is_hit: bool,
+    /// The other party changed edge, and there was a gap. It counts as a hit only where that party's stretches are missing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_far_failover: bool,
+    /// One of its edges has failed.
+    pub has_lost_edge: bool,
+    /// Its first edge and path, and its latest few.
+    pub placements: Vec<Placement>,
+    /// How often it has changed either.
+    pub moves: u32,
+    /// What its earlier edges had measured when the last of them wrote its ticket, and the gap of the move.
+    pub before: Media,
+    /// What this edge has measured.
+    pub carried: Media,
+    /// What the party says has reached it since its admission. A WebRTC party says nothing.
+    pub at_party: Option<Reception>,
+}
+
+/// Both directions of a leg's media, as they reached its edge.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Media {
+    /// Over the party's last mile.
+    pub from_party: Reception,
+    /// Over the overlay.
+    pub for_party: Reception,
+}
+
+impl Media {
+    /// The total of this period and a `later` one.
+    pub fn then(self, later: Self) -> Self {
+        Self {
+            from_party: self.from_party.then(later.from_party),
+            for_party: self.for_party.then(later.for_party),
+        }
+    }
+}
+
+impl Stretch {
+    /// One that has only what a `history` says, and that `ended` at its last edge.
+    pub fn of_history(
+        leg: Leg,
+        epoch: Epoch,
+        history: &History,
+        (ending, ended): (Ending, u64),
+        directory: &Directory,
+    ) -> Self {
+        let placements = Vec::from_iter(history.moves.iter().map(|it| Placement {
+            after_s: it.after_s,
+            cause: it.cause,
+            edge: directory.relay_name(it.edge),
+            path: it.path.sites().iter().map(|&site| directory.site_name(site).to_owned()).collect(),
+        }));
+        let totals = |it: Reception| Reception { final_silence_ms: 0, ..it };
+        Self {
+            call: leg.call.to_string(),
+            party: leg.party,
+            epoch,
+            edge: placements.last().map(|it| it.edge.clone()).unwrap_or_default(),
+            written_by: None,
+            admitted: history.began,
+            began: history.began,
+            ended,
+            cause: history.moves.iter().map(|it| it.cause).rfind(|it| it.is_of_edge()).unwrap_or_default(),
+            ending,
+            gone_ms: 0,
+            idle_ms: None,
+            missed_ms: 0,
+            missed_at_edge_ms: 0,
+            is_hit: history.is_hit,
+            may_be_far_failover: false,
+            has_lost_edge: history.has_lost_edge,
+            placements,
+            moves: history.move_count,
+            before: Media {
+                from_party: totals(history.from_party.0),
+                for_party: totals(history.for_party.0),
+            },
+            carried: Media::default(),
+            at_party: None,
+        }
+    }
+
+    /// When its party was last there, in seconds since 1970.
+    pub fn left(&self) -> u64 {
+        self.ended.saturating_sub(u64::from(self.gone_ms.saturating_add(500) / 1_000))
+    }
+
+    /// The verdict on its leg, as far as this stretch alone can tell. An edge counts by that.
+    pub fn verdict(&self) -> CallRecord {
+        super::merge::record_of(&[self])
+    }
+}
