@@ -5,7 +5,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use crate::{CallId, CellId, Claims, Denied, Identity, PublicKey, Rate, RelayId, SiteId, TokenError};
+use crate::{
+    CallId, CellId, Claims, Denied, Drained, Identity, PublicKey, Rate, RelayId, Shared, SiteId, TokenError,
+};
 
 /// How many edges a credential names at the home site, and then at each of its nearest neighbours.
 const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
@@ -20,7 +22,7 @@ const FORMER_ISSUERS: usize = 16;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Directory {
     /// The sites.
-    pub sites: BTreeMap<SiteId, Site>,
+    pub sites: Shared<BTreeMap<SiteId, Site>>,
     /// What each direction of a link can carry, unless `links` says otherwise.
     pub link_rate: Rate,
     /// The capacities that differ from `link_rate`, by (lower site, higher site).
@@ -39,6 +41,8 @@ pub struct Directory {
     pub signed_ufrags: bool,
     /// The calls and users that are shut out.
     pub denied: Denied,
+    /// The relays, links and sites that are out of use.
+    pub drained: Drained,
     /// Where control messages are stored.
     pub cells: BTreeMap<CellId, Cell>,
     /// The cells that get no new calls. They still serve those whose tokens name them.
@@ -156,7 +160,7 @@ impl Directory {
     /// A fleet whose links are all alike. It has no issuers and no cells.
     pub fn new(sites: BTreeMap<SiteId, Site>, link_rate: Rate) -> Self {
         Self {
-            sites,
+            sites: sites.into(),
             link_rate,
             links: BTreeMap::new(),
             prices: BTreeMap::new(),
@@ -166,11 +170,18 @@ impl Directory {
             audience: None,
             signed_ufrags: false,
             denied: Denied::default(),
+            drained: Drained::default(),
             cells: BTreeMap::new(),
             retiring: BTreeSet::new(),
             one_file: BTreeSet::new(),
             renewals: BTreeMap::new(),
         }
+    }
+
+    /// Whether `other` has the same sites, relays and links. That is quick if one was cloned from the other.
+    pub fn has_same_fleet(&self, other: &Self) -> bool {
+        (&self.sites, self.link_rate, &self.links, &self.prices, &self.risks)
+            == (&other.sites, other.link_rate, &other.links, &other.prices, &other.risks)
     }
 
     /// The first number of the cell that a token calls `number`, and which of its numbers that is.

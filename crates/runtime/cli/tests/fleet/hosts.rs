@@ -554,7 +554,7 @@ fn two_sites_that_are_put_back_in_the_order_in_which_they_left_are_linked_as_bef
     }
     let now = fleet.listing().directory;
     assert_eq!(now.links, was.links);
-    for (id, site) in was.sites {
+    for (id, site) in (*was.sites).clone() {
         assert!(site.neighbours.iter().all(|it| now.sites[&id].neighbours.contains(it)), "{}", site.name);
     }
 }
@@ -632,7 +632,7 @@ fn a_site_that_is_put_back_is_again_the_neighbour_that_it_was() {
         }
         edit_hosts(&fleet, |_| hosts.clone());
         fleet.run("fleet hosts");
-        for (id, site) in fleet.listing().directory.sites {
+        for (id, site) in (*fleet.listing().directory.sites).clone() {
             let was = &listing.directory.sites[&id].neighbours;
             assert!(
                 site.neighbours.starts_with(was),

@@ -56,7 +56,7 @@ fn chosen(directory: &Directory) -> Directory {
 /// a list, since credentials name their edges. A list that was not chosen here only gains new sites, at its end.
 pub(super) fn choose_neighbours(directory: &mut Directory, old: &Directory) {
     let (before, after) = (chosen(old), chosen(directory));
-    for (id, site) in &mut directory.sites {
+    for (id, site) in directory.sites.iter_mut() {
         let (best, mut more) = (&after.sites[id], after.sites[id].neighbours.clone());
         let had: Vec<_> = site.neighbours.iter().copied().filter(|it| old.sites.contains_key(it)).collect();
         let is_edited = |was: &wire::Site| !had.starts_with(&was.neighbours) || site.spread != was.spread;

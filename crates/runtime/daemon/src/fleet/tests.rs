@@ -80,7 +80,8 @@ fn a_wrong_list_is_explained_and_changes_nothing() {
 fn a_list_means_the_same_however_it_was_saved_or_its_cities_are_spelt() {
     let plain = "192.0.2.1 new-york # the first\n192.0.2.2 sydney mbps=250\n";
     let read = |hosts: &str| {
-        let sites = run(&TempDir::new().unwrap(), hosts).unwrap().directory.sites.into_values();
+        let directory = run(&TempDir::new().unwrap(), hosts).unwrap().directory;
+        let sites = directory.sites.values().cloned();
         Vec::from_iter(sites.map(|site| (site.position, site.relays[&0].address, site.relays[&0].rate)))
     };
     let expected = read(plain);
