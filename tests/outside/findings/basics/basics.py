@@ -6,7 +6,7 @@
 The outages last 22 s, or 610 s with --defaults. The cell is then in doubt, with all of its mail.
 """
 import ctypes, os, re, subprocess, sys, time, tomllib, urllib.request
-from rig import IS_CONTROL, PROGRAM, Fleet, Party, SetupFailed, kill, main, wait_for
+from rig.basics import IS_CONTROL, PROGRAM, Fleet, Party, SetupFailed, kill, main, wait_for
 
 HAS_DEFAULTS = "--defaults" in sys.argv
 OUTAGE_S = 3 if IS_CONTROL else 610 if HAS_DEFAULTS else 22

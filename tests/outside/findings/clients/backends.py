@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The example backends. $PYTHON needs examples/python/requirements.txt. Usage: backends.py CASE [--control]"""
-from rig import *
+from rig.parties import *
 import base64
 
 PYTHON = os.environ.get("PYTHON", sys.executable)

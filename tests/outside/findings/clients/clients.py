@@ -3,7 +3,7 @@
 
 import re
 
-from rig import *
+from rig.parties import *
 
 
 def list_secrets(fleet, *files):

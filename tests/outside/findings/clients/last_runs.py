@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Usage, from a checkout's root: last_runs.py CASE [--control]"""
-from rig import *
+from rig.parties import *
 
 
 def end(party, seconds=100):

@@ -3,7 +3,7 @@
 
 import base64, random, select
 
-from rig import *
+from rig.parties import *
 
 
 def line_from(fd, seconds=5):

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """`meshline connect`. Usage, from a checkout's root: reruns.py CASE [--control]"""
-from rig import *
+from rig.parties import *
 
 
 def end(party, seconds=80):

@@ -1,6 +1,6 @@
 """One file. B joins and is killed, without state. A says "one", is restarted without state, says "two" and "three", and hangs up. B joins again.
 With the word `state`, A has a state file, and says all three before it is restarted. In the control A is not restarted."""
-from rig import *
+from rig.clocks import *
 
 
 def one(fleet):

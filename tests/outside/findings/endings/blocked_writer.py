@@ -1,6 +1,6 @@
 """`connect --state` prints to a Unix socket (as Node's stdout is), to which its wrapper also logs. The app hangs with a message unread, so the socket fills
 and the logger blocks. The app is killed. `connect` is started again. Control: the logger writes only a little, and does not block."""
-from rig import *
+from rig.clocks import *
 def connect(b, out): return spawn("connect", b, "--audio-in", next(ports), "--audio-out", next(ports), "--state", b + ".state", stdin=subprocess.PIPE, stdout=out, stderr=subprocess.DEVNULL)
 def read(fd, seconds):
     text, end = b"", time.time() + seconds

@@ -1,6 +1,6 @@
 """A1 joins, and loses its network before the answer to its first record. The party joins again as A2, B joins, and they talk. While the cell is down, A1's network comes back.
 Control: the cell stays up."""
-from rig import *
+from rig.clocks import *
 def story():
     f = Fleet(cell=True); program = None; P = lambda it: Party(it, talks=True, program=program)
     files = [f.mint() for _ in range(4)]; f.signal(signal.SIGSTOP, *f.stores)

@@ -1,5 +1,5 @@
 """The mailbox is one file (control: a cell). A's user is denied in an admitted call, and B (`--state`) ends `refused`. B is run again with its state."""
-from rig import *
+from rig.clocks import *
 def story():
     f = Fleet(cell=CONTROL); L = threading.Lock()
     def one(k):

@@ -7,7 +7,7 @@ killed, paused: A's process is, just before the denial. cell: the stores are pau
 import signal
 import time
 
-from rig import CONTROL, WORDS, Fleet, brief, main, say, until
+from rig.clocks import CONTROL, WORDS, Fleet, brief, main, say, until
 
 
 def is_told(fleet, how, number):

@@ -1,5 +1,5 @@
 """The operator denies A's user in an admitted call. What is B told? Control: the call is denied by its name. Add `pages` for the package under Node."""
-from rig import *
+from rig.clocks import *
 def story():
     f = Fleet([site + " tcp=8443 web=ws://{ip}:8443" for site in ("london", "london", "paris", "paris")], cell=True)
     def one(k):

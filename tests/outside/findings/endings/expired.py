@@ -4,7 +4,7 @@ second:   an admitted call outlives its tokens. B is cut off for a few seconds, 
 talks:    B has joined once, and has gone. After `exp` it is run again, three times, each with a message to send. In the control it has no mail.
 hang-up:  `echo '{"send":"x"}' | meshline connect` with the expired credential of a party that is in an admitted call. The control keeps stdin open.
 """
-from rig import *
+from rig.clocks import *
 
 VALID_S = 10
 

@@ -6,7 +6,7 @@ busy:   an admitted B's reader is busy, so a message waits. B's expired credenti
 renewed: an expired run with state says x and collects; then a new token. (It holds, as do carry and healed.)
 healed: B was cut off once and has had that message. Then the second run.
 """
-from rig import *
+from rig.clocks import *
 CELL = "file" not in WORDS
 def twice():
     f = Fleet(cell=CELL); files = f.mint("--valid-s", 8)

@@ -2,7 +2,7 @@
 talks:   B has joined once and gone. After exp it is loaded again without storage, and sends at once (--control: B has never joined).
 rings:   A rings beyond exp. Its credential is opened in a second tab (--control: it is not). Then B joins with a good token.
 backlog: A stores 2,600 short messages, or with `big` 40 of 16 KB, and hangs up before B joins."""
-from rig import *
+from rig.clocks import *
 def fleet(): return Fleet([site + " tcp=8443 web=ws://{ip}:8443" for site in ("london", "london", "paris", "paris")], cell=True)
 def talks():
     f = fleet(); files = f.mint("--pages", "--valid-s", 10); f.mint_again(files[0], exp=int(time.time()) + 3600)

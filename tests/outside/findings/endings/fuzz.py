@@ -1,5 +1,5 @@
 """Random calls. Words: cell|file|doubt|wipe, SEED, then any of: mixed (parties upgrade from $BEFORE), expire, relays, upgrade (the fleet too), deny."""
-from rig import *
+from rig.clocks import *
 import random
 MODE, SEED = WORDS[0], int(WORDS[1]); has = WORDS.__contains__
 T = 30

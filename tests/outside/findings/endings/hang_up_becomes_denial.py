@@ -1,6 +1,6 @@
 """A sends a last message, hangs up and ends settled, while B (`--state`) is down. Only then is A's user denied (control: it is not), and A's app is opened again without state.
 B resumes. Its call was ended by a hang-up."""
-from rig import *
+from rig.clocks import *
 def story():
     f = Fleet(cell=True); L = threading.Lock()
     def one(k):

@@ -1,5 +1,5 @@
 """A, without state, sends 20 messages to a mailbox with room for 8, hangs up and ends. B then joins. Control: the usual quota."""
-from rig import *
+from rig.clocks import *
 def story():
     f = Fleet(cell=True, settings={"quota": 4096 if CONTROL else 8})
     def one(k):

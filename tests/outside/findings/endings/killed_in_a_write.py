@@ -2,7 +2,7 @@
 rotate:   moves `events` aside, and starts it again with `> events`
 truncate: reads `events`, and starts it again with `> events`
 Control: it is killed a second after the call has returned."""
-from rig import *
+from rig.clocks import *
 def one(f, k):
     ca, cb = f.mint(); a = Party(ca); path = cb + ".events"
     def connect():

@@ -2,7 +2,7 @@
 unreadable:   it may write the file but not read it, as when a supervisor opens the log for a service's user
 copytruncate: the log was emptied a moment BEFORE the message, as logrotate's copytruncate does
 Control: neither."""
-from rig import *
+from rig.clocks import *
 def one(f, k):
     ca, cb = f.mint(); a = Party(ca); path = cb + ".events"; out = open(path, "w")
     if "unreadable" in WORDS and not CONTROL: os.chmod(path, 0o200)

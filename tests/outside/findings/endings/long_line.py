@@ -1,6 +1,6 @@
 """`connect --state` has a Unix socket to itself, with the buffer that libuv (Node's spawn) sets. A message of 12,000 zero bytes (control: of letters) is read whole,
 and the app then gives its receipt and closes at once. `connect` is started again."""
-from rig import *
+from rig.clocks import *
 def one(f, k):
     ca, cb = f.mint(); a = Party(ca); r, w = socket.socketpair(); w.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 65536)
     run = spawn("connect", cb, "--audio-in", next(ports), "--audio-out", next(ports), "--state", cb + ".state", "--receipts", stdin=subprocess.PIPE, stdout=w, stderr=subprocess.DEVNULL); w.close()

@@ -1,7 +1,7 @@
 """Usage, from a checkout: page_stalls.py pages [--control]. $JS is the package, if not the checkout's.
 The cell goes down under two pages. B is stopped for 3 s (not in the control).
 Then A sends one message, and B another, and A hangs up."""
-from rig import *
+from rig.clocks import *
 
 
 def story():

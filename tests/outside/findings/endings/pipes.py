@@ -1,7 +1,7 @@
 """Runs of `connect` that share an output. Cases:
 fifo:   one run with --state prints to a named pipe that a wrapper holds open and also writes one line to. The reader dies before it has read a message. Control: the wrapper writes nothing.
 killed: two runs share a pipe. The first is killed (-9) while its message waits. The app, which reads a line at a time, reads it, and dies later. Control: a pipe for each."""
-from rig import *
+from rig.clocks import *
 def connect(b, out):
     return spawn("connect", b, "--audio-in", next(ports), "--audio-out", next(ports), "--state", b + ".state", program=None, stdin=subprocess.PIPE, stdout=out, stderr=subprocess.DEVNULL)
 def line(fd, seconds):

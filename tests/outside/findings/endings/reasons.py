@@ -3,7 +3,7 @@ asleep:   B is stopped for 65 s (control: 40 s), as on a locked phone. A says go
 new-tab:  A hangs up. B ends settled, and is then opened in a new tab (control: with its storage).
 repeat:   B is handed a message, and ends settled. A new tab, 5 s later, is handed it again (control: B has its storage).
 held:     a tab with an unsent message and an expired token, after another tab has run (control: the token is good)."""
-from rig import *
+from rig.clocks import *
 from mile import Mile
 CASE, PAGES = WORDS[0], ["--pages"] * ("pages" in WORDS)
 def asleep(f):

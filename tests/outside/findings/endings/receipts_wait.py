@@ -8,7 +8,7 @@ import queue
 import threading
 from typing import Any
 
-from rig import CONTROL, Fleet, Party, main, until
+from rig.clocks import CONTROL, Fleet, Party, main, until
 
 COUNT = 6 if CONTROL else 12
 

@@ -1,6 +1,6 @@
 """The stores stall for 2 s. A sends a message then; B prints it, and A has its receipt. A then loses its network, or is killed and resumes later with its state.
 Meanwhile B hangs up, ends settled, and is run once more (control: it is not). Is A told `acked`?"""
-from rig import *
+from rig.clocks import *
 def story():
     f = Fleet(cell=True); V = [(sb, how) for sb in (0, 1) for how in ("cut", "kill")] * 2
     P = [[Party(x[0], state=v[1] == "kill"), Party(x[1], state=v[0])] for x, v in ((f.mint(), v) for v in V)]

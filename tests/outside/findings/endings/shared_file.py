@@ -1,6 +1,6 @@
 """One script serves several calls, and its output is a file: `{ meshline connect 1.json --state 1 & meshline connect 2.json --state 2 & wait; } > events`. No fault.
 Usage: shared_file.py [RUNS [MESSAGES]] [last] [--control]. In the control the file is opened as `>>` does."""
-from rig import *
+from rig.clocks import *
 RUNS, N = (int(WORDS[0]) if WORDS else 4), (int(WORDS[1]) if WORDS[1:] else 400)
 def story():
     f = Fleet(cell=True); path = f.dir + "/events"; out = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND * CONTROL)

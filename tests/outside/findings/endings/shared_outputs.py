@@ -2,7 +2,7 @@
 socket: two runs share a Unix socket (as Node's and systemd's stdout is). The first is killed while its message waits. The app reads it, and that run is started again with another output. Control: they share a pipe.
 tick:   one run with --state, on a pipe to which its wrapper also writes one line. The app reads the message and exits. The run is started again. Control: the wrapper writes nothing.
 fifo:   one run on a named pipe that a wrapper holds open. It is killed while its message waits; 1 s later the reader dies without reading it. Both are started again. Control: it is not killed."""
-from rig import *
+from rig.clocks import *
 def connect(b, out):
     return spawn("connect", b, "--audio-in", next(ports), "--audio-out", next(ports), "--state", b + ".state", program=None, stdin=subprocess.PIPE, stdout=out, stderr=subprocess.DEVNULL)
 def line(fd, seconds):

@@ -1,6 +1,6 @@
 """One app serves two calls: `{ meshline connect b1 --state 1 & meshline connect b2 --state 2; } | app`. Each gets a message while the app is busy. It reads the first, and dies 0.4 s later.
 The same commands are run again. In the control each has a pipe of its own. With `last`, the receivers are $LAST."""
-from rig import *
+from rig.clocks import *
 import random
 def story():
     f = Fleet(cell=True); program = os.environ["LAST"] if "last" in WORDS else None

@@ -1,6 +1,6 @@
 """No mailbox. A sends three long messages, hangs up, and is killed before they have all left. It joins again without state, and talks.
 Control: A is not killed until it has ended."""
-from rig import *
+from rig.clocks import *
 def story():
     f = Fleet()
     def one(k):

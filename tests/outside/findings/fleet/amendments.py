@@ -1,6 +1,6 @@
 """The commands that change a fleet, with two operators, two versions, and runs that fail. Each function that takes `f` is a case."""
-import rig
-from rig import *
+from rig import operators as rig
+from rig.operators import *
 
 HOSTS = ["127.0.1.1 london", "127.0.1.2 new-york", "127.0.1.3 my-basement at=48.9,2.3"]
 

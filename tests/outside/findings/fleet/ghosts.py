@@ -1,5 +1,5 @@
 """Hosts join and are never started. Each voter is then restarted in turn. Usage: ghosts.py restart LONDON PARIS"""
-from rig import *
+from rig.operators import *
 def restart(f):
     f.write(["127.0.1.1 london", "127.0.1.2 london", "127.0.1.3 paris"], *OPTIONS)
     f.up()

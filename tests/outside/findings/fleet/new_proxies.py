@@ -1,9 +1,7 @@
 """The fleet's commands and running cells. Each function that takes `f` is a case. DEFAULTS=1 uses the default retention, and takes 12 minutes."""
 from two_operators import *
-import importlib.util, socket
-
-spec = importlib.util.spec_from_file_location("store_rig", os.path.join(os.path.dirname(__file__), "../restores/rig.py"))
-spec.loader.exec_module(store_rig := importlib.util.module_from_spec(spec))
+import socket
+from rig import stores as store_rig
 
 def start_stores(f, n, at=None):
     for i in range(3):

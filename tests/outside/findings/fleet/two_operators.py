@@ -1,5 +1,5 @@
 """The fleet's commands, with backups and two operators. Each function that takes `f` is a case."""
-from rig import *
+from rig.operators import *
 
 HOSTS = ["127.0.1.1 london", "127.0.1.2 london", "127.0.1.3 new-york", "127.0.1.4 paris"]
 

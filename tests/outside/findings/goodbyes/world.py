@@ -1,7 +1,7 @@
 """A fleet behind wan.c, with a cell whose three stores each have a network namespace, and parties that are `meshline connect`."""
 import contextlib, glob, itertools, json, os, random, re, shutil, signal, socket, subprocess, threading, time
-import rig, wan
-from rig import CONTROL, MESHLINE, WORDS, main, say, until, began
+from rig import relays as rig, wan
+from rig.relays import CONTROL, MESHLINE, WORDS, main, say, until, began
 sh = lambda text: subprocess.run(text, shell=True, check=True)
 slots, lock = list(range(1, 200)), threading.Lock()
 

@@ -1,6 +1,6 @@
 """The fleet's commands and cells: `python3 cells.py CASE [--control]`. It makes its own network namespace."""
-from fleet_rig import *
-import store_rig
+from rig.operators import *
+from rig import stores as store_rig
 HOSTS = ["127.0.1.1 london", "127.0.1.2 london", "127.0.1.3 new-york", "127.0.1.4 paris"]
 
 def lines(f, at=None): return [it for it in ((at or f.office) / "hosts").read_text().splitlines() if not it.startswith("#")]

@@ -1,5 +1,5 @@
 """A change of `memory_s`."""
-from store_rig import *
+from rig.stores import *
 
 def stop(f, *names):
     for it in names: f.signal(it, signal.SIGTERM)

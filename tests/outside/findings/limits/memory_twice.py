@@ -1,7 +1,7 @@
 """`memory_s` is raised twice (a day, two days, three days) during a call that has outlived its token. Nothing expires. Control: it is raised once."""
 import sys, os
 if not os.environ.get("INSIDE"): os.execvpe("clients/js/test/isolated", ["isolated", sys.executable, *sys.argv], os.environ | {"INSIDE": "1"})
-from store_rig import *
+from rig.stores import *
 def twice():
     with Fleet(limits={"memory_s": 86400}) as f:
         f.start_all(); pairs = [[f.join(it) for it in f.mint("--valid-s", "5")] for _ in range(3)]; time.sleep(7)
@@ -11,4 +11,4 @@ def twice():
         [a.send(["hello"]) for a, _ in pairs]; time.sleep(2)
         out = [(b.got(), a.hang_up(70)["settled"], b.ended(70)["settled"], b.errors()) for a, b in pairs]
         return any(not it[2] or it[3] for it in out), str(out)
-sys.argv.append("twice"); main({"twice": twice})
+play(twice)

@@ -1,7 +1,7 @@
 """A's last mile has 50 ms and 0 to 200 ms of jitter each way, in order, with no loss and no limit on its rate. A sends 7 messages of 16 KiB, and hangs up.
 The control has no jitter."""
 import heapq, random, select
-from rig import *
+from rig.relays import *
 
 
 def mile(file, delay, jitter, loss):

@@ -1,6 +1,6 @@
 """One call in an empty fleet, no fault. Video of 25 frames a second in packets of 1,400 bytes averages 80% of its rate of 500 kbit/s,
 with a key frame of 50 kB every 2 s. In the control the packets have 1,200 bytes."""
-from rig import *
+from rig.relays import *
 SIZE = 1200 if CONTROL else 1400
 def story():
     fleet = Fleet(["london", "london", "paris", "paris"])

@@ -1,7 +1,7 @@
 """A call's issuer is removed, and the call hangs up. 75 s later both parties start from copies of their state files, and are admitted.
 With `restart`, every relay is killed and restarted meanwhile. The control's copies are from before the removal."""
 import re
-from rig import *
+from rig.relays import *
 
 
 def remove_issuer(fleet):

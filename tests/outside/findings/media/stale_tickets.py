@@ -1,6 +1,6 @@
 """Both parties of a call are killed, and start again from their state files after 305 s. Their tokens have expired, and both must be told so.
 Control: they start again without their states."""
-from rig import *
+from rig.relays import *
 
 
 def story():

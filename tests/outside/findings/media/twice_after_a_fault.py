@@ -1,8 +1,7 @@
 """One relay is paused (`pause`) or cut off (`cut`), or its whole site is cut off (`site`), for 40 s. Its callers move, and
 hang up meanwhile. Control: no fault."""
-from rig import *
-sys.path.append("tests/outside/findings")
-import call_records
+from rig.relays import *
+from rig import call_records
 
 
 def story():

@@ -7,10 +7,9 @@ stuck: the A parties never leave their first edge, as aiortc does not. Just the 
 
 import sys
 
-from stock_rig import CONTROL, Fleet, Ice, connected, loop, main, now, pair
+from rig.stock import CONTROL, Fleet, Ice, connected, loop, main, now, pair
 
-sys.path.append("tests/outside/findings")
-import call_records
+from rig import call_records
 
 
 def place(fleet):

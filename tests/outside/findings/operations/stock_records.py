@@ -4,9 +4,8 @@ term, kill: the calls end. 5 s later the edges of their A parties (one site) are
 pause: both parties share an edge, which is paused for 35 s. The calls go on at another. Control: for 5 s.
 g711: A sends G.711 with silence suppression, and is silent for 1 s. No fault. Control: it sends Opus.
 away: A is offline for 25 s, and then goes on. Control: for 5 s."""
-from stock_rig import *
-sys.path.append("tests/outside/findings")
-import call_records
+from rig.stock import *
+from rig import call_records
 def story(case):
     with Fleet(relays=3) as f:
         calls = [pair(*map(Ice, f.call("london", "london" if case == "pause" else "paris", "--call", f"c{n}"))) for n in range(6)]

@@ -1,5 +1,5 @@
 // Usage, from a checkout's root: node after-expiry.mjs CASE [--control]. In the control the token does not expire.
-import { CASE, Fleet, Tab, chromium, isControl, main, need, sleep, until } from "./lib.mjs";
+import { CASE, Fleet, Tab, chromium, isControl, main, need, sleep, until } from "../../../rig/pages.mjs";
 const cases = {
   // B rings and navigates away. A leaves a message and hangs up. B comes back after the expiry.
   async "peer-hung-up"(a, b) {

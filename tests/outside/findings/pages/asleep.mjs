@@ -1,5 +1,5 @@
 // B's browser is stopped and offline for 65 s (control: 40 s), as on a locked phone. A says goodbye meanwhile. B then wakes, and is reloaded twice.
-import { Fleet, Tab, chromium, device, isControl, main, need, sleep } from "./lib.mjs";
+import { Fleet, Tab, chromium, device, isControl, main, need, sleep } from "../../../rig/pages.mjs";
 main(async () => {
   const fleet = await Fleet.start(), pair = fleet.mint(), [fronted, offline] = await device(pair[1]), browser = await chromium();
   const [a, b] = [await Tab.open(await chromium(), "A", pair[0]), await Tab.open(browser, "B", fronted)];

@@ -1,6 +1,6 @@
 // Stock Chromium as docs/use/webrtc.md says, or with ONLY_EDIT=1 without its step for the first answer. A makes a second offer, as for any new track. AFTER_S (60) later its edge is killed (or gets SIGNAL).
 // Usage: node bare-offer.mjs [--control]   The control makes no second offer.
-import { Fleet, Tab, chromium, isControl, log, main, need, sleep } from "./lib.mjs";
+import { Fleet, Tab, chromium, isControl, log, main, need, sleep } from "../../../rig/pages.mjs";
 import { takeFirstAnswer, throughMeshline } from "../../webrtc/party.mjs";
 
 main(async () => {

@@ -1,6 +1,6 @@
 // A's listener shows confirm() for each message (control: it does not), but never a second one over the first. The user answers at once. B sends six at a time. The page itself counts its listener's calls.
 // Usage: dialog-repeats.mjs firefox|chromium [--control].
-import { CASE, Fleet, isControl, log, main, need, sleep, until } from "./lib.mjs";
+import { CASE, Fleet, isControl, log, main, need, sleep, until } from "../../../rig/pages.mjs";
 import { browser, gets, open, start } from "./web.mjs";
 main(async () => {
   const [fleet, one, other] = await Promise.all([Fleet.start(), browser(CASE), browser("c")]), pair = fleet.mint(), [a, b] = [await open(one, "A", pair[0]), await open(other, "B", pair[1])];

@@ -1,6 +1,6 @@
 // A's app shows confirm() in a healthy call, and its user answers after 65 s (control: 45 s). Nothing fails, and audio flows both ways all the while.
 // Usage: dialog.mjs chromium|firefox [CALLS] [--control]
-import { CASE, Fleet, isControl, log, main, need, sleep, until } from "./lib.mjs";
+import { CASE, Fleet, isControl, log, main, need, sleep, until } from "../../../rig/pages.mjs";
 import { browser, gets, open, start } from "./web.mjs";
 main(async () => {
   const fleet = await Fleet.start(), other = await browser("c"), calls = [];

@@ -1,6 +1,6 @@
 // Tokens expire after 10 s. Both pages hang up and are closed. A plain WebSocket with each token goes on asking a standby for its status, with `stand_by: true`
 // (control: false, from the hang-up on). 330 s (WAIT_S) later all relays restart, and new tabs show the last vouchers. The CHANGELOG allows five minutes after the call.
-import { Fleet, Tab, chromium, isControl, log, main, need, require, sleep } from "./lib.mjs";
+import { Fleet, Tab, chromium, isControl, log, main, need, require, sleep } from "../../../rig/pages.mjs";
 let stand_by = true;
 function raw(c, edge, query = "") {
   const socket = new (require("ws"))(`${edge.web}/?${query}`), all = [];

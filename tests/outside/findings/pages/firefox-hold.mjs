@@ -1,6 +1,6 @@
 // A is a page in Firefox. Its edge is killed, and nothing else fails. Usage: firefox-hold.mjs CASE [--control]. In the control the kill comes 3 s later.
 // start: as soon as the call has audio. tab: as soon as a new tab of A has audio. online: 0.3 s after an `online` event.
-import { CASE, Fleet, PACKAGE, Tab, isControl, log, main, need, sleep } from "./lib.mjs";
+import { CASE, Fleet, PACKAGE, Tab, isControl, log, main, need, sleep } from "../../../rig/pages.mjs";
 import { browser, gets, start } from "./web.mjs";
 main(async () => {
   const { Nat } = await import(`${PACKAGE}/test/nat.mjs`), fleet = await Fleet.start({ stores: 0 }), [firefox, chromium] = [await browser("f"), await browser("c")], gaps = [];

@@ -1,6 +1,6 @@
 // A call of two pages outlasts its tokens (control: they are good for an hour). Then all relays are restarted together.
 // Usage: fleet-restart.mjs CASE [--control]. reloaded: A was reloaded once after the expiry. long: the expiry was over ten minutes ago. recent: neither.
-import { CASE, Fleet, Tab, chromium, isControl, log, main, need, sleep, until } from "./lib.mjs";
+import { CASE, Fleet, Tab, chromium, isControl, log, main, need, sleep, until } from "../../../rig/pages.mjs";
 main(async () => {
   const fleet = await Fleet.start(), browsers = [await chromium(), await chromium()];
   const [a, b] = [await Tab.open(browsers[0], "A"), await Tab.open(browsers[1], "B")], minted = Date.now();

@@ -1,7 +1,7 @@
 // Two pages' call is admitted. Its issuer is removed, as the runbook says for a stolen key (control: a second is only added). Then all relays restart together.
 // Usage: issuer-restart.mjs [--control], from the project's root.
 import fs from "node:fs";
-import { Fleet, Tab, chromium, isControl, log, main, need, sleep, until } from "./lib.mjs";
+import { Fleet, Tab, chromium, isControl, log, main, need, sleep, until } from "../../../rig/pages.mjs";
 main(async () => {
   const [fleet, browser] = await Promise.all([Fleet.start(), chromium()]), pair = fleet.mint();
   const [a, b] = [await Tab.open(browser, "A", pair[0]), await Tab.open(browser, "B", pair[1])];

@@ -1,5 +1,5 @@
 // Usage: node listeners.mjs CASE [--control]
-import { CASE, Fleet, Tab, chromium, isControl, log, main, need, sleep, until } from "./lib.mjs";
+import { CASE, Fleet, Tab, chromium, isControl, log, main, need, sleep, until } from "../../../rig/pages.mjs";
 const listen = (tab, code) => tab.page.evaluate(async (credential, code) => {
   const { join } = await import("/src/index.js");
   window.call = join(credential, new RTCPeerConnection({ bundlePolicy: "max-bundle" }));

@@ -1,6 +1,6 @@
 // A's device is offline for a minute, so its page is `lost`. Its app sends a message every 2 s until `ended`, and then joins again with the same storage, as does B.
 // Messages sent in the last 5 s were dropped, and their numbers are given out and acknowledged again. The control sends nothing in those last seconds.
-import { Fleet, Tab, chromium, device, isControl, log, main, need, sleep, until } from "./lib.mjs";
+import { Fleet, Tab, chromium, device, isControl, log, main, need, sleep, until } from "../../../rig/pages.mjs";
 main(async () => {
   const fleet = await Fleet.start(), pair = fleet.mint(), [fronted, offline] = await device(pair[0]);
   const [a, b] = [await Tab.open(await chromium(), "A", fronted), await Tab.open(await chromium(), "B", pair[1])], numbers = new Map();

@@ -1,6 +1,6 @@
 // A's device sleeps for 75 s. B's page ends as `lost`, and its app joins again. It sends a small message every 2 s (control: none after A wakes).
 // A wakes, and is `lost`: its connection is closed. Its app would join again at `ended`.
-import { Fleet, Tab, chromium, device, isControl, log, main, need, sleep, until } from "./lib.mjs";
+import { Fleet, Tab, chromium, device, isControl, log, main, need, sleep, until } from "../../../rig/pages.mjs";
 main(async () => {
   const fleet = await Fleet.start(), pair = fleet.mint(), [fronted, offline] = await device(pair[0]), browser = await chromium();
   const [a, b] = [await Tab.open(browser, "A", fronted), await Tab.open(await chromium(), "B", pair[1])];

@@ -1,6 +1,6 @@
 // The package under Node, with real relays. A sends bytes, as it could on a WebSocket or a data channel.
 // Usage: node not-text.mjs [--control]   The control sends text.
-import { Fleet, Load, isControl, main, until } from "./lib.mjs";
+import { Fleet, Load, isControl, main, until } from "../../../rig/pages.mjs";
 
 main(async () => {
   const fleet = await Fleet.start({ stores: 0 });

@@ -1,7 +1,7 @@
 // A's device is offline for some seconds, and then back. Usage: offline.mjs chromium|firefox drop|reject [SECONDS...] [--control]. In the control it is 3 s.
 // With `reject` its attempts to connect fail at once, as they do when a device has no route.
 import { execFileSync } from "node:child_process";
-import { CASE, Fleet, PACKAGE, Tab, delayed, isControl, log, main, need, sleep, until } from "./lib.mjs";
+import { CASE, Fleet, PACKAGE, Tab, delayed, isControl, log, main, need, sleep, until } from "../../../rig/pages.mjs";
 import { browser, describe, gets, start } from "./web.mjs";
 const [how = "drop", ...given] = process.argv.slice(3).filter((it) => !it.startsWith("--")), lengths = isControl ? [3, 3] : given.length ? given : [12, 25], nft = (input) => execFileSync("nft", ["-f", "-"], { input });
 main(async () => {

@@ -1,5 +1,5 @@
 // Plain uses of `join`, in Chromium, with no fault. Usage: node plain-pages.mjs CASE [--control]
-import { CASE, Fleet, Tab, chromium, isControl, log, main, need, sleep, until } from "./lib.mjs";
+import { CASE, Fleet, Tab, chromium, isControl, log, main, need, sleep, until } from "../../../rig/pages.mjs";
 
 /** The README's example. `kinds` are the tracks that the connection has as `join` is called. */
 const start = (tab, kinds = ["audio"], more = {}) =>

@@ -2,7 +2,7 @@
 // Usage: node replaced-hosts.mjs [--control]. With --control the call is placed after the new relays were added.
 import fs from "node:fs";
 import path from "node:path";
-import { Fleet, Tab, chromium, isControl, log, main, need, sleep } from "./lib.mjs";
+import { Fleet, Tab, chromium, isControl, log, main, need, sleep } from "../../../rig/pages.mjs";
 
 main(async () => {
   const fleet = await Fleet.start({ stores: 0 });

@@ -1,7 +1,7 @@
 // Usage, from a checkout's root: node reply.mjs live|stored [--control]
 // B's only listener acts on a message, and then answers it with `call.send` (control: it does not answer).
 // live: A sends three and hangs up. stored: A does so before B joins, and has all three acknowledged.
-import { CASE, Fleet, Tab, chromium, isControl, main, need, sleep, until } from "./lib.mjs";
+import { CASE, Fleet, Tab, chromium, isControl, main, need, sleep, until } from "../../../rig/pages.mjs";
 const listen = (tab) => tab.page.evaluate(async (credential, answers) => {
   const { join } = await import("/src/index.js");
   window.call = join(credential, new RTCPeerConnection({ bundlePolicy: "max-bundle" }));

@@ -3,7 +3,7 @@
 //   mail: A leaves acknowledged messages and hangs up. B then joins on a thin downlink.
 //   up:   in a call, A says them and hangs up, on a thin uplink.     down: the same, with B on a thin downlink.
 import { execSync } from "node:child_process";
-import { CASE, Fleet, Load, Tab, chromium, isControl, log, main, need, sleep, until } from "./lib.mjs";
+import { CASE, Fleet, Load, Tab, chromium, isControl, log, main, need, sleep, until } from "../../../rig/pages.mjs";
 const [KBPS, COUNT, BYTES] = [isControl ? 10000 : +(process.env.KBPS ?? (CASE === "mail" ? 400 : 256)), +(process.env.COUNT ?? (CASE === "mail" ? 30 : 7)), +(process.env.BYTES ?? 16000)];
 const sh = (text, input) => execSync(text, { input, encoding: "utf8" });
 main(async () => {

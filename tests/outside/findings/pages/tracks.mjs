@@ -1,7 +1,7 @@
 // Plain changes of tracks, with no fault. Usage: node tracks.mjs CASE [--control], or a story of one's own in place of CASE.
 // A story names each party's browser (c or f) and first tracks, and then its steps. `a now[..]` adds or removes tracks
 // (`addTrack`, `removeTrack`), `a reload[..]` reloads, `+` means at once, and a number is a wait in seconds.
-import { Fleet, isControl, log, main, sleep } from "./lib.mjs";
+import { Fleet, isControl, log, main, sleep } from "../../../rig/pages.mjs";
 import { browser, describe, gets, open, reload, start } from "./web.mjs";
 
 /** Each has its story, and then its control. */

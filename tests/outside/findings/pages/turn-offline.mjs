@@ -3,7 +3,7 @@
 import { createHmac } from "node:crypto";
 import dgram from "node:dgram";
 import fs from "node:fs";
-import { CASE, Fleet, PACKAGE, Tab, isControl, main, need, sleep, until } from "./lib.mjs";
+import { CASE, Fleet, PACKAGE, Tab, isControl, main, need, sleep, until } from "../../../rig/pages.mjs";
 import { browser } from "./web.mjs";
 main(async () => {
   const { OWN_IP } = await import(`${PACKAGE}/test/nat.mjs`), fleet = await Fleet.start({ stores: 0, flags: ["--turn", "--unsigned-names"] });

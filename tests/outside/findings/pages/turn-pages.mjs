@@ -1,7 +1,7 @@
 // `failOverTurn` in Chromium, with `iceServers` as docs/use/turn.md writes them. Usage: node turn-pages.mjs CASE [--control]
 import { createHmac } from "node:crypto";
 import fs from "node:fs";
-import { CASE, Fleet, Tab, chromium, isControl, log, main, need, sleep } from "./lib.mjs";
+import { CASE, Fleet, Tab, chromium, isControl, log, main, need, sleep } from "../../../rig/pages.mjs";
 
 function servers(fleet, site, user, { port = "", validS = 3600 } = {}) {
   const username = `${Math.floor(Date.now() / 1000) + validS}:${user}`;

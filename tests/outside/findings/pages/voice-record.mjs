@@ -1,6 +1,6 @@
 // A voice call between two Chromium pages, with no fault, which one hangs up. Its record must say just that.
 // Chromium probes the path with padding on the audio's SSRC. Control: the call has video, which takes the padding.
-import { Fleet, isControl, main, need, sleep } from "./lib.mjs";
+import { Fleet, isControl, main, need, sleep } from "../../../rig/pages.mjs";
 import { browser, gets, open, start } from "./web.mjs";
 
 main(async () => {

@@ -1,6 +1,6 @@
 // Pages in Chromium or Firefox that run the README's example, with tracks that can change.
 import { execFileSync } from "node:child_process";
-import { PACKAGE, Tab, chromium, require, until } from "./lib.mjs";
+import { PACKAGE, Tab, chromium, require, until } from "../../../rig/pages.mjs";
 
 export async function browser(name) {
   const first = await chromium(); // This also starts the web server.

@@ -1,7 +1,7 @@
 """The operator's commands, from old folders and after second thoughts. The cases are the functions below."""
 import re, tomllib, types
-from rig import *
-import stock_rig as stock
+from rig.upkeep import *
+from rig import stock
 
 NAMES = "london/0", "london/1", "paris/0", "dublin/0"
 

@@ -4,7 +4,7 @@
 // With --control that relay is only stopped, and stays listed.
 import fs from "node:fs";
 import path from "node:path";
-import { CASE, Fleet, Load, Tab, chromium, isControl, log, main, need, sleep, until } from "./lib.mjs";
+import { CASE, Fleet, Load, Tab, chromium, isControl, log, main, need, sleep, until } from "../../../rig/pages.mjs";
 
 main(async () => {
   const fleet = await Fleet.start({ lone: "amsterdam" });

@@ -3,7 +3,7 @@
 crash: deploy.md's three hosts; london/0 is killed.     dark: sites of two; both relays of london are killed.
 fleet: all relays are restarted together.               grown: london has grown from two relays to seven; its relays are restarted in turn.
 """
-from rig import *
+from rig.upkeep import *
 import re
 
 def story(folder):

@@ -1,5 +1,5 @@
 """Stock WebRTC parties whose home is a site of one relay. That relay is removed. With --control it is only stopped, and stays listed."""
-from stock_rig import *
+from rig.stock import *
 
 def remove(fleet):
     if not CONTROL:

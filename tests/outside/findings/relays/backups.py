@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Backups that share a site or a risk with their primaries, though the world has a disjoint path."""
-from wan import *
+from rig.wan import *
 route = lambda party: party.got("admitted", "route")[-1]
 
 

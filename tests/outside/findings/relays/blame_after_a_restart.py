@@ -3,9 +3,8 @@
         Control: the first process is killed as the second starts.
 forgot: the overlay loses all that goes to A for 4 s. Later A is killed, and resumes from its state. Control: A is not restarted."""
 import sys
-from wan import *
-sys.path.append("tests/outside/findings")
-import call_records
+from rig.wan import *
+from rig import call_records
 CASE = WORDS[0]
 def story():
     f = Wan(["london", "london", "paris", "paris", "berlin", "berlin"], ms=lambda a, b: 40); time.sleep(5)

@@ -3,9 +3,8 @@
 offline: A is offline for SECONDS (40), comes back, and later hangs up. Control: for 5 s.
 moved:   A carries the call over to another process after 5 s; the first ends `superseded`. The call goes on for 15 s more. Control: the first is killed.
 restart: A is killed, and resumes from its state 3 s later. """
-from rig import *
-sys.path.append("tests/outside/findings")
-import call_records
+from rig.relays import *
+from rig import call_records
 CASE = WORDS[0]; E = lambda k, d: type(d)(os.environ.get(k, d))
 def story():
     f = Fleet(["london", "london", "paris", "paris"], has_cell=bool(E("CELL", 0))); time.sleep(6)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """chaos.py WORLD SEED SECONDS [OVERLAP]: calls, messages and rate changes under random faults, with a checker."""
 import random, sys
-from wan import *
+from rig.wan import *
 world, seed, seconds = WORDS[0], int(WORDS[1]), int(WORDS[2])
 overlap = int(WORDS[3]) if len(WORDS) > 3 else 1
 R = random.Random(seed)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """London's only link is to Paris. Paris's relays lose all other relays; callers reach everything. The Paris party's fallback site is London,
 so the call can go on there. The London party's is Berlin. In the control it is Paris."""
-from wan import *
+from rig.wan import *
 L, P, B, M = "london", "paris", "berlin", "madrid"
 def story():
     f = Wan([L+" at=51,0"]*2+[P+" at=48,2"]*2+[B+" at=52,1"]*2+[M+" at=40,-3"], links=[(L, P), (P, B), (P, M), (B, M)])

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Increases of the video rate, with no fault unless one is named."""
-from wan import *
+from rig.wan import *
 verdict = lambda party, since: (party.got("video_granted", "video_refused", since=since) or [{"event": "nothing"}])[-1]["event"][6:]
 
 

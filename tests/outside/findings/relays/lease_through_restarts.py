@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two relays of seven are cut off from the rest, and one of the two is killed and started again at once: `once`, or in a `loop`.
 A user is denied meanwhile, and then calls at the other. The control has the cut and no restart."""
-from rig import *
+from rig.relays import *
 def story():
     f = Fleet(["london", "paris"] + ["berlin"] * 3 + ["dublin"] * 2, start=False); few = ["london/0", "paris/0"]
     for x in few:  # On loopback their own HTTP requests can't be told from the operator's, so this stands for that part of the cut.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Usage, from the root of a checkout: python3 PATH/leases.py CASE [--control]."""
 import random, subprocess, time
-from rig import *
+from rig.relays import *
 
 
 def ready(fleet, names):

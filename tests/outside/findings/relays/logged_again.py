@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """A hangs up and leaves while B is suspended. B wakes, and takes 2.5 s to close. In that time paris/0 is restarted by SIGTERM. Control: it is not."""
-from rig import *
-sys.path.append("tests/outside/findings")
-import call_records
+from rig.relays import *
+from rig import call_records
 def story():
     f = Fleet(["london", "london", "paris", "paris"]); time.sleep(6)
     calls = [f.call("london", "paris") for n in range(24)]

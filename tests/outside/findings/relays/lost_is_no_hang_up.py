@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A call's issuer is removed. B's process dies, and stays away until A has ended as `lost`, which is no hang-up. Then both run the same command again.
 Control: the issuer is not removed."""
-from rig import *
+from rig.relays import *
 def remove_issuer(fleet):
     key, path = fleet.run("keygen", "--kind", "issuer", "next.key").split()[-1].strip('"[]'), fleet.dir + "/fleet/directory.toml"
     first = re.search(r"(?m)^issuers = \[(.*)\]", open(path).read())[1]

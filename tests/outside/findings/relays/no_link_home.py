@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A was guessed to be in Frankfurt, a hub, and measures that it is in Vienna, whose only relay then dies. Prague is nearest to it,
 and the directory has no link between those two. In the control it has one."""
-from wan import *
+from rig.wan import *
 
 def guess():
     links = [("frankfurt", "vienna"), ("frankfurt", "prague"), ("frankfurt", "zlondon"), ("vienna", "zlondon"), ("prague", "zlondon")] + [("vienna", "prague")] * CONTROL

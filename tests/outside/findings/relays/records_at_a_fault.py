@@ -13,10 +13,9 @@ import sys
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from time import sleep
 
-from rig import CONTROL, WORDS, Fleet, main, parties, until
+from rig.relays import CONTROL, WORDS, Fleet, main, parties, until
 
-sys.path.append("tests/outside/findings")
-import call_records
+from rig import call_records
 
 
 def story():

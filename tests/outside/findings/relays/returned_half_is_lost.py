@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """london/0 crashes. Calls' A parties hang up while their B parties are stopped. london/0 comes back, and crashes again 13 s later. The B parties then end.
 Every call should have a whole record. Control: london/0 stays down."""
-from rig import *
-sys.path.append("tests/outside/findings")
-import call_records
+from rig.relays import *
+from rig import call_records
 def story():
     f = Fleet(["london", "london", "paris", "paris"]); time.sleep(6)
     calls = [f.call("london", "paris") for n in range(12)]

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """London has eight relays. One that is a gateway to Paris, and no call's edge or standby, grows slow: all that it sends takes 450 ms longer.
 The control kills it instead."""
-from wan import *
+from rig.wan import *
 
 def story():
     f = Wan(["london"] * 8 + ["paris"] * 4 + ["berlin"] * 4)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One of London's three relays grows slow: all that it sends takes MS (450) longer. The control kills it instead.
 `relays`: only what it sends to other relays. `callers`: only what it sends to callers."""
-from wan import *
+from rig.wan import *
 MS = int(next((it for it in WORDS if it.isdigit()), 450))
 
 def story():

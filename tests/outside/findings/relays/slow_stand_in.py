@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """London's link is full. All that its second relay in rank sends takes 450 ms longer. The first is killed, and is back 3 s later. The control has no slow relay."""
-from wan import *
+from rig.wan import *
 def story():
     f = Wan(["london"] * 3 + ["paris"] * 2, "--link-mbps", 8); time.sleep(1)
     top = f.leader("london"); f.signal(top, signal.SIGSTOP), time.sleep(1.2)

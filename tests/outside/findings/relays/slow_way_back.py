@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A link takes 180 ms from A to B, and 410 ms back. In the control the same link has the parties swapped."""
-from wan import *
+from rig.wan import *
 
 def story():
     f = Wan(["london", "london", "tokyo", "tokyo"], ms=lambda a, b: 180 if a == "london" else 410)

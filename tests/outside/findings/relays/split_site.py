@@ -3,7 +3,7 @@ split:  two London relays that are no gateways to Paris lose the rest of London,
 leader: London's leader loses only the gateways to Paris.
 churn:  London's leader is paused or restarted, several times."""
 import time, signal
-from rig import *
+from rig.relays import *
 def story():
     fleet = Fleet(["london"] * 8 + ["paris"] * 3 + ["berlin"] * 3 * ("three" in WORDS))
     time.sleep(4)

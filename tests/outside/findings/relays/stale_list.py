@@ -3,7 +3,7 @@
 heal-kill: London's leader is cut off from its siblings for 6 s (WAY: both, in, out). GAP s after that has healed, it is killed. Control: it is only killed.
 heal-cut:  the same, but it is cut off again.
 slow:      the first in rank is restarted. GAP s later, all that its stand-in sends it takes MS more. Control: nothing is slow."""
-from wan import *
+from rig.wan import *
 E = lambda k, d: type(d)(os.environ.get(k, d)); CASE = WORDS[0]
 def story():
     f = Wan(["london"] * E("SIZE", 3) + ["paris"] * 2, "--link-mbps", 8, ms=lambda a, b: 30); time.sleep(5); L = f.at("london")

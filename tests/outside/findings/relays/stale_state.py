@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Receivers' downlinks are narrow for 2 s. A transit relay is paused as they recover, and wakes when they have. The control kills and restarts it."""
-from wan import *
+from rig.wan import *
 
 def pause():
     links = [("london", "paris"), ("paris", "rome"), ("london", "berlin"), ("berlin", "rome")]

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two sites of one relay each (or SIZE each). London's relay loses its route to Paris: the relay there, and the callers there. London's callers reach both sites.
 Party A is in London. In the control party B is."""
-from wan import *
+from rig.wan import *
 def story():
     n = int((WORDS or [1])[0])
     f = Wan(["london"] * n + ["paris"] * n)

@@ -1,6 +1,6 @@
 """Stores and proxies are killed, paused, emptied (one at a time) and switched between $RELEASED and $MESHLINE (unless --pure) under ringing calls. No loss may be told. SEED picks the faults.
 Only a cold start of two versions may end in doubt. All acknowledged mail must still come, and a renewal must end the doubt. A new fleet then goes on."""
-from rig import *
+from rig.stores import *
 def chaos():
     dice, end = random.Random(os.environ.get("SEED", "1")), time.time() + int(os.environ.get("FOR", 170))
     while not (outcome := one_fleet(dice, end))[0] and time.time() < end: say(outcome[1])

@@ -1,7 +1,7 @@
 """One bit flips on the leader's disk, and it restarts. A sound follower is paused, and gets its snapshot.
 history: the bit is in the key `h`. After 35 s mail is left, the damaged store is stopped, and the receiver comes. Control: no flip.
 ledger:  the bit is in a ledger's key. No store is stopped. Control: no flip."""
-from rig import *
+from rig.stores import *
 def run(case):
     with Fleet(store_keys={"election_ms": 300}) as fleet:
         fleet.start_all(); first = leave_mail(fleet); time.sleep(1)

@@ -2,7 +2,7 @@
 The control flips a bit in a ledger's key. So does a run with a program that has no stamps. election_ms = 150: hashes are compared after 15 s, and then every 90 s.
 After that another store is stopped for a while (it could as well be replaced), and a receiver collects mail.
 """
-from rig import *
+from rig.stores import *
 
 def stamp():
     with Fleet(store_keys={"election_ms": 150}) as fleet:

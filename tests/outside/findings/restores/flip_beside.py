@@ -1,6 +1,6 @@
 """One bit of `consistent_index` flips in one database (+256), and the stores are started. Case late: another store had been off for longer than `longest_outage_s`, with its own sound disk.
 Case same: the flip is in that store. --control: no flip."""
-from rig import *
+from rig.stores import *
 def flipped(is_same):
     with Fleet(store_keys={"longest_outage_s": 10}) as f:
         f.start_all(); it = f.leader(); others = [name for name in f.stores if name != it]

@@ -1,7 +1,7 @@
 """One store has been off for longer than `longest_outage_s`; its disk is untouched. The other two lose power just after an acknowledgement, the leader a moment later, with one more write in its log.
 One bit of `consistent_index` flips in the leader's database (+256). --control: no flip. Case ontime: the third store has been off only briefly.
 Case emptied: as that, and the second disk is emptied. Case both-late: the second store has been off for long too, so a loss is rightly suspected."""
-from rig import *
+from rig.stores import *
 def flipped(is_late, second=None):
     with Fleet(store_keys={"longest_outage_s": 12 if is_late else 600}) as f:
         f.start_all(); it = f.leader(); late, sound = [name for name in f.stores if name != it]

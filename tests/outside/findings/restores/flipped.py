@@ -1,5 +1,5 @@
 """Usage: CASE [--control]"""
-from rig import *
+from rig.stores import *
 import struct
 def show(f, n=5):
     for name in f.stores: say(name, *[it[11:200] for it in f.log(name).splitlines() if re.match(r"\d{4}-.*(WARN|INFO)", it)][-n:], sep="\n    ")

@@ -1,7 +1,7 @@
 """One user's mail passes for a meta page of etcd's database. Usage: forged.py one|two|three [--control]
 The user has one good credential and a WebSocket. It repeats one summary, whose bytes it may choose. The three stores are then killed and started.
 --control: the same traffic, with one bit of the magic number changed."""
-from rig import *
+from rig.stores import *
 import struct
 UPGRADE = b"GET / HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n"
 RUNS, PAGE = 215, 65536

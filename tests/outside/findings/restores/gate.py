@@ -1,5 +1,5 @@
 """The start-up gate, with an etcd that can't start for a while, and with disks that were restored elsewhere."""
-from rig import *
+from rig.stores import *
 
 def cp(a, b): shutil.rmtree(b, ignore_errors=True); subprocess.run(["cp", "-a", "--sparse=always", a, b], check=True)
 def show(fleet):

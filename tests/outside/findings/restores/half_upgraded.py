@@ -7,7 +7,7 @@ import os
 import signal
 import time
 
-from rig import CONTROL, Fleet, collect, leave_mail, main, need
+from rig.stores import CONTROL, Fleet, collect, leave_mail, main, need
 from two_versions import cp
 
 

@@ -1,5 +1,5 @@
 """Backups that `tar` took of running stores."""
-from rig import *
+from rig.stores import *
 
 def show(f, n=8, only=""):
     for name in f.stores: say(name, *[it[11:230] for it in f.log(name).splitlines() if re.search(only, it) and re.match(r"\d{4}-.*(WARN|INFO)|panic|.*\"(panic|fatal)\"", it)][-n:], sep="\n    ")

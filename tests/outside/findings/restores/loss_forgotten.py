@@ -5,13 +5,13 @@ together   All four are, for the same 3 s.
 set_right  Every clock, the backend's too, was a minute ahead from the start, and is set right after the loss.
 The control steps no clock.
 """
-from rig import *
+from rig.stores import *
 import struct
 
 def run(case):
     with Fleet() as fleet:
         library = fleet.folder / "clock.so"
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", Path(__file__).with_name("clock.c"), "-o", library, "-ldl"], check=True)
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "tests/rig/clock.c", "-o", library, "-ldl"], check=True)
         file = lambda name: fleet.folder / f"{name}.clock"
         def clock(name, offset_s):
             with open(file(name), "r+b" if file(name).exists() else "wb") as it: it.write(struct.pack("qq", offset_s * 10**9, 0))

@@ -1,7 +1,7 @@
 """The rig, with each host in a network namespace of its own (so with TLS), and optionally each store on a tmpfs. It enters a namespace of its own."""
 import os, sys
 if not os.environ.get("IN_NET"): os.environ["IN_NET"] = "1"; os.execvp("unshare", ["unshare", "-Urnm", sys.executable, *sys.argv])
-from rig import *
+from rig.stores import *
 import ssl
 def sh(c, check=True): return subprocess.run(c, shell=True, check=check, capture_output=True, text=True).stdout
 class Net(Fleet):

@@ -1,7 +1,7 @@
 """The store that the proxies list first is paused while calls make 11,000 writes. The calls end, and it resumes. No disk is touched, and all settings are the defaults.
 Then a receiver comes for mail that was acknowledged before, and a new call sends. The control pauses no store. --fill makes the writes faster, without calls.
 """
-from rig import *
+from rig.stores import *
 
 def paused():
     with Fleet() as fleet:

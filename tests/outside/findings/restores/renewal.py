@@ -12,7 +12,7 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from rig import CONTROL, Fleet, collect, leave_mail, main, need, until
+from rig.stores import CONTROL, Fleet, collect, leave_mail, main, need, until
 from two_versions import cp
 
 WELL: tuple[int, list[str], bool] = (3, [], True)

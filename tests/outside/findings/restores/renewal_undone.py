@@ -6,7 +6,7 @@ The cell is in doubt again, so it is renewed again. No disk is touched. Control:
 import subprocess
 import time
 
-from rig import CONTROL, Fleet, leave_mail, main, need, until
+from rig.stores import CONTROL, Fleet, leave_mail, main, need, until
 
 
 def undo() -> tuple[bool, str]:

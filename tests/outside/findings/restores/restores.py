@@ -2,7 +2,7 @@
          their marks. longest_outage_s = 5, and the backup is older. The control copies the `member` folder itself back.
 aside    The documented way to get mail back from a disk that was set aside.
 """
-from rig import *
+from rig.stores import *
 sh = lambda command, cwd: subprocess.run(command, shell=True, check=True, cwd=cwd)
 
 def inside():

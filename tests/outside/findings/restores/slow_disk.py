@@ -1,7 +1,7 @@
 """One store's disk is slow: each sync takes MS (500) ms, by strace. The other two are healthy. Run it under clients/js/test/isolated.
 Case cold: the three stores are killed while idle, and started again; the slow disk is the first store's. Control: it is the third's.
 Case leader: nothing is restarted; the slow disk is the leader's. Control: it is a follower's."""
-from rig import *
+from rig.stores import *
 MS, WAIT = int(os.environ.get("MS", 500)), int(os.environ.get("WAIT", 90))
 SLOW = ["-f", "-o", "/dev/null", "-e", "trace=fsync,fdatasync", "-e", f"inject=fsync,fdatasync:delay_enter={MS}ms"]
 def watch(f):

@@ -3,7 +3,7 @@
 paused   Only that. The control does not pause it. election_ms = 150 makes the hashes be compared every 90 s (--defaults: 600 s).
          --calls makes the writes during the pause with real calls.
 """
-from rig import *
+from rig.stores import *
 
 def paused():
     election = 1000 if "--defaults" in sys.argv else 150

@@ -1,7 +1,7 @@
 """backup: running stores in a quiet cell are only READ by a backup (--tar: tar --atime-preserve; else cp -al). 15 s later the power is cut for a moment. Control: cp -a.
 flips: one bit of a key of $KIND flips on one store.
 snapshots: sound stores are paused in turn, and get snapshots under load. None may be replaced."""
-from rig import *
+from rig.stores import *
 def backup():
     with Fleet() as fleet:
         fleet.start_all(); mail = leave_mail(fleet); time.sleep(8)

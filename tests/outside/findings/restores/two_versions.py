@@ -1,5 +1,5 @@
 """The stores with a clock that jumps, with a snapshot of damage, and with a copy of a log that is cut off."""
-from rig import *
+from rig.stores import *
 
 def cp(a, b): shutil.rmtree(b, ignore_errors=True); subprocess.run(["cp", "-a", "--sparse=always", a, b], check=True)
 def show(f, n=8):
@@ -14,7 +14,7 @@ def dates(f): return {key: f.keys(f.stores[0], key.encode()).get(key.encode()) f
 def clocks(f):
     import struct
     library = f.folder / "clock.so"
-    subprocess.run(["cc", "-O2", "-shared", "-fPIC", Path(__file__).with_name("clock.c"), "-o", library, "-ldl"], check=True)
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "tests/rig/clock.c", "-o", library, "-ldl"], check=True)
     file = lambda name: f.folder / f"{name}.clock"
     def clock(name, offset_s):
         with open(file(name), "r+b" if file(name).exists() else "wb") as it: it.write(struct.pack("qq", offset_s * 10**9, 0))

@@ -1,5 +1,5 @@
 """A restore that is undone."""
-from rig import *
+from rig.stores import *
 
 def cp(a, b): shutil.rmtree(b, ignore_errors=True); Path(b).parent.mkdir(parents=True, exist_ok=True); subprocess.run(["cp", "-a", "--sparse=always", a, b], check=True)
 def show(f, n=8, only=""):

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A bridge (SFU) sends Bob its own audio. Then it adds Alice's video from another call, keeping her SSRC, at FPS frames a second. No fault, and no address changes. Control: it uses a fresh SSRC."""
-from rig import *
+from rig.stock import *
 import random
 E = lambda k, d: type(d)(os.environ.get(k, d))
 def story():

@@ -5,7 +5,7 @@ import json
 import os
 import subprocess
 
-from rig import CONTROL, MESHLINE, Fleet, Ice, connected, loop, main, pair
+from rig.stock import CONTROL, MESHLINE, Fleet, Ice, connected, loop, main, pair
 
 CALLS, WAIT = 6, float(os.environ.get("WAIT", "1"))
 

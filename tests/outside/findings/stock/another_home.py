@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """Party A of each WebRTC call dials again at once, with a new credential for the same call that was minted for another home site. There is no fault.
 Each call must have one record, which is complete only at its end. Control: A dials again with the old credential."""
-from rig import *
-sys.path.append("tests/outside/findings")
-import call_records
+from rig.stock import *
+from rig import call_records
 CALLS = 15
 def story():
     with Fleet("london paris rome oslo tokyo sydney madrid".split(), relays=1) as f:

@@ -1,5 +1,5 @@
 """The example backend mints from a relay that has not caught up. Run under clients/js/test/isolated: backend.py stale [--control]"""
-from rig import *
+from rig.stock import *
 
 
 def stale():

@@ -2,7 +2,7 @@
 """A WebRTC party leaves its edge (paused for 1 s), and comes back to it 11.2 minutes later, when its second edge is paused for 1 s.
 10 s later its uplink stalls for STALL s, in order and without loss, and then catches up. Control: it comes back after 20 s.
 QUICK=1 does not wait: the party skips as many sequence numbers as 11.2 minutes use."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 def story():
     with Fleet(relays=2) as fleet:

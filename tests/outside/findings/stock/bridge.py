@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A bridge (PBX, SFU) plays its own announcement to Bob. Then it passes on Alice's stream from another call, keeping her SSRC. No fault, and no address changes. Control: it uses a fresh SSRC."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 def story():
     with Fleet(relays=E("RELAYS", 3)) as f:

@@ -3,7 +3,7 @@
 swap: the NAT restarts (GAP s of nothing), and gives each the port that the other had.
 left: one party leaves, and GAP s later the NAT gives the other its port.
 same: as swap, with one edge and one fixed SSRC.        Control: the ports are fresh."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 def story(case):
     with Fleet(relays=1 if case == "same" else 3) as fleet:

@@ -1,6 +1,6 @@
 """A WebRTC user is denied after she has shown a second credential, which names her. `back`: she then checks with her first, which names nobody.
 `many`: she has shown 18 other users' too. `plain`: neither. In the control her first credential names her as well."""
-from rig import *
+from rig.stock import *
 
 def case(kind):
     with Fleet(relays=3) as fleet:

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """Both parties of WebRTC calls share an edge and a network, which is out for 5 s. 0.5 s into that the edge gets SIGTERM. The calls go on at its sibling for 30 s. Control: no SIGTERM."""
-from rig import *
-sys.path.append("tests/outside/findings")
-import call_records
+from rig.stock import *
+from rig import call_records
 E = lambda k, d: type(d)(os.environ.get(k, d))
 def story():
     with Fleet(relays=3) as f:

@@ -2,7 +2,7 @@
 """A TURN client's uplink copies each data channel record, 5 ms later.
 model: the records are of DTLS 1.3 (RFC 9147, section 4). Control: of DTLS 1.2.
 chromium: two real peer connections, behind proxies. Control: nothing is copied."""
-from rig import *
+from rig.stock import *
 def model():
     with Fleet() as f:
         a, b = connected(pair(Turn(f, "london/0"), Turn(f, "paris/0"))); got = []; take = b.take

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two WebRTC callers leave for half a minute, while their other parties stay. New calls fill the link. They come back, and their fallback site answers first: home is slow for 0.3 s.
 new: the same for two new calls. Control: home answers first."""
-from rig import *
+from rig.stock import *
 def video(p, since): return round((p.heard(since) - sum(at >= since for at in p.audio)) / (now() - since))
 def story(is_new):
     with Fleet(relays=2, flags=("--link-mbps", "8")) as f:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """New calls whose London party can reach only Paris, with links nearly empty, while London is in trouble. Each must be admitted. Run it in `isolated`. OLD=program runs London on that."""
-from rig import *
-import rig
+from rig.stock import *
+from rig import stock as rig
 def nft(s): subprocess.run(["nft","-f","-"],input=s,text=True,check=True)
 def away(p, site="paris"):
     p.send = lambda d, to, s=p.send: p.names[to].startswith(site) and s(d, to); return p

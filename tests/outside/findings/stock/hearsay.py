@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Eve checks only one relay. Ada, with her own credential for that leg, checks all and only listens. Eve changes port, so her edge names that to its successors.
 Eve is denied, Ada leaves, and Eve sends to the other relays. Control: Eve keeps her port."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 def story():
     with Fleet(relays=3) as fleet:

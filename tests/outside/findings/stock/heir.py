@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Eve is denied, and goes on sending and checking. FROM + n * STEP s after that command began, Ada n dials her leg. PAUSE: one relay sleeps through the denial. Control: they dial 8 s later."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 def story():
     with Fleet(["london", "paris"], relays=3) as f:

@@ -2,7 +2,7 @@
 """Streams whose timestamps are not in order by design.
 stall: the uplink stalls for 1.5 s and catches up. KIND=b: video with B-frames. KIND=dtmf: audio with RFC 4733 events between its packets. Control: timestamps in order.
 slow: no fault. Video alone, at FPS frames a second, with B-frames. Control: none."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 KIND, G = E("KIND", "b"), E("GROUP", 3)
 def ice_turn(p):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A WebRTC party joins its call again (a new socket, as after a reload) with a credential that has another video_kbps, and sends 830 kbit/s of video.
 up: from none to 1500. down: from 1500 to none. less: from 1500 to 200. Control: its first credential had the new limit too."""
-from rig import *
+from rig.stock import *
 def story(old, new):
     with Fleet(relays=int(os.environ.get("RELAYS", 1))) as f:
         mint = lambda kbps: f.call("london", "paris", "--call", "it", *["--video-kbps", str(kbps)] * bool(kbps))

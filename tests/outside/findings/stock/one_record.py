@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """paused: WebRTC calls within one site. One of its relays is paused for 25 s, and the calls move. They go on for 30 s more. Control: 3 s.
 turn: the link between two TURN servers is cut for 12 s. The call goes on for 30 s more. Control: 3 s."""
-from rig import *
-sys.path.append("tests/outside/findings")
-import call_records
+from rig.stock import *
+from rig import call_records
 E = lambda k, d: type(d)(os.environ.get(k, d))
 records = lambda f: call_records.ended(f.folder)
 brief = lambda f: [(r["call"][:4], r["seconds"], r["blame"]) for r in records(f)]

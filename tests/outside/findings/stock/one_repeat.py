@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """WebRTC parties with a last mile of 90 ms each way send ONE audio packet again after 350 ms, as for a NACK. 3 s later their site's only relay is killed.
 Control: no packet is sent again. Run it under clients/js/test/isolated."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 class Far(Ice):
     """Its last mile takes DELAY ms each way. `queue` adds to its uplink's, in order."""
@@ -22,4 +22,4 @@ def story():
         loop.run(E("LATER", 3)); t = now(); f.kill("london/0"); loop.run(8)
         gaps = [round(b.gap(t), 2) for _, b in calls]
         return max(gaps) > 1, f"gaps {gaps}"
-sys.argv.append("it"); main({"it": story})
+play(story)

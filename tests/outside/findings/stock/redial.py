@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """WebRTC parties are refused on a full link, and dial again after 0.5 to 5 s. A client gives up a candidate at its 403, as Chromium does.
 The link empties, and they connect. 12 s later one relay is killed. Control: they dial again only after 8 s."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 import random
 class Dialler:

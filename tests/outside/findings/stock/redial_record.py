@@ -6,10 +6,9 @@ denial: instead, the user of a TURN call is denied, so its record must say `deni
 import os
 import sys
 
-from rig import CONTROL, Fleet, Ice, Turn, connected, loop, main, pair
+from rig.stock import CONTROL, Fleet, Ice, Turn, connected, loop, main, pair
 
-sys.path.append("tests/outside/findings")
-import call_records
+from rig import call_records
 
 CALLS, WAIT = 6, float(os.environ.get("WAIT", "2"))
 

@@ -2,7 +2,7 @@
 """A WebRTC client gives up a candidate at its 403, as Chromium does. When it has none left, or has not connected in 5 s, its app dials again RETRY s later, from a new socket.
 heir: Eve is denied, and 1 s later Ada dials that leg with her own credential. Control: she waits 8 s.
 full: calls are refused on a full link, which then empties. Control: they dial again only after 8 s."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 class Dialler:
     def __init__(self, credential, retry):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """WebRTC calls outlast their credentials. No party is ever away. Control: the credentials are still good.
 term, kill: the whole fleet restarts.     rolling: one relay at a time, each after the last is ready again (and WAIT s)."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 def story(sig, rolling=False):
     with Fleet(E("SITES", "london,paris").split(","), relays=E("RELAYS", 1 if rolling else 2)) as fleet:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """returns: N WebRTC callers leave their calls, whose other parties (a gateway, say) stay and send only audio. Half a minute later new calls fill the link, until one is refused.
 Then the callers come back with their credentials. Control: the other parties have left too, and come back with them."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 def video(p, since, until): return round((sum(since <= at < until for at, _ in p.ages) - sum(since <= at < until for at in p.audio)) / (until - since))
 def returns():

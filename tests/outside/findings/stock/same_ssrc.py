@@ -3,7 +3,7 @@
 The parties go on checking, as Chromium does. Control: each has its own SSRC.
 fork:  a gateway plays one RTP stream into both calls, from a socket each.
 fixed: two apps with a fixed SSRC, which count from 1, joined 0.7 s apart."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 def rebind(p):
     old, p.sock = p.sock, socket.socket(type=2); p.sock.bind(("127.0.0.1", 0)); loop.close(old)

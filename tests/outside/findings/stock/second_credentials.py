@@ -2,7 +2,7 @@
 back: a TURN client with ICE moves its media back to a pair that it has used, while its uplink takes 1 s. Control: it has only checked that pair.
 touched: the same, but that pair has only had three DTLS records, as from a data channel.
 renewed: a TURN client that only listens sends one Refresh with its renewed credential. Control: with the first."""
-from rig import *
+from rig.stock import *
 import collections
 
 def successor():

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A sender's timestamps step back by a minute (a gateway changes its source), and its numbers go on. 5 s later its uplink stalls for 1.5 s, and catches up. Control: no step."""
-from rig import *
+from rig.stock import *
 def ice_turn(p):
     handle = p.handle
     def h(data, at):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two WebRTC calls with their own SSRCs have one edge. One A party leaves, and the NAT gives its port to the other's at once. The last packet of the party that left
 is overtaken, and comes LATE s after that (copy: it is a copy that comes so late). Control: no packet is overtaken."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 def story(is_copy):
     with Fleet() as f:

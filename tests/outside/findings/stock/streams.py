@@ -1,5 +1,5 @@
 """Whose stream a relay takes audio for, and how it dates it. Each case says what it does."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 
 def denied_stays():

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """Eve is denied 5 s into a WebRTC call. 6 s later Ada takes her leg (heir), or the denial is undone and Eve dials again (undo). The call goes on for FOR s.
 Control: Eve is not denied, and only leaves."""
-from rig import *
-sys.path.append("tests/outside/findings")
-import call_records
+from rig.stock import *
+from rig import call_records
 E = lambda k, d: type(d)(os.environ.get(k, d))
 records = lambda f: call_records.ended(f.folder)
 brief = lambda f: [(r["seconds"], r["blame"], [(p["ending"], p["at_edge"]["audio"]["received"]) for p in r["parties"]]) for r in records(f)]

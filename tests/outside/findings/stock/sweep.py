@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An app uses one fixed SSRC. Eve is denied, and Ada takes her leg. Eve sends no more checks, only RTP with that SSRC and every 90th sequence number in turn, until a relay challenges her.
 leaves: Ada hangs up after 5 s. stays: she is muted (a packet every 400 ms). Control: Ada's SSRC is her own."""
-from rig import *
+from rig.stock import *
 def story(case):
     with Fleet() as f:
         mint = lambda user: f.call("london", "paris", "--call", "c", "--users", user, "bob")

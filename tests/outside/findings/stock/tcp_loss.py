@@ -6,7 +6,7 @@ import json
 import os
 import subprocess
 
-from rig import CONTROL, Fleet, loop, main, now
+from rig.stock import CONTROL, Fleet, loop, main, now
 
 CALLS, LOSS, LOSSY_S, LONGEST_S = 3, int(os.environ.get("LOSS", "30")), 40, 5
 

@@ -6,7 +6,7 @@ A packet that was written before a stall could be known can't be taken back. So 
 in the first FIRST_S of a stall. No other packet may be late, in either direction, and the call must go on."""
 import subprocess
 
-from rig import CONTROL, Fleet, Ice, Turn, connected, loop, main, now, pair
+from rig.stock import CONTROL, Fleet, Ice, Turn, connected, loop, main, now, pair
 
 FIRST_S, LATE_S = 0.25, 0.4
 

@@ -1,5 +1,5 @@
 """TURN clients. Run under clients/js/test/isolated: turn.py CASE [--control]"""
-from rig import *
+from rig.stock import *
 
 
 class WithIce(Turn):

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A denial of Eve is undone at once, so that most of her calls go on. 10 s later she leaves them, and Ada dials each leg. Control: no denial."""
-from rig import *
+from rig.stock import *
 E = lambda k, d: type(d)(os.environ.get(k, d))
 def story():
     with Fleet(relays=E("RELAYS", 1)) as f:

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Video alone (KIND=both: with audio). Its timestamps step back by STEP s after a pause of 0.2 s. stall: 1 s later the uplink stalls for 1.5 s. plain: no fault. Control: no step."""
-from rig import *
+from rig.stock import *
 STEP = float(os.environ.get("STEP", 5))
 def ice_turn(p):
     handle = p.handle

@@ -2,7 +2,7 @@
 """`meshline connect` parties. Video goes only from London to Paris, on a link of 8 Mbit/s. One London party can't reach its home for its first BLOCK s (default: throughout), so it waits at Paris. Run it in `isolated`.
 stale: the link is full when it dials, and empty when the other party joins. It must be admitted. Control: the link is empty when it dials.
 fills: the link is empty when it dials, and full when the other party joins. It must be refused. Control: it dials when the link is already full."""
-from rig import *
+from rig.stock import *
 import threading
 ports = itertools.count(20000, 4); BLOCK = float(os.environ.get("BLOCK", 1000))
 def nft(s): subprocess.run(["nft","-f","-"],input=s,text=True,check=True)

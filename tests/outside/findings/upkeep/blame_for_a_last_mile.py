@@ -5,9 +5,8 @@ uplink: A's uplink dies. B hangs up after 6 s, and A's uplink then returns. Cont
 restart: a rolling restart by the runbook. Later B's downlink is dead for 3 s. Control: no restart.
 twice: B is offline when A hangs up. The relays at london restart in turn. B returns and ends. Control: no restart.
 """
-from rig import *
-sys.path.append("tests/outside/findings")
-import call_records
+from rig.upkeep import *
+from rig import call_records
 
 def story(folder):
     fleet = Fleet(folder)

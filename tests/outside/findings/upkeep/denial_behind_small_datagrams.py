@@ -3,7 +3,7 @@
 With --control nothing passes.
 """
 
-from rig import *
+from rig.upkeep import *
 
 
 def story(folder):

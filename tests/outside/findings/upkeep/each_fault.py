@@ -2,7 +2,7 @@
 a real Prometheus's alerts, and the calls' records. The case names the fault. With --control there is none.
 """
 
-from rig import *
+from rig.upkeep import *
 
 RELAYS = ["london/0", "london/1", "paris/0", "paris/1", "amsterdam/0"]
 LONDON, PARIS = RELAYS[:2], RELAYS[2:4]

@@ -1,6 +1,6 @@
 """One relay, london's leader, exchanges only small datagrams (100 bytes) with everybody. All other relays are sound.
 CASE: relays per site, and `in`, `out` or `both`. $D is another nft match. --control: that relay is cut off altogether."""
-from rig import *
+from rig.upkeep import *
 def story(folder):
     shape,way=(CASE or "311,both").split(",")
     f=Fleet(folder)

@@ -1,6 +1,6 @@
 """Three relays run. The operator gives two of them new hosts (address and admin URL) in directory.toml, and publishes before those run.
 --control: only one."""
-from rig import *
+from rig.upkeep import *
 def story(folder):
     f=Fleet(folder)
     for n in ("london/0","paris/0","rome/0"): f.add(n)

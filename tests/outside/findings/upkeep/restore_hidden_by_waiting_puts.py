@@ -4,7 +4,7 @@ Other calls, as many as the case says, have messages waiting to be stored when t
 It tries the restore several times, since it is a race.
 """
 
-from rig import *
+from rig.upkeep import *
 
 TALKERS, ROUNDS = int(CASE or 16), 5
 

@@ -3,7 +3,7 @@
 Meanwhile new calls use the cell. With --control none does.
 """
 
-from rig import *
+from rig.upkeep import *
 
 
 def story(folder):

@@ -1,6 +1,6 @@
 """paris and then oslo are taken out of `hosts`, and put back in that order, with a `meshline fleet` after each step. Nothing is published.
 --control: they are put back in the opposite order."""
-from rig import *
+from rig.upkeep import *
 import tomllib
 def story(folder):
     f=Fleet(folder)

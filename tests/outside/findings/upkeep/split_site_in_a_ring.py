@@ -1,7 +1,7 @@
 """SHAPE,KIND[,ring]. London's relays lose paths between themselves; every relay keeps its paths to the other sites.
 KIND `pair`: only london/0 and london/1 can't reach each other. `lan`: no two can. `halves`: even from odd. `from0`/`to0`: one way only, between london/0 and its siblings.
 `ring`: each site has links only to the two beside it (`link_mbps = 0`). --control: no cut."""
-from rig import *
+from rig.upkeep import *
 import re
 def story(folder):
     shape,kind,*ring=(CASE or "333,lan").split(",")

@@ -1,6 +1,6 @@
 """SHAPE,KIND. London's relays lose paths between themselves; every relay keeps its paths to the other sites.
 KIND `pair`: only london/0 (the leader) and london/1 can't reach each other. `lan`: no two of london's can. --control: no cut."""
-from rig import *
+from rig.upkeep import *
 def story(folder):
     shape,kind=(CASE or "333,lan").split(",")
     f=Fleet(folder)

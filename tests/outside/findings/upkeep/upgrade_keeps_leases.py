@@ -7,7 +7,7 @@ import json
 import os
 import time
 
-from rig import CONTROL, NEW, Fleet, Party, main, until
+from rig.upkeep import CONTROL, NEW, Fleet, Party, main, until
 
 NAMES = "london/0", "paris/0", "london/1", "rome/0", "paris/1"
 

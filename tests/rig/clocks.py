@@ -1,65 +1,20 @@
-"""Real relays, stores and `meshline connect` parties on loopback, in a network namespace of their own. For the scripts beside this one."""
+"""Real relays, stores and `meshline connect` parties on loopback, in a network namespace of their own."""
 import atexit, base64, contextlib, itertools, json, os, re, selectors, shutil, signal, socket, struct, subprocess, sys, tempfile, threading, time, traceback, urllib.request
 
-MESHLINE = os.path.abspath(os.environ.get("MESHLINE", "target/release/meshline"))
-CONTROL = "--control" in sys.argv
-WORDS = [word for word in sys.argv[1:] if not word.startswith("--")]
+from .base import *
+
 LABEL = struct.Struct("!IId")  # Sending party, number, time.
-NETWORK = "ip link set lo up && ip link add near type veth peer name far && ip address add 192.0.2.1/24 dev near && ip link set near up && ip link set far up && ip route add default via 192.0.2.254"
-children, folders, parties, ports, tables = [], [], [], itertools.count(20000), itertools.count()
+parties, ports = [], itertools.count(20000)
 selector, began, lock = selectors.DefaultSelector(), time.time(), threading.Lock()
 
 
-class SetUp(Exception):
-    pass
-
-
-def need(condition, what):
-    if not condition:
-        raise SetUp(what)
-
-
-def say(*words):
-    print(f"{time.time() - began:7.2f}", *words, flush=True)
-
-
 def main(story):
-    """Runs `story`, which returns whether the bug showed, and what it saw."""
-    if not os.environ.get("RIG_ISOLATED"):
-        inside = ["unshare", "--map-root-user", "--net", "sh", "-c", NETWORK + ' && exec "$@"', "sh", sys.executable, *sys.argv]
-        if not shutil.which("unshare") or subprocess.run([*inside[:3], "true"]).returncode:
-            print("set-up failed: it needs a network namespace of its own")
-            sys.exit(2)
-        os.execvpe(inside[0], inside, os.environ | {"RIG_ISOLATED": "1"})
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    atexit.register(end)
-    for work in (speak, listen):
-        threading.Thread(target=work, daemon=True).start()
-    try:
-        is_bug, seen = story()
-    except Exception as error:
-        traceback.print_exc()
-        print(f"set-up failed: {error}")
-        sys.exit(2)
-    print(("BUG: " if is_bug else "held: ") + seen)
-    sys.exit(int(bool(is_bug)))
+    def with_media():
+        for work in (speak, listen):
+            threading.Thread(target=work, daemon=True).start()
+        return story()
 
-
-def end():
-    for child in children:
-        if child.poll() is None:
-            os.killpg(child.pid, signal.SIGKILL), child.wait()
-    time.sleep(0.2)
-    for folder in folders * (not os.environ.get("KEEP")):
-        shutil.rmtree(folder, True)
-
-
-def until(test, seconds, what=None):
-    end = time.time() + seconds
-    while not (result := test()) and time.time() < end:
-        time.sleep(0.05)
-    need(result or not what, f"waited in vain for {what}")
-    return result
+    play(with_media)
 
 
 def together(work, items):
@@ -73,16 +28,7 @@ OLD = os.environ.get("BEFORE")
 
 
 def spawn(*args, program=None, **options):
-    children.append(child := subprocess.Popen([program or MESHLINE, *map(str, args)], process_group=0, **options))
-    return child
-
-
-def drop(*matches):
-    """Drops what these nft matches describe, until the function that is returned is called."""
-    table, rules = f"cut{next(tables)}", "".join(f"{match} drop\n" for match in matches)
-    nft = lambda script: subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
-    nft(f"table inet {table} {{ chain it {{ type filter hook input priority 0;\n{rules}}}\n}}\n")
-    return lambda: nft(f"delete table inet {table}\n")
+    return start_process([program or MESHLINE, *args], **options)
 
 
 class Clock:
@@ -155,15 +101,13 @@ class Fleet:
             self.running.pop(name).wait()
 
     def get(self, name, path):
-        with contextlib.suppress(OSError):
-            return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{self.ip[name]}:9400{path}", timeout=2).read().decode()
+        return admin_page(self.ip[name], path)
 
     def gate(self, name):
-        with contextlib.suppress(OSError, ValueError), socket.create_connection((self.ip[name], 2381), 1) as gate:
-            return json.loads(gate.makefile().readline())
+        return gate_report(self.ip[name])
 
     def serves(self, name):
-        return (self.gate(name) or {}).get("store_status", {}).get("serving") if name in self.stores else self.get(name, "/readyz") is not None
+        return node_serves(self.ip[name], name in self.stores)
 
     def leader(self):
         return until(lambda: next((name for name in self.stores if (self.gate(name) or {}).get("store_status", {}).get("leader")), None), 20, "a leader")

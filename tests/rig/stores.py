@@ -4,30 +4,14 @@ import base64, contextlib, itertools, json, os, random, re, shutil, signal, sock
 import urllib.request
 from pathlib import Path
 
-PROGRAM = str(Path(os.environ.get("MESHLINE", "target/release/meshline")).resolve())
-BEGAN, PORTS = time.time(), itertools.count(20000 + os.getpid() % 40 * 250, 2)
-CONTROL = "--control" in sys.argv
+from . import base
+from .base import *
 
-
-class SetUp(Exception):
-    pass
-
-
-def say(*words, **how):
-    print(f"[{time.time() - BEGAN:6.1f}]", *words, flush=True, **how)
+PORTS = itertools.count(20000 + os.getpid() % 40 * 250, 2)
 
 
 def until(test, patience_s, step=0.05):
-    deadline = time.time() + patience_s
-    while not (found := test()) and time.time() < deadline:
-        time.sleep(step)
-    return found
-
-
-def need(value, what):
-    if not value:
-        raise SetUp(what)
-    return value
+    return base.until(test, patience_s, step=step)
 
 
 class Fleet:
@@ -102,14 +86,10 @@ class Fleet:
         return [name for name in self.stores if any(body in file.read_bytes() for file in files(name))]
 
     def report(self, name):
-        with contextlib.suppress(OSError, ValueError), socket.create_connection((self.address[name], 2381), 1) as gate:
-            return json.loads(gate.makefile().readline())
+        return gate_report(self.address[name])
 
     def serves(self, name):
-        if name in self.stores:
-            return bool((report := self.report(name)) and report["store_status"]["serving"])
-        with contextlib.suppress(OSError):
-            return urllib.request.urlopen(f"http://{self.address[name]}:9400/readyz", timeout=1).status == 200
+        return node_serves(self.address[name], name in self.stores)
 
     def serving(self, names=None, patience_s=60):
         return until(lambda: all(map(self.serves, names or self.address)), patience_s, 0.2)
@@ -142,6 +122,10 @@ class Fleet:
         files = [self.folder / f"call{number}{side}.json" for side in "ab"]
         self.run("mint", "--directory", self.out / "directory.toml", "--from", site, "--to", site, *flags, *files)
         return files
+
+    def renew(self):
+        """What the operator does when the cell may have lost mail."""
+        return self.run("renew", "--directory", self.out / "directory.toml", "--wait")
 
     def join(self, credential, *flags, state=False):
         party = Party(credential, [*flags, *["--state", f"{credential}.state"] * state])
@@ -250,18 +234,7 @@ def collect(fleet, bodies, credential, patience_s=15):
 
 
 def main(cases):
-    """Each case returns whether the bug showed, and what it saw."""
-    names = [word for word in sys.argv[1:] if not word.startswith("--")]
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        need(len(names) == 1 and names[0] in cases, f"name one case of: {' '.join(cases)}")
-        is_broken, seen = cases[names[0]]()
-    except Exception as error:
-        isinstance(error, SetUp) or traceback.print_exc()
-        print(f"SET-UP FAILED: {error}")
-        sys.exit(2)
-    print(f"{'BROKEN' if is_broken else 'HELD'}: {seen}")
-    sys.exit(int(bool(is_broken)))
+    play(lambda: named_case(cases)())
 
 
 def fill(fleet, name, entries):

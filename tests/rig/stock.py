@@ -1,4 +1,4 @@
-"""A fleet of plain relays, and stock clients (TURN, and ICE as Chromium does it), for the scripts beside this file.
+"""A fleet of plain relays, and stock clients (TURN, and ICE as Chromium does it).
 
 A packet's age runs from just after its `send` returned to the kernel's stamp of its arrival, so a slow checker makes none look late.
 """
@@ -6,24 +6,16 @@ A packet's age runs from just after its `send` returned to the kernel's stamp of
 import base64, hashlib, heapq, hmac, itertools, json, os, select, shutil, signal, socket, ssl, struct
 import subprocess, sys, tempfile, time, traceback, urllib.request, zlib
 
-MESHLINE = os.path.abspath(os.environ.get("MESHLINE", "target/release/meshline"))
+from .base import *
+
 COOKIE, SO_TIMESTAMPNS = 0x2112A442, 35
 ALLOCATE, REFRESH, SEND, PERMIT, BIND = 3, 4, 0x16, 8, 9
 ERROR, CHANNEL, LIFETIME, PEER, DATA, RELAYED = 9, 0xC, 0xD, 0x12, 0x13, 0x16
-CONTROL = "--control" in sys.argv
 now = time.time
 
 
 def main(cases):
-    """Runs the case that is named. It returns (whether the bug showed, what was seen)."""
-    try:
-        is_broken, said = cases[next(it for it in sys.argv[1:] if not it.startswith("--"))]()
-    except Exception:
-        traceback.print_exc()
-        print("the set-up failed; the cases are:", " ".join(cases))
-        sys.exit(2)
-    print(("BROKEN: " if is_broken else "held: ") + said)
-    sys.exit(int(bool(is_broken)))
+    play(lambda: named_case(cases)())
 
 
 class Loop:
@@ -402,7 +394,7 @@ class Fleet:
         self.hosts = {name: f"{network}.{place + 1}" for place, name in enumerate(names)}
         self.flags, self.rules, self.extra, self.processes = flags, rules or {}, extra, {}
 
-    program = MESHLINE
+    program = None
 
     def __enter__(self):
         self.folder, self.children = tempfile.mkdtemp(prefix="meshline-stock-"), []
@@ -455,7 +447,7 @@ class Fleet:
 
     def run(self, *words, must=True):
         output = tempfile.TemporaryFile()
-        self.children.append(child := subprocess.Popen([self.program, *words], cwd=self.folder, stdout=output, stderr=output))
+        self.children.append(child := subprocess.Popen([self.program or MESHLINE, *words], cwd=self.folder, stdout=output, stderr=output))
         loop.run(60, lambda: child.poll() is not None)
         output.seek(0)
         said = output.read().decode()
@@ -464,7 +456,7 @@ class Fleet:
 
     def launch(self, name, program=None):
         home = self.home(name)
-        self.processes[name] = subprocess.Popen([program or self.program, "relay", "--config", f"{home}/relay.toml"], stderr=open(f"{home}/log", "a"))
+        self.processes[name] = subprocess.Popen([program or self.program or MESHLINE, "relay", "--config", f"{home}/relay.toml"], stderr=open(f"{home}/log", "a"))
         self.children.append(self.processes[name])
 
     def admin(self, name, path):

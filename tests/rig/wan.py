@@ -1,7 +1,7 @@
-"""rig.py's fleet behind wan.c, which adds delay, loss and policers. It needs gcc and /dev/net/tun."""
+"""relays.py's fleet behind wan.c, which adds delay, loss and policers. It needs gcc and /dev/net/tun."""
 import itertools, json, mmap, os, re, signal, struct, subprocess, tempfile, time
-import rig
-from rig import AUDIO, CONTROL, VIDEO, WORDS, Party, SetUp, main, say, until
+from . import relays as rig
+from .relays import AUDIO, CONTROL, VIDEO, WORDS, Party, SetUp, main, say, until
 
 
 class Wan(rig.Fleet):

@@ -1,1 +1,0 @@
-../upkeep/rig.py

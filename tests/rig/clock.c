@@ -1,0 +1,1 @@
+../../crates/testing/lab/src/hosts/clock.c
