@@ -5,7 +5,6 @@ left: their parties leave 3 s apart, 5 s before the kill. Each call must have on
 stuck: the A parties never leave their first edge, as aiortc does not. Just the calls that die must be hit and unusable.
 """
 
-import sys
 
 from rig.stock import CONTROL, Fleet, Ice, connected, loop, main, now, pair
 

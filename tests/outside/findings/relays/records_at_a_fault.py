@@ -9,7 +9,6 @@ vanished: the B parties die and the A parties hang up. london/0 is killed and st
 site: both of london's relays are killed as all hang up, and started 3 s later.
 """
 
-import sys
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from time import sleep
 

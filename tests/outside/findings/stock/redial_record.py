@@ -4,7 +4,6 @@ Nothing fails, so no record may be hit or have a blame. Control: the second call
 
 denial: instead, the user of a TURN call is denied, so its record must say `denied`. Control: a WebRTC call's user is."""
 import os
-import sys
 
 from rig.stock import CONTROL, Fleet, Ice, Turn, connected, loop, main, pair
 
