@@ -12,6 +12,7 @@ use wire::access::{Reason, Refusal};
 use wire::{Instant, Party, Route, SiteId, Span, VideoRate};
 
 use super::balance::{is_full, is_strained};
+use super::phase::{Phase, Prospect};
 use super::route_state::RouteState;
 use super::startup_copies::StartupCopies;
 use super::{CallLeg, Context};
@@ -166,10 +167,10 @@ impl CallLeg {
         // The other party may join long after the trouble is over. But a caller that is away may lack its link, so its
         // edge never looks again, and counts a loss against it only once the other party is there.
         let (is_alone, is_away) = (self.contact.peer.is_none(), self.pass.is_away(cx));
-        match self.stage {
+        match self.phase {
             _ if is_alone && is_away => {}
-            Stage::Waiting if !is_alone && is_strained(cx) => self.enter(cx, Stage::EdgeFull),
-            Stage::EdgeFull if is_alone && !is_full(cx, self.video()) => self.enter(cx, Stage::Waiting),
+            Phase::Waiting if !is_alone && is_strained(cx) => self.enter(cx, Phase::EdgeFull),
+            Phase::EdgeFull if is_alone && !is_full(cx, self.video()) => self.enter(cx, Phase::Waiting),
             _ => {}
         }
         if self.bar.take_if(|it| *it == Reason::Unreachable && cx.now < cx.view.current_until).is_some() {
@@ -177,7 +178,7 @@ impl CallLeg {
         }
         let Some(peer) = self.contact.peer else { return };
         let is_compatible = self.is_compatible(cx);
-        match (self.stage, peer.stage) {
+        match (self.phase, peer.stage) {
             (_, Stage::HungUp) => self.requests.abandon(cx),
             _ if is_compatible.is_none() => {}
             _ if is_compatible == Some(false) => self.refuse(cx, Reason::Incompatible),
@@ -190,7 +191,7 @@ impl CallLeg {
             (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
             _ if self.bar.is_some() => {}
             _ if self.pass.leg.party == Party::B && !self.is_returning() || self.pass.is_stray => {}
-            (Stage::EdgeFull, _) | (_, Stage::EdgeFull) => self.refuse_for_capacity(cx),
+            (Phase::EdgeFull, _) | (_, Stage::EdgeFull) => self.refuse_for_capacity(cx),
             _ if self.requests.is_free(cx) => self.try_a_route(cx, self.trip(cx, peer.location.edge.site)),
             _ => {}
         }
@@ -204,7 +205,7 @@ impl CallLeg {
 
     /// Its stage as the other edge is told it. That ignores a refusal only if its own party is admitted.
     pub fn shown_stage(&self) -> Stage {
-        let stage = if self.is_refusal_in_doubt { Stage::Waiting } else { self.stage };
+        let stage = self.phase.shown();
         match (stage, self.bar) {
             (Stage::Waiting | Stage::EdgeFull, Some(reason)) => {
                 Stage::Refused(Refusal { reason, retry_after: RETRY_AFTER })
@@ -323,7 +324,7 @@ impl CallLeg {
     /// The window has space for this leg's request, if it still wants to make one.
     pub fn take_turn(&mut self, cx: &mut Context) {
         self.requests.turn = Turn::Now;
-        if matches!(self.stage, Stage::Admitted(_)) {
+        if matches!(self.phase, Phase::Admitted(_)) {
             self.steer(cx);
         }
         self.requests.turn = Turn::Unwanted;
@@ -386,7 +387,9 @@ impl CallLeg {
         cx.edge_state
             .window
             .on_answer(cx.now - open.sent - cx.view.table.delay(&path) * 2, open.unanswered.is_empty());
-        self.is_homecoming &= is_granted && !open.unanswered.is_empty();
+        if self.prospect == Prospect::Homecoming && (!is_granted || open.unanswered.is_empty()) {
+            self.prospect = Prospect::Unknown;
+        }
         if !is_granted {
             let is_partial =
                 request.requester == Requester::New && open.unanswered.len() + 1 < request.sites().len();
@@ -427,7 +430,7 @@ impl CallLeg {
         self.requests.last_try = LastTry::Unearned;
         cx.out.counters.admitted += 1;
         self.rates.increase.take_if(|wanted| wanted.video <= granted.video);
-        self.enter(cx, Stage::Admitted(granted.route));
+        self.enter(cx, Phase::Admitted(granted.route));
         self.start_route(cx, granted);
         if let Some(backup) = &granted.route.backup {
             self.startup_copies = StartupCopies::begin(cx, granted.video, backup);
@@ -447,6 +450,6 @@ impl CallLeg {
     fn refuse(&mut self, cx: &mut Context, reason: Reason) {
         self.requests.abandon(cx);
         cx.out.counters.refused += 1;
-        self.enter(cx, Stage::Refused(Refusal { reason, retry_after: RETRY_AFTER }));
+        self.enter(cx, Phase::Refusing(Refusal { reason, retry_after: RETRY_AFTER }));
     }
 }

@@ -11,6 +11,7 @@ use super::balance::LegLoad;
 use super::contact::Contact;
 use super::history::Recorder;
 use super::pass::Pass;
+use super::phase::{Phase, Prospect, Tenure};
 use super::policer::Allowance;
 use super::rate::Rates;
 use super::remote_access::RemoteAccess;
@@ -41,7 +42,7 @@ pub(super) struct CallLeg {
     pub pass: Pass,
     pub epoch: Epoch,
     pub location: Location,
-    pub stage: Stage,
+    pub phase: Phase,
     /// Why it may not start a call. It came with a stale ticket, and can only rejoin one that goes on.
     pub bar: Option<Reason>,
     pub contact: Contact,
@@ -58,15 +59,8 @@ pub(super) struct CallLeg {
     /// The reservation that this edge refreshes for the leg, and when it may begin to.
     pub refreshed: Option<Reservation>,
     pub refresh_from: Instant,
-    /// Its reservation is another call's, so all its media ranks below theirs until it is granted one again.
-    pub has_given_way: bool,
-    /// It did so because a site leader chose it, and not because its ticket claimed what it no longer had.
-    pub was_preempted: bool,
-    /// A party has just gone home, which frees what it had of the link to its fallback site. So until this leg has an
-    /// answer of its own, it does not give up its video because others were denied.
-    pub is_homecoming: bool,
-    /// It has no reservation, and its present path was found full.
-    pub is_path_denied: bool,
+    pub tenure: Tenure,
+    pub prospect: Prospect,
     /// When to ask next whether the caller has moved, if it is silent.
     pub next_inquiry: Instant,
     /// The caller's status and ticket are out of date.
@@ -74,14 +68,12 @@ pub(super) struct CallLeg {
     /// The last status that it was sent limited its video.
     was_told_limit: bool,
     pub reroutes: u32,
-    /// The leg was refused, and its caller may not know yet.
-    pub is_refusal_in_doubt: bool,
     /// This is the last relay at the caller's home site, and the call would not work from any other site.
     pub has_no_fallback_site: bool,
     pub next_advice: Instant,
     pub started: Instant,
     pub recorder: Recorder,
-    pub stage_since: Instant,
+    pub phase_since: Instant,
     pub packets: u64,
     is_odd_audio: bool,
     policed: u64,
@@ -116,7 +108,7 @@ impl CallLeg {
             pass,
             epoch,
             location: Location { edge: cx.view.me, standby: None },
-            stage: if super::balance::is_full(cx, video) { Stage::EdgeFull } else { Stage::Waiting },
+            phase: if super::balance::is_full(cx, video) { Phase::EdgeFull } else { Phase::Waiting },
             bar: None,
             contact: Contact::new(cx, newer.or(remembered)),
             requests: RequestState::new(cx),
@@ -129,20 +121,19 @@ impl CallLeg {
             route_state: None,
             refreshed: None,
             refresh_from: cx.now,
-            has_given_way: admission.as_ref().is_some_and(|it| it.has_lapsed(cx.unix_time_at(it.edge))),
-            was_preempted: false,
-            is_homecoming: false,
-            is_path_denied: false,
+            tenure: Tenure::lapsed_if(
+                admission.as_ref().is_some_and(|it| it.has_lapsed(cx.unix_time_at(it.edge))),
+            ),
+            prospect: Prospect::Unknown,
             next_inquiry: cx.now,
             has_news: true,
             was_told_limit: false,
             reroutes: 0,
-            is_refusal_in_doubt: false,
             has_no_fallback_site: false,
             next_advice: cx.now,
             started: cx.now,
             recorder: Recorder::default(),
-            stage_since: cx.now,
+            phase_since: cx.now,
             packets: 0,
             is_odd_audio: false,
             policed: 0,
@@ -163,7 +154,7 @@ impl CallLeg {
             cx.out.counters.resumed += 1;
             call_leg.load.has_fled = true;
             call_leg.load.keeps_place = call_leg.is_back_at_once(cx);
-            call_leg.stage = Stage::Admitted(route_state.route);
+            call_leg.phase = Phase::Admitted(route_state.route);
             call_leg.take_over(cx);
             call_leg.resume(cx, route_state.at(route_state.video.min(pass.video_limit)));
         } else {
@@ -182,11 +173,11 @@ impl CallLeg {
             (self.epoch, self.location.standby) = (epoch, standby);
             self.contact.changed(cx.now);
         }
-        if hung_up && self.stage != Stage::HungUp {
+        if hung_up && self.phase != Phase::HungUp {
             self.pass_on_refusal(cx);
             self.route_state.inspect(|_| self.announce_lowered(cx, None));
             self.end(cx, Ending::HungUp);
-            self.enter(cx, Stage::HungUp);
+            self.enter(cx, Phase::HungUp);
         }
         self.has_news = true;
     }
@@ -208,22 +199,22 @@ impl CallLeg {
         }
     }
 
-    pub fn enter(&mut self, cx: &Context, stage: Stage) {
-        (self.stage, self.stage_since, self.has_news) = (stage, cx.now, true);
-        self.is_refusal_in_doubt = matches!(stage, Stage::Refused(_));
+    pub fn enter(&mut self, cx: &Context, phase: Phase) {
+        (self.phase, self.phase_since, self.has_news) = (phase, cx.now, true);
         self.contact.changed(cx.now);
     }
 
     /// Whether it was admitted here so lately that its caller may not have a ticket yet.
     pub fn is_newly_admitted(&self, now: Instant) -> bool {
-        matches!(self.stage, Stage::Admitted(_))
+        matches!(self.phase, Phase::Admitted(_))
             && !self.load.has_fled
-            && now < self.stage_since + forward::switch::SIGNAL_PATIENCE * 2
+            && now < self.phase_since + forward::switch::SIGNAL_PATIENCE * 2
     }
 
     /// Lets the other party know of a refusal that was being hidden from it.
     pub fn pass_on_refusal(&mut self, cx: &mut Context) {
-        if std::mem::take(&mut self.is_refusal_in_doubt) {
+        if let Phase::Refusing(refusal) = self.phase {
+            self.phase = Phase::Refused(refusal);
             self.contact.changed(cx.now);
             self.keep_in_touch(cx);
         }
@@ -242,7 +233,7 @@ impl CallLeg {
 
     /// Runs the leg's timers. Returns the next deadline, or `None` if the leg is over.
     pub fn attend(&mut self, cx: &mut Context) -> Option<Instant> {
-        if matches!(self.stage, Stage::Waiting | Stage::Admitted(_)) {
+        if matches!(self.phase, Phase::Waiting | Phase::Admitted(_)) {
             self.seek_remote_access(cx);
         }
         self.advise_fallback_site(cx);
@@ -253,12 +244,14 @@ impl CallLeg {
         {
             return Some(next);
         }
-        match self.stage {
-            Stage::Waiting | Stage::EdgeFull => self.seek_admission(cx),
-            Stage::Admitted(_) => self.steer(cx),
-            Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_LIFETIME => return None,
-            Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_DOUBT => self.pass_on_refusal(cx),
-            Stage::Refused(_) | Stage::HungUp => {}
+        match self.phase {
+            Phase::Waiting | Phase::EdgeFull => self.seek_admission(cx),
+            Phase::Admitted(_) => self.steer(cx),
+            Phase::Refusing(_) | Phase::Refused(_) if cx.now >= self.phase_since + REFUSAL_LIFETIME => {
+                return None;
+            }
+            Phase::Refusing(_) if cx.now >= self.phase_since + REFUSAL_DOUBT => self.pass_on_refusal(cx),
+            Phase::Refusing(_) | Phase::Refused(_) | Phase::HungUp => {}
         }
         self.seek_place_at_home(cx);
         self.balance(cx);
@@ -271,7 +264,11 @@ impl CallLeg {
             .min(self.keep_in_touch(cx))
             .min(self.requests.deadline(cx.now))
             .min(self.remote_access_deadline(cx.now));
-        let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };
+        let next = if let Phase::Refusing(_) = self.phase {
+            next.min(self.phase_since + REFUSAL_DOUBT)
+        } else {
+            next
+        };
         let next = if cx.now < self.refresh_from { next.min(self.refresh_from) } else { next };
         // A link that improves wakes no leg, so a leg whose packets are late is reviewed more often.
         let review =
@@ -282,7 +279,7 @@ impl CallLeg {
     /// Whether the caller's status has changed, but not so that the caller must act: its call goes on at its full rate.
     pub fn has_routine_news(&self, now: Instant) -> bool {
         self.has_news
-            && matches!(self.stage, Stage::Admitted(_))
+            && matches!(self.phase, Phase::Admitted(_))
             && !self.is_newly_admitted(now)
             && !self.was_told_limit
             && !self.is_limited()
@@ -301,8 +298,8 @@ impl CallLeg {
         if self.has_news {
             self.was_told_limit = self.is_limited();
         }
-        std::mem::take(&mut self.has_news).then(|| match (self.stage, self.route_state) {
-            (Stage::Refused(refusal), _) => State::Refused(refusal),
+        std::mem::take(&mut self.has_news).then(|| match (self.phase, self.route_state) {
+            (Phase::Refusing(refusal) | Phase::Refused(refusal), _) => State::Refused(refusal),
             (_, None) => State::Waiting,
             (_, Some(route_state)) => State::Admitted {
                 ticket: self.ticket(cx, route_state),
@@ -319,7 +316,7 @@ impl CallLeg {
     pub fn ticket(&self, cx: &Context, route_state: RouteState) -> Ticket {
         let (leg, peer) = (self.pass.leg, self.contact.peer);
         let (edge, is_fallback_site_narrow) = (Some(cx.view.me), route_state.is_fallback_site_narrow);
-        let written = TicketContents::date(cx.unix_time(), self.has_given_way);
+        let written = TicketContents::date(cx.unix_time(), !self.tenure.is_held());
         cx.edge_state.seal.close(&TicketContents {
             leg,
             route_state,
@@ -363,13 +360,13 @@ impl CallLeg {
             let Some(class) = self.police(cx, allowance, kind, bytes) else { return };
             if is_assured {
                 header.class =
-                    if self.has_given_way || (class == TrafficClass::Video && !route_state.is_reserved) {
+                    if !self.tenure.is_held() || (class == TrafficClass::Video && !route_state.is_reserved) {
                         class.max(TrafficClass::VideoProtection)
                     } else {
                         class
                     };
                 // Like a detour, its audio then shares the class of admitted video while a link's queue is short.
-                header.detours = u8::from(self.was_preempted && class == TrafficClass::Audio);
+                header.detours = u8::from(self.tenure == Tenure::Preempted && class == TrafficClass::Audio);
             }
             cx.out.census.saw(&header, true, None);
         }
@@ -448,11 +445,11 @@ impl CallLeg {
         let hops = |path: Path| path.links().map(|(from, to)| forward::hop(view, from, to)).collect();
         let access = neighbours.endpoint.quality(Peer::Access(self.id));
         let access_rtt = access.map(|trunk| trunk.rtt).or(webrtc.agent.round_trip(now, self.pass.leg));
-        let stage = match self.stage {
-            Stage::Waiting | Stage::EdgeFull => "waiting",
-            Stage::Admitted(_) => "admitted",
-            Stage::Refused(_) => "refused",
-            Stage::HungUp => "hung-up",
+        let stage = match self.phase {
+            Phase::Waiting | Phase::EdgeFull => "waiting",
+            Phase::Admitted(_) => "admitted",
+            Phase::Refusing(_) | Phase::Refused(_) => "refused",
+            Phase::HungUp => "hung-up",
         };
         CallStatus {
             call: self.pass.leg.call.to_string(),

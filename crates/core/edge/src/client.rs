@@ -9,6 +9,7 @@ use wire::{BaseRtt, Claims, IceClaims, Instant, Kind, LIFETIME, MAX_SEALED, Rela
 
 use super::history::Account;
 use super::pass::Pass;
+use super::phase::Phase;
 use super::policer::Allowance;
 use super::{CallLeg, Context, EdgeState, LegState};
 use forward::load::Chore;
@@ -16,7 +17,6 @@ use forward::outputs::Message;
 use forward::parts::Parts;
 use forward::signal::Signal;
 use forward::signal::TokenDigest;
-use forward::signal::leg_state::Stage;
 use forward::switch::{Port, Repeats};
 use record::Ending;
 
@@ -417,7 +417,7 @@ impl ClientSession {
             call_leg.on_video_request(cx, video);
             let Pass { leg, expires, .. } = self.pass;
             let may_outwait_token = cx.unix_time() + LONGEST_WAIT_S >= expires;
-            if call_leg.stage == Stage::Waiting
+            if call_leg.phase == Phase::Waiting
                 && may_outwait_token
                 && self.token.is_some()
                 && ticket.is_none()
@@ -446,7 +446,7 @@ impl ClientSession {
         if self
             .call_leg
             .as_ref()
-            .is_none_or(|call_leg| call_leg.stage != Stage::Waiting && !call_leg.has_no_fallback_site)
+            .is_none_or(|call_leg| call_leg.phase != Phase::Waiting && !call_leg.has_no_fallback_site)
         {
             self.is_sent_away = true;
             cx.out.tell_caller(self.id, Down::Elsewhere);

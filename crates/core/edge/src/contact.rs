@@ -7,6 +7,7 @@ use trunk::{Peer, Quality};
 use wire::access::{Reason, Refusal};
 use wire::{Address, Instant, Location, Rate, RelayId, STALL, SiteId, Span, mix};
 
+use super::phase::Phase;
 use super::{CallLeg, Context};
 use forward::signal::Signal;
 use forward::signal::leg_state::{LegState, Stage};
@@ -186,7 +187,7 @@ impl CallLeg {
     fn review_absence(&mut self, cx: &Context) {
         let port = cx.ports.get(&self.pass.leg).filter(|port| port.is_webrtc && self.route_state.is_some());
         let is_silent =
-            port.is_some_and(|port| cx.now >= port.last_packet.max(self.stage_since) + ice::FORGOTTEN);
+            port.is_some_and(|port| cx.now >= port.last_packet.max(self.phase_since) + ice::FORGOTTEN);
         // Its handshake comes through before it is admitted.
         let is_waiting = self.contact.peer.is_some_and(|peer| !peer.is_admitted());
         self.contact.is_peer_gone = is_silent || self.contact.is_peer_gone && is_waiting;
@@ -200,7 +201,7 @@ impl CallLeg {
             self.contact.changed(cx.now);
         }
         let is_wanted = self.contact.peer.is_some() || cx.now < self.started + PRESENT;
-        if self.stage != Stage::Waiting || bound < SLOW_LAST_MILE || !is_wanted {
+        if self.phase != Phase::Waiting || bound < SLOW_LAST_MILE || !is_wanted {
             return Instant::NEVER;
         }
         // An edge sends no probes, but a status is acknowledged.
@@ -343,7 +344,7 @@ impl CallLeg {
 
     /// Whether packets from the other party are overdue. Embedded parties and suspended calls send none to keep in touch.
     fn is_starved(&self, cx: &Context) -> bool {
-        let expects_packets = self.route_state.is_some() || self.stage == Stage::HungUp;
+        let expects_packets = self.route_state.is_some() || self.phase == Phase::HungUp;
         expects_packets
             && !cx.load.cpu_overload.suspension.has_call(self.pass.leg.call)
             && cx

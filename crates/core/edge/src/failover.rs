@@ -7,6 +7,7 @@
 use routing::{Reservation, Resource, Trip};
 use wire::{Instant, LIFETIME, Path, Route, Span, VideoRate};
 
+use super::phase::{Prospect, Tenure};
 use super::route_state::{RouteState, STAY};
 use super::{CallLeg, Context};
 use forward::{Protection, Steering};
@@ -67,7 +68,7 @@ impl CallLeg {
 
     /// Continues with a route state that was set here or at another edge.
     pub fn resume(&mut self, cx: &mut Context, route_state: RouteState) {
-        let is_reserved = route_state.is_reserved && !self.pass.is_stray && !self.has_given_way;
+        let is_reserved = route_state.is_reserved && !self.pass.is_stray && self.tenure.is_held();
         self.set_route_state(
             cx,
             Some(RouteState { is_reserved, stay_until: cx.now + route_state.stay(), ..route_state }),
@@ -93,7 +94,7 @@ impl CallLeg {
     pub fn take_granted(&mut self, cx: &mut Context, Reservation { route, video }: Reservation) {
         let Some(route_state) = self.route_state else { return };
         // Grants are settled oldest first, and a handover may have left one.
-        (self.refresh_from, self.has_given_way, self.was_preempted) = (cx.now, false, false);
+        (self.refresh_from, self.tenure) = (cx.now, Tenure::Held);
         self.update_refresh(cx);
         cx.edge_state.local_reservations.settle(self.pass.leg, Reservation { route, video });
         // A call that is away remembers its way home, and one that is home has no use for a path from elsewhere.
@@ -222,7 +223,11 @@ impl CallLeg {
             // With no path at all, one that ends in the right place still lets gateways try detours.
             let direct = || Path::new([trip.from, trip.to]).filter(|_| !route_state.suits(trip));
             let is_home = !self.pass.is_away(cx) && trip.to == self.pass.homes[1];
-            self.is_homecoming = is_home && route_state.is_reserved && !route_state.suits(trip);
+            self.prospect = match self.prospect {
+                _ if is_home && route_state.is_reserved && !route_state.suits(trip) => Prospect::Homecoming,
+                Prospect::Homecoming => Prospect::Unknown,
+                other => other,
+            };
             match planner.any_path(trip).or_else(direct) {
                 Some(path) => self.displace(cx, RouteState { is_reserved: false, ..route_state }, path),
                 None => self.set_route_state(cx, Some(route_state)),
@@ -230,9 +235,15 @@ impl CallLeg {
         } else {
             let route = Route { primary, backup: backup.filter(|backup| !planner.is_broken(backup)) };
             // The memory of a denial fades, but only a grant shows that there is capacity again.
-            let was_denied = self.is_path_denied && route_state.is_video_shed;
-            self.is_path_denied = !route_state.is_reserved && (was_denied || self.is_full(cx, &primary));
-            let lacks_capacity = self.is_remote_access_denied() || self.is_path_denied;
+            let was_denied = self.prospect == Prospect::Denied && route_state.is_video_shed;
+            self.prospect = match self.prospect {
+                Prospect::Homecoming => Prospect::Homecoming,
+                _ if !route_state.is_reserved && (was_denied || self.is_full(cx, &primary)) => {
+                    Prospect::Denied
+                }
+                _ => Prospect::Unknown,
+            };
+            let lacks_capacity = self.is_remote_access_denied() || self.prospect == Prospect::Denied;
             let is_video_shed =
                 route_state.video.is_some() && (lacks_capacity || planner.sheds_video(&primary, trip.call));
             self.set_route_state(cx, Some(RouteState { route, is_video_shed, ..route_state }));
@@ -277,8 +288,9 @@ impl CallLeg {
         // The calls that come home all fitted on the paths that they had, and may not on the best one.
         let planner = cx.view.planner();
         let is_open = |it: &Path| self.joins_homes(it) && planner.welcomes(it) && planner.is_usable(trip, it);
-        if let Some(before) =
-            route_state.home.filter(|it| self.is_homecoming && !route_state.is_reserved && is_open(it))
+        if let Some(before) = route_state
+            .home
+            .filter(|it| self.prospect == Prospect::Homecoming && !route_state.is_reserved && is_open(it))
         {
             return self.request(cx, Route { primary: before, backup: None }, held);
         }
@@ -376,7 +388,7 @@ impl CallLeg {
     }
 
     fn is_full(&self, cx: &Context, path: &Path) -> bool {
-        !self.is_homecoming
+        self.prospect != Prospect::Homecoming
             && routing::resources(path)
                 .any(|resource| cx.edge_state.shortages.of(self.video())(resource, None))
     }

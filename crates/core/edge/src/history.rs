@@ -143,7 +143,7 @@ impl CallLeg {
         if age >= OUT_OF_TOUCH
             && !has_failed
             && !is_new_here
-            && !self.has_given_way
+            && self.tenure.is_held()
             && !cx.webrtc.legs.contains_key(&self.id)
         {
             history.from_party.0.audio.note_gap(age);

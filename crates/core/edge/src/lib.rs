@@ -1,7 +1,7 @@
 //! The edge role: the relay as callers see it. All state per call is kept here, at the call's two ends.
 //!
 //! - `client`, `pass`: a caller's session; this relay is its standby until it attaches
-//! - `call_leg`: an attached caller's leg, and its media
+//! - `call_leg`, `phase`: an attached caller's leg, and its states
 //! - `edge_state`: what all legs share
 //! - `admission`, `shortages`: admitting or refusing a new call, and its first primary and backup
 //! - `failover`, `route_state`: switching to the backup path, choosing a new one, and moving back
@@ -46,6 +46,7 @@ mod fallback_site;
 mod history;
 mod orphans;
 mod pass;
+mod phase;
 mod place_at_home;
 mod policer;
 mod preemption;

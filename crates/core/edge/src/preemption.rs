@@ -4,6 +4,7 @@
 use routing::{Overbooking, Resource, Role, Shortage};
 use wire::{Instant, Leg, RelayId, Route};
 
+use super::phase::Tenure;
 use super::route_state::RouteState;
 use super::{CallLeg, Context, Edge};
 use forward::parts::Parts;
@@ -59,8 +60,7 @@ impl CallLeg {
         let route = Route { backup: None, ..route_state.route };
         self.requests.abandon(cx);
         cx.edge_state.shortages.note(cx.now, route_state.reservation(), None, &[Shortage { resource, role }]);
-        self.has_given_way = role == Role::Primary;
-        self.was_preempted = self.has_given_way;
+        self.tenure = if role == Role::Primary { Tenure::Preempted } else { Tenure::Held };
         self.set_route_state(
             cx,
             Some(RouteState { route, is_reserved: role == Role::Backup, ..route_state }),

@@ -10,12 +10,12 @@ use wire::access::FAR_FALLBACK_SITE;
 use wire::{Instant, Path, Route, Span, VideoRate};
 
 use super::pass::Pass;
+use super::phase::Phase;
 use super::place_at_home::PlaceAtHome;
 use super::ticket::TicketContents;
 use super::{CallLeg, Context};
 use forward::Steering;
 use forward::signal::Signal;
-use forward::signal::leg_state::Stage;
 
 /// How soon a request is repeated, whether it was denied or not answered.
 const REQUEST_AGAIN: Span = Span::from_secs(1);
@@ -193,8 +193,8 @@ impl CallLeg {
         {
             return;
         }
-        if !is_granted && self.stage == Stage::Waiting {
-            return self.enter(cx, Stage::EdgeFull);
+        if !is_granted && self.phase == Phase::Waiting {
+            return self.enter(cx, Phase::EdgeFull);
         }
         self.reserve_remote_access(
             cx,
@@ -205,7 +205,7 @@ impl CallLeg {
     /// The time of the next request, if this is a new call that still waits for bandwidth on the link to its home site.
     pub fn awaits_remote_access(&self) -> Option<Instant> {
         let remote_access = self.remote_access.as_ref().filter(|it| it.tenure == Tenure::Awaited)?;
-        (self.stage == Stage::Waiting).then_some(remote_access.next_request)
+        (self.phase == Phase::Waiting).then_some(remote_access.next_request)
     }
 
     pub fn postpone_remote_access(&mut self, until: Instant) {

@@ -11,6 +11,7 @@ use routing::GRANT_LIFETIME;
 use trunk::Peer;
 use wire::{Directory, Instant, Leg, RelayId, Span, VideoRate};
 
+use super::phase::Tenure;
 use super::route_state::RouteState;
 use super::ticket::{RESERVED_FOR_S, TicketContents};
 use super::{CallLeg, Context, Edge};
@@ -112,7 +113,7 @@ impl Edge {
             let claims_more =
                 |it: &RouteState| kept < Some(it.video) && now < call_leg.started + GRANT_LIFETIME;
             if let Some(route_state) = call_leg.route_state.filter(claims_more) {
-                call_leg.has_given_way = true;
+                call_leg.tenure = call_leg.tenure.max(Tenure::Lapsed);
                 call_leg.set_route_state(cx, Some(RouteState { is_reserved: false, ..route_state }));
             }
         });
@@ -126,7 +127,7 @@ impl CallLeg {
     /// another site keeps no path here, so that site is asked only where it matters.
     pub fn check_ticket(&mut self, cx: &mut Context, ticket: &mut TicketContents) {
         let (leg, written) = (self.pass.leg, ticket.written);
-        let Some(edge) = ticket.edge.filter(|_| self.holds_own_ticket(cx) && !self.has_given_way) else {
+        let Some(edge) = ticket.edge.filter(|_| self.holds_own_ticket(cx) && self.tenure.is_held()) else {
             return;
         };
         // Its edge may have died before it could send the ticket for a lower rate.
@@ -141,11 +142,11 @@ impl CallLeg {
             false => self.epoch.moves <= 1 || would_overfill(cx, ticket.route_state),
         };
         if edge == cx.view.me && is_of_this_run(cx, written) {
-            self.has_given_way = kept_for(cx, leg) < Some(video);
+            self.tenure = Tenure::lapsed_if(kept_for(cx, leg) < Some(video));
         } else if edge == cx.view.me {
             tell_siblings(cx, leg, Audit::Forgotten { leg, video, written });
         } else if released_since(cx, (leg, edge), video, written).is_some() {
-            self.has_given_way = true;
+            self.tenure = Tenure::Lapsed;
         } else if is_worth_asking() {
             cx.out.tell(edge, Signal::Audit(Audit::Resumed { leg, video, written }));
         }
@@ -186,7 +187,7 @@ impl CallLeg {
     }
 
     pub fn kept(&self) -> Option<VideoRate> {
-        self.route_state.filter(|_| !self.has_given_way).map(|route_state| route_state.video)
+        self.route_state.filter(|_| self.tenure.is_held()).map(|route_state| route_state.video)
     }
 }
 

@@ -16,10 +16,10 @@ use serde::{Deserialize, Serialize};
 use wire::access::{Down, Ticket, Voucher};
 use wire::{Claims, Directory, Instant, Leg, RelayId, SiteId, Span};
 
+use super::phase::Phase;
 use super::ticket::FRESH_FOR_S;
 use super::{ClientSession, Context, Edge};
 use forward::parts::Parts;
-use forward::signal::leg_state::Stage;
 use forward::signal::{Audit, Signal, TokenDigest};
 
 /// How long an answer is good. It outlasts a caller's longest wait between tries.
@@ -135,7 +135,7 @@ impl ClientSession {
 
     /// Tells the edges of such a token that its holder has said goodbye, at most once a second.
     pub(super) fn announce_ended(&self, cx: &mut Context) {
-        let has_hung_up = self.call_leg.as_ref().is_some_and(|it| it.stage == Stage::HungUp);
+        let has_hung_up = self.call_leg.as_ref().is_some_and(|it| it.phase == Phase::HungUp);
         let Some(token) = self.orphaned_token(cx).filter(|_| has_hung_up) else { return };
         let (leg, date, directory) = (self.pass.leg, cx.unix_time(), &cx.view.directory);
         if cx.edge_state.vouched.ended.get(&token).is_some_and(|&(known, _)| known == date) {

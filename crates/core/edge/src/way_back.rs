@@ -37,7 +37,7 @@ impl CallLeg {
 
     fn wanted_back(&mut self, cx: &mut Context) -> Vec<Resource> {
         let open_since = self.way_back.open_since.take();
-        let state = self.route_state.zip(self.refreshed).filter(|_| !self.has_given_way);
+        let state = self.route_state.zip(self.refreshed).filter(|_| self.tenure.is_held());
         let Some((route_state, held)) = state else { return Vec::new() };
         let is_away = |before: &Path| ends(before) != ends(&route_state.route.primary);
         let is_needed =
