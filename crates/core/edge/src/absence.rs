@@ -13,7 +13,6 @@ use forward::parts::Parts;
 use forward::signal::TokenDigest;
 use forward::signal::leg_state::Stage;
 use forward::signal::{Audit, Signal};
-use forward::switch::Port;
 use record::Ending;
 
 /// How long a reservation outlives its session, which ends after 30 s of silence. Its last ticket has then run out.
@@ -64,14 +63,14 @@ impl Edge {
     pub fn on_missing(&mut self, now: Instant, parts: &mut Parts, edge: RelayId, leg: Leg) {
         let cx = Context::new(now, parts, &mut self.edge_state);
         let here = |leg| {
-            let port = cx.ports.get(&leg)?;
-            Some((self.clients.get(port.id.slot())?.as_ref()?.call_leg.as_deref()?, port))
+            let flow = cx.flows.get(&leg)?;
+            Some((self.clients.get(flow.id.slot())?.as_ref()?.call_leg.as_deref()?, flow))
         };
         let is_here =
             here(leg).is_some_and(|(own, _)| edge != cx.view.me && own.silence(&cx) < MISSING_AFTER / 2);
-        let is_elsewhere = here(leg.other()).is_some_and(|(other, port)| {
+        let is_elsewhere = here(leg.other()).is_some_and(|(other, flow)| {
             other.contact.peer.is_some_and(|peer| peer.location.edge != edge)
-                && now < port.last_packet + MISSING_AFTER / 2
+                && now < flow.last_packet + MISSING_AFTER / 2
         });
         if is_here || is_elsewhere || has_hung_up_elsewhere(&cx, leg, edge) {
             cx.out.tell(edge, Signal::Audit(Audit::Found(leg)));
@@ -82,7 +81,7 @@ impl Edge {
         if let Some(absentee) = self.edge_state.absentees.remove(&leg) {
             self.edge_state.local_reservations.release(absentee.held);
         }
-        let Some(&Port { id, .. }) = parts.ports.get(&leg) else { return };
+        let Some(id) = parts.flows.session_of(leg) else { return };
         self.with_call_leg(now, parts, id, |call_leg, cx| {
             if call_leg.silence(cx) >= MISSING_AFTER {
                 call_leg.stop_refreshing(cx);

@@ -14,7 +14,6 @@ use wire::{Instant, Party, Route, SiteId, Span, VideoRate};
 use super::balance::{is_full, is_strained};
 use super::phase::{Phase, Prospect};
 use super::route_state::RouteState;
-use super::startup_copies::StartupCopies;
 use super::{CallLeg, Context};
 use forward::Steering;
 use forward::signal::Signal;
@@ -264,7 +263,7 @@ impl CallLeg {
     /// Whether a TURN call has a path, but a late one. Its last miles are not measured again while it waits, and its
     /// client is told of success if no refusal comes soon.
     fn is_too_slow_for_turn(&self, cx: &Context, trip: Trip) -> bool {
-        cx.out.embedded.sessions.contains_key(&self.id)
+        self.is_turn(cx)
             && cx.view.planner_for(self.video()).any_path(Trip { admitted: true, ..trip }).is_some()
     }
 
@@ -433,7 +432,7 @@ impl CallLeg {
         self.enter(cx, Phase::Admitted(granted.route));
         self.start_route(cx, granted);
         if let Some(backup) = &granted.route.backup {
-            self.startup_copies = StartupCopies::begin(cx, granted.video, backup);
+            self.startup_copies = super::startup_copies::begin(cx, granted.video, backup);
         }
     }
 

@@ -169,8 +169,8 @@ impl CallLeg {
         leg.is_surplus = ((before == Rate::ZERO && !leg.keeps_place) || leg.is_surplus)
             && self.route_state.is_some()
             && edge.reserved > cx.view.bandwidth_model.each;
-        if let Some(port) = cx.ports.get_mut(&self.pass.leg) {
-            port.is_surplus = leg.is_surplus;
+        if let Some(flow) = cx.flows.get_mut(&self.pass.leg) {
+            flow.is_surplus = leg.is_surplus;
         }
     }
 

@@ -1,9 +1,9 @@
-//! A call leg at its edge: its admission state, its timers, and the headers of its media.
+//! A call leg at its edge: its admission state, its timers, and its status.
 
 use routing::Reservation;
 use trunk::{AccessId, Peer};
 use wire::access::{Epoch, Reason, State, Ticket, VideoRequest, VideoStatus};
-use wire::{Address, Header, Instant, Kind, Location, Path, RelayId, SiteId, Span, TrafficClass, VideoRate};
+use wire::{Instant, Location, Path, RelayId, SiteId, Span, VideoRate};
 
 use super::Context;
 use super::admission::RequestState;
@@ -12,18 +12,16 @@ use super::contact::Contact;
 use super::history::Recorder;
 use super::pass::Pass;
 use super::phase::{Phase, Prospect, Tenure};
-use super::policer::Allowance;
 use super::rate::Rates;
 use super::remote_access::RemoteAccess;
 use super::route_state::RouteState;
-use super::startup_copies::StartupCopies;
 use super::ticket::TicketContents;
 use super::way_back::WayBack;
 use forward::CallStatus;
+use forward::flow::{Flows, StartupCopies};
 use forward::ice_agent::WebRtc;
 use forward::neighbours::Neighbours;
 use forward::signal::leg_state::{LegState, Stage};
-use forward::switch::Ports;
 use forward::view::View;
 use record::Ending;
 
@@ -74,12 +72,9 @@ pub(super) struct CallLeg {
     pub started: Instant,
     pub recorder: Recorder,
     pub phase_since: Instant,
-    pub packets: u64,
-    is_odd_audio: bool,
-    policed: u64,
-    /// How many of the app's packets that makes, and whether the audio and the video packet at hand are among them.
-    over_rate: u32,
-    is_counted: [bool; 2],
+    /// The counts of policed packets in its flow, when they were last read.
+    pub policed: u64,
+    pub over_rate: u32,
 }
 
 impl CallLeg {
@@ -134,11 +129,8 @@ impl CallLeg {
             started: cx.now,
             recorder: Recorder::default(),
             phase_since: cx.now,
-            packets: 0,
-            is_odd_audio: false,
             policed: 0,
             over_rate: 0,
-            is_counted: [false; 2],
         };
         admission.iter_mut().for_each(|ticket| call_leg.check_ticket(cx, ticket));
         if let Some(TicketContents { route_state, edge, history, written, .. }) = admission {
@@ -233,6 +225,7 @@ impl CallLeg {
 
     /// Runs the leg's timers. Returns the next deadline, or `None` if the leg is over.
     pub fn attend(&mut self, cx: &mut Context) -> Option<Instant> {
+        self.read_flow(cx.flows);
         if matches!(self.phase, Phase::Waiting | Phase::Admitted(_)) {
             self.seek_remote_access(cx);
         }
@@ -295,6 +288,7 @@ impl CallLeg {
             path.sites().iter().map(|&site| cx.view.directory.site_name(site).to_owned()).collect()
         };
         let far_access = self.contact.peer.map_or(Span::ZERO, |peer| peer.last_mile_delay);
+        self.read_flow(cx.flows);
         if self.has_news {
             self.was_told_limit = self.is_limited();
         }
@@ -328,105 +322,6 @@ impl CallLeg {
         })
     }
 
-    /// Writes the header for a caller's packet of so many `bytes`, and one for each copy that it gets.
-    pub fn write_headers(&mut self, cx: &mut Context, allowance: &mut Allowance, kind: Kind, bytes: usize) {
-        let Some(peer) = self.contact.peer else {
-            return cx.out.counters.unadmitted += u64::from(kind.is_media());
-        };
-        let to = Address::Caller(self.pass.leg.other(), peer.location);
-        let is_assured = !std::mem::take(&mut allowance.is_unreserved)
-            && !self.pass.is_stray
-            && self.was_admitted()
-            && (kind != Kind::Control || allowance.prioritises_control(cx.now, bytes));
-        let class = if is_assured { kind.class() } else { TrafficClass::BestEffort };
-        let Some(route_state) =
-            self.route_state.filter(|route_state| route_state.leads_to(peer.location.edge.site))
-        else {
-            if kind == Kind::Control {
-                let header =
-                    Header { class, ..Header::new(kind, to, cx.view.path_to(peer.location.edge.site)) };
-                cx.out.headers.push(header);
-            } else {
-                cx.out.counters.unadmitted += 1;
-            }
-            return;
-        };
-        let mut header = Header {
-            backup: route_state.route.backup,
-            class,
-            ..Header::new(kind, to, route_state.route.primary)
-        };
-        if kind.is_media() {
-            let Some(class) = self.police(cx, allowance, kind, bytes) else { return };
-            if is_assured {
-                header.class =
-                    if !self.tenure.is_held() || (class == TrafficClass::Video && !route_state.is_reserved) {
-                        class.max(TrafficClass::VideoProtection)
-                    } else {
-                        class
-                    };
-                // Like a detour, its audio then shares the class of admitted video while a link's queue is short.
-                header.detours = u8::from(self.tenure == Tenure::Preempted && class == TrafficClass::Audio);
-            }
-            cx.out.census.saw(&header, true, None);
-        }
-        cx.out.headers.push(header);
-
-        self.is_odd_audio ^= kind == Kind::Audio;
-        let is_its_turn = self.is_odd_audio || !route_state.skips_copies;
-        let is_doubled = self.startup_copies.covers(cx.now, kind)
-            || (kind == Kind::Audio && route_state.is_audio_doubled && is_its_turn);
-        if let Some(path) = route_state.route.backup.filter(|_| is_doubled) {
-            let header = Header { class: TrafficClass::BestEffort, ..Header::new(kind, to, path) };
-            cx.out.headers.push(header);
-        }
-        if let Some(path) =
-            route_state.hedge(cx.view.planner()).filter(|_| header.class == TrafficClass::Audio)
-        {
-            // Forbid detours, so that gateways try the broken link itself. A detour would only take
-            // the slow path again.
-            let header = Header {
-                path,
-                backup: None,
-                class: TrafficClass::BestEffort,
-                detours: Header::MAX_DETOURS,
-                ..header
-            };
-            cx.out.headers.push(header);
-        }
-    }
-
-    /// The class of a media packet, or `None` if it is so far beyond the leg's reservation that it is dropped.
-    fn police(
-        &mut self,
-        cx: &mut Context,
-        allowance: &mut Allowance,
-        kind: Kind,
-        bytes: usize,
-    ) -> Option<TrafficClass> {
-        self.packets += 1;
-        if std::mem::take(&mut allowance.is_excess) {
-            return allowance.tolerates(cx.now, kind, bytes).then_some(TrafficClass::BestEffort);
-        }
-        let is_minimal = kind == Kind::Video && self.allowed_video().video <= wire::VideoRate::LEAST;
-        let is_shaped = is_minimal && cx.webrtc.legs.contains_key(&self.id);
-        allowance.classify(cx.now, self.video(), (is_minimal, is_shaped), kind, bytes).or_else(|| {
-            // The caller hears of it at the leg's next review.
-            (self.policed, self.has_news) = (self.policed + 1, true);
-            let was_counted = std::mem::replace(&mut self.is_counted[usize::from(kind == Kind::Video)], true);
-            self.over_rate = self.over_rate.wrapping_add((!was_counted).into());
-            cx.out.counters.policed += 1;
-            let is_tolerated = allowance.tolerates(cx.now, kind, bytes);
-            cx.out.counters.over_limit += u64::from(!is_tolerated);
-            is_tolerated.then_some(TrafficClass::BestEffort)
-        })
-    }
-
-    /// The last piece of one of the app's packets has passed.
-    pub fn end_packet(&mut self, kind: Kind) {
-        self.is_counted[usize::from(kind == Kind::Video)] = false;
-    }
-
     pub fn crosses(&self, is_meant: impl Fn((SiteId, SiteId)) -> bool) -> bool {
         self.route_state.is_some_and(|RouteState { route, .. }| {
             route.primary.links().chain(route.backup.iter().flat_map(Path::links)).any(&is_meant)
@@ -438,7 +333,7 @@ impl CallLeg {
         now: Instant,
         view: &View,
         neighbours: &Neighbours,
-        ports: &Ports,
+        flows: &Flows,
         webrtc: &WebRtc,
     ) -> CallStatus {
         let name = |relay| view.directory.relay_name(relay);
@@ -464,9 +359,9 @@ impl CallLeg {
             seconds: (now - self.started).as_millis_f64() / 1e3,
             access_rtt_ms: access_rtt.unwrap_or_default().as_millis_f64(),
             access_loss: access.map_or(0.0, |trunk| trunk.loss),
-            packets_up: self.packets,
-            packets_down: ports.get(&self.pass.leg).map_or(0, |port| port.packets),
-            packets_policed: self.policed,
+            packets_up: self.uplink(flows).map_or(0, |uplink| uplink.packets),
+            packets_down: flows.get(&self.pass.leg).map_or(0, |flow| flow.packets),
+            packets_policed: self.uplink(flows).map_or(0, |uplink| uplink.policed),
             reroutes: self.reroutes,
             moves: self.recorder.history.move_count,
         }

@@ -4,20 +4,19 @@
 
 use trunk::AccessId;
 use wire::access::{Down, Epoch, Greeting, LONGEST_WAIT_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
-use wire::reception::{Sample, has_more_pieces};
-use wire::{BaseRtt, Claims, IceClaims, Instant, Kind, LIFETIME, MAX_SEALED, RelayId, Span, VideoRate, mail};
+use wire::{BaseRtt, Claims, IceClaims, Instant, LIFETIME, RelayId, Span, VideoRate, mail};
 
 use super::history::Account;
 use super::pass::Pass;
 use super::phase::Phase;
-use super::policer::Allowance;
 use super::{CallLeg, Context, EdgeState, LegState};
+use forward::flow::{Access, Flow};
 use forward::load::Chore;
 use forward::outputs::Message;
 use forward::parts::Parts;
 use forward::signal::Signal;
 use forward::signal::TokenDigest;
-use forward::switch::{Port, Repeats};
+use forward::switch::Punt;
 use record::Ending;
 
 /// The least time between `Detached` messages to a caller that sends through the wrong relay.
@@ -50,7 +49,6 @@ pub(super) struct ClientSession {
     revision: u32,
     /// The other party's latest location, kept by a standby in case both parties move at once.
     overheard: Option<Box<LegState>>,
-    pub allowance: Allowance,
     told_detached: Instant,
     is_sent_away: bool,
     /// Its status is among the lane's chores.
@@ -142,7 +140,6 @@ impl ClientSession {
             epoch: None,
             revision: 0,
             overheard: None,
-            allowance: Allowance::default(),
             told_detached: Instant(0),
             is_sent_away: false,
             is_status_queued: false,
@@ -160,8 +157,8 @@ impl ClientSession {
     }
 
     /// Directs the leg's packets to this session, and returns the session that had them before.
-    pub fn open_port(&self, cx: &mut Context) -> Option<AccessId> {
-        if self.is_void(cx) || cx.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
+    pub fn open_flow(&self, cx: &mut Context) -> Option<AccessId> {
+        if self.is_void(cx) || cx.flows.get(&self.pass.leg).is_some_and(|flow| flow.id == self.id) {
             return None;
         }
         if let Some(link) = self.describe_path(cx, None) {
@@ -170,19 +167,8 @@ impl ClientSession {
         if self.pass.is_away(cx) {
             cx.out.messages.push_back(Message::ShareLink(self.id, self.pass.homes[0]));
         }
-        let port = Port {
-            id: self.id,
-            is_webrtc: cx.webrtc.legs.contains_key(&self.id),
-            is_embedded: cx.out.embedded.sessions.contains_key(&self.id),
-            last_packet: cx.now,
-            packets: 0,
-            // The earlier session has yet to log it.
-            meter: cx.ports.get_mut(&self.pass.leg).and_then(|earlier| earlier.meter.take()),
-            repeats: self.pass.is_away(cx).then(|| Repeats::until(Instant::NEVER)),
-            is_thinned: false,
-            is_surplus: false,
-        };
-        cx.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
+        let crosses_link = self.pass.is_away(cx);
+        cx.flows.open(cx.now, self.id, crosses_link)
     }
 
     /// Tells the caller's trunk what is known of its path. If the caller is away from home, returns
@@ -210,88 +196,51 @@ impl ClientSession {
     }
 
     /// Takes over the token buckets of the leg's previous session.
-    pub fn inherit(&mut self, cx: &mut Context) {
-        if let Some(allowance) = cx.edge_state.debts.remove(&self.pass.leg) {
-            self.allowance = allowance;
-        }
-    }
-
-    fn close_port(&self, cx: &mut Context) {
-        if cx.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
-            cx.ports.remove(&self.pass.leg);
+    pub fn inherit(&self, cx: &mut Context) {
+        if let Some((flow, policer)) =
+            cx.flows.at_mut(self.id).zip(cx.edge_state.debts.remove(&self.pass.leg))
+        {
+            flow.policer = policer;
         }
     }
 
     pub fn depart(mut self, cx: &mut Context, ending: Ending) {
         self.detach(cx, ending);
-        self.close_port(cx);
         if cx.edge_state.parting.get(&self.pass.leg) == Some(&self.id) {
             cx.edge_state.parting.remove(&self.pass.leg);
         }
-        if let Some(leg) = cx.webrtc.legs.remove(&self.id) {
-            // The leg of a user who was denied may have another's session by now.
-            if !cx.ports.get(&leg).is_some_and(|port| port.is_webrtc) {
-                cx.webrtc.agent.close(leg);
-            }
-            cx.neighbours.endpoint.release(self.id);
-        } else if cx.out.embedded.sessions.remove(&self.id).is_some() {
-            cx.neighbours.endpoint.release(self.id);
-        } else {
-            cx.out.messages.push_back(Message::Close(self.id));
+        let Some(Flow { leg, access, policer, .. }) = cx.flows.remove(self.id) else { return };
+        // The leg of a user who was denied may have another's session by now.
+        if access == Access::Ice && cx.flows.get(&leg).is_none_or(|flow| flow.access != Access::Ice) {
+            cx.webrtc.agent.close(leg);
         }
-        if self.allowance.is_in_debt(cx.now) {
-            cx.edge_state.debts.insert(self.pass.leg, self.allowance);
+        cx.out.embedded.sessions.remove(&self.id);
+        match access {
+            Access::Trunk => cx.out.messages.push_back(Message::Close(self.id)),
+            Access::Ice | Access::Turn => cx.neighbours.endpoint.release(self.id),
         }
-    }
-
-    pub fn on_payload(&mut self, cx: &mut Context, sent_at: Instant, payload: &[u8]) -> Stay {
-        let split = payload.split_first().filter(|(_, body)| body.len() <= MAX_SEALED);
-        let Some((kind, body)) = split.and_then(|(&kind, body)| Some((Kind::from_byte(kind)?, body))) else {
-            cx.out.counters.malformed += 1;
-            return Stay::Yes;
-        };
-        self.meter(cx, Sample::sealed(kind, sent_at, body));
-        self.on_packet(cx, kind, body)
-    }
-
-    /// Measures the caller's last mile by a packet of its media, unless that has waited for this relay.
-    pub fn meter(&mut self, cx: &Context, sample: Option<Sample>) {
-        let Some((call_leg, sample)) = self.call_leg.as_mut().zip(sample) else { return };
-        if cx.edge_state.on_time.contains(&cx.now) {
-            call_leg.recorder.from_party.note(cx.now, sample);
-        } else {
-            call_leg.recorder.from_party.skip();
+        if policer.is_in_debt(cx.now) {
+            cx.edge_state.debts.insert(leg, policer);
         }
     }
 
-    pub fn on_packet(&mut self, cx: &mut Context, kind: Kind, body: &[u8]) -> Stay {
-        if !kind.is_media() && !self.allowance.accepts_control(cx.now, body.len()) {
-            cx.out.counters.policed += 1;
-            cx.out.counters.over_limit += 1;
-            return Stay::Yes;
-        }
-        match (kind, &mut self.call_leg) {
-            (Kind::Signal, _) => match wire::decode(body) {
-                Ok(Up::Attach { .. }) if !self.allowance.accepts_attach(cx.now) => {
+    /// Handles a packet that the switch has left to the edge.
+    pub fn on_punt(&mut self, cx: &mut Context, punt: Punt, body: &[u8]) -> Stay {
+        let mut may_attach = || cx.flows.at_mut(self.id).is_some_and(|it| it.policer.accepts_attach(cx.now));
+        match punt {
+            Punt::Signal => match wire::decode(body) {
+                Ok(Up::Attach { .. }) if !may_attach() => {
                     cx.out.counters.policed += 1;
                     cx.out.counters.over_limit += 1;
                 }
                 Ok(message) => return self.on_message(cx, message),
                 Err(_) => cx.out.counters.malformed += 1,
             },
-            (_, Some(call_leg)) => {
-                call_leg.write_headers(cx, &mut self.allowance, kind, body.len());
-                if kind.is_media() && !(self.token.is_some() && has_more_pieces(kind, body)) {
-                    call_leg.end_packet(kind);
-                }
+            Punt::Detached if cx.now >= self.told_detached + DETACHED_EVERY => {
+                self.told_detached = cx.now;
+                cx.out.tell_caller(self.id, Down::Detached);
             }
-            (_, None) => {
-                cx.out.counters.unadmitted += u64::from(kind.is_media());
-                if cx.now >= self.told_detached + DETACHED_EVERY {
-                    self.told_detached = cx.now;
-                    cx.out.tell_caller(self.id, Down::Detached);
-                }
-            }
+            Punt::Detached => {}
         }
         Stay::Yes
     }
@@ -388,7 +337,7 @@ impl ClientSession {
             }
             if admission.is_none() && cx.now >= cx.view.current_until {
                 // A WebRTC party that is sent away never returns, not even in a failure. It can wait for the lease.
-                return match cx.webrtc.legs.contains_key(&self.id) {
+                return match cx.flows.has_access(self.id, Access::Ice) {
                     true => cx.out.tell_caller(self.id, Down::Detached),
                     false => {
                         cx.out.counters.refused += 1;
@@ -461,6 +410,7 @@ impl ClientSession {
             }
             call_leg.end(cx, ending);
             call_leg.brief_successor(cx);
+            self.write_flow(cx.flows);
         }
     }
 
@@ -546,7 +496,7 @@ impl ClientSession {
             self.refuse(cx, reason);
         }
         self.detach(cx, if reason == Reason::Denied { Ending::Denied } else { Ending::Vanished });
-        self.close_port(cx);
+        cx.flows.close(self.id);
         self.is_evicted = true;
         true
     }

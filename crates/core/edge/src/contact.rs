@@ -9,6 +9,7 @@ use wire::{Address, Instant, Location, Rate, RelayId, STALL, SiteId, Span, mix};
 
 use super::phase::Phase;
 use super::{CallLeg, Context};
+use forward::flow::Access;
 use forward::signal::Signal;
 use forward::signal::leg_state::{LegState, Stage};
 
@@ -185,9 +186,12 @@ impl CallLeg {
 
     /// Notes whether the other party's reservation has ended for its silence. One that uses the library is given up first.
     fn review_absence(&mut self, cx: &Context) {
-        let port = cx.ports.get(&self.pass.leg).filter(|port| port.is_webrtc && self.route_state.is_some());
+        let flow = cx
+            .flows
+            .get(&self.pass.leg)
+            .filter(|flow| flow.access == Access::Ice && self.route_state.is_some());
         let is_silent =
-            port.is_some_and(|port| cx.now >= port.last_packet.max(self.phase_since) + ice::FORGOTTEN);
+            flow.is_some_and(|flow| cx.now >= flow.last_packet.max(self.phase_since) + ice::FORGOTTEN);
         // Its handshake comes through before it is admitted.
         let is_waiting = self.contact.peer.is_some_and(|peer| !peer.is_admitted());
         self.contact.is_peer_gone = is_silent || self.contact.is_peer_gone && is_waiting;
@@ -281,8 +285,12 @@ impl CallLeg {
         }
     }
 
-    fn is_webrtc(&self, cx: &Context) -> bool {
-        cx.webrtc.legs.contains_key(&self.id)
+    pub fn is_webrtc(&self, cx: &Context) -> bool {
+        cx.flows.has_access(self.id, Access::Ice)
+    }
+
+    pub fn is_turn(&self, cx: &Context) -> bool {
+        cx.flows.has_access(self.id, Access::Turn)
     }
 
     /// The sites at which to look for the other edge: both parties' homes, so that the later to join finds the other
@@ -348,15 +356,15 @@ impl CallLeg {
         expects_packets
             && !cx.load.cpu_overload.suspension.has_call(self.pass.leg.call)
             && cx
-                .ports
+                .flows
                 .get(&self.pass.leg)
-                .is_some_and(|port| !port.is_embedded && cx.now >= port.last_packet + STARVED)
+                .is_some_and(|flow| flow.access != Access::Turn && cx.now >= flow.last_packet + STARVED)
     }
 
     fn is_present(&self, cx: &Context) -> bool {
         let access = cx.neighbours.endpoint.quality(Peer::Access(self.id));
         let answers = |trunk: Quality| cx.now < trunk.heard + PRESENT && cx.now - trunk.silent_since < STALL;
-        cx.out.embedded.sessions.contains_key(&self.id)
+        self.is_turn(cx)
             || access.is_some_and(answers)
             || cx.webrtc.agent.round_trip(cx.now, self.pass.leg).is_some()
     }

@@ -1,7 +1,6 @@
 //! The state that all legs at one edge share, and the context that a leg is given when it runs.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use routing::LocalReservations;
 use rustc_hash::FxHashMap;
@@ -10,20 +9,19 @@ use wire::access::Isolation;
 use wire::{Instant, Leg, Rate, RelayId, Secret, Span, WallClock, mix};
 
 use super::absence::Absentee;
-use super::policer::Allowance;
 use super::rekeying::FleetChanges;
 use super::request_window::RequestWindow;
 use super::shortages::Shortages;
 use super::succession::Handovers;
 use super::ticket::TicketSealer;
 use super::vouching::Vouched;
+use forward::flow::{Flows, Policer};
 use forward::ice_agent::WebRtc;
 use forward::links::Links;
 use forward::load::Load;
 use forward::neighbours::Neighbours;
 use forward::outputs::Outputs;
 use forward::parts::Parts;
-use forward::switch::Ports;
 use forward::view::{Cached, View};
 
 /// What all legs share.
@@ -39,8 +37,8 @@ pub(super) struct EdgeState {
     /// Until when this relay is taken to lose packets.
     pub lossy_until: Instant,
     /// The token buckets of legs that have just left, kept until they have refilled.
-    pub debts: FxHashMap<Leg, Allowance>,
-    /// The sessions of denied parties that are settling their messages. They have no port, and get only mail.
+    pub debts: FxHashMap<Leg, Policer>,
+    /// The sessions of denied parties that are settling their messages. They get only mail.
     pub parting: FxHashMap<Leg, AccessId>,
     /// How often each leg has sent its state lately, in any of its sessions.
     pub states_sent: FxHashMap<Leg, wire::Bucket>,
@@ -60,8 +58,6 @@ pub(super) struct EdgeState {
     pub isolation: Isolation,
     /// When it last came to have no way to other sites.
     pub isolated_since: Instant,
-    /// From when the relay had caught up with its last stall, until its next tick would be so late as to show another.
-    pub on_time: Range<Instant>,
     pub window: RequestWindow,
     /// The rate limit on start-up copies: when the next leg may have them, if no burst were allowed.
     pub next_startup_copies: Instant,
@@ -94,7 +90,6 @@ impl EdgeState {
             is_draining: false,
             isolation: Isolation::None,
             isolated_since: now,
-            on_time: now..now,
             window: RequestWindow::default(),
             next_startup_copies: now,
         }
@@ -110,7 +105,7 @@ pub(super) struct Context<'a> {
     pub now: Instant,
     pub view: &'a mut View,
     pub neighbours: &'a mut Neighbours,
-    pub ports: &'a mut Ports,
+    pub flows: &'a mut Flows,
     pub webrtc: &'a mut WebRtc,
     pub load: &'a mut Load,
     pub out: &'a mut Outputs,
@@ -120,8 +115,8 @@ pub(super) struct Context<'a> {
 
 impl<'a> Context<'a> {
     pub fn new(now: Instant, parts: &'a mut Parts, edge_state: &'a mut EdgeState) -> Self {
-        let Parts { view, neighbours, links, ports, webrtc, load, out } = parts;
-        Self { now, view, neighbours, ports, webrtc, load, out, links, edge_state }
+        let Parts { view, neighbours, links, flows, webrtc, load, out } = parts;
+        Self { now, view, neighbours, flows, webrtc, load, out, links, edge_state }
     }
 
     pub fn report_load(&mut self) {

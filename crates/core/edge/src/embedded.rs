@@ -2,12 +2,12 @@
 
 use trunk::AccessId;
 use wire::embedded::{Envelope, Packet, ToEdge};
-use wire::reception::Sample;
 use wire::{Instant, Leg};
 
 use super::client::Stay;
 use super::pass::Pass;
 use super::{ClientSession, Edge};
+use forward::flow::{Access, FromParty, Grade};
 use forward::parts::Parts;
 use record::Ending;
 
@@ -18,7 +18,12 @@ impl Edge {
             (ToEdge::Join { video_limit, homes, last_mile }, _) => {
                 let id = parts.neighbours.endpoint.reserve();
                 parts.out.embedded.sessions.insert(id, (worker, leg, last_mile));
-                self.register(now, parts, ClientSession::new(id, Pass::trusted(leg, video_limit, homes)));
+                self.register(
+                    now,
+                    parts,
+                    ClientSession::new(id, Pass::trusted(leg, video_limit, homes)),
+                    Access::Turn,
+                );
                 self.on_proof(now, parts, id);
             }
             (ToEdge::Signal(signal), Some(id)) => {
@@ -27,11 +32,12 @@ impl Edge {
                 }
             }
             (ToEdge::Packet(Packet { kind, sent_at, body }), Some(id)) => {
-                self.with(now, parts, id, |client, cx| {
-                    client.meter(cx, Sample::numbered(kind, sent_at, &body));
-                    client.on_packet(cx, kind, &body)
-                });
-                parts.switch().originate(now, sent_at.into(), &body);
+                self.on_packet(
+                    now,
+                    parts,
+                    id,
+                    &FromParty { kind, sent_at: sent_at.into(), body: &body, grade: Grade::Usual },
+                );
             }
             (_, None) => {}
         }
@@ -39,5 +45,5 @@ impl Edge {
 }
 
 fn session_of(parts: &Parts, leg: Leg) -> Option<AccessId> {
-    parts.ports.get(&leg).filter(|port| port.is_embedded).map(|port| port.id)
+    parts.flows.get(&leg).filter(|flow| flow.access == Access::Turn).map(|flow| flow.id)
 }

@@ -3,7 +3,7 @@
 //! It travels in the ticket, so it outlives any edge, less what happened after that edge's last ticket. `stretch_end`
 //! logs it when the edge ceases to carry the leg.
 
-use wire::reception::{Meter, PACKET_MS, Packed, Reception, Tally};
+use wire::reception::{PACKET_MS, Packed, Reception, Tally};
 use wire::{Instant, Path, RelayId, STALL, Span};
 
 use super::route_state::RouteState;
@@ -37,7 +37,6 @@ pub(super) struct Recorder {
     pub history: History,
     /// Why this edge took the leg.
     pub cause: Cause,
-    pub from_party: Meter,
     /// What the party says has reached it. A WebRTC party says nothing.
     pub at_party: Option<Reception>,
     /// Whether the leg was hit, and whether its media was unusable, when it was last reviewed.
@@ -123,7 +122,7 @@ impl CallLeg {
         };
         history.has_lost_edge |= has_failed;
         let trunk = cx.neighbours.quality(before).filter(|_| has_failed && before.site == here);
-        if let Some(trunk) = trunk.filter(|_| cx.webrtc.legs.contains_key(&self.id)) {
+        if let Some(trunk) = trunk.filter(|_| self.is_webrtc(cx)) {
             history.for_party.0.audio.note_gap(cx.now - trunk.heard + Span::from_millis(PACKET_MS.into()));
             // With a third relay as their witness, the standby delivers what was sent to the failed edge.
             let has_witness = cx.view.directory.relays_at(here).nth(2).is_some();
@@ -135,16 +134,12 @@ impl CallLeg {
                 cx.view.directory.relays_at(before.site).filter_map(|it| cx.neighbours.quality(it));
             trunks.all(|trunk| cx.now >= trunk.heard + STALL)
         };
-        if has_failed && before.site != here && cx.webrtc.legs.contains_key(&self.id) && is_dark() {
+        if has_failed && before.site != here && self.is_webrtc(cx) && is_dark() {
             history.for_party.0.audio.note_gap(SITE_TAKEOVER);
         }
         // The party has long been out of touch with an edge that ran. No meter saw both ends of that.
         let age = Span::from_secs(cx.unix_time_at(Some(before)).saturating_sub(written).min(u32::MAX.into()));
-        if age >= OUT_OF_TOUCH
-            && !has_failed
-            && !is_new_here
-            && self.tenure.is_held()
-            && !cx.webrtc.legs.contains_key(&self.id)
+        if age >= OUT_OF_TOUCH && !has_failed && !is_new_here && self.tenure.is_held() && !self.is_webrtc(cx)
         {
             history.from_party.0.audio.note_gap(age);
         }
@@ -161,8 +156,8 @@ impl CallLeg {
             Some(_) => Cause::PathChanged,
             None => {
                 // A standby sees only scraps of the media, so the meter starts afresh.
-                if let Some(port) = cx.ports.get_mut(&self.pass.leg) {
-                    port.meter = Some(Default::default());
+                if let Some(flow) = cx.flows.get_mut(&self.pass.leg) {
+                    flow.meter = Some(Default::default());
                 }
                 if !self.recorder.history.moves.is_empty() {
                     return;
@@ -185,26 +180,30 @@ impl CallLeg {
 
     /// The party is back from another edge, which has measured what this one missed.
     pub fn skip_time_away(&mut self, cx: &mut Context) {
-        self.recorder.from_party.skip();
-        let port = cx.ports.get_mut(&self.pass.leg).and_then(|port| port.meter.as_mut());
-        port.into_iter().for_each(|it| it.meter.skip());
+        let uplink = cx.flows.at_mut(self.id).and_then(|flow| flow.uplink.as_mut());
+        uplink.into_iter().for_each(|it| it.meter.skip());
+        let flow = cx.flows.get_mut(&self.pass.leg).and_then(|flow| flow.meter.as_mut());
+        flow.into_iter().for_each(|it| it.meter.skip());
     }
 
     /// What this edge has measured.
     pub fn carried(&self, cx: &Context) -> Media {
-        let port = cx.ports.get(&self.pass.leg).and_then(|port| port.meter.as_ref());
-        let for_party = port.map(|it| it.meter.reception()).unwrap_or_default();
-        Media { from_party: self.recorder.from_party.reception(), for_party }
+        let flow = cx.flows.get(&self.pass.leg).and_then(|flow| flow.meter.as_ref());
+        let for_party = flow.map(|it| it.meter.reception()).unwrap_or_default();
+        Media {
+            from_party: self.uplink(cx.flows).map(|it| it.meter.reception()).unwrap_or_default(),
+            for_party,
+        }
     }
 
     /// The media from the party and for it since its admission, and whether it was hit.
     pub fn measure(&self, cx: &Context) -> (Reception, Reception, bool) {
         let (history, carried) = (&self.recorder.history, self.carried(cx));
-        let port = cx.ports.get(&self.pass.leg).and_then(|port| port.meter.as_ref());
+        let flow = cx.flows.get(&self.pass.leg).and_then(|flow| flow.meter.as_ref());
         (
             history.from_party.0.then(carried.from_party),
             history.for_party.0.then(carried.for_party),
-            history.is_hit || port.is_some_and(|it| it.is_rerouted),
+            history.is_hit || flow.is_some_and(|it| it.is_rerouted),
         )
     }
 
@@ -212,7 +211,7 @@ impl CallLeg {
     /// time shows how many there were.
     fn count_failover_loss(&mut self, cx: &Context) -> Option<()> {
         let since = self.recorder.lost_since.take_if(|_| cx.now >= self.started + LOSS_COUNTED_AFTER)?;
-        let meter = &cx.ports.get(&self.pass.leg)?.meter.as_ref()?.meter;
+        let meter = &cx.flows.get(&self.pass.leg)?.meter.as_ref()?.meter;
         let (span, Tally { received, lost, .. }) =
             (cx.now - meter.idle(cx.now)? - since, meter.reception().audio);
         let missing = (as_ms(span) / PACKET_MS).checked_sub(received + lost).filter(|&it| it <= MOST_LOST)?;

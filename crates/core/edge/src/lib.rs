@@ -7,7 +7,7 @@
 //! - `failover`, `route_state`: switching to the backup path, choosing a new one, and moving back
 //! - `absence`: the reservations of callers that have fallen silent
 //! - `preemption`: giving way when more is reserved than fits
-//! - `policer`: rate limits on what a leg may send
+//! - `flow`: what the forwarding plane is told of a leg
 //! - `contact`: signalling with the other party's edge
 //! - `request_window`: flow control for the reservation requests of admitted calls
 //! - `rate`: raising and lowering a leg's video rate
@@ -43,12 +43,12 @@ mod edge_state;
 mod embedded;
 mod failover;
 mod fallback_site;
+mod flow;
 mod history;
 mod orphans;
 mod pass;
 mod phase;
 mod place_at_home;
-mod policer;
 mod preemption;
 mod rate;
 mod rekeying;
@@ -72,19 +72,20 @@ use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use routing::{Change, ReservationRequest, Shortage};
 use trunk::AccessId;
 use wire::access::Down;
-use wire::prefetch::Pass;
-use wire::{CallId, Directory, EdgeHint, Instant, Leg, Party, RelayId, Secret, Span, WallClock, mail};
+use wire::{
+    CallId, Directory, EdgeHint, Instant, Kind, Leg, Party, RelayId, Secret, Span, Timestamp, WallClock, mail,
+};
 
 use self::call_leg::CallLeg;
 use self::client::ClientSession;
 pub use self::dispatch::Dispatch;
 use self::edge_state::{Context, EdgeState};
 pub use self::vouching::HangUp;
+use forward::flow::{Access, FromParty, Grade};
 use forward::load::CpuOverload;
 use forward::parts::Parts;
 use forward::signal::LegState;
 use forward::signal::Signal;
-use forward::switch::Port;
 use forward::{CallStatus, Notice, TICK};
 use record::Ending;
 
@@ -150,27 +151,21 @@ impl Edge {
             self.void_sessions.push_back((now + VOID_STAY, id));
         }
         parts.neighbours.endpoint.accept(now, id);
-        self.register(now, parts, client);
+        self.register(now, parts, client, Access::Trunk);
     }
 
-    fn register(&mut self, now: Instant, parts: &mut Parts, client: ClientSession) {
-        let id = client.id;
-        if self.clients.len() <= id.slot() {
-            // Doubling would leave a third of a large table unused.
-            if self.clients.capacity() <= id.slot() {
-                self.clients.reserve_exact(id.slot() * 9 / 8 + 8 - self.clients.len());
-            }
-            self.clients.resize_with(id.slot() + 1, || None);
-        }
-        if let Some(earlier) = self.clients[id.slot()].replace(client) {
+    fn register(&mut self, now: Instant, parts: &mut Parts, client: ClientSession, access: Access) {
+        let (id, leg) = (client.id, client.pass.leg);
+        if let Some(earlier) = id.place_in(&mut self.clients).replace(client) {
             earlier.depart(&mut Context::new(now, parts, &mut self.edge_state), Ending::Vanished);
         }
+        parts.flows.insert(id, leg, access);
     }
 
     /// A caller has proved its address and keys, so packets may be sent to it. Any earlier session
     /// of its leg is closed.
     pub fn on_proof(&mut self, now: Instant, parts: &mut Parts, id: AccessId) {
-        let earlier = self.with(now, parts, id, |client, cx| client.open_port(cx)).flatten();
+        let earlier = self.with(now, parts, id, |client, cx| client.open_flow(cx)).flatten();
         if let Some(earlier) = earlier {
             self.on_closed(now, parts, earlier, Ending::Moved);
         }
@@ -191,23 +186,37 @@ impl Edge {
         }
     }
 
+    /// Takes a payload from a caller's trunk: a packet behind its kind.
     pub fn on_payload(
         &mut self,
         now: Instant,
         parts: &mut Parts,
         id: AccessId,
-        sent_at: Instant,
+        sent_at: Timestamp,
         payload: &[u8],
     ) {
-        if self.with(now, parts, id, |client, cx| client.on_payload(cx, sent_at, payload))
-            == Some(client::Stay::No)
-        {
-            self.on_closed(now, parts, id, Ending::Left);
+        match payload.split_first().and_then(|(&kind, body)| Some((Kind::from_byte(kind)?, body))) {
+            Some((kind, body)) => {
+                self.on_packet(now, parts, id, &FromParty { kind, sent_at, body, grade: Grade::Usual })
+            }
+            None => parts.out.counters.malformed += 1,
+        }
+    }
+
+    /// Takes a packet from a party of any kind. The usual one needs only its flow, and no state of the edge's.
+    pub fn on_packet(&mut self, now: Instant, parts: &mut Parts, id: AccessId, packet: &FromParty) {
+        if let Some(punt) = parts.switch().originate(now, id, packet) {
+            if self.with(now, parts, id, |client, cx| client.on_punt(cx, punt, packet.body))
+                == Some(client::Stay::No)
+            {
+                self.on_closed(now, parts, id, Ending::Left);
+            }
+            parts.send_messages(now);
         }
     }
 
     pub fn on_leg_state(&mut self, now: Instant, parts: &mut Parts, leg_state: LegState, first_hand: bool) {
-        if let Some(&Port { id, .. }) = parts.ports.get(&leg_state.leg.other()) {
+        if let Some(id) = parts.flows.session_of(leg_state.leg.other()) {
             self.with(now, parts, id, |client, cx| client.on_leg_state(cx, leg_state, first_hand));
         }
     }
@@ -223,7 +232,7 @@ impl Edge {
     }
 
     pub fn on_mail(&mut self, now: Instant, parts: &mut Parts, leg: Leg, reply: mail::Reply) {
-        if let Some(id) = parts.ports.get(&leg).map(|port| port.id).or(self.parting(leg)) {
+        if let Some(id) = parts.flows.session_of(leg).or(self.parting(leg)) {
             self.with(now, parts, id, |client, cx| client.on_mail(cx, reply));
         }
     }
@@ -243,7 +252,7 @@ impl Edge {
     ) {
         let back = request.back.map(|back| back.video);
         self.edge_state.shortages.note(now, request.reservation(), back, short);
-        if let Some(&Port { id, .. }) = parts.ports.get(&request.leg) {
+        if let Some(id) = parts.flows.session_of(request.leg) {
             self.with_call_leg(now, parts, id, |call_leg, cx| {
                 call_leg.on_answer(cx, from, request, short.is_empty())
             });
@@ -284,18 +293,6 @@ impl Edge {
         }
     }
 
-    pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
-        let client = self.clients.get(slot)?;
-        let (pass, call_leg) = (pass.follow(client)?, client.as_ref()?.call_leg.as_deref()?);
-        call_leg.recorder.from_party.prefetch(pass.follow(call_leg)?);
-        Some(())
-    }
-
-    /// The leg of the caller in `slot`, if this is its edge.
-    pub fn leg_at(&self, slot: usize) -> Option<Leg> {
-        Some(self.clients.get(slot)?.as_ref()?.call_leg.as_ref()?.pass.leg)
-    }
-
     pub fn deadline(&self) -> Instant {
         if self.edge_state.window.is_ready() {
             return Instant(0);
@@ -327,7 +324,7 @@ impl Edge {
         // Each tick refreshes the reservations at a different share of the sites, to spread the signals.
         let phases = routing::REFRESH.0 / TICK.0;
         self.ticks += 1;
-        let on_time = &mut self.edge_state.on_time;
+        let on_time = &mut parts.flows.on_time;
         *on_time = if now < on_time.end { on_time.start } else { now + TICK }..now + TICK * 3 / 2;
         let phase = self.ticks % phases;
         for site in
@@ -347,6 +344,7 @@ impl Edge {
         self.edge_state.states_sent.retain(|_, bucket| bucket.debt(now) > Span::ZERO);
         // Each tick also looks at a different share of the sessions.
         for client in self.clients.iter_mut().skip(phase as usize).step_by(phases as usize).flatten() {
+            debug_assert!(client.is_flow_current(&parts.flows), "a leg has changed, and its flow has not");
             if client.evict_if_void(&mut Context::new(now, parts, &mut self.edge_state)) {
                 self.void_sessions.push_back((now + VOID_STAY, client.id));
             }
@@ -406,7 +404,7 @@ impl Edge {
 
     /// Where the media of an admitted `leg` goes.
     pub fn dispatch(&self, parts: &Parts, leg: Leg) -> Option<Dispatch> {
-        let call_leg = self.clients.get(parts.ports.get(&leg)?.id.slot())?.as_ref()?.call_leg.as_ref()?;
+        let call_leg = self.clients.get(parts.flows.get(&leg)?.id.slot())?.as_ref()?.call_leg.as_ref()?;
         let (route_state, far) = call_leg.route_state.zip(call_leg.contact.peer)?;
         Some(Dispatch {
             route: route_state.route,
@@ -424,20 +422,20 @@ impl Edge {
                 now,
                 &parts.view,
                 &parts.neighbours,
-                &parts.ports,
+                &parts.flows,
                 &parts.webrtc,
             ))
         })
     }
 
     pub fn describe(&self, now: Instant, parts: &Parts, call: CallId) -> Vec<CallStatus> {
-        let ports =
-            [Party::A, Party::B].into_iter().filter_map(|party| parts.ports.get(&Leg { call, party }));
+        let flows =
+            [Party::A, Party::B].into_iter().filter_map(|party| parts.flows.get(&Leg { call, party }));
         let call_legs =
-            ports.filter_map(|port| self.clients.get(port.id.slot())?.as_ref()?.call_leg.as_ref());
+            flows.filter_map(|flow| self.clients.get(flow.id.slot())?.as_ref()?.call_leg.as_ref());
         call_legs
             .map(|call_leg| {
-                call_leg.describe(now, &parts.view, &parts.neighbours, &parts.ports, &parts.webrtc)
+                call_leg.describe(now, &parts.view, &parts.neighbours, &parts.flows, &parts.webrtc)
             })
             .collect()
     }
@@ -485,6 +483,7 @@ impl Edge {
         let client = self.clients.get_mut(id.slot())?.as_mut().filter(|client| client.id == id)?;
         let alarm = client.alarm;
         let outcome = act(client, &mut Context::new(now, parts, &mut self.edge_state));
+        client.write_flow(&mut parts.flows);
         if client.alarm != alarm && client.alarm != Instant::NEVER {
             self.alarms.push(Reverse((client.alarm, id)));
         }

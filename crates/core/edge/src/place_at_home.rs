@@ -11,6 +11,7 @@ use wire::{Instant, Path, Route, SiteId, Span};
 use super::remote_access::QUEUED;
 use super::ticket::TicketContents;
 use super::{CallLeg, Context, Edge};
+use forward::flow::Access;
 use forward::signal::Signal;
 
 /// The least time between requests, and between repeats of the advice to stay.
@@ -92,9 +93,9 @@ impl CallLeg {
         let place = self.remote_access.as_mut().map(|it| &mut it.place);
         let Some((place, route_state)) = place.zip(self.route_state) else { return };
         let is_up = cx.view.signal_paths().cost_to(home).is_some();
-        let is_wanted = match cx.webrtc.legs.contains_key(&self.id) {
+        let is_wanted = match cx.flows.has_access(self.id, Access::Ice) {
             true => cx.webrtc.agent.is_heard_at_home(cx.now, leg),
-            false => !cx.out.embedded.sessions.contains_key(&self.id),
+            false => !cx.flows.has_access(self.id, Access::Turn),
         };
         if is_wanted || !is_up {
             place.wanted_at = cx.now;

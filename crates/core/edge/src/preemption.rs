@@ -9,7 +9,6 @@ use super::route_state::RouteState;
 use super::{CallLeg, Context, Edge};
 use forward::parts::Parts;
 use forward::signal::{Audit, Signal};
-use forward::switch::Port;
 
 impl Edge {
     /// Answers for the callers that are really here. One that has moved is counted by its new edge.
@@ -39,7 +38,7 @@ impl Edge {
     }
 
     pub fn on_revoke(&mut self, now: Instant, parts: &mut Parts, overbooking: Overbooking, leg: Leg) {
-        if let Some(&Port { id, .. }) = parts.ports.get(&leg) {
+        if let Some(id) = parts.flows.session_of(leg) {
             self.with_call_leg(now, parts, id, |call_leg, cx| call_leg.give_way(cx, overbooking));
         }
     }
@@ -48,7 +47,7 @@ impl Edge {
 impl CallLeg {
     /// Whether its party was using this edge so lately that no other can be counting it yet.
     fn is_surely_here(&self, cx: &Context) -> bool {
-        let webrtc = cx.webrtc.legs.get(&self.id).and_then(|&leg| cx.webrtc.agent.last_media(leg));
+        let webrtc = cx.webrtc.agent.last_media(self.pass.leg).filter(|_| self.is_webrtc(cx));
         webrtc.map_or_else(|| self.silence(cx), |last_media| cx.now - last_media) < routing::HANDOVER
     }
 

@@ -256,8 +256,8 @@ impl CallLeg {
         // The media crosses the link to the home site, but none of its relays.
         let (old, new) = (before.held(wanted), tenure.held(wanted));
         cx.edge_state.local_reservations.replace_at(cx.view.me.site, leg, old, new);
-        if let Some(port) = cx.ports.get_mut(&leg) {
-            port.is_thinned = tenure == Tenure::Denied;
+        if let Some(flow) = cx.flows.get_mut(&leg) {
+            flow.is_thinned = tenure == Tenure::Denied;
         }
     }
 }

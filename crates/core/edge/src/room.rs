@@ -51,7 +51,7 @@ impl ClientSession {
         let work = price(cx, video.min(self.pass.video_limit)) * 2;
         // Only the edge of an admitted leg has a meter.
         let is_followed =
-            home == far_home && cx.ports.get(&leg.other()).is_some_and(|port| port.meter.is_none());
+            home == far_home && cx.flows.get(&leg.other()).is_some_and(|flow| flow.meter.is_none());
         let parties = &[leg, leg.other()][..1 + usize::from(is_followed)];
         if !cx.load.has_room(cx.now, work * parties.len() as u64, motive, cx.view) {
             return false;

@@ -1,6 +1,6 @@
 //! The route that a call leg is on, and its history.
 
-use routing::{Planner, Reservation, Trip};
+use routing::{Reservation, Trip};
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Path, Route, SiteId, Span, VideoRate};
 
@@ -55,13 +55,13 @@ impl RouteState {
         self.route.primary.sites().last() == Some(&site)
     }
 
-    /// The broken original path, if the present one is late and so a copy is worth sending there.
+    /// The original path, if the present one is late and so a copy is worth sending there while that is broken.
     /// That path may only have become slow, or be cut in the other direction; and if it recovers,
     /// copies arrive an RTT before the news does.
-    pub fn hedge(&self, planner: Planner) -> Option<Path> {
+    pub fn hedge(&self) -> Option<Path> {
         let ends = |path: &Path| (path.sites().first().copied(), path.sites().last().copied());
         let home = self.home.filter(|&home| self.is_late && home != self.route.primary)?;
-        (ends(&home) == ends(&self.route.primary) && planner.is_broken(&home)).then_some(home)
+        (ends(&home) == ends(&self.route.primary)).then_some(home)
     }
 
     pub(super) fn suits(&self, trip: Trip) -> bool {

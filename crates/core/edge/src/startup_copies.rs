@@ -3,10 +3,11 @@
 //! A call may be admitted into a failure that nobody has detected yet: its primary may be filling, or losing packets,
 //! while the grants are on their way. The receiver keeps whichever copy comes first.
 
-use wire::{Instant, Kind, Path, Span, VideoRate};
+use wire::{Path, Span, VideoRate};
 
 use super::Context;
 use forward::Protection;
+use forward::flow::StartupCopies;
 
 /// How long copies are sent: time for a lightly loaded trunk to detect a failure, and for the edge to hear of it.
 const LASTS: Span = Span::from_millis(1_500);
@@ -20,29 +21,16 @@ const SAVED: Span = Span::from_millis(800);
 /// Video is copied only where the relay and every link could carry this many streams.
 const LEAST_STREAMS: u64 = 30;
 
-/// Until when a leg's audio is copied, and whether its video is too.
-#[derive(Clone, Copy, Default)]
-pub(super) struct StartupCopies {
-    until: Instant,
-    has_video: bool,
-}
-
-impl StartupCopies {
-    /// For a leg that has just been admitted with this `backup`.
-    pub fn begin(cx: &mut Context, video: VideoRate, backup: &Path) -> Self {
-        let Context { now, view, edge_state, .. } = cx;
-        if view.policy.protection != Protection::Mixed || edge_state.next_startup_copies >= *now + SAVED {
-            return Self::default();
-        }
-        let links = backup.links().map(|(from, to)| view.directory.capacity(from, to) / view.lanes());
-        let has_video =
-            video.is_some() && links.chain([view.rate]).all(|rate| rate >= video.wire_rate() * LEAST_STREAMS);
-        edge_state.next_startup_copies =
-            edge_state.next_startup_copies.max(*now) + if has_video { BETWEEN_VIDEO } else { BETWEEN_AUDIO };
-        Self { until: *now + LASTS, has_video }
+/// For a leg that has just been admitted with this `backup`.
+pub fn begin(cx: &mut Context, video: VideoRate, backup: &Path) -> StartupCopies {
+    let Context { now, view, edge_state, .. } = cx;
+    if view.policy.protection != Protection::Mixed || edge_state.next_startup_copies >= *now + SAVED {
+        return StartupCopies::default();
     }
-
-    pub fn covers(self, now: Instant, kind: Kind) -> bool {
-        now < self.until && (kind == Kind::Audio || (kind == Kind::Video && self.has_video))
-    }
+    let links = backup.links().map(|(from, to)| view.directory.capacity(from, to) / view.lanes());
+    let has_video =
+        video.is_some() && links.chain([view.rate]).all(|rate| rate >= video.wire_rate() * LEAST_STREAMS);
+    edge_state.next_startup_copies =
+        edge_state.next_startup_copies.max(*now) + if has_video { BETWEEN_VIDEO } else { BETWEEN_AUDIO };
+    StartupCopies { until: *now + LASTS, has_video }
 }

@@ -13,9 +13,9 @@ use wire::{Address, Instant, Leg, RelayId, Span};
 
 use super::{CallLeg, Context, Edge};
 use forward::Event;
+use forward::flow::{Access, Flow};
 use forward::parts::Parts;
 use forward::signal::Signal;
-use forward::switch::Port;
 use record::{Cause, Ending, Stretch};
 
 /// The other party sends something each second, and a failover takes less. So after this long its edge is pinged.
@@ -86,7 +86,7 @@ pub(super) fn as_ms(span: Span) -> u32 {
 impl Edge {
     /// Notes that the page of `leg` has hung up.
     pub fn note_page_goodbye(&mut self, now: Instant, parts: &mut Parts, leg: Leg) {
-        if let Some(&Port { id, is_webrtc: true, .. }) = parts.ports.get(&leg) {
+        if let Some(&Flow { id, access: Access::Ice, .. }) = parts.flows.get(&leg) {
             self.with(now, parts, id, |client, _| {
                 client.call_leg.iter_mut().for_each(|it| it.recorder.signs.goodbye = Some(now));
             });
@@ -125,14 +125,16 @@ impl CallLeg {
 
     /// When the party's last media came, or else when this edge took it.
     fn last_sent(&self, cx: &Context) -> Instant {
-        self.recorder.from_party.idle(cx.now).map_or(self.started, |idle| cx.now - idle)
+        self.uplink(cx.flows).and_then(|it| it.meter.idle(cx.now)).map_or(self.started, |idle| cx.now - idle)
     }
 
     /// When the party was last there. A TURN server keeps a call for a minute after its clients' last packet.
     fn last_heard(&self, cx: &Context) -> Instant {
-        let silence = match cx.ports.get(&self.pass.leg) {
-            Some(port) if port.is_webrtc => cx.webrtc.agent.silence(cx.now, self.pass.leg),
-            Some(port) if port.is_embedded => port.meter.as_ref().and_then(|it| it.meter.idle(cx.now)),
+        let silence = match cx.flows.get(&self.pass.leg) {
+            Some(flow) if flow.access == Access::Ice => cx.webrtc.agent.silence(cx.now, self.pass.leg),
+            Some(flow) if flow.access == Access::Turn => {
+                flow.meter.as_ref().and_then(|it| it.meter.idle(cx.now))
+            }
             _ => cx.neighbours.endpoint.quality(trunk::Peer::Access(self.id)).map(|_| self.silence(cx)),
         };
         silence.map_or(self.recorder.signs.heard, |it| cx.now - it).max(self.last_sent(cx))
@@ -140,14 +142,14 @@ impl CallLeg {
 
     fn explain_far_silence(&self, cx: &mut Context) -> FarSilence {
         let state = self.recorder.signs.far_silence;
-        let (Some(port), Some(peer)) = (cx.ports.get(&self.pass.leg), self.contact.peer) else {
+        let (Some(flow), Some(peer)) = (cx.flows.get(&self.pass.leg), self.contact.peer) else {
             return state;
         };
-        let (silence, far_edge) = (cx.now - port.last_packet.max(self.started), peer.location.edge);
-        if silence < SILENT || far_edge == cx.view.me || port.is_embedded {
+        let (silence, far_edge) = (cx.now - flow.last_packet.max(self.started), peer.location.edge);
+        if silence < SILENT || far_edge == cx.view.me || flow.access == Access::Turn {
             return FarSilence::None;
         }
-        let talks_on = self.last_sent(cx) >= port.last_packet + TALKS_ON;
+        let talks_on = self.last_sent(cx) >= flow.last_packet + TALKS_ON;
         let since = match state {
             FarSilence::None if peer.is_admitted() && talks_on => cx.now,
             FarSilence::Asking(since) => since,
@@ -170,13 +172,13 @@ impl CallLeg {
     /// See [`Signs::unanswered`]. No meter sees that gap, unless the media comes back.
     fn unanswered(&self, cx: &Context) -> Span {
         let signs = &self.recorder.signs;
-        let present = cx.ports.get(&self.pass.leg).and_then(|port| {
-            let is_cut = match port.is_embedded {
-                true => cx.now >= port.last_packet + NOTE_MISSED && self.contact.peer?.is_admitted(),
+        let present = cx.flows.get(&self.pass.leg).and_then(|flow| {
+            let is_cut = match flow.access == Access::Turn {
+                true => cx.now >= flow.last_packet + NOTE_MISSED && self.contact.peer?.is_admitted(),
                 false => signs.far_silence == FarSilence::OfOverlay,
             };
-            let last_media = cx.now - port.meter.as_ref().filter(|_| is_cut)?.meter.idle(cx.now)?;
-            (last_media + PAUSE >= port.last_packet).then(|| self.last_sent(cx) - port.last_packet)
+            let last_media = cx.now - flow.meter.as_ref().filter(|_| is_cut)?.meter.idle(cx.now)?;
+            (last_media + PAUSE >= flow.last_packet).then(|| self.last_sent(cx) - flow.last_packet)
         });
         signs.unanswered.max(present.unwrap_or_default())
     }
@@ -189,15 +191,15 @@ impl CallLeg {
     }
 
     fn take_stretch(&self, cx: &mut Context, ending: Ending) -> Option<Stretch> {
-        let port = cx.ports.get(&self.pass.leg).filter(|_| self.route_state.is_some())?;
-        let (recorder, far_idle) = (&self.recorder, port.meter.as_ref()?.meter.idle(cx.now));
+        let flow = cx.flows.get(&self.pass.leg).filter(|_| self.route_state.is_some())?;
+        let (recorder, far_idle) = (&self.recorder, flow.meter.as_ref()?.meter.idle(cx.now));
         let (mut carried, (.., mut is_hit)) = (self.carried(cx), self.measure(cx));
         let audio = &mut carried.for_party.audio;
-        let is_stranded = port.is_webrtc
+        let is_stranded = flow.access == Access::Ice
             && recorder.cause != Cause::Admitted
-            && self.packets == 0
+            && self.uplink(cx.flows).is_none_or(|it| it.packets == 0)
             && Span::from_millis(u64::from(audio.received) * u64::from(PACKET_MS)) >= TALKS_ON;
-        let (ending, left) = self.explain_ending(cx, ending, is_stranded, port.is_embedded);
+        let (ending, left) = self.explain_ending(cx, ending, is_stranded, flow.access == Access::Turn);
 
         // An edge that lost its party may itself have been the one that was cut off.
         let unanswered = if ending.is_final() { self.unanswered(cx) } else { Span::ZERO };
@@ -218,7 +220,7 @@ impl CallLeg {
             began: cx.unix_time().saturating_sub(u64::from(as_ms(cx.now - self.started) / 1_000)),
             cause: recorder.cause,
             gone_ms: as_ms(cx.now - left),
-            idle_ms: recorder.from_party.idle(cx.now).map(as_ms),
+            idle_ms: self.uplink(cx.flows).and_then(|it| it.meter.idle(cx.now)).map(as_ms),
             missed_ms: as_ms(missed),
             missed_at_edge_ms: as_ms(far_idle.unwrap_or(missed).min(missed)),
             is_hit,
@@ -227,7 +229,7 @@ impl CallLeg {
             at_party: recorder.at_party.map(|it| wire::reception::Reception { final_silence_ms: 0, ..it }),
             ..Stretch::of_history(self.pass.leg, self.epoch, &recorder.history, end, directory)
         };
-        cx.ports.get_mut(&self.pass.leg)?.meter = None;
+        cx.flows.get_mut(&self.pass.leg)?.meter = None;
         Some(stretch)
     }
 

@@ -17,7 +17,6 @@ use super::ticket::{RESERVED_FOR_S, TicketContents};
 use super::{CallLeg, Context, Edge};
 use forward::parts::Parts;
 use forward::signal::{Audit, Signal};
-use forward::switch::Port;
 
 /// A caller that is back within this time had left by mistake. Its place has hardly been given to another.
 const BACK_AT_ONCE: Span = Span::from_millis(250);
@@ -88,7 +87,7 @@ impl Edge {
         written: u64,
     ) {
         let cx = Context::new(now, parts, &mut self.edge_state);
-        let here = || self.clients.get(cx.ports.get(&leg)?.id.slot())?.as_ref()?.call_leg.as_ref()?.kept();
+        let here = || self.clients.get(cx.flows.get(&leg)?.id.slot())?.as_ref()?.call_leg.as_ref()?.kept();
         let kept = here().max(kept_for(&cx, leg));
         if is_of_this_run(&cx, written) && kept < Some(video) {
             cx.out.tell(edge, Signal::Audit(Audit::Released(leg, kept)));
@@ -102,13 +101,13 @@ impl Edge {
 
     /// The last edge of `leg` has failed, which a relay that restarted with it has not seen.
     pub fn on_restarted(&mut self, now: Instant, parts: &mut Parts, leg: Leg) {
-        let Some(&Port { id, .. }) = parts.ports.get(&leg) else { return };
+        let Some(id) = parts.flows.session_of(leg) else { return };
         self.with_call_leg(now, parts, id, |call_leg, _| call_leg.recorder.note_failover());
     }
 
     /// The last edge of `leg` has `kept` only so much for it. If that news is old, the leg may have a grant of its own.
     pub fn on_released(&mut self, now: Instant, parts: &mut Parts, leg: Leg, kept: Option<VideoRate>) {
-        let Some(&Port { id, .. }) = parts.ports.get(&leg) else { return };
+        let Some(id) = parts.flows.session_of(leg) else { return };
         self.with_call_leg(now, parts, id, |call_leg, cx| {
             let claims_more =
                 |it: &RouteState| kept < Some(it.video) && now < call_leg.started + GRANT_LIFETIME;

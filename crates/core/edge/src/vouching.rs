@@ -19,6 +19,7 @@ use wire::{Claims, Directory, Instant, Leg, RelayId, SiteId, Span};
 use super::phase::Phase;
 use super::ticket::FRESH_FOR_S;
 use super::{ClientSession, Context, Edge};
+use forward::flow::Access;
 use forward::parts::Parts;
 use forward::signal::{Audit, Signal, TokenDigest};
 
@@ -208,7 +209,7 @@ impl Edge {
     }
 
     fn vouches_for(&mut self, now: Instant, parts: &mut Parts, leg: Leg, token: TokenDigest) -> bool {
-        let id = parts.ports.get(&leg).map(|port| port.id);
+        let id = parts.flows.session_of(leg);
         self.edge_state.vouched.pages.get(&leg).is_some_and(|&(known, until)| known == token && now < until)
             || self.edge_state.absentees.get(&leg).is_some_and(|it| it.token == Some(token))
             || id.and_then(|id| self.with(now, parts, id, |client, _| client.vouches_for(token)))
@@ -246,7 +247,7 @@ impl Edge {
 
     /// Tells the token of a page to a `candidate` that has offered to be its next edge.
     pub fn share_page(&mut self, now: Instant, parts: &mut Parts, candidate: RelayId, leg: Leg) {
-        let is_edge = parts.ports.get(&leg).is_some_and(|port| port.is_webrtc);
+        let is_edge = parts.flows.get(&leg).is_some_and(|flow| flow.access == Access::Ice);
         if let Some((token, until)) = self.edge_state.vouched.pages.get_mut(&leg).filter(|_| is_edge) {
             *until = now + PAGE_KNOWN_FOR;
             parts.out.tell(candidate, Signal::Vouch { leg, token: *token });

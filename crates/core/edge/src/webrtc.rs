@@ -2,19 +2,18 @@
 
 use trunk::AccessId;
 use wire::access::Up;
-use wire::reception::Sample;
-use wire::{IceClaims, Instant, Leg, MAX_SEALED, UserId};
+use wire::{IceClaims, Instant, Leg, UserId};
 
 use super::client::Stay;
 use super::{ClientSession, Edge};
+use forward::flow::{Access, FromParty, Grade};
 use forward::parts::Parts;
 use record::Ending;
 
 impl Edge {
     pub fn on_webrtc_arrival(&mut self, now: Instant, parts: &mut Parts, claims: IceClaims) {
         let id = parts.neighbours.endpoint.reserve();
-        parts.webrtc.legs.insert(id, claims.leg);
-        self.register(now, parts, ClientSession::of_webrtc(parts, id, claims));
+        self.register(now, parts, ClientSession::of_webrtc(parts, id, claims), Access::Ice);
         self.on_proof(now, parts, id);
     }
 
@@ -44,15 +43,18 @@ impl Edge {
     }
 
     pub fn on_webrtc_media(&mut self, now: Instant, parts: &mut Parts, media: ice::Media, packet: &[u8]) {
-        if packet.len() > MAX_SEALED {
-            parts.out.counters.malformed += 1;
-        } else if let Some(id) = session_of(parts, media.leg) {
-            self.with(now, parts, id, |client, cx| {
-                client.meter(cx, Sample::rtp(media.kind, media.sent, packet));
-                client.allowance.is_excess = media.is_excess;
-                client.allowance.is_unreserved = media.is_unreserved;
-                client.on_packet(cx, media.kind, packet)
-            });
+        let grade = match media {
+            ice::Media { is_excess: true, .. } => Grade::Excess,
+            ice::Media { is_unreserved: true, .. } => Grade::Unreserved,
+            _ => Grade::Usual,
+        };
+        if let Some(id) = session_of(parts, media.leg) {
+            self.on_packet(
+                now,
+                parts,
+                id,
+                &FromParty { kind: media.kind, sent_at: media.sent.into(), body: packet, grade },
+            );
         }
     }
 
@@ -72,5 +74,5 @@ impl Edge {
 }
 
 fn session_of(parts: &Parts, leg: Leg) -> Option<AccessId> {
-    parts.ports.get(&leg).filter(|port| port.is_webrtc).map(|port| port.id)
+    parts.flows.get(&leg).filter(|flow| flow.access == Access::Ice).map(|flow| flow.id)
 }

@@ -1,15 +1,13 @@
 //! A relay's ICE agent, and how its datagrams pass through the scheduler.
 
-use rustc_hash::FxHashMap;
-use trunk::{AccessId, Endpoint, Payload};
+use trunk::{Endpoint, Payload};
 use wire::{IP_UDP_OVERHEAD, Instant, Leg, Outbox};
 
 use crate::Counters;
 
-/// The agent, and the sessions that stand for its parties at the edge.
+/// The agent of the parties whose access is [ICE](crate::flow::Access::Ice).
 pub struct WebRtc {
     pub agent: ice::Agent,
-    pub legs: FxHashMap<AccessId, Leg>,
 }
 
 impl WebRtc {

@@ -1,5 +1,6 @@
 //! A relay's forwarding plane, and the state that its roles share. It knows nothing of the roles above it, `edge` and `leader`.
 //!
+//! - `flow`: the record of each party, from which its packets get their headers and classes
 //! - `switch`: a packet's next hop, or its caller
 //! - `reroute`: replaying what a silent hop has not acknowledged
 //! - `neighbours`, `links`: the trunks, and the links between sites that they make up
@@ -14,6 +15,7 @@
 
 mod census;
 pub mod embedded;
+pub mod flow;
 mod hop;
 pub mod ice_agent;
 pub mod lane_message;

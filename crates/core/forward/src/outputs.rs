@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use trunk::AccessId;
 use wire::access::Down;
-use wire::{Address, Header, Instant, RelayId, SiteId};
+use wire::{Address, Instant, RelayId, SiteId};
 
 use crate::embedded::EmbeddedParties;
 use crate::neighbours::LEADER;
@@ -38,8 +38,6 @@ pub enum To {
 pub struct Outputs {
     pub messages: VecDeque<Message>,
     pub embedded: EmbeddedParties,
-    /// One for each copy that the edge wants sent of a caller's packet.
-    pub headers: Vec<Header>,
     /// Signals that have come for this relay's own roles.
     pub inbox: VecDeque<Envelope>,
     pub to_lanes: VecDeque<LaneMessage>,

@@ -5,20 +5,20 @@ use std::sync::Arc;
 use trunk::{Endpoint, LinkId, Peer};
 use wire::{Directory, Instant, Outbox};
 
+use crate::flow::{Access, Flows};
 use crate::ice_agent::WebRtc;
 use crate::links::{Link, Links};
 use crate::load::Load;
 use crate::neighbours::{Neighbours, ServedLink};
 use crate::outputs::{Message, Outputs};
-use crate::switch::{Ports, Switch};
+use crate::switch::Switch;
 use crate::view::View;
 
 pub struct Parts {
     pub view: View,
     pub neighbours: Neighbours,
     pub links: Links,
-    /// The switch's output ports, not UDP ports: the callers attached here, by call leg.
-    pub ports: Ports,
+    pub flows: Flows,
     pub webrtc: WebRtc,
     pub load: Load,
     pub out: Outputs,
@@ -36,8 +36,8 @@ pub struct Control<'a> {
 impl Parts {
     pub fn new(now: Instant, view: View, endpoint: Endpoint, webrtc: WebRtc) -> Self {
         let (neighbours, directory) = (Neighbours::new(now, view.me, endpoint), view.directory.clone());
-        let (links, ports, load, out) = Default::default();
-        let mut parts = Self { view, neighbours, links, ports, webrtc, load, out };
+        let (links, flows, load, out) = Default::default();
+        let mut parts = Self { view, neighbours, links, flows, webrtc, load, out };
         parts.follow(now, directory);
         parts
     }
@@ -86,8 +86,8 @@ impl Parts {
         endpoint.advance(now, out);
         while let Some(packet) = endpoint.poll_plain() {
             let Peer::Access(id) = packet.to else { continue };
-            match self.webrtc.legs.get(&id) {
-                Some(&leg) => self.webrtc.send(now, leg, packet.payload(), &mut self.out.counters),
+            match self.flows.at(id).filter(|flow| flow.access == Access::Ice) {
+                Some(flow) => self.webrtc.send(now, flow.leg, packet.payload(), &mut self.out.counters),
                 None => self.out.embedded.deliver(id, packet.payload()),
             }
         }
@@ -100,7 +100,7 @@ impl Parts {
     }
 
     pub fn switch(&mut self) -> Switch<'_> {
-        let Self { view, neighbours, links, ports, webrtc, load, out } = self;
-        Switch { view, neighbours, links, ports, webrtc, cpu_overload: &load.cpu_overload, out }
+        let Self { view, neighbours, links, flows, webrtc, load, out } = self;
+        Switch { view, neighbours, links, flows, webrtc, cpu_overload: &load.cpu_overload, out }
     }
 }

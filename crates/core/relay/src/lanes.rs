@@ -99,7 +99,7 @@ impl Relay {
     pub(super) fn is_asleep(&self) -> bool {
         !self.parts.view.lane.is_first()
             && self.draining_since.is_none()
-            && self.parts.ports.is_empty()
+            && self.parts.flows.is_empty()
             && self.rendezvous.is_empty()
             && self.now >= self.parts.out.last_media.max(self.last_caller) + SLEEP_AFTER
     }

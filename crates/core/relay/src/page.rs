@@ -10,6 +10,7 @@ use wire::access::{Ticket, Voucher};
 use wire::{Claims, Instant, Leg, RelayId, SiteId, mail};
 
 use crate::{Event, ForPage, Hop, PageRoute, PageStatus, Relay};
+use forward::flow::Access;
 use forward::signal::Signal;
 
 impl Relay {
@@ -145,7 +146,12 @@ impl Relay {
 
     /// A mailbox's reply is for the leg's library session, or else for its page.
     pub(super) fn deliver_mail(&mut self, now: Instant, leg: Leg, reply: mail::Reply) {
-        if self.parts.ports.get(&leg).map_or(self.edge.parting(leg).is_some(), |port| !port.is_webrtc) {
+        if self
+            .parts
+            .flows
+            .get(&leg)
+            .map_or(self.edge.parting(leg).is_some(), |flow| flow.access != Access::Ice)
+        {
             self.edge.on_mail(now, &mut self.parts, leg, reply);
         } else {
             self.parts.out.events.push_back(Event::Page(leg, ForPage::Mail(reply)));

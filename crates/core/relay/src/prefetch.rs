@@ -4,7 +4,6 @@ use trunk::Endpoint;
 use wire::prefetch::{BATCH, Pass, Way};
 use wire::{Header, Leg};
 
-use edge::Edge;
 use forward::parts::Parts;
 
 /// The slots of a batch's callers.
@@ -17,32 +16,31 @@ fn slots<T>(batch: impl IntoIterator<Item = T>, slot_of: impl Fn(T) -> Option<us
 }
 
 /// Prefetches the callers that these `datagrams` are from, and their other parties if those are here too.
-pub fn prefetch_senders<'a>(parts: &Parts, edge: &Edge, datagrams: impl Iterator<Item = &'a [u8]>) {
+pub fn prefetch_senders<'a>(parts: &Parts, datagrams: impl Iterator<Item = &'a [u8]>) {
     let endpoint = &parts.neighbours.endpoint;
     let is_read = |&slot: &usize| !parts.load.cpu_overload.suspension.has_caller(slot);
     let senders = slots(datagrams, |datagram| endpoint.slot_of(datagram).filter(is_read));
-    for pass in Pass::all(Way::In, Endpoint::PREFETCH_DEPTH) {
-        for &slot in senders.iter().flatten() {
-            endpoint.prefetch_trunk(pass, slot);
-            edge.prefetch(pass, slot);
-        }
-    }
-    prefetch_ports(parts, senders.map(|slot| edge.leg_at(slot?).map(Leg::other)));
+    prefetch(parts, Way::In, senders);
+    prefetch_legs(parts, senders.map(|slot| Some(parts.flows.in_slot(slot?)?.leg.other())));
 }
 
 /// Prefetches the local callers that these `packets` are for.
 pub fn prefetch_receivers<'a>(parts: &Parts, packets: impl Iterator<Item = &'a [u8]>) {
-    prefetch_ports(parts, packets.map(Header::peek_caller));
+    prefetch_legs(parts, packets.map(Header::peek_caller));
 }
 
-fn prefetch_ports(parts: &Parts, legs: impl IntoIterator<Item = Option<Leg>>) {
-    let receivers = slots(legs, |leg| {
-        let port =
-            parts.ports.get(&leg.filter(|leg| !parts.load.cpu_overload.suspension.has_call(leg.call))?)?;
-        Pass::all(Way::Out, 1).zip(&port.meter).for_each(|(pass, port)| port.meter.prefetch(pass));
-        Some(port.id.slot())
-    });
-    for pass in Pass::all(Way::Out, Endpoint::PREFETCH_DEPTH) {
-        receivers.iter().flatten().for_each(|&slot| parts.neighbours.endpoint.prefetch_trunk(pass, slot));
+fn prefetch_legs(parts: &Parts, legs: impl IntoIterator<Item = Option<Leg>>) {
+    let suspension = &parts.load.cpu_overload.suspension;
+    let receivers =
+        slots(legs, |leg| parts.flows.slot_of(&leg.filter(|leg| !suspension.has_call(leg.call))?));
+    prefetch(parts, Way::Out, receivers);
+}
+
+fn prefetch(parts: &Parts, way: Way, slots: Slots) {
+    for pass in Pass::all(way, Endpoint::PREFETCH_DEPTH) {
+        for &slot in slots.iter().flatten() {
+            parts.neighbours.endpoint.prefetch_trunk(pass, slot);
+            parts.flows.prefetch(pass, slot);
+        }
     }
 }

@@ -109,8 +109,8 @@ impl Relay {
 
     /// Whether a party of `call` has a session here at `address`. Each has only a few such addresses at a time.
     pub fn has_party_at(&self, call: CallId, address: std::net::SocketAddr) -> bool {
-        let crate::Parts { ports, neighbours, webrtc, .. } = &self.parts;
-        let address_of = |party| neighbours.endpoint.address_of(ports.get(&wire::Leg { call, party })?.id);
+        let crate::Parts { flows, neighbours, webrtc, .. } = &self.parts;
+        let address_of = |party| neighbours.endpoint.address_of(flows.get(&wire::Leg { call, party })?.id);
         webrtc.agent.leg_at(address).is_some_and(|leg| leg.call == call)
             || [wire::Party::A, wire::Party::B].map(address_of).contains(&Some(address))
     }

@@ -24,15 +24,9 @@ impl Relay {
         let media = self.parts.webrtc.agent.handle_datagram(now, arrived, from, datagram);
         self.handle_signals(now);
         if let Some(media) = media {
-            self.send_webrtc_media(now, media, datagram);
+            self.edge.on_webrtc_media(now, &mut self.parts, media, datagram);
             self.handle_signals(now);
         }
-    }
-
-    fn send_webrtc_media(&mut self, now: Instant, media: ice::Media, packet: &[u8]) {
-        self.edge.on_webrtc_media(now, &mut self.parts, media, packet);
-        self.parts.out.headers.iter_mut().for_each(|header| header.is_pinned = true);
-        self.parts.switch().originate(now, media.sent.into(), packet);
     }
 
     /// Takes a message from another relay's agent.
@@ -87,7 +81,7 @@ impl Relay {
             Some(Action::Renewed(claims)) => edge.on_webrtc_renewal(now, parts, claims),
             Some(Action::Denied(leg, user)) => edge.on_webrtc_denial(now, parts, leg, user),
             Some(Action::Signal(leg, signal)) => edge.on_webrtc_signal(now, parts, leg, signal),
-            Some(Action::Release(media, packet)) => self.send_webrtc_media(now, media, &packet),
+            Some(Action::Release(media, packet)) => edge.on_webrtc_media(now, parts, media, &packet),
             Some(Action::Superseded(leg)) => edge.on_webrtc_superseded(now, parts, leg),
             Some(Action::Vanished(leg)) => edge.on_webrtc_departure(now, parts, leg, Ending::Vanished),
             Some(Action::Forgotten(claims, lead)) => edge.on_forgotten_lead(now, parts, claims, lead),

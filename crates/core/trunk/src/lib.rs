@@ -63,6 +63,16 @@ impl AccessId {
     pub fn slot(self) -> usize {
         self.slot as usize
     }
+
+    /// Its place in such a `table`, which grows if it must.
+    pub fn place_in<T>(self, table: &mut Vec<Option<T>>) -> &mut Option<T> {
+        // Doubling would leave a third of a large table unused.
+        if table.capacity() <= self.slot() {
+            table.reserve_exact(self.slot() * 9 / 8 + 8 - table.len());
+        }
+        table.resize_with(table.len().max(self.slot() + 1), || None);
+        &mut table[self.slot()]
+    }
 }
 
 /// How a trunk recovers from loss.

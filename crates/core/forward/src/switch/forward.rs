@@ -8,7 +8,8 @@ use wire::{
 };
 
 use super::drops::Fate;
-use super::{Packet, Repeats, SIGNAL_PATIENCE, Switch};
+use super::{Packet, SIGNAL_PATIENCE, Switch};
+use crate::flow::Access;
 use crate::links::Trust;
 use crate::signal::Envelope;
 
@@ -302,45 +303,30 @@ impl Switch<'_> {
 
     fn deliver(&mut self, now: Instant, packet: Packet, leg: Leg) -> Fate {
         let Packet { header, sent_at, body, .. } = packet;
-        let Some(port) = self.ports.get_mut(&leg).filter(|_| header.kind != Kind::Signal) else {
+        let Some(flow) = self.flows.get_mut(&leg).filter(|_| header.kind != Kind::Signal) else {
             return Fate::Stranded;
         };
-        (port.last_packet, port.packets) = (now, port.packets + 1);
-        port.measure(now, &packet);
-        // A best-effort copy may yet be dropped, so it is not recorded as the packet's delivery.
-        let counts = header.class != TrafficClass::BestEffort;
-        let is_sealed = !port.is_webrtc && !port.is_embedded;
-        if (header.kind == Kind::Video || header.kind == Kind::Audio && !counts) && is_sealed {
-            port.repeats.get_or_insert_with(|| Repeats::until(now)).keep(now);
-        }
-        // The ICE agent has a filter of its own, and must see a packet again that it has lent.
-        port.repeats.take_if(|it| it.is_idle(now) || port.is_webrtc);
         // A duplicate counts as sent, so that it is not redirected to the standby.
-        if header.kind.is_media() && port.repeats.as_mut().is_some_and(|it| it.is_repeat(body, counts)) {
+        let Some(class) = flow.admit_down(now, &packet) else {
             self.out.counters.repeats += 1;
             return Fate::Sent;
-        }
-        let is_unreserved = port.is_surplus || port.is_thinned;
-        let is_demoted = is_unreserved && header.class == TrafficClass::Video;
-        let (to, class) =
-            (Peer::Access(port.id), if is_demoted { header.class.protection() } else { header.class });
+        };
         let deadline = if header.kind.is_media() { sent_at.at + LIFETIME } else { now + SIGNAL_PATIENCE };
-        let head = &[header.kind as u8];
+        let (id, head) = (flow.id, &[header.kind as u8]);
         let payload =
             Payload { sent_at, deadline, class, flow: packet.stream(), link_state: false, head, body };
-        if port.is_webrtc {
-            return self.deliver_to_webrtc(now, packet, leg, payload);
-        }
-        self.out.census.saw(&header, true, None);
-        if port.is_embedded {
-            // The TURN server will send it through the same interface.
-            if self.neighbours.endpoint.schedule_plain(now, port.id, LinkId::LOCAL, &payload) {
-                self.out.embedded.deliver(port.id, payload);
+        let is_sent = match flow.access {
+            Access::Trunk => self.neighbours.endpoint.send(now, Peer::Access(id), payload),
+            Access::Ice => return self.deliver_to_webrtc(now, packet, (id, leg), payload),
+            Access::Turn => {
+                // The TURN server will send it through the same interface.
+                if self.neighbours.endpoint.schedule_plain(now, id, LinkId::LOCAL, &payload) {
+                    self.out.embedded.deliver(id, payload);
+                }
+                true
             }
-            self.out.counters.delivered += 1;
-            return Fate::Sent;
-        }
-        let is_sent = self.neighbours.endpoint.send(now, to, payload);
+        };
+        self.out.census.saw(&header, true, None);
         self.out.counters.delivered += u64::from(is_sent);
         Fate::of(is_sent)
     }

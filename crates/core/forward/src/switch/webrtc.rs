@@ -1,7 +1,7 @@
 //! The last hop to a WebRTC party. The packet is queued in the scheduler, and then sent unchanged.
 
 use ice::{Delivery, Title};
-use trunk::{LinkId, Payload};
+use trunk::{AccessId, LinkId, Payload};
 use wire::{Address, Header, Instant, Leg, Location};
 
 use super::drops::Fate;
@@ -13,7 +13,7 @@ impl Switch<'_> {
         &mut self,
         now: Instant,
         packet: Packet,
-        leg: Leg,
+        (id, leg): (AccessId, Leg),
         payload: Payload,
     ) -> Fate {
         let title = match packet.header.to {
@@ -27,7 +27,7 @@ impl Switch<'_> {
                 self.out.census.saw(&packet.header, true, None);
                 let is_shaped = self.links.get_mut(home).is_some_and(|link| link.bandwidth().is_some());
                 let link = if is_shaped { LinkId::to_site(home) } else { LinkId::LOCAL };
-                let (id, payload) = (self.ports[&leg].id, Payload { head: &[], ..payload });
+                let payload = Payload { head: &[], ..payload };
                 if self.neighbours.endpoint.schedule_plain(now, id, link, &payload) {
                     self.webrtc.send(now, leg, payload, &mut self.out.counters);
                 }

@@ -33,10 +33,10 @@ impl Parts {
             return false;
         }
         if let Some(leg) = agent.leg_at(from) {
-            let port = self.ports.get(&leg).filter(|port| suspension.has_caller(port.id.slot()));
+            let flow = self.flows.get(&leg).filter(|flow| suspension.has_caller(flow.id.slot()));
             return video.drops(leg.call) && agent.is_video(from, datagram)
-                || port
-                    .is_some_and(|port| is_rtp(datagram) && !suspension.take_keepalive(now, port.id.slot()));
+                || flow
+                    .is_some_and(|flow| is_rtp(datagram) && !suspension.take_keepalive(now, flow.id.slot()));
         }
         let Some(slot) = endpoint.slot_of(datagram).filter(|&slot| suspension.has_caller(slot)) else {
             return false;

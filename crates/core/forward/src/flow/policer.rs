@@ -43,11 +43,7 @@ const ATTACHES: Rate = Rate(20 * 8);
 const ATTACHES_BURST: Span = Span::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Allowance {
-    /// The packet at hand is one that the ICE agent has found to be beyond its party's rate.
-    pub is_excess: bool,
-    /// It is from a party that has another edge.
-    pub is_unreserved: bool,
+pub struct Policer {
     minimum_video: Bucket,
     reserved: Bucket,
     speech: Bucket,
@@ -57,7 +53,7 @@ pub(super) struct Allowance {
     attaches: Bucket,
 }
 
-impl Allowance {
+impl Policer {
     /// The class of a media packet, or `None` if it exceeds the leg's reservation of `video`. `minimum` says that video
     /// is now limited to the minimum rate, and `is_shaped` that it is the edge that limits it.
     pub fn classify(
@@ -103,7 +99,7 @@ impl Allowance {
 
     /// Whether any bucket has yet to refill.
     pub fn is_in_debt(&self, now: Instant) -> bool {
-        let Self { minimum_video, reserved, speech, excess, control, sure_control, attaches, .. } = self;
+        let Self { minimum_video, reserved, speech, excess, control, sure_control, attaches } = self;
         [minimum_video, reserved, speech, excess, control, sure_control, attaches]
             .iter()
             .any(|it| it.debt(now) > Span::ZERO)
@@ -120,10 +116,10 @@ mod tests {
 
     #[test]
     fn a_frame_that_the_shaper_passes_at_the_minimum_rate_has_one_class() {
-        let mut allowance = Allowance::default();
+        let mut policer = Policer::default();
         for frame in 1..10 {
             let now = Instant(0) + Span::from_millis(600) * frame;
-            let class = |_| allowance.classify(now, VideoRate::USUAL, (true, true), Kind::Video, 1_200);
+            let class = |_| policer.classify(now, VideoRate::USUAL, (true, true), Kind::Video, 1_200);
             assert_eq!([(); 5].map(class), [Some(TrafficClass::Audio); 5]);
         }
     }

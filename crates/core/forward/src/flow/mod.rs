@@ -1,0 +1,215 @@
+//! The flow table: one flat record for each party at this relay, with all that its packets need.
+//!
+//! The edge's control writes the records. A packet finds its own once: by its session on the way up from the party, and by
+//! its leg on the way down. Library, WebRTC and TURN parties differ only in their [`Access`].
+//!
+//! - `plan`: the headers of a party's packets, and the choice of their class
+//! - `uplink`: applies the plan to each packet, and counts them
+//! - `policer`: rate limits on what a party may send
+//! - `duplicates`: filtering second copies on the way down
+
+mod duplicates;
+mod plan;
+mod policer;
+mod uplink;
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use trunk::AccessId;
+use wire::prefetch::Pass;
+use wire::reception::{Meter, Sample};
+use wire::{Instant, Kind, Leg, TrafficClass};
+
+pub use self::duplicates::Repeats;
+pub use self::plan::{Copies, Entitlement, Grade, MediaPlan, Plan, StartupCopies};
+pub use self::policer::Policer;
+pub(crate) use self::uplink::Marked;
+pub use self::uplink::{FromParty, Uplink};
+use crate::switch::Packet;
+
+/// How a party is reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// It uses the caller library, over a trunk.
+    Trunk,
+    /// It is a stock WebRTC client, behind the ICE agent.
+    Ice,
+    /// It runs in this process, as an allocation of the TURN server.
+    Turn,
+}
+
+impl Access {
+    /// What a meter needs of such a party's packet, if that is media.
+    fn sample(self, kind: Kind, sent_at: Instant, body: &[u8]) -> Option<Sample> {
+        match self {
+            Self::Trunk => Sample::sealed(kind, sent_at, body),
+            Self::Ice => Sample::rtp(kind, sent_at, body),
+            Self::Turn => Sample::numbered(kind, sent_at, body),
+        }
+    }
+}
+
+/// One session of a party.
+pub struct Flow {
+    pub id: AccessId,
+    pub leg: Leg,
+    pub access: Access,
+    pub policer: Policer,
+    /// There is none until the party attaches, and none at its standby.
+    pub uplink: Option<Uplink>,
+    /// When the last packet for the party came, and how many have.
+    pub last_packet: Instant,
+    pub packets: u64,
+    /// Only the edge of an admitted leg has one.
+    pub meter: Option<DownlinkMeter>,
+    /// The duplicate filter. It is kept while the party is sent video or copies, or if the way to it crosses a link.
+    pub repeats: Option<Box<Repeats>>,
+    /// The link to the party has no capacity for its video, except at the minimum rate.
+    pub is_thinned: bool,
+    /// This relay has no capacity for the party, so its video has lower priority.
+    pub is_surplus: bool,
+}
+
+/// Measures the media that has crossed the overlay to a party's edge.
+#[derive(Debug, Default)]
+pub struct DownlinkMeter {
+    pub meter: Meter,
+    /// Some audio came only by fast reroute.
+    pub is_rerouted: bool,
+}
+
+impl Flow {
+    /// Counts a packet for the party. Returns its class on the last hop, or `None` if it is a duplicate.
+    pub(crate) fn admit_down(&mut self, now: Instant, packet: &Packet) -> Option<TrafficClass> {
+        let Packet { header, sent_at, body, .. } = packet;
+        (self.last_packet, self.packets) = (now, self.packets + 1);
+        if let Some(down) = &mut self.meter {
+            let sample = self.access.sample(header.kind, sent_at.at, body);
+            let is_new = sample.is_some_and(|sample| down.meter.note(now, sample));
+            let is_rerouted = header.class == TrafficClass::AudioProtection || header.detours > 0;
+            down.is_rerouted |= is_new && header.kind == Kind::Audio && is_rerouted;
+        }
+        // A best-effort copy may yet be dropped, so it is not recorded as the packet's delivery.
+        let counts = header.class != TrafficClass::BestEffort;
+        if (header.kind == Kind::Video || header.kind == Kind::Audio && !counts)
+            && self.access == Access::Trunk
+        {
+            self.repeats.get_or_insert_with(|| Repeats::until(now)).keep(now);
+        }
+        // The ICE agent has a filter of its own, and must see a packet again that it has lent.
+        self.repeats.take_if(|it| it.is_idle(now) || self.access == Access::Ice);
+        if header.kind.is_media() && self.repeats.as_mut().is_some_and(|it| it.is_repeat(body, counts)) {
+            return None;
+        }
+        let is_demoted = (self.is_surplus || self.is_thinned) && header.class == TrafficClass::Video;
+        Some(if is_demoted { header.class.protection() } else { header.class })
+    }
+}
+
+/// The flows, by session and by leg.
+#[derive(Default)]
+pub struct Flows {
+    /// Indexed by the session's [slot](AccessId::slot).
+    slots: Vec<Option<Flow>>,
+    /// The slot of the session that gets each leg's packets.
+    receivers: FxHashMap<Leg, u32>,
+    /// From when the relay had caught up with its last stall, until its next tick would be so late as to show another.
+    /// At other times a packet may have waited for the relay, and says nothing of its last mile.
+    pub on_time: Range<Instant>,
+}
+
+impl Flows {
+    /// Adds the flow of a new session. It gets no packets until it is [opened](Self::open).
+    pub fn insert(&mut self, id: AccessId, leg: Leg, access: Access) {
+        *id.place_in(&mut self.slots) = Some(Flow {
+            id,
+            leg,
+            access,
+            policer: Policer::default(),
+            uplink: None,
+            last_packet: Instant(0),
+            packets: 0,
+            meter: None,
+            repeats: None,
+            is_thinned: false,
+            is_surplus: false,
+        });
+    }
+
+    /// Directs its leg's packets to a session, and returns the session that had them before.
+    pub fn open(&mut self, now: Instant, id: AccessId, crosses_link: bool) -> Option<AccessId> {
+        let leg = self.at(id)?.leg;
+        // The earlier session has yet to log its meter.
+        let (earlier, meter) = self.get_mut(&leg).map(|earlier| (earlier.id, earlier.meter.take())).unzip();
+        let flow = self.at_mut(id)?;
+        (flow.last_packet, flow.packets, flow.meter) = (now, 0, meter.flatten());
+        (flow.is_thinned, flow.is_surplus) = (false, false);
+        flow.repeats = crosses_link.then(|| Repeats::until(Instant::NEVER));
+        self.receivers.insert(leg, id.slot() as u32);
+        earlier
+    }
+
+    /// Stops directing packets to a session.
+    pub fn close(&mut self, id: AccessId) {
+        if let Some(&Flow { leg, .. }) = self.at(id).filter(|flow| self.session_of(flow.leg) == Some(id)) {
+            self.receivers.remove(&leg);
+        }
+    }
+
+    pub fn remove(&mut self, id: AccessId) -> Option<Flow> {
+        self.close(id);
+        self.slots.get_mut(id.slot())?.take_if(|flow| flow.id == id)
+    }
+
+    /// The flow of a session.
+    pub fn at(&self, id: AccessId) -> Option<&Flow> {
+        self.in_slot(id.slot()).filter(|flow| flow.id == id)
+    }
+
+    pub fn at_mut(&mut self, id: AccessId) -> Option<&mut Flow> {
+        self.slots.get_mut(id.slot())?.as_mut().filter(|flow| flow.id == id)
+    }
+
+    pub fn in_slot(&self, slot: usize) -> Option<&Flow> {
+        self.slots.get(slot)?.as_ref()
+    }
+
+    /// Whether a session's party is reached in this way.
+    pub fn has_access(&self, id: AccessId, access: Access) -> bool {
+        self.at(id).is_some_and(|flow| flow.access == access)
+    }
+
+    /// The flow that gets the packets for `leg`.
+    pub fn get(&self, leg: &Leg) -> Option<&Flow> {
+        self.in_slot(self.slot_of(leg)?)
+    }
+
+    pub fn get_mut(&mut self, leg: &Leg) -> Option<&mut Flow> {
+        let slot = self.slot_of(leg)?;
+        self.slots[slot].as_mut()
+    }
+
+    /// The session that gets the packets for `leg`.
+    pub fn session_of(&self, leg: Leg) -> Option<AccessId> {
+        self.get(&leg).map(|flow| flow.id)
+    }
+
+    /// Its slot, found without reading the flow.
+    pub fn slot_of(&self, leg: &Leg) -> Option<usize> {
+        self.receivers.get(leg).map(|&slot| slot as usize)
+    }
+
+    /// Whether no party here can be sent packets.
+    pub fn is_empty(&self) -> bool {
+        self.receivers.is_empty()
+    }
+
+    pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
+        let entry = self.slots.get(slot)?;
+        let (pass, flow) = (pass.follow(entry)?, entry.as_ref()?);
+        let meter = if pass.receives() { &flow.uplink.as_ref()?.meter } else { &flow.meter.as_ref()?.meter };
+        meter.prefetch(pass);
+        Some(())
+    }
+}

@@ -1,0 +1,134 @@
+//! A packet's way up from its party: it is metered, policed, and given a header for each copy.
+
+use wire::reception::{Meter, has_more_pieces};
+use wire::{Address, Header, Instant, Kind, Path, Timestamp, TrafficClass};
+
+use super::{Access, Copies, Flow, Grade, MediaPlan, Plan, Policer};
+use crate::Counters;
+use crate::view::View;
+
+/// A packet from a party, as its access hands it over.
+#[derive(Clone, Copy)]
+pub struct FromParty<'a> {
+    pub kind: Kind,
+    pub sent_at: Timestamp,
+    pub body: &'a [u8],
+    pub grade: Grade,
+}
+
+/// The sending side of an attached party.
+#[derive(Default)]
+pub struct Uplink {
+    /// There is none until the other party has been found.
+    pub plan: Option<Plan>,
+    /// Measures the party's last mile.
+    pub meter: Meter,
+    /// Its packets of media, and those that were beyond its reservation.
+    pub packets: u64,
+    pub policed: u64,
+    /// How many of the app's packets those were, and whether the audio and the video packet at hand are among them.
+    pub over_rate: u32,
+    is_counted: [bool; 2],
+    is_odd_audio: bool,
+}
+
+/// A packet's header, and the paths that get a best-effort copy of it.
+pub(crate) struct Marked {
+    pub header: Header,
+    pub backup: Option<Path>,
+    pub hedge: Option<Path>,
+}
+
+impl Flow {
+    /// Meters and polices a packet that is not a signal. Returns `None` if it is dropped.
+    pub(crate) fn admit_up(
+        &mut self,
+        now: Instant,
+        packet: &FromParty,
+        is_on_time: bool,
+        view: &mut View,
+        counters: &mut Counters,
+    ) -> Option<Marked> {
+        let &FromParty { kind, sent_at, body, .. } = packet;
+        match (self.access.sample(kind, sent_at.at, body), &mut self.uplink.as_mut()?.meter) {
+            (Some(sample), meter) if is_on_time => _ = meter.note(now, sample),
+            (Some(_), meter) => meter.skip(),
+            (None, _) => {}
+        }
+        let marked = self.mark(now, packet, view, counters);
+        if kind.is_media() && !(self.access == Access::Trunk && has_more_pieces(kind, body)) {
+            self.uplink.as_mut()?.is_counted[usize::from(kind == Kind::Video)] = false;
+        }
+        marked
+    }
+
+    fn mark(
+        &mut self,
+        now: Instant,
+        packet: &FromParty,
+        view: &mut View,
+        counters: &mut Counters,
+    ) -> Option<Marked> {
+        let (&FromParty { kind, body, grade, .. }, uplink) = (packet, self.uplink.as_mut()?);
+        let Some(plan) = uplink.plan.filter(|plan| plan.media.is_some() || !kind.is_media()) else {
+            counters.unadmitted += u64::from(kind.is_media());
+            return None;
+        };
+        let is_assured = grade == Grade::Usual
+            && plan.is_assured
+            && (kind.is_media() || self.policer.prioritises_control(now, body.len()));
+        let path = plan.media.map_or_else(|| view.path_to(plan.peer.edge.site), |media| media.route.primary);
+        let header = Header {
+            class: if is_assured { kind.class() } else { TrafficClass::BestEffort },
+            backup: plan.media.and_then(|media| media.route.backup),
+            is_pinned: self.access == Access::Ice,
+            ..Header::new(kind, Address::Caller(self.leg.other(), plan.peer), path)
+        };
+        let Some(media) = plan.media.as_ref().filter(|_| kind.is_media()) else {
+            return Some(Marked { header, backup: None, hedge: None });
+        };
+        let earned = uplink.police(now, &mut self.policer, (media, self.access), packet, counters)?;
+        let header = if is_assured { media.entitlement.mark(header, earned) } else { header };
+
+        uplink.is_odd_audio ^= kind == Kind::Audio;
+        let is_its_turn =
+            media.copies == Copies::All || media.copies == Copies::EveryOther && uplink.is_odd_audio;
+        let is_copied = media.startup_copies.covers(now, kind) || kind == Kind::Audio && is_its_turn;
+        Some(Marked {
+            header,
+            backup: media.route.backup.filter(|_| is_copied),
+            hedge: media
+                .hedge
+                .filter(|path| header.class == TrafficClass::Audio && view.planner().is_broken(path)),
+        })
+    }
+}
+
+impl Uplink {
+    /// The class that a packet of media earns, or `None` if it is so far beyond the reservation that it is dropped.
+    fn police(
+        &mut self,
+        now: Instant,
+        policer: &mut Policer,
+        (media, access): (&MediaPlan, Access),
+        &FromParty { kind, body, grade, .. }: &FromParty,
+        counters: &mut Counters,
+    ) -> Option<TrafficClass> {
+        self.packets += 1;
+        if grade == Grade::Excess {
+            return policer.tolerates(now, kind, body.len()).then_some(TrafficClass::BestEffort);
+        }
+        policer
+            .classify(now, media.video, (media.is_minimal, access == Access::Ice), kind, body.len())
+            .or_else(|| {
+                self.policed += 1;
+                let was_counted =
+                    std::mem::replace(&mut self.is_counted[usize::from(kind == Kind::Video)], true);
+                self.over_rate = self.over_rate.wrapping_add((!was_counted).into());
+                counters.policed += 1;
+                let is_tolerated = policer.tolerates(now, kind, body.len());
+                counters.over_limit += u64::from(!is_tolerated);
+                is_tolerated.then_some(TrafficClass::BestEffort)
+            })
+    }
+}
