@@ -4,7 +4,7 @@ use rand::Rng;
 use wire::access::Up;
 use wire::{Instant, RelayId, Span};
 
-use super::{NUDGE, OFFER_INTERVAL, SETTLED, Suspicion, TURN, Timer};
+use super::{NUDGE, OFFER_INTERVAL, Period, Role, SETTLED, Suspicion, TURN, Timer};
 use crate::liveness::PING_INTERVAL;
 use crate::path::CHECK_INTERVAL;
 use crate::session::{Session, Shared};
@@ -36,7 +36,7 @@ const LONGEST_PAUSE: Span = Span::from_millis(900);
 impl Session {
     /// Offers itself to the likeliest edge, then to all candidates, and at last concludes that there is no edge.
     pub fn offer(&mut self, now: Instant, shared: &mut Shared) {
-        if self.election.is_edge || self.election.is_refused() {
+        if self.election.is_edge() || self.election.is_refused() {
             return;
         }
         let (edge, tries) =
@@ -51,7 +51,7 @@ impl Session {
                 return self.election.unanswered_offers = 0;
             }
             self.investigate(now, shared);
-            if self.election.is_edge {
+            if self.election.is_edge() {
                 return;
             }
         }
@@ -67,15 +67,19 @@ impl Session {
         addressees.into_iter().filter(|&to| to != me).for_each(|to| shared.tell(to, offer.clone()));
         self.election.unanswered_offers = tries.saturating_add(1);
         self.election.vain_offers = self.election.vain_offers.saturating_add(1);
-        self.election.set(Timer::Offer, Some(now + TURN));
+        self.election.timers.set(Timer::Offer, Some(now + TURN));
     }
 
     pub(super) fn is_able(&self, now: Instant) -> bool {
         let is_remembered = self.paths.last_heard().is_some_and(|heard| now < heard + REMEMBERED);
         let is_wanted = self.is_standing_by && now < self.wanted + OFFER_INTERVAL;
         // A bid on a path that works only towards the party would draw its media into the void.
-        let is_lost = self.election.lost.is_some_and(|(since, _)| self.paths.last_heard() < Some(since));
-        (is_remembered || is_wanted) && !is_lost && !self.election.is_leaving && !self.election.is_refused()
+        let is_lost =
+            self.election.trouble.lost.is_some_and(|(since, _)| self.paths.last_heard() < Some(since));
+        (is_remembered || is_wanted)
+            && !is_lost
+            && !self.election.advice.is_leaving
+            && !self.election.is_refused()
     }
 
     /// Takes the turn that it may have let pass while it was cut off.
@@ -83,7 +87,7 @@ impl Session {
         if let Some((_, turn)) =
             self.watch(shared).filter(|&(watched, _)| shared.liveness.has_failed(watched))
         {
-            self.election.set(Timer::Turn, Some(now + TURN * (turn + 1)));
+            self.election.timers.set(Timer::Turn, Some(now + TURN * (turn + 1)));
         }
     }
 
@@ -102,39 +106,44 @@ impl Session {
         if is_refused {
             return self.note_refusal(now, shared);
         }
-        let was_edge = std::mem::take(&mut self.election.is_edge);
+        let was_edge = self.election.is_edge();
         if edge == shared.me {
             // This relay was the edge before it restarted, and nobody has taken over.
+            if was_edge {
+                self.election.role = Role::Candidate;
+            }
             return self.bid(now, shared);
         }
-        if was_edge {
-            self.election.was_relieved = self.election.is_leaving || self.election.preferred.is_some();
-            self.election.has_settled |= now >= self.election.edge_since + SETTLED;
+        if let Role::Edge { since } = self.election.role {
+            let handed_over =
+                self.election.advice.sibling.take().is_some() || self.election.advice.is_leaving;
+            self.election.role = Role::Former { successor: edge, handed_over };
+            self.election.has_settled |= now >= since + SETTLED;
             shared.actions.push_back(Action::Superseded(self.leg()));
-            self.election.set(Timer::Ticket, None);
-            (self.election.preferred, self.election.ousted_by) = (None, Some(edge));
-            self.election.carries_until = now + CHECK_INTERVAL;
+            self.election.timers.set(Timer::Ticket, None);
+            self.election.timers.run_until(Period::Carrying, now + CHECK_INTERVAL);
             self.release_handshake(now, shared);
         }
         // The media that a lost bid has drawn here does not show that the party has left the winner.
-        if was_edge || (has_moved && self.election.is_set(Timer::Bid)) {
+        if was_edge || (has_moved && self.election.timers.is_set(Timer::Bid)) {
             self.election
+                .timers
                 .set(Timer::Linger, Some(now + self.paths.round_trip(now).unwrap_or_default() + LINGER));
         }
         let was_answered = std::mem::take(&mut self.election.unanswered_offers) > 0;
         if has_moved || was_answered {
-            self.election.set(Timer::Bid, None);
+            self.election.timers.set(Timer::Bid, None);
             self.election.suspicion = None;
         }
         if was_edge || (has_moved && is_listed != self.is_able(now)) {
             self.offer(now, shared);
         } else if was_answered {
             let jitter = Span(shared.random.random_range(0..OFFER_INTERVAL.0 / 4));
-            self.election.set(Timer::Offer, Some(now + OFFER_INTERVAL - jitter));
+            self.election.timers.set(Timer::Offer, Some(now + OFFER_INTERVAL - jitter));
         }
-        if self.has_sibling_failed(shared) && !self.election.is_set(Timer::Turn) {
+        if self.has_sibling_failed(shared) && !self.election.timers.is_set(Timer::Turn) {
             // A relay that loses packets takes its healthy siblings for dead, and bids for their parties.
-            self.election.set(Timer::Turn, Some(now + TURN));
+            self.election.timers.set(Timer::Turn, Some(now + TURN));
         }
         match self.watch(shared) {
             // A later successor can wait for the trunk's own slow probes.
@@ -156,7 +165,8 @@ impl Session {
         let is_sibling = |relay: &RelayId| relay.site == edge.site;
         let mut alike = successors.iter().filter(|other| is_sibling(other) == is_sibling(&shared.me));
         // An edge that hears none of its siblings lists none. The one that it took the party from watches it all the same.
-        let is_ousted = self.election.ousted_by == Some(*edge) && is_sibling(&shared.me);
+        let is_ousted = matches!(self.election.role, Role::Former { successor, .. } if successor == *edge)
+            && is_sibling(&shared.me);
         let is_unlisted = is_ousted && !successors.iter().any(is_sibling);
         let turn = alike.position(|&other| other == shared.me).or(is_unlisted.then_some(0))?;
         let watched = match (is_sibling(&shared.me), successors.iter().any(is_sibling)) {
@@ -199,7 +209,7 @@ impl Session {
     pub(super) fn investigate(&mut self, now: Instant, shared: &mut Shared) {
         let is_silent = self.watch(shared).is_some_and(|(watched, _)| shared.liveness.has_failed(watched));
         let is_able = self.is_able(now) && !shared.is_cut_off;
-        if self.election.is_edge || !is_able || !(is_silent || self.is_unanswered(shared)) {
+        if self.election.is_edge() || !is_able || !(is_silent || self.is_unanswered(shared)) {
             return self.election.suspicion = None;
         }
         if is_silent && self.election.suspicion.is_none() {
@@ -210,13 +220,13 @@ impl Session {
                 self.take_over(now, shared);
                 self.bid(now, shared);
             }
-            Some(confirmed) => self.election.set(Timer::Turn, Some(confirmed)),
+            Some(confirmed) => self.election.timers.set(Timer::Turn, Some(confirmed)),
             None => {
                 if let Some(path) = self.paths.best(now) {
                     path.watch_silence(now);
                     shared.challenge(now, self.slot, path);
                 }
-                self.election.set(Timer::Turn, Some(now + PING_INTERVAL));
+                self.election.timers.set(Timer::Turn, Some(now + PING_INTERVAL));
             }
         }
     }
@@ -244,20 +254,20 @@ impl Session {
             let at = now + lateness.min(BID_LIFETIME) + (lateness + PING_INTERVAL / 4).min(PING_INTERVAL);
             let at = at.max(*since + SHORTEST_SUSPICION);
             *confirmed = Some(at);
-            self.election.set(Timer::Turn, Some(at));
+            self.election.timers.set(Timer::Turn, Some(at));
         }
     }
 
     /// Starts a bid to attract the party here. A relay that is itself cut off gets no answer, and so changes nothing.
     pub(super) fn bid(&mut self, now: Instant, shared: &mut Shared) {
-        if self.election.is_edge || self.is_able(now) {
-            self.election.bids_until = now + BID_LIFETIME;
+        if self.election.is_edge() || self.is_able(now) {
+            self.election.timers.run_until(Period::Bid, now + BID_LIFETIME);
             self.repeat_bid(now, shared);
         }
     }
 
     pub(super) fn repeat_bid(&mut self, now: Instant, shared: &mut Shared) {
-        let may_bid = now < self.election.bids_until && !shared.is_cut_off;
+        let may_bid = self.election.timers.is_running(now, Period::Bid) && !shared.is_cut_off;
         let Some(path) = self.paths.best(now).filter(|path| may_bid && !path.is_given_up(now)) else {
             return;
         };
@@ -265,18 +275,18 @@ impl Session {
         if self.election.ticket().is_some() {
             shared.outbox.push(path.address, &NUDGE);
         }
-        if !self.election.is_edge {
+        if !self.election.is_edge() {
             path.watch_silence(now);
             shared.challenge(now, self.slot, path);
         }
-        self.election.set(Timer::Bid, Some(now + BID_INTERVAL));
+        self.election.timers.set(Timer::Bid, Some(now + BID_INTERVAL));
     }
 
     /// A party can't follow an edge whose answer to its check was lost, until it has checked that edge again.
     pub(super) fn detach(&mut self, now: Instant, shared: &mut Shared) {
-        let until = self.election.carries_until.min(self.paths.last_media() + LONGEST_PAUSE);
+        let until = self.election.timers.end(Period::Carrying).min(self.paths.last_media() + LONGEST_PAUSE);
         if now < until {
-            self.election.set(Timer::Detach, Some(until));
+            self.election.timers.set(Timer::Detach, Some(until));
         } else if let Some(Lead { epoch, .. }) = self.election.lead {
             self.heard_since = None;
             shared.actions.push_back(Action::Signal(self.leg(), Up::StandBy { epoch, wants_room: None }));

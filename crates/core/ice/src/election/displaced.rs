@@ -5,8 +5,8 @@
 
 use wire::{Instant, RelayId, Span};
 
-use super::OFFER_INTERVAL;
 use super::edge::MOST_OFFERS;
+use super::{OFFER_INTERVAL, Period};
 use crate::Message;
 use crate::message::Lead;
 use crate::session::{Session, Shared};
@@ -31,10 +31,10 @@ impl Session {
     /// As an edge that is not listed, gives the password and its lead to the candidates that have stopped offering, by
     /// turns. One that has restarted may have no other way to get either.
     pub(super) fn remind_candidate(&mut self, now: Instant, shared: &mut Shared) {
-        if now < self.election.next_reminder || self.election.ticket().is_none() {
+        if self.election.timers.is_running(now, Period::AfterReminder) || self.election.ticket().is_none() {
             return;
         }
-        self.election.next_reminder = now + REMINDER_INTERVAL;
+        self.election.timers.run_until(Period::AfterReminder, now + REMINDER_INTERVAL);
         let is_missing = |(relay, heard): &(RelayId, Instant)| {
             *relay != shared.me && now > *heard + OFFER_INTERVAL && shared.directory.member(*relay).is_some()
         };
@@ -83,9 +83,10 @@ impl Session {
 
     /// As the edge, announces itself to any rival that could not find it.
     pub(super) fn search_for_rival(&mut self, now: Instant, shared: &mut Shared) {
-        let is_due = now >= self.paths.last_media() + SEARCH.0 && now >= self.election.next_search;
+        let is_due = now >= self.paths.last_media() + SEARCH.0
+            && !self.election.timers.is_running(now, Period::AfterSearch);
         if is_due && self.election.ticket().is_some() {
-            self.election.next_search = now + SEARCH.1;
+            self.election.timers.run_until(Period::AfterSearch, now + SEARCH.1);
             if self.is_displaced(shared, shared.me) {
                 let me = shared.me;
                 let others = self.possible_candidates(shared).into_iter().filter(|&to| to != me);

@@ -11,7 +11,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use wire::{Bucket, Instant, Rate, RelayId, Span};
 
-use super::{Offer, TURN, Timer, may_repeat};
+use super::{Offer, Period, TURN, Timer};
 use crate::message::{Message, Sighting};
 use crate::path::Path;
 use crate::session::{Session, Shared};
@@ -44,11 +44,8 @@ pub(super) struct Whereabouts {
     is_port_confirmed: bool,
     /// As a candidate: the address that its last offer named.
     offered: Option<IpAddr>,
-    /// Since when it has asked the edge about media that came here, and when it may next.
+    /// Since when it has asked the edge about media that came here.
     asking: Option<Instant>,
-    next_question: Instant,
-    /// The edge has lately said that the party is silent.
-    absent_until: Instant,
     /// As the edge: where the party last sent from, and how often it has yet to announce that.
     source: Option<(SocketAddr, u8)>,
     announced: Bucket,
@@ -111,7 +108,7 @@ impl Session {
         address: SocketAddr,
         streams: &[u32],
     ) -> Option<SocketAddr> {
-        self.election.lead.as_ref().filter(|lead| lead.edge == from && !self.election.is_edge)?;
+        self.election.lead.as_ref().filter(|lead| lead.edge == from && !self.election.is_edge())?;
         self.classifier.learn(streams);
         if self.has_expelled {
             return None;
@@ -124,7 +121,7 @@ impl Session {
     /// What its leads say of that.
     pub(super) fn claim(&self) -> Option<Sighting> {
         let Whereabouts { vouched, is_present, .. } = &self.election.whereabouts;
-        (self.election.is_edge && *is_present)
+        (self.election.is_edge() && *is_present)
             .then(|| Sighting { streams: self.classifier.streams(), ..vouched.clone() })
     }
 
@@ -152,16 +149,20 @@ impl Session {
     }
 
     pub fn on_whereabouts(&mut self, now: Instant, from: RelayId, party: Option<Sighting>) {
-        if self.election.is_edge || self.election.lead.as_ref().is_none_or(|lead| lead.edge != from) {
+        if self.election.is_edge() || self.election.lead.as_ref().is_none_or(|lead| lead.edge != from) {
             return;
         }
-        let whereabouts = &mut self.election.whereabouts;
+        let (whereabouts, timers) = (&mut self.election.whereabouts, &mut self.election.timers);
         let believed = if whereabouts.asking.take().is_some() { NEXT_PACKET } else { PATIENCE };
         let Some(party) = party else {
-            return whereabouts.absent_until = whereabouts.absent_until.max(now + believed);
+            if !timers.is_running(now + believed, Period::Absence) {
+                timers.run_until(Period::Absence, now + believed);
+            }
+            return;
         };
         self.classifier.learn(&party.streams);
-        (whereabouts.vouched, whereabouts.absent_until) = (party, now);
+        whereabouts.vouched = party;
+        timers.run_until(Period::Absence, now);
         self.review_doubt(now);
         let heard_at = self.heard_at(now);
         let Whereabouts { vouched, is_confirmed, is_port_confirmed, .. } = &mut self.election.whereabouts;
@@ -174,9 +175,9 @@ impl Session {
     pub(super) fn review_doubt(&mut self, now: Instant) {
         let Whereabouts { vouched, offered, .. } = &self.election.whereabouts;
         self.paths.put_first(&vouched.addresses);
-        let is_candidate = !self.election.is_edge && !self.election.is_refused();
+        let is_candidate = !self.election.is_edge() && !self.election.is_refused();
         if is_candidate && offered.is_some() && self.heard_at(now).is_some_and(|it| Some(it) != *offered) {
-            self.election.set(Timer::Offer, Some(now));
+            self.election.timers.set(Timer::Offer, Some(now));
         }
     }
 
@@ -194,18 +195,18 @@ impl Session {
 
     /// Whether media from `source` shows that the party has moved here. If the edge must say, it is asked.
     pub(super) fn believes(&mut self, now: Instant, shared: &mut Shared, source: SocketAddr) -> bool {
-        let Whereabouts { vouched, asking, next_question, absent_until, .. } = &mut self.election.whereabouts;
+        let Whereabouts { vouched, asking, .. } = &mut self.election.whereabouts;
         // Such a party moves by restarting ICE, and if it is muted its next packet is seconds away.
         let has_restarted = !self.follows_media
             && self.paths.source(source).is_some_and(|path| path.origin.generation != vouched.generation);
         if vouched.addresses.is_empty()
             || has_restarted
-            || now < *absent_until
+            || self.election.timers.is_running(now, Period::Absence)
             || asking.take_if(|since| now >= *since + PATIENCE).is_some()
         {
             return true;
         }
-        if may_repeat(now, next_question) {
+        if self.election.timers.may_repeat(now, Period::AfterQuestion) {
             asking.get_or_insert(now);
             self.offer(now, shared);
         }
