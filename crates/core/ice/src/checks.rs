@@ -1,0 +1,108 @@
+//! STUN from a party: verifying its checks, and taking its echoes.
+
+use std::net::SocketAddr;
+
+use stun_types::message::TransactionId;
+use wire::{Directory, Instant};
+
+use crate::session::{self, Session};
+use crate::stun::{self, Check};
+use crate::{Action, Agent};
+
+impl Agent {
+    pub(crate) fn handle_check(
+        &mut self,
+        (now, arrived): (Instant, Instant),
+        from: SocketAddr,
+        check: &Check,
+        bytes: usize,
+    ) {
+        let Some(key) = self.verify(check) else {
+            self.ask_for_password(now, check.claims);
+            return self.shared.counters.forged_checks += 1;
+        };
+        let (claims, unix_time) = (check.claims, self.wall_clock.unix_time(now));
+        let is_denied =
+            self.shared.directory.denied.lists(claims.leg.call, claims.user) || self.barred.lists(claims);
+        if is_denied || self.wall_clock.has_outlived_any_call(now, claims.expires) {
+            return self.shared.counters.expired_checks += 1;
+        }
+        // The credential is from before this relay changed its number of lanes. No media would reach the party here.
+        if !self.lane.carries(claims.leg.call) {
+            return self.shared.counters.expired_checks += 1;
+        }
+        let signer = self.signer(now, check);
+        let Directory { signed_ufrags, ref issuers, .. } = *self.shared.directory;
+        if signed_ufrags && signer.is_none() {
+            return self.shared.counters.forged_checks += 1;
+        }
+        let is_void = signed_ufrags && signer.is_some_and(|key| !issuers.contains(&key));
+        // A party echoes any challenge, so one that is in a call here would validate its address for a forger.
+        if let Some(owner) = self.sessions.at(from).filter(|&slot| self.sessions[slot].leg() != claims.leg) {
+            let paths = &mut self.sessions[owner].paths;
+            paths.note_rival(from);
+            // Its stream alone has led that session there, and another party may send the same.
+            if paths.forget_unchecked(from) {
+                self.sessions.unbind(owner, from);
+            } else if paths.is_using(now, from) {
+                return self.shared.counters.forged_checks += 1;
+            }
+        }
+        let is_expired = is_void || (unix_time >= claims.expires && !self.is_waiting(now, claims.leg));
+        // A denial of the leg's former user is no answer to this one, whom it does not bar.
+        let is_denial = |it: &Session| it.is_denied || it.election.is_denied();
+        let is_of_another = |it: &Session| is_denial(it) && it.claims.user != claims.user;
+        if let Some(slot) = self.sessions.of(claims.leg).filter(|&slot| is_of_another(&self.sessions[slot])) {
+            // The relay has yet to end that user's leg. The check will be repeated.
+            if !self.sessions[slot].election.is_refused() {
+                return;
+            }
+            self.sessions.remove(slot);
+        }
+        let slot = self.sessions.of(claims.leg).unwrap_or_else(|| {
+            self.sessions.insert(now, |slot| Session::new(now, slot, claims, key.clone()))
+        });
+        // The backend may have minted the party a new credential.
+        let session = &mut self.sessions[slot];
+        if !session.shown.replace(session.claims, claims) {
+            return self.shared.counters.expired_checks += 1;
+        }
+        if session.claims.user != claims.user {
+            session.previous = Some((session.claims, session.key.clone(), session.signer).into());
+        }
+        if session.is_announced && !session.is_denied && session.claims != claims {
+            self.shared.actions.push_back(Action::Renewed(claims));
+        }
+        self.sessions.note_check(slot, from);
+        self.review_newcomer(slot, from);
+        let evicted = self.with(Some(slot), |session, shared| {
+            (session.claims, session.key, session.signer, session.is_expired) =
+                (claims, key, signer, is_expired);
+            session.on_check((now, arrived), shared, from, check, bytes)
+        });
+        evicted.flatten().into_iter().for_each(|address| self.sessions.unbind(slot, address));
+    }
+
+    /// Handles an echo, and only now binds its address. Otherwise a forged check could divert another party's media, or
+    /// a relay's trunk.
+    pub(crate) fn handle_echo(&mut self, now: Instant, from: SocketAddr, id: TransactionId) {
+        let slot = session::slot_of_challenge(id);
+        // Another call's party also echoes for a session that has only heard of its address.
+        let is_taken = self.sessions.is_anothers(slot, from);
+        if is_taken && self.sessions.get_mut(slot).is_some_and(|it| it.paths.is_unproved(now, from)) {
+            return;
+        }
+        if self.with(Some(slot), |session, shared| session.on_echo(now, shared, from, id)) == Some(true) {
+            self.sessions.bind(slot, from);
+        }
+    }
+
+    /// The key with which `check` is signed, if that is the password for its claims.
+    fn verify(&self, check: &Check) -> Option<stun::Key> {
+        let session = self.sessions.of(check.claims.leg).map(|slot| &self.sessions[slot]);
+        // A session keeps its key, so that it outlives the fleet secret that it began under.
+        let known = session.filter(|it| it.claims == check.claims).map(|it| it.key.clone());
+        let derived = self.keys.iter().map(|key| stun::key(key.password(&check.claims)));
+        known.into_iter().chain(derived).find(|key| check.is_signed_with(key))
+    }
+}

@@ -1,0 +1,123 @@
+//! What the agent gives its relay: actions, verdicts on packets, and counters.
+
+use serde::{Deserialize, Serialize};
+use wire::access::Up;
+use wire::{Address, IceClaims, Instant, Kind, Leg, RelayId, SiteId, UserId};
+
+use crate::{Lead, Message, Watched};
+
+/// What the relay must do for the agent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// A party has proved its credential and its address. Treat it as a caller that has a session.
+    Arrived(IceClaims),
+    /// The party has shown another credential, which counts from now on.
+    Renewed(IceClaims),
+    /// The party has shown the credential of this user, who is now denied.
+    Denied(Leg, UserId),
+    /// Handle this signal as if the party had sent it.
+    Signal(Leg, Up),
+    /// Send on a packet that the shaper had held back.
+    Release(Media, Vec<u8>),
+    /// Another relay has become the party's edge. This one only carries what the party sends before it moves.
+    Superseded(Leg),
+    /// The party has gone.
+    Vanished(Leg),
+    /// The party has gone from a candidate that was not its edge. This is the last that was heard of its edge.
+    Forgotten(IceClaims, Box<Lead>),
+    /// Send a message to another relay's agent.
+    Send {
+        /// That relay's site.
+        site: SiteId,
+        /// The recipient at that site.
+        to: Address,
+        /// The message.
+        message: Message,
+    },
+    /// Send a message to this relay's agent when there is time. No packet waits for it.
+    Update(RelayId, Message),
+    /// Send a [`Message::Ping`] to another site. If the relay knows by other means that the target is alive, give the
+    /// agent the pong at once instead: on an overloaded link, pings are lost as well.
+    Ping {
+        /// What is watched.
+        target: Watched,
+        /// Its site.
+        site: SiteId,
+        /// Who answers for it there.
+        to: Address,
+        /// Anything heard from the target since this time counts as a pong.
+        since: Instant,
+    },
+    /// Probe a trunk, and give any change in its health to [`Agent::handle_sibling`](crate::Agent::handle_sibling).
+    Probe {
+        /// The relay at its far end.
+        sibling: RelayId,
+        /// There is no need if something that was sent since then has been acknowledged.
+        unless_since: Instant,
+    },
+}
+
+/// A packet from a party, to be carried to the other as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Media {
+    /// The party.
+    pub leg: Leg,
+    /// What it seems to be.
+    pub kind: Kind,
+    /// When the party sent it, estimated from the RTT.
+    pub sent: Instant,
+    /// It is video beyond the party's rate, to be carried only where there is capacity to spare.
+    pub is_excess: bool,
+    /// Its party has another edge, which holds the reservation. It may go only as best effort.
+    pub is_unreserved: bool,
+}
+
+/// What to do with a packet for a party.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// Give it to [`Agent::send`](crate::Agent::send), in its turn.
+    Here {
+        /// The party's site. If that is not this one, the packet will cross the link to it.
+        home: SiteId,
+    },
+    /// Hand it to this relay, which is the party's edge or may have become it.
+    Through(RelayId),
+    /// Drop it: it is a duplicate.
+    Repeat,
+    /// This relay knows no path to the party.
+    Unreachable,
+}
+
+/// How a packet for a party has come to this relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Title {
+    /// It names this relay as the edge, and perhaps a standby that could take it.
+    Named(Option<RelayId>),
+    /// The edge that it named has handed it on, or this standby [may take it](crate::Agent::may_take).
+    Handed,
+}
+
+/// Totals since the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Checks with a good credential.
+    pub checks: u64,
+    /// Checks whose password does not go with their ufrag, that lack an issuer's signature, or that have another party's address as their source.
+    pub forged_checks: u64,
+    /// Checks with an expired credential of no admitted call, or of a call or a user that is denied.
+    pub expired_checks: u64,
+    /// Datagrams that are no check, echo, DTLS or SRTP.
+    pub malformed: u64,
+    /// Packets from an address that has stopped answering its challenges, or that may be another call's.
+    pub without_consent: u64,
+    /// Duplicate packets for a party, or from one.
+    pub repeats: u64,
+    /// Packets for a party that became late while they were held for reordering.
+    pub late: u64,
+    /// Packets that waited, to hold their party to its reservation.
+    pub shaped: u64,
+    /// Packets of video that would have waited too long, or for which nothing is reserved.
+    pub over_rate: u64,
+    /// Parties taken over from another edge.
+    pub takeovers: u64,
+}

@@ -1,0 +1,94 @@
+//! A packet's way through the agent, from a party and to one.
+
+use std::net::SocketAddr;
+
+use wire::{Instant, Leg, RelayId, Timestamp};
+
+use crate::stun::{self, Incoming};
+use crate::{Agent, Delivery, Media, Title, media};
+
+impl Agent {
+    /// Whether a datagram is for the agent, and not for the trunks that share its port.
+    pub fn accepts(&self, from: SocketAddr, datagram: &[u8]) -> bool {
+        stun::is_stun(datagram) || self.sessions.at(from).is_some()
+    }
+
+    /// Whether `datagram` is video from the party at `from`, as far as can be told without changing anything.
+    pub fn is_video(&self, from: SocketAddr, datagram: &[u8]) -> bool {
+        let may_send_video = |slot| self.sessions[slot].claims.video_limit != wire::VideoRate::NONE;
+        media::is_frame_part(datagram) && self.sessions.at(from).is_some_and(may_send_video)
+    }
+
+    /// Handles a datagram that it [accepts](Self::accepts). `arrived` is its earliest possible arrival time. The
+    /// resulting actions must be carried out before the media is forwarded.
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        arrived: Instant,
+        from: SocketAddr,
+        datagram: &[u8],
+    ) -> Option<Media> {
+        if !stun::is_stun(datagram) {
+            let slot = self.sessions.at(from)?;
+            if self.is_newcomers(now, slot, from, datagram) {
+                self.shared.counters.without_consent += 1;
+                return None;
+            }
+            let before = self.sessions[slot].ssrc();
+            let media =
+                self.with(Some(slot), |it, shared| it.on_media((now, arrived), shared, from, datagram));
+            let after = self.sessions[slot].ssrc();
+            if before != after {
+                self.sessions.change_ssrc(slot, before, after);
+            }
+            return media?;
+        }
+        match Incoming::parse(datagram) {
+            Some(Incoming::Check(check)) => self.handle_check((now, arrived), from, &check, datagram.len()),
+            // An echo that was queued here would give a false RTT, and is no proof that the party is still there.
+            Some(Incoming::Echo(_)) if now - arrived > wire::STALL => {}
+            Some(Incoming::Echo(id)) => self.handle_echo(now, from, id),
+            None => self.shared.counters.malformed += 1,
+        }
+        None
+    }
+
+    /// Takes a datagram that neither it nor the trunks know. It may be from a party whose address has changed.
+    pub fn handle_stray(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
+        let sender = media::rtp_position(datagram).and_then(|(ssrc, _)| self.sessions.only_sender(ssrc));
+        let Some(slot) = sender.filter(|&slot| !self.sessions.is_anothers(slot, from)) else { return };
+        let evicted = self.with(Some(slot), |it, shared| it.on_stray_audio(now, shared, from, datagram));
+        evicted.flatten().into_iter().for_each(|address| self.sessions.unbind(slot, address));
+    }
+
+    /// Whether this standby may take a packet for the party of `leg`, which was `sent` then to its `edge`.
+    pub fn may_take(&self, now: Instant, leg: Leg, edge: RelayId, sent: Timestamp) -> bool {
+        let floor = self.sessions.of(leg).map(|slot| self.sessions[slot].floor.of(edge));
+        floor.is_some_and(|floor| self.shared.custody.may_take(now, edge, sent, floor))
+    }
+
+    /// Where a packet for the party of `leg`, which was `sent` then, must go.
+    pub fn route(
+        &mut self,
+        now: Instant,
+        leg: Leg,
+        title: Title,
+        sent: Timestamp,
+        packet: &[u8],
+    ) -> Delivery {
+        // This relay may have passed it on before it restarted.
+        if sent.earliest() < self.started {
+            return Delivery::Repeat;
+        }
+        let slot = self.sessions.of(leg);
+        self.with(slot, |session, shared| session.route(now, shared, (title, sent), packet))
+            .unwrap_or(Delivery::Unreachable)
+    }
+
+    /// Sends the party of `leg` a packet, whose earliest send time is `sent`. It is dropped if it would arrive late,
+    /// since the party has no way to tell. Returns whether it is in time.
+    pub fn send(&mut self, now: Instant, leg: Leg, sent: Instant, packet: &[u8]) -> bool {
+        self.with(self.sessions.of(leg), |session, shared| session.send(now, shared, sent, packet))
+            == Some(true)
+    }
+}

@@ -1,0 +1,204 @@
+//! A party's addresses: validation, consent, RTT, and which address to send to.
+//!
+//! A signed check can have a forged source. So an address is validated by a challenge, and until then it is sent
+//! no more than came from it, much as in QUIC (RFC 9000, section 8).
+//!
+//! A check can also be replayed, by an observer that then answers the challenges itself. But that observer can't make
+//! the party fall silent, so an older path that still works is kept (compare RFC 9000, section 9.3.3).
+
+mod choice;
+mod delay;
+mod set;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
+
+use stun_types::message::TransactionId;
+use wire::{IP_UDP_OVERHEAD, Instant, Span, UserId};
+
+pub use self::set::Paths;
+
+/// An address that has answered no challenge for this long gets no more media (RFC 7675).
+const CONSENT: Span = Span::from_secs(30);
+
+/// libwebrtc checks each of seven candidates in 3.4 s, or in twice that from two interfaces.
+pub const CHECK_INTERVAL: Span = Span::from_secs(8);
+
+/// The longest that an address stays its party's without a check: beyond when the party would forget the candidate.
+const OWNED: Span = Span::from_secs(20);
+
+/// The least, until a party has shown its pace. Its checks can be 12 s apart, and a newcomer at that address tries for 15.
+const OWNED_AT_FIRST: Span = Span::from_secs(13);
+
+/// The RTT is the least of this many samples, so that one stall does not make packets seem old.
+const SAMPLES: usize = 3;
+
+/// The interval between challenges to a party that is away from home. A queue can grow unseen for this long.
+pub const AWAY_INTERVAL: Span = Span::from_millis(40);
+
+/// Enough for a slow echo to count, however often the challenge is repeated meanwhile.
+const MOST_CHALLENGES: usize = 16;
+
+/// An address that is sent media is challenged once it has been silent for this long, and then at this interval.
+const QUIET: (Span, Span) = (Span::from_millis(200), Span::from_millis(50));
+
+/// After so many of those go unanswered, beyond one RTT, the party may have left, and its address gone to another.
+const MOST_UNANSWERED: u64 = 8;
+
+/// An address that is in doubt gets media only this long after the party last proved that it is there. A muted Opus
+/// sender sends a packet every 400 ms.
+const PROOF: Span = Span::from_millis(500);
+
+/// A party that sends is challenged this long after its last answer, since the path may fail only towards it.
+const HEARTBEAT: Span = Span::from_millis(150);
+
+/// It has, if so many challenges in a row have had their time and got no answer. A queue only delays the answers.
+const MISSED_HEARTBEATS: usize = 3;
+
+/// What a check tells about the socket that it came from.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Origin {
+    /// A digest of the party's own ufrag, which changes when its page reloads or restarts ICE.
+    pub generation: u64,
+    /// The party's ICE priority for that interface.
+    pub priority: u32,
+}
+
+/// One address of the party.
+pub struct Path {
+    pub address: SocketAddr,
+    pub origin: Origin,
+    /// The users whose credentials have been shown from it. Only a check shows one.
+    users: Vec<UserId>,
+    /// When it loses consent, if no check has come from it.
+    lapses: Option<Instant>,
+    /// When a check or an echo last came.
+    heard: Instant,
+    /// The anti-amplification budget: bytes that may still be sent to it before it is validated.
+    credit: usize,
+    /// The open challenges, and when each was sent.
+    challenges: VecDeque<(TransactionId, Instant)>,
+    echoed: Option<Instant>,
+    /// When an echo or media last came.
+    worked: Instant,
+    /// When the party last showed that it, and no other, is here: by a check, or by a stream that it has sent before.
+    proved: Instant,
+    /// Since then the address has fallen silent, or another call has claimed it.
+    is_in_doubt: bool,
+    /// The challenges of the present silence: how many, and when the last was sent.
+    unanswered: (u64, Instant),
+    /// When the first check came, when the last did, and the longest time between two.
+    checks: (Instant, Instant, Span),
+    /// When media last came.
+    sent: Instant,
+    /// When it may next be challenged because a copy of it has been heard.
+    next_challenge: Instant,
+    round_trips: [Option<Span>; SAMPLES],
+    /// How much of each is known to have been a wait on the uplink.
+    uplink_waits: [Span; SAMPLES],
+    /// The RTT of a slow way that an echo has overtaken, and until when packets may still come by that way.
+    overtaken: (Span, Instant),
+    shortest: Option<Span>,
+}
+
+impl Path {
+    pub fn has_consent(&self, now: Instant) -> bool {
+        self.echoed.is_some_and(|echoed| now < echoed + CONSENT) && !self.has_lapsed(now)
+    }
+
+    fn has_lapsed(&self, now: Instant) -> bool {
+        self.lapses.is_some_and(|lapses| now >= lapses)
+    }
+
+    pub fn ip(&self) -> IpAddr {
+        self.address.ip().to_canonical()
+    }
+
+    /// Whether a challenge is due, to complete the RTT samples or to renew consent.
+    pub fn needs_challenge(&self, now: Instant) -> bool {
+        self.round_trips.contains(&None) || self.echoed.is_none_or(|echoed| now >= echoed + CONSENT / 3)
+    }
+
+    /// Whether a challenge is due, to show that what is sent to the party still arrives.
+    pub fn needs_heartbeat(&self, now: Instant) -> bool {
+        self.echoed.is_none_or(|echoed| now + self.round_trip() >= echoed + HEARTBEAT)
+    }
+
+    /// Whether the party has stopped answering, though it may still send.
+    pub fn is_deaf(&self, now: Instant) -> bool {
+        let last = self.challenges.get(MISSED_HEARTBEATS - 1).map(|&(_, sent)| sent).zip(self.echoed);
+        // A queue on its uplink loses echoes as well, and no other edge would do better.
+        let patience = HEARTBEAT * 2 + self.uplink_waits[0];
+        last.is_some_and(|(sent, echoed)| now > sent + self.round_trip() && now >= echoed + patience)
+    }
+
+    /// Whether the party is still there: it has not let two challenges in a row go unanswered.
+    fn answers(&self, now: Instant) -> bool {
+        let is_overdue =
+            |&(_, sent): &(_, Instant)| now > sent.max(self.sent) + self.round_trip() + AWAY_INTERVAL;
+        !self.may_be_anothers(now) && !self.challenges.get(1).is_some_and(is_overdue)
+    }
+
+    fn is_sent_on(&self, now: Instant) -> bool {
+        now < self.sent + PROOF
+    }
+
+    /// Whether the address may now belong to a party of another call, and so must get no media.
+    pub fn may_be_anothers(&self, now: Instant) -> bool {
+        now >= self.proved + if self.is_in_doubt { PROOF } else { OWNED }
+    }
+
+    /// Whether its party has been gone for so long that another call may be served there.
+    pub fn is_given_up(&self, now: Instant) -> bool {
+        self.may_be_anothers(now) && !self.is_owned(now)
+    }
+
+    /// Whether its party has been there too lately to have missed two checks, by its own pace.
+    fn is_owned(&self, now: Instant) -> bool {
+        let (first, last, longest) = self.checks;
+        let least = if last - first < OWNED_AT_FIRST { OWNED_AT_FIRST } else { CHECK_INTERVAL };
+        now < self.proved + (longest * 2 + PROOF).clamp(least, OWNED)
+    }
+
+    /// Watches an address that is being sent media, and says whether to challenge it for its silence.
+    pub fn watch_silence(&mut self, now: Instant) -> bool {
+        let ((count, last), active) = (self.unanswered, self.heard.max(self.worked));
+        if self.is_in_doubt || now < active + QUIET.0 || now < last + QUIET.1 {
+            return false;
+        }
+        self.unanswered = (if last < active { 1 } else { count + 1 }, now);
+        self.is_in_doubt = self.unanswered.0 > MOST_UNANSWERED + self.round_trip().0 / QUIET.1.0;
+        !self.is_in_doubt
+    }
+
+    /// Whether `datagram` may be sent without amplifying a forged check. If so it is counted.
+    pub fn permits(&mut self, now: Instant, datagram: &[u8]) -> bool {
+        let left = self.credit.checked_sub(datagram.len() + IP_UDP_OVERHEAD);
+        self.credit = left.unwrap_or(self.credit);
+        left.is_some() || self.has_consent(now)
+    }
+
+    pub fn note_challenge(&mut self, now: Instant, id: TransactionId) {
+        if self.challenges.len() == MOST_CHALLENGES {
+            self.challenges.pop_front();
+        }
+        self.challenges.push_back((id, now));
+    }
+
+    /// Whether a queue that is being followed needs another challenge.
+    pub fn is_challenge_due(&self, now: Instant) -> bool {
+        let last = self.challenges.back().map(|&(_, sent)| sent).max(self.echoed);
+        last.is_none_or(|last| now >= last + AWAY_INTERVAL * 2)
+    }
+
+    /// For how long, beyond a round trip, neither an echo nor media has come.
+    pub fn silence(&self, now: Instant) -> Span {
+        now - self.worked - self.round_trip()
+    }
+
+    fn round_trip(&self) -> Span {
+        self.round_trips.into_iter().flatten().min().unwrap_or_default()
+    }
+}

@@ -1,0 +1,288 @@
+//! All of one party's paths, and what its checks, echoes and media show of them.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
+
+use stun_types::message::TransactionId;
+use wire::uplink::DRAINING;
+use wire::{IP_UDP_OVERHEAD, Instant, Span, UserId};
+
+use super::{CHECK_INTERVAL, OWNED_AT_FIRST, Origin, PROOF, Path, SAMPLES};
+
+/// Two interfaces with two address families, and as many again during an ICE restart.
+const MOST_PATHS: usize = 8;
+
+/// An address from which no check has come is used only this long after the party's last check from any other. Its next
+/// is due by then. A stream alone proves little, since its SSRC and its numbers can be guessed.
+const UNCHECKED: Span = OWNED_AT_FIRST;
+
+/// A party that is sending on one path is drawn to a newer one at most this often.
+const DRAW_INTERVAL: Span = Span::from_secs(8);
+
+/// No challenge is longer.
+const CHALLENGE_BYTES: usize = 28;
+
+#[derive(Default)]
+pub struct Paths {
+    pub(super) all: Vec<Path>,
+    /// Where the party's media last came from, and when.
+    pub(super) source: Option<(SocketAddr, Instant)>,
+    /// When the last attempt began to draw the party to a newer path.
+    pub(super) drawn: Option<Instant>,
+    /// When the party's last check came, from any address.
+    checked: Instant,
+}
+
+impl Paths {
+    /// Records a signed check of so many `bytes`, with the credential of `user`. Also returns any address that this evicted.
+    pub fn note_check(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+        origin: Origin,
+        bytes: usize,
+        user: Option<UserId>,
+    ) -> (&mut Path, Option<SocketAddr>) {
+        self.checked = self.checked.max(now);
+        let (path, evicted) = self.note(now, address, origin, bytes);
+        path.lapses = None;
+        path.users.extend(user.filter(|user| !path.users.contains(user)));
+        (path, evicted)
+    }
+
+    /// Records that `bytes` seem to have come from the party at `address`. Also returns any address that this evicted.
+    pub fn note(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+        origin: Origin,
+        bytes: usize,
+    ) -> (&mut Path, Option<SocketAddr>) {
+        let known = self.all.iter().position(|path| path.address == address);
+        let evicted = (known.is_none() && self.all.len() == MOST_PATHS).then(|| self.evict(now));
+        let path = match known {
+            Some(index) => &mut self.all[index],
+            None => self.all.push_mut(Path {
+                address,
+                origin,
+                users: Vec::new(),
+                lapses: Some(now),
+                heard: now,
+                credit: 0,
+                challenges: VecDeque::new(),
+                echoed: None,
+                worked: Instant(0),
+                proved: now,
+                is_in_doubt: false,
+                unanswered: (0, Instant(0)),
+                checks: (now, now, Span::ZERO),
+                sent: Instant(0),
+                next_challenge: Instant(0),
+                round_trips: [None; SAMPLES],
+                uplink_waits: [Span::ZERO; SAMPLES],
+                overtaken: (Span::ZERO, Instant(0)),
+                shortest: None,
+            }),
+        };
+        path.lapses = path.lapses.map(|_| self.checked + UNCHECKED);
+        (path.origin, path.heard) = (origin, now);
+        let (first, last, longest) = path.checks;
+        path.checks = (first, now, longest.max(now - last));
+        path.credit = path.credit.saturating_add(bytes + IP_UDP_OVERHEAD);
+        (path, evicted)
+    }
+
+    /// Records that the edge now hears the party's socket at `address`. That pays for a challenge.
+    /// It is no proof, so the address gets no media until the party has sent or checked here from it.
+    pub fn note_hearsay(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+    ) -> Option<(&mut Path, Option<SocketAddr>)> {
+        let best = &self.all[self.best_index(now)?];
+        let known = self.all.iter().find(|path| path.address == address);
+        // A validated address needs another challenge only if earlier hearsay has taken its place.
+        if known.is_some_and(|it| it.echoed.is_some())
+            && (best.address == address || !best.may_be_anothers(now))
+        {
+            return None;
+        }
+        let (origin, is_new) = (known.unwrap_or(best).origin, known.is_none());
+        let (path, evicted) = self.note(now, address, origin, CHALLENGE_BYTES);
+        if is_new {
+            (path.proved, path.is_in_doubt) = (now - PROOF, true);
+        }
+        Some((path, evicted))
+    }
+
+    /// Evicts the least useful path. Those without consent go first, so forged checks evict only each other. Copies
+    /// go next, so replayed checks do the same.
+    fn evict(&mut self, now: Instant) -> SocketAddr {
+        let sending = self.oldest_sending(now);
+        let worth = |&index: &usize| {
+            let (path, is_original) = (&self.all[index], self.originals(now, index).next().is_none());
+            (path.has_consent(now), Some(index) == sending, is_original, path.heard)
+        };
+        let least = (0..self.all.len()).min_by_key(worth).expect("the list is full");
+        self.all.remove(least).address
+    }
+
+    /// Says whether `id` was that of an open challenge to `address`.
+    pub fn on_echo(&mut self, now: Instant, address: SocketAddr, id: TransactionId) -> bool {
+        let Some(place) = self.all.iter().position(|path| path.address == address) else { return false };
+        let path = &mut self.all[place];
+        // The address's next owner would otherwise keep this session alive, and bind the address to it again.
+        if path.is_given_up(now) || path.has_lapsed(now) {
+            return false;
+        }
+        let Some(index) = path.challenges.iter().position(|&(open, _)| open == id) else { return false };
+        let round_trip = now - path.challenges[index].1;
+        // A queue keeps its order. A delay that ends at once does not: earlier echoes are missing, and this is much quicker.
+        if let Some(slow) = path.round_trips[0].filter(|&last| index > 0 && last > round_trip + DRAINING) {
+            path.overtaken = (slow, now + (slow - round_trip));
+        }
+        path.challenges.drain(..=index);
+        (path.echoed, path.heard, path.worked) = (Some(now), now, now);
+        path.round_trips.rotate_right(1);
+        path.uplink_waits.rotate_right(1);
+        (path.round_trips[0], path.uplink_waits[0]) = (Some(round_trip), Span::ZERO);
+        path.shortest = Some(path.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
+        let new = path.origin;
+        let is_better = |old: Origin| old.generation != new.generation || old.priority < new.priority;
+        if self.oldest_sending(now).is_some_and(|old| old < place && is_better(self.all[old].origin))
+            && self.drawn.is_none_or(|drawn| now >= drawn + DRAW_INTERVAL)
+        {
+            self.drawn = Some(now);
+        }
+        true
+    }
+
+    /// Notes that the party itself was at `address` at this `time`. An echo does not show that: any party answers.
+    pub fn note_proof(&mut self, time: Instant, address: SocketAddr) {
+        if let Some(path) = self.all.iter_mut().find(|path| path.address == address) {
+            (path.proved, path.is_in_doubt) = (time.max(path.proved), false);
+        }
+    }
+
+    /// Notes a check of another call from `address`. Its source may be forged, so the party can lift the doubt.
+    pub fn note_rival(&mut self, address: SocketAddr) {
+        self.all.iter_mut().filter(|path| path.address == address).for_each(|path| path.is_in_doubt = true);
+    }
+
+    /// Forgets `address` if no check has come from there, and says whether it did.
+    pub fn forget_unchecked(&mut self, address: SocketAddr) -> bool {
+        self.all.extract_if(.., |path| path.address == address && path.lapses.is_some()).count() > 0
+    }
+
+    /// Notes that the party has stopped answering, here or at its edge. Whoever answers next may be another.
+    pub fn note_absence(&mut self, now: Instant) {
+        self.all
+            .iter_mut()
+            .filter(|path| now >= path.proved + PROOF)
+            .for_each(|path| path.is_in_doubt = true);
+    }
+
+    /// The IP addresses of the paths that have consent, oldest first.
+    pub fn usable_addresses(&self, now: Instant) -> impl Iterator<Item = IpAddr> {
+        self.all.iter().filter(move |path| path.has_consent(now)).map(Path::ip)
+    }
+
+    /// The ports of those at one `address`.
+    pub fn usable_ports(&self, now: Instant, address: IpAddr) -> impl Iterator<Item = u16> {
+        self.all
+            .iter()
+            .filter(move |it| it.has_consent(now) && it.ip() == address)
+            .map(|it| it.address.port())
+    }
+
+    /// Notes media from `address`, and gives its path, unless that is not validated, or is an observer's.
+    ///
+    /// A socket that has been given a new address stops answering at its old one. But some agents give all their sockets
+    /// one priority. So unless the party `follows_media`, the older path must also be the one that it sends on.
+    pub fn on_media(&mut self, now: Instant, address: SocketAddr, follows_media: bool) -> Option<&Path> {
+        let index = self.all.iter().position(|path| path.address == address && path.has_consent(now))?;
+        let is_at_work = |it: &Path| it.answers(now) && (follows_media || it.is_sent_on(now));
+        if self.originals(now, index).any(|original| is_at_work(&self.all[original])) {
+            return None;
+        }
+        let path = &mut self.all[index];
+        (self.source, path.worked, path.sent) = (Some((address, now)), now, now);
+        Some(path)
+    }
+
+    /// Whether the party keeps to its best path. One that has only answered there may have chosen another candidate,
+    /// unless it `follows_media` and has nowhere else to follow it from.
+    pub fn is_kept_to(&self, now: Instant, follows_media: bool) -> bool {
+        self.best_index(now).map(|index| &self.all[index]).is_some_and(|path| {
+            path.is_sent_on(now) || (follows_media && (path.sent > Instant(0) || self.source.is_none()))
+        })
+    }
+
+    /// When the party was last heard at `address`, or else zero.
+    pub fn heard_at(&self, address: SocketAddr) -> Instant {
+        self.all.iter().find(|path| path.address == address).map_or(Instant(0), |path| path.heard)
+    }
+
+    /// The path at `address`, if the party's media last came from there.
+    pub fn source(&mut self, address: SocketAddr) -> Option<&mut Path> {
+        self.source.filter(|&(source, _)| source == address)?;
+        self.all.iter_mut().find(|path| path.address == address)
+    }
+
+    /// The address of the best path, if the party has just sent from there.
+    pub fn sends_from(&self, now: Instant) -> Option<SocketAddr> {
+        let path = &self.all[self.best_index(now)?];
+        (path.is_sent_on(now) && !path.may_be_anothers(now)).then_some(path.address)
+    }
+
+    /// When the party's media last came, or else zero.
+    pub fn last_media(&self) -> Instant {
+        self.source.map_or(Instant(0), |(_, at)| at)
+    }
+
+    /// When the party was last heard at a validated address.
+    pub fn last_heard(&self) -> Option<Instant> {
+        let validated = self.all.iter().filter(|path| path.echoed.is_some());
+        validated.map(|path| path.heard.max(self.last_media())).max()
+    }
+
+    pub fn round_trip(&self, now: Instant) -> Option<Span> {
+        Some(self.all[self.best_index(now)?].round_trip())
+    }
+
+    pub fn age_error(&self, now: Instant, link: Option<Span>) -> Option<Span> {
+        Some(self.all[self.best_index(now)?].age_error(now, link))
+    }
+
+    /// Whether `address` is a path at which the party may not be.
+    pub fn is_unproved(&self, now: Instant, address: SocketAddr) -> bool {
+        self.all.iter().any(|path| path.address == address && path.may_be_anothers(now))
+    }
+
+    /// Whether the party has lately been heard from `address`.
+    pub fn is_using(&self, now: Instant, address: SocketAddr) -> bool {
+        self.all.iter().any(|path| path.address == address && path.is_owned(now))
+    }
+
+    /// The users whose credentials have come from the same address as one that `is_denied`.
+    pub fn aliases(&self, is_denied: impl Fn(&UserId) -> bool) -> Vec<UserId> {
+        let tainted = self.all.iter().filter(|path| path.users.iter().any(&is_denied));
+        tainted.flat_map(|path| path.users.clone()).collect()
+    }
+
+    /// Whether an address from which the credential of `user` has come is still in use.
+    pub fn has_user(&self, now: Instant, user: Option<UserId>) -> bool {
+        let is_hers = |path: &Path| user.is_some_and(|user| path.users.contains(&user));
+        self.all.iter().any(|path| is_hers(path) && now < path.checks.1 + CHECK_INTERVAL)
+    }
+
+    /// Forgets the addresses from which no credential has come of a user who `may_stay`, and returns them.
+    pub fn keep_to(&mut self, may_stay: impl Fn(UserId) -> bool) -> Vec<SocketAddr> {
+        let gone = self.all.extract_if(.., |path| !path.users.iter().copied().any(&may_stay));
+        gone.map(|path| path.address).collect()
+    }
+
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.all.iter().map(|path| path.address)
+    }
+}

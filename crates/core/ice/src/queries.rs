@@ -1,0 +1,41 @@
+//! What the relay may ask about a party.
+
+use std::net::SocketAddr;
+
+use wire::{Instant, Leg, Span};
+
+use crate::Agent;
+
+impl Agent {
+    /// When media last came from the party of `leg`. It checks all its candidates, but sends media only to its edge.
+    pub fn last_media(&self, leg: Leg) -> Option<Instant> {
+        Some(self.sessions[self.sessions.of(leg)?].paths.last_media())
+    }
+
+    /// For how long nothing at all has come from the party of `leg`.
+    pub fn silence(&self, now: Instant, leg: Leg) -> Option<Span> {
+        Some(now - self.sessions[self.sessions.of(leg)?].paths.last_heard()?)
+    }
+
+    /// Whether a relay at its home site hears the party of `leg`, whose edge this relay is.
+    pub fn is_heard_at_home(&self, now: Instant, leg: Leg) -> bool {
+        let session = self.sessions.of(leg).map(|slot| &self.sessions[slot]);
+        session.is_some_and(|it| it.election.has_offer_from(now, it.claims.homes[0]))
+    }
+
+    /// The RTT to the party of `leg`, if it has been heard recently.
+    pub fn round_trip(&self, now: Instant, leg: Leg) -> Option<Span> {
+        let session = &self.sessions[self.sessions.of(leg)?];
+        session.paths.round_trip(now).filter(|_| session.is_heard(now))
+    }
+
+    /// The leg whose party has validated `address`.
+    pub fn leg_at(&self, address: SocketAddr) -> Option<Leg> {
+        Some(self.sessions[self.sessions.at(address)?].leg())
+    }
+
+    /// How much more than half of that RTT is counted in the age of a packet from the party, and of one for it.
+    pub fn age_errors(&self, now: Instant, leg: Leg) -> Option<[Span; 2]> {
+        self.sessions[self.sessions.of(leg)?].age_errors(now, &self.shared)
+    }
+}

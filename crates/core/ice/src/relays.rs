@@ -1,0 +1,133 @@
+//! News of the other relays: their agents' messages, and their health.
+
+use wire::{Address, Instant, RelayId, SiteId, Span};
+
+use crate::session::Shared;
+use crate::{Agent, Message, Watched, custody};
+
+impl Agent {
+    /// Takes a message from another relay's agent.
+    pub fn handle_message(&mut self, now: Instant, from: RelayId, message: Message) {
+        match message {
+            Message::Offer { leg, is_able, heard_at, ports } => {
+                self.with(self.sessions.of(leg), |it, _| it.floor.repeat_to(from));
+                self.with(self.sessions.of(leg), |it, shared| {
+                    it.on_offer(now, shared, from, is_able, (heard_at, &ports))
+                });
+            }
+            Message::Lead { leg, lead, hands_over, party } => {
+                self.with(self.sessions.of(leg), |it, shared| {
+                    it.on_lead(now, shared, from, lead, hands_over);
+                    it.on_whereabouts(now, from, party);
+                });
+                self.sessions.note_names(leg);
+            }
+            Message::UnknownPassword { leg, ufrag } => self.tell_password(from, leg, ufrag),
+            Message::Password { ufrag, password, .. } => self.take_password(now, &ufrag, password),
+            Message::Absent { leg, streams } => {
+                self.with(self.sessions.of(leg), |it, _| it.on_absence(now, from, &streams));
+                self.sessions.note_names(leg);
+            }
+            // The party that is known at an address would answer there too.
+            Message::Moved { leg, address, .. }
+                if self.sessions.at(address).is_some_and(|slot| Some(slot) != self.sessions.of(leg)) => {}
+            Message::Moved { leg, address, streams, users } => {
+                let Some(slot) = self.sessions.of(leg) else { return };
+                if !self.sessions[slot].shown.hear_of(&users, &self.shared.directory.denied) {
+                    return;
+                }
+                let evicted =
+                    self.with(Some(slot), |it, shared| it.on_moved(now, shared, from, address, &streams));
+                evicted.flatten().into_iter().for_each(|address| self.sessions.unbind(slot, address));
+            }
+            Message::Floor { leg, floor, is_confirmed: true } => {
+                self.with(self.sessions.of(leg), |it, _| it.floor.confirm(from, floor));
+            }
+            Message::Floor { leg, floor, is_confirmed: false } => {
+                self.with(self.sessions.of(leg), |it, _| it.floor.learn(from, floor));
+                self.shared.tell(from, Message::Floor { leg, floor, is_confirmed: true });
+            }
+            Message::Unheard { edge, asked, silence } => {
+                if custody::witness(&self.shared.directory, edge, self.shared.me) == Some(from) {
+                    self.shared.custody.on_testimony(now, edge, asked, silence);
+                }
+            }
+            // The relay answers it, from its trunk.
+            Message::Missed { .. } => {}
+            Message::Ping(target) => self.shared.tell(from, Message::Pong(target)),
+            Message::Pong(target) => self.shared.liveness.on_pong(now, target),
+        }
+    }
+
+    /// Takes the news that `relay` has restarted.
+    pub fn handle_restart(&mut self, now: Instant, relay: RelayId) {
+        self.shared.liveness.on_restart(now, relay);
+        if relay.site == self.shared.me.site {
+            for slot in self.sessions.slots() {
+                self.with(Some(slot), |session, shared| session.on_sibling_restart(now, shared, relay));
+            }
+        }
+    }
+
+    /// Takes the verdict of the trunk to another relay of this site.
+    pub fn handle_sibling(&mut self, now: Instant, sibling: RelayId, has_failed: bool) {
+        if self.shared.liveness.set_failed(Watched::Sibling(sibling), has_failed) {
+            if has_failed {
+                self.shared.liveness.note_loss(now, sibling);
+            }
+            self.handle_verdict(now, Watched::Sibling(sibling));
+        }
+    }
+
+    /// Says whether this relay has lost the other relays. It then draws no party to itself. Returns whether it has just
+    /// found them again, and has had parties.
+    pub fn set_cut_off(&mut self, now: Instant, is_cut_off: bool) -> bool {
+        let is_back = std::mem::replace(&mut self.shared.is_cut_off, is_cut_off) && !is_cut_off;
+        for slot in self.sessions.slots().take_while(|_| is_back) {
+            self.with(Some(slot), |session, shared| session.resume_watch(now, shared));
+        }
+        is_back && !self.sessions.slots().is_empty()
+    }
+
+    pub(crate) fn handle_verdict(&mut self, now: Instant, target: Watched) {
+        for slot in self.sessions.slots() {
+            self.with(Some(slot), |session, shared| session.on_verdict(now, shared, target));
+        }
+    }
+
+    /// Takes a reading of the trunk to a sibling, at each [`Action::Probe`](crate::Action::Probe): when that was last `heard`, and when the
+    /// newest datagram that it has `confirmed` was sent.
+    pub fn handle_trunk(&mut self, now: Instant, sibling: RelayId, heard: Instant, confirmed: Instant) {
+        let is_missed = self.shared.custody.on_trunk(now, sibling, heard, confirmed);
+        // By then the far edges have heard of its successors.
+        if is_missed && now < heard + Span::from_secs(1) {
+            let witness = custody::witness(&self.shared.directory, sibling, self.shared.me);
+            witness
+                .into_iter()
+                .for_each(|to| self.shared.tell(to, Message::Missed { edge: sibling, asked: now }));
+        }
+    }
+
+    /// Whether `message` goes to another site, from or to a relay that no credential of its party would name,
+    /// or only looks for the edge of an expired credential, which may have none, or for one that has not answered.
+    pub fn is_stray(&self, site: SiteId, to: Address, message: &Message) -> bool {
+        let (
+            Message::Offer { leg, .. }
+            | Message::Lead { leg, .. }
+            | Message::Absent { leg, .. }
+            | Message::Moved { leg, .. },
+            Address::Relay(index),
+        ) = (message, to)
+        else {
+            return false;
+        };
+        let Shared { me, directory, .. } = &self.shared;
+        self.sessions.of(*leg).filter(|_| site != me.site).is_some_and(|slot| {
+            let session = &self.sessions[slot];
+            let is_far = |&relay| !directory.is_near(session.claims.homes[0], leg.call, relay);
+            (session.is_expired && session.election.ticket().is_none())
+                || session.election.offers_in_vain()
+                || [*me, RelayId { site, index }].iter().any(is_far)
+        })
+    }
+}
