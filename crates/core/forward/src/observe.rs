@@ -16,8 +16,8 @@ pub enum Event {
     Mail(MailJob),
     /// For the page of this leg, if it has a socket here.
     Page(Leg, ForPage),
-    /// A neighbour's message about the signed directory.
-    Directory(RelayId, Vec<u8>),
+    /// Another relay's message about the signed directory.
+    Directory(RelayId, wire::Channel, Vec<u8>),
     /// A line for the log, from which the call's record is made.
     Stretch(Box<Stretch>),
     /// A failure, a recovery or a move.

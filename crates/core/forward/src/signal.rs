@@ -101,6 +101,11 @@ pub enum Signal {
 
     /// For when a site leader's ledgers may not be the truth.
     Audit(Audit),
+
+    /// To a trunk peer, by [`wire::Channel::Lease`].
+    Lease(Vec<u8>),
+    /// To any relay, by [`wire::Channel::Voters`].
+    Voters(Vec<u8>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -230,13 +235,14 @@ impl Envelope {
     /// The author of `body`, if it is a signal that must come straight from its author.
     pub fn first_hand_author(body: &[u8]) -> Option<RelayId> {
         // Only the start of a signal is read, so that passing one on is cheap and works for those of later versions.
-        static FIRST_HAND: LazyLock<[u32; 5]> = LazyLock::new(|| {
+        static FIRST_HAND: LazyLock<[u32; 6]> = LazyLock::new(|| {
             [
                 Signal::Leaving,
                 Signal::Local(Local::Look(SiteId(0))),
                 Signal::Load(LoadReport::default()),
                 Signal::StruckOff,
                 Signal::Directory(Vec::new()),
+                Signal::Lease(Vec::new()),
             ]
             .map(|signal| signal.variant())
         });
@@ -309,6 +315,7 @@ mod tests {
             Signal::Load(LoadReport::default()),
             Signal::StruckOff,
             Signal::Directory(vec![1]),
+            Signal::Lease(vec![1]),
         ] {
             let body = wire::encode(&Envelope { from, signal, lane: Lane::default() });
             assert_eq!([from, other].map(|via| Envelope::is_hearsay(&body, via)), [false, true]);
@@ -334,6 +341,6 @@ mod tests {
     fn the_fuzzer_can_spell_every_signal() {
         assert_eq!(Signal::SignedLsa { lsa: vec![], signature: vec![] }.variant(), 2);
         let beyond = Signal::deserialize(U32Deserializer::<Error>::new(u32::MAX)).unwrap_err();
-        assert!(beyond.to_string().ends_with("0 <= i < 22"), "{beyond}");
+        assert!(beyond.to_string().ends_with("0 <= i < 24"), "{beyond}");
     }
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use routing::LinkStatus;
 use trunk::Health;
-use wire::{Advertised, Directory, Instant, RelayId, ShortVersion, SiteId, Span};
+use wire::{Advertised, Channel, Directory, Instant, RelayId, ShortVersion, SiteId, Span};
 
 use crate::Relay;
 use forward::signal::{Local, Signal};
@@ -145,10 +145,23 @@ impl Relay {
         self.parts.view.current_until = until;
     }
 
-    /// Sends `message` on the trunk to a relay, as best effort. There it becomes an [`crate::Event::Directory`].
-    pub fn send_directory_message(&mut self, now: Instant, to: RelayId, message: Vec<u8>) {
-        self.parts.out.tell_neighbour(to, Signal::Directory(message));
+    /// Sends `message` to a relay. There it becomes an [`crate::Event::Directory`].
+    pub fn send_directory_message(&mut self, now: Instant, to: RelayId, channel: Channel, message: Vec<u8>) {
+        let crate::Parts { out, neighbours, .. } = &mut self.parts;
+        match channel {
+            Channel::Spread => out.tell_neighbour(to, Signal::Directory(message)),
+            Channel::Lease => out.tell_neighbour(to, Signal::Lease(message)),
+            // A trunk that works needs no link state.
+            Channel::Voters if neighbours.health(to) < Health::Silent => {
+                out.tell_neighbour(to, Signal::Voters(message))
+            }
+            Channel::Voters => out.tell(to, Signal::Voters(message)),
+        }
         self.parts.send_messages(now);
+    }
+
+    pub(crate) fn on_directory_message(&mut self, from: RelayId, channel: Channel, message: Vec<u8>) {
+        self.parts.out.events.push_back(crate::Event::Directory(from, channel, message));
     }
 
     /// Sets whether its directory may be out of date. Meanwhile it answers no caller, whose token that directory might

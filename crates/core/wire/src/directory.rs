@@ -91,6 +91,10 @@ pub struct Member {
     pub packets: Option<u64>,
     /// The URL at which web pages open a WebSocket to it.
     pub web: Option<String>,
+    /// Whether it leaves the fleet when it stops, or has been silent for long.
+    pub is_ephemeral: bool,
+    /// How many keys its name had had before it was listed. It is 0 unless its number has been used again.
+    pub generation: u32,
 }
 
 /// One store of control messages.
@@ -147,6 +151,8 @@ impl Member {
             rate,
             packets: None,
             web: None,
+            is_ephemeral: false,
+            generation: 0,
         }
     }
 
@@ -319,6 +325,14 @@ impl Directory {
     /// A name such as `london/2`.
     pub fn relay_name(&self, relay: RelayId) -> String {
         format!("{}/{}", self.site_name(relay.site), relay.index)
+    }
+
+    /// A name that no other relay has had: `london/2`, or `london/2@1` if that number has been used again.
+    pub fn unique_name(&self, relay: RelayId) -> String {
+        match self.member(relay).map_or(0, |it| it.generation) {
+            0 => self.relay_name(relay),
+            generation => format!("{}@{generation}", self.relay_name(relay)),
+        }
     }
 
     /// The site called `name`.

@@ -3,6 +3,7 @@
 pub mod access;
 mod batch;
 mod bucket;
+mod channel;
 mod credential;
 mod datagram;
 mod denied;
@@ -34,6 +35,7 @@ mod video;
 
 pub use batch::Batch;
 pub use bucket::Bucket;
+pub use channel::Channel;
 pub use credential::{Credential, Invitation, Issuer};
 pub use datagram::{BASE_DATAGRAM, IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PAYLOAD, MAX_SEALED, Purpose};
 pub use denied::{Denied, UserId};

@@ -67,7 +67,7 @@ impl Replicas {
     /// Sends any bytes on a trunk.
     pub fn send(&mut self, from: RelayId, to: RelayId, bytes: Vec<u8>) {
         let now = self.world.now;
-        self.world.relay(from).send_directory_message(now, to, bytes);
+        self.world.relay(from).send_directory_message(now, to, wire::Channel::Spread, bytes);
     }
 
     /// Whether every honest relay holds exactly this directory.
@@ -91,7 +91,7 @@ impl Replicas {
 
     fn step(&mut self) {
         let now = self.world.now;
-        for (at, from, bytes) in std::mem::take(&mut self.world.directory_messages) {
+        for (at, from, _, bytes) in std::mem::take(&mut self.world.directory_messages) {
             match self.honest.iter_mut().find(|(id, _)| address(**id) == at) {
                 Some((&id, _)) if self.starved == Some(id) => {}
                 Some((_, replica)) => replica.handle_message(now, from, &bytes),
@@ -102,7 +102,9 @@ impl Replicas {
             replica.advance(now);
             while let Some(event) = replica.poll_event() {
                 match event {
-                    Event::Send(to, message) => self.world.relay(id).send_directory_message(now, to, message),
+                    Event::Send(to, message) => {
+                        self.world.relay(id).send_directory_message(now, to, wire::Channel::Spread, message)
+                    }
                     Event::CaughtUp => self.caught_up.push(id),
                     Event::Forged(by) => self.accusations.push((id, by)),
                     Event::Fetched(_) | Event::Voted(..) => {}

@@ -54,7 +54,7 @@ pub struct World {
     /// What edges have logged of call legs.
     pub stretches: Vec<relay::Stretch>,
     /// The messages about the directory that relays have received, and from whom.
-    pub(crate) directory_messages: Vec<(Handle, RelayId, Vec<u8>)>,
+    pub(crate) directory_messages: Vec<(Handle, RelayId, wire::Channel, Vec<u8>)>,
     hosts: BTreeMap<Handle, Host>,
     /// They run no timers, and lose what is sent to them.
     paused: BTreeSet<Handle>,
@@ -384,7 +384,9 @@ impl World {
                     Event::Stretch(stretch) => self.stretches.push(*stretch),
                     Event::Page(..) => self.page_relays.extend([handle]),
                     Event::Mail(job) => self.mail.push((handle, job)),
-                    Event::Directory(from, message) => self.directory_messages.push((handle, from, message)),
+                    Event::Directory(from, channel, message) => {
+                        self.directory_messages.push((handle, from, channel, message))
+                    }
                     _ => {}
                 });
                 sent.push((handle, out));

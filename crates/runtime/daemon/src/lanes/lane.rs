@@ -97,7 +97,9 @@ impl Lane {
             match event {
                 Event::Mail(job) => self.post(job),
                 Event::Page(leg, message) => self.services.pages.deliver(leg, message),
-                Event::Directory(from, message) => drop(self.services.directory.try_send((from, message))),
+                Event::Directory(from, channel, message) => {
+                    drop(self.services.directory.try_send((from, channel, message)))
+                }
                 news => {
                     self.traffic.unlogged +=
                         u64::from(self.services.news.try_send((self.me.index(), news)).is_err())

@@ -71,7 +71,7 @@ pub(crate) struct Services {
     /// The log queue, for notices and call records, each with its lane's number.
     pub news: mpsc::Sender<(u8, relay::Event)>,
     /// The queue of neighbours' messages about the directory.
-    pub directory: mpsc::Sender<(RelayId, Vec<u8>)>,
+    pub directory: mpsc::Sender<(RelayId, wire::Channel, Vec<u8>)>,
 }
 
 /// The settings that a lane needs, copied off the packet path.

@@ -173,7 +173,20 @@ impl Reader<'_> {
         let rate = rate(self.document, &format!("{key}.mbps"), relay.mbps)?;
         self.entry(site).relays.insert(
             number,
-            Member { address, private, lanes, ipv6, tcp_port, exchange_key, signing_key, rate, packets, web },
+            Member {
+                address,
+                private,
+                lanes,
+                ipv6,
+                tcp_port,
+                exchange_key,
+                signing_key,
+                rate,
+                packets,
+                web,
+                is_ephemeral: relay.ephemeral,
+                generation: relay.generation.unwrap_or(0),
+            },
         );
         Ok(())
     }

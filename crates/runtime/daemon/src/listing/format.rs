@@ -61,6 +61,9 @@ pub struct Relay {
     pub signing_key: PublicKey,
     pub mbps: f64,
     pub packets_per_s: Option<u64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ephemeral: bool,
+    pub generation: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,6 +109,8 @@ impl From<&Listing> for File {
             signing_key: member.signing_key,
             mbps: member.rate.as_mbps(),
             packets_per_s: member.packets,
+            ephemeral: member.is_ephemeral,
+            generation: Some(member.generation).filter(|&it| it > 0),
         };
         let sites = directory.sites.iter().map(|(&id, site)| Site {
             id,

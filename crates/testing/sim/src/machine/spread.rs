@@ -54,7 +54,7 @@ impl Spread {
         if now < self.deadline(&threads[0]) {
             return;
         }
-        for (from, message) in std::mem::take(&mut threads[0].directory_messages) {
+        for (from, _, message) in std::mem::take(&mut threads[0].directory_messages) {
             self.replica.handle_message(now, from, &message);
         }
         let versions = &self.disk.catalogue.versions;
@@ -71,7 +71,9 @@ impl Spread {
         self.deadline = self.replica.advance(now);
         while let Some(event) = self.replica.poll_event() {
             match event {
-                Event::Send(to, message) => threads[0].relay.send_directory_message(now, to, message),
+                Event::Send(to, message) => {
+                    threads[0].relay.send_directory_message(now, to, wire::Channel::Spread, message)
+                }
                 Event::Fetched(signed) => {
                     // Each copy is checked, and then replaced by the shared one to save memory.
                     let shared = &versions[place(&signed).expect("only what was published is fetched")].0;

@@ -26,7 +26,7 @@ pub struct Thread {
     pub wakes: Instant,
     pub draining: bool,
     /// Its neighbours' messages about the directory, for the process's replica.
-    pub directory_messages: Vec<(RelayId, Vec<u8>)>,
+    pub directory_messages: Vec<(RelayId, wire::Channel, Vec<u8>)>,
     /// What modelled calls take of the relay's cores.
     pub cores: Cores,
     clock: Clock,
@@ -147,7 +147,9 @@ impl Thread {
                 }
                 Event::Notice(what) => notice(what),
                 Event::Stretch(_) | Event::Page(..) => {}
-                Event::Directory(from, message) => self.directory_messages.push((from, message)),
+                Event::Directory(from, channel, message) => {
+                    self.directory_messages.push((from, channel, message))
+                }
             }
         }
         let next_read =
