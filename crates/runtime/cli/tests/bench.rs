@@ -1,22 +1,27 @@
 //! The benchmark's rigs still fit the programs that they measure. How fast those are is not asked here.
 
-use std::path::Path;
-
-use bench::{Access, Media, Rig, Role};
+use bench::{Access, Media, Rig, Role, Testbed, Wiring};
 use wire::Span;
 
 #[test]
 fn every_rig_carries_a_few_calls() {
     let edges = [Access::Library, Access::Ice, Access::Turn].map(|access| Role::Edges(access, 1));
+    let best = if Wiring::Veth.check().is_ok() { Wiring::Veth } else { Wiring::Loopback };
     std::thread::scope(|scope| {
+        scope.spawn(|| carries_a_few_calls(Wiring::Loopback, Role::LoneEdge(1)));
         for role in [Role::Transit(2), Role::Coturn].into_iter().chain(edges) {
-            scope.spawn(move || carries_a_few_calls(role));
+            scope.spawn(move || carries_a_few_calls(best, role));
         }
     });
 }
 
-fn carries_a_few_calls(role: Role) {
-    let mut rig = Rig::start(Path::new(env!("CARGO_BIN_EXE_meshline")), role, Media::Audio).unwrap();
+fn carries_a_few_calls(wiring: Wiring, role: Role) {
+    let bed = Testbed {
+        program: env!("CARGO_BIN_EXE_meshline").into(),
+        wiring,
+        cores: lab::usable_cores().unwrap(),
+    };
+    let mut rig = Rig::start(&bed, role, Media::Audio).unwrap();
     rig.grow(6).unwrap();
     // A reading fails if any packet was wrong.
     let reading = rig.read(Span::from_secs(3)).unwrap();

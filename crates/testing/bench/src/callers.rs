@@ -10,6 +10,7 @@ use trunk::{AccessId, Endpoint, Health, Payloads, Peer, Settings};
 use wire::{Credential, Instant, Invitation, Outbox, SiteId, VideoRate};
 
 use crate::fleet::{EXPIRY, Fleet};
+use crate::network::Network;
 use crate::phones::{Exchange, Phone, Phones};
 use crate::{Media, now, seed};
 
@@ -25,37 +26,37 @@ pub struct Standby {
 }
 
 /// Calls from the fleet's first site to its last, which may be the same.
-pub fn crew(fleet: &Fleet, media: Media, per_socket: usize) -> Result<Phones<Party>> {
+pub fn crew(network: &Network, fleet: &Fleet, media: Media) -> Result<Phones<Party>> {
     let join = |credential: Credential| {
         let caller = Caller::new(now(), &credential, Options::default(), secrets::random().0);
         Party { client: Client::Library(caller), is_admitted: false }
     };
-    Phones::new(exchange(fleet, media, join), per_socket)
+    Phones::new(network, exchange(fleet, media, join))
 }
 
 /// The same calls between WebRTC clients.
-pub fn webrtc_crew(fleet: &Fleet, media: Media) -> Result<Phones<Party>> {
+pub fn webrtc_crew(network: &Network, fleet: &Fleet, media: Media) -> Result<Phones<Party>> {
     let join = |credential: Credential| {
         let client = WebRtcClient::new(now(), &credential, "", credential.party == wire::Party::A, seed());
         Party { client: Client::WebRtc(Box::new(client)), is_admitted: false }
     };
-    Phones::new(exchange(fleet, media, join), 1)
+    Phones::new(network, exchange(fleet, media, join))
 }
 
 /// Callers that take their first edge for a standby: they show a token, and then only probe.
-pub fn standbys(fleet: &Fleet, per_socket: usize) -> Result<Phones<Standby>> {
+pub fn standbys(network: &Network, fleet: &Fleet) -> Result<Phones<Standby>> {
     let dial = |Credential { token, edges, .. }| {
         let mut trunks = Endpoint::for_caller(now(), Settings::default(), secrets::random().0);
         Standby { id: trunks.dial(now(), edges[0].address, edges[0].key, token.as_bytes()), trunks }
     };
-    Phones::new(exchange(fleet, Media::Audio, dial), per_socket)
+    Phones::new(network, exchange(fleet, Media::Audio, dial))
 }
 
 fn exchange<P: 'static>(fleet: &Fleet, media: Media, phone: fn(Credential) -> P) -> Exchange<P> {
     let (issuer, ice_key, directory) = (fleet.issuer.clone(), fleet.ice_key, fleet.directory.clone());
     let video = if media == Media::Video { VideoRate::USUAL } else { VideoRate::NONE };
     let homes = [SiteId(0), SiteId(directory.sites.len() as u8 - 1)];
-    Box::new(move |_| {
+    Box::new(move || {
         let call = String::from(secrets::random());
         let invitation = Invitation {
             call,
@@ -65,9 +66,7 @@ fn exchange<P: 'static>(fleet: &Fleet, media: Media, phone: fn(Credential) -> P)
             expires: EXPIRY,
             secret: secrets::random(),
         };
-        Ok(issuer
-            .mint(&directory, &invitation)
-            .map(|credential| phone(credential.with_ice(&ice_key, &issuer))))
+        issuer.mint(&directory, &invitation).map(|credential| phone(credential.with_ice(&ice_key, &issuer)))
     })
 }
 

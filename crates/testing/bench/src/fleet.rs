@@ -1,4 +1,4 @@
-//! A directory of relays on loopback, some of which are really started.
+//! A directory of relays, some of which are really started.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
@@ -11,6 +11,7 @@ use daemon::{Config, Listing, TurnConfig, publish, secrets};
 use tempfile::TempDir;
 use wire::{Directory, IceKey, Identity, Issuer, Member, Rate, RelayId, Secret, Site, SiteId};
 
+use crate::network::{Host, Network, VETH_ADDRESSES};
 use crate::process::Process;
 
 /// More than any machine can carry, so that no call is refused and the processor is the only limit.
@@ -22,11 +23,8 @@ pub const TURN_PORT: u16 = 3_478;
 /// When every credential expires: the start of the year 2100, in seconds since 1970.
 pub const EXPIRY: u64 = 4_102_444_800;
 
-/// The TURN servers listen only on loopback, and only while they are measured.
+/// The TURN servers listen only on loopback or in their own namespaces, and only while they are measured.
 pub const TURN_SECRET: &str = "benchmark";
-
-/// Each fleet is at its own addresses, 127.x.y.n, and x is drawn from above any that a lab uses much.
-const FIRST_BLOCK: u8 = 200;
 
 pub struct Fleet {
     pub directory: Arc<Directory>,
@@ -38,16 +36,10 @@ pub struct Fleet {
     folder: TempDir,
 }
 
-/// Loopback addresses that nothing else is likely to have, by number.
-pub fn addresses() -> impl Fn(u8) -> Ipv4Addr {
-    let [x, y, ..] = secrets::random().0;
-    move |number| Ipv4Addr::new(127, FIRST_BLOCK + x % 50, y, 1 + number)
-}
-
 impl Fleet {
-    /// A fleet with so many `relays` at each site.
-    pub fn new(relays: &[u8], lanes: u8) -> Result<Self> {
-        let (root, ip, mut numbers) = (secrets::random(), addresses(), 0..);
+    /// A fleet with so many `relays` at each site. `ip` gives their addresses, by their place in the directory.
+    pub fn new(relays: &[u8], lanes: u8, ip: impl Fn(u8) -> Ipv4Addr) -> Result<Self> {
+        let (root, mut numbers) = (secrets::random(), 0..);
         let mut member = |id: RelayId| {
             let identity = Identity::new(&secret(&root, id));
             let address = (ip(numbers.next().expect("a fleet is small")), PORT).into();
@@ -78,33 +70,47 @@ impl Fleet {
     }
 
     /// Starts `program` as one of the relays, with default settings but for one.
-    pub fn start(&self, program: &Path, relay: RelayId) -> Result<Process> {
+    pub fn start(&self, program: &Path, host: Host, relay: RelayId) -> Result<Process> {
         let file = self.folder.path().join(format!("{}-{}.toml", relay.site.0, relay.index));
         let publisher = Identity::new(&self.root.derive(b"publisher")).signing_key();
         let mut config = Config::new(self.directory.relay_name(relay), self.address(relay), publisher);
-        (config.key_file, config.admin.listen) = (file.with_extension("key"), self.address(relay));
+        (config.key_file, config.admin.listen) = (file.with_extension("key"), self.admin_address(relay));
         // A limit is found by going beyond it, which a relay would not let happen.
         (config.policy.most_busy, config.is_test_rig) = (f64::INFINITY, true);
         config.turn = self.serves_turn.then(|| turn_config(self.turn_address(relay)));
         secrets::write(&config.key_file, &secret(&self.root, relay))?;
         config.write(&file)?;
-        Process::start(
-            Command::new(program).args(["relay", "--config"]).arg(file).env("MESHLINE_LOG", "error"),
-        )
+        let command = || {
+            let mut command = Command::new(program);
+            command.args(["relay", "--config"]).arg(&file).env("MESHLINE_LOG", "error");
+            command
+        };
+        // Earlier programs neither need that key nor know it.
+        if !command().arg("--check").output().is_ok_and(|output| output.status.success()) {
+            Config { is_test_rig: false, ..config }.write(&file)?;
+        }
+        Process::start(host, &mut command())
     }
 
     /// Starts all the relays, and waits until calls can be placed.
-    pub fn start_all(&self, program: &Path) -> Result<Vec<Process>> {
-        let mut all =
-            self.directory.relays().map(|relay| self.start(program, relay)).collect::<Result<Vec<_>>>()?;
+    pub fn start_all(&self, program: &Path, network: &Network) -> Result<Vec<Process>> {
+        let start = |(relay, number)| self.start(program, network.host(number)?, relay);
+        let mut all = self.directory.relays().zip(0..).map(start).collect::<Result<Vec<_>>>()?;
         for (relay, process) in self.directory.relays().zip(&mut all) {
-            let admin = Client::new(&format!("http://{}", self.address(relay)), None);
+            let admin = Client::new(&format!("http://{}", self.admin_address(relay)), None);
             process.wait_until(|| admin.is_ready())?;
         }
         Ok(all)
     }
 
-    pub fn turn_address(&self, relay: RelayId) -> SocketAddr {
+    /// The admin API needs no token on loopback.
+    fn admin_address(&self, relay: RelayId) -> SocketAddr {
+        Some(self.address(relay))
+            .filter(|it| it.ip().is_loopback())
+            .unwrap_or((Ipv4Addr::LOCALHOST, PORT).into())
+    }
+
+    fn turn_address(&self, relay: RelayId) -> SocketAddr {
         (self.address(relay).ip(), TURN_PORT).into()
     }
 
@@ -117,7 +123,8 @@ fn turn_config(listen: SocketAddr) -> TurnConfig {
     let mut config = TurnConfig::new(listen, "turn.secret");
     // Below the ports that Linux gives to the parties' sockets.
     (config.rules.ports, config.rules.allocations) = ((10_000, 32_767), 20_000);
-    config.rules.allow_peers = vec!["127.0.0.0/8".parse().expect("a network")];
+    config.rules.allow_peers =
+        ["127.0.0.0/8", VETH_ADDRESSES].map(|it| it.parse().expect("a network")).into();
     config
 }
 

@@ -1,4 +1,4 @@
-//! What one relay can carry, measured on the shipped program over loopback, with coturn beside it.
+//! What one relay can carry, measured on the shipped program, with coturn beside it.
 //!
 //! ```text
 //!  transit     stand-ins for relays ══ meshline relay ══ stand-ins for relays
@@ -16,6 +16,8 @@ mod callers;
 mod coturn;
 mod fleet;
 mod load;
+mod namespace;
+mod network;
 pub mod peak;
 mod phones;
 mod process;
@@ -27,7 +29,8 @@ mod turn_clients;
 
 use std::sync::LazyLock;
 
-pub use rig::{Access, Reading, Rig, Role};
+pub use network::Wiring;
+pub use rig::{Access, Reading, Rig, Role, Testbed};
 pub use talk::{Media, Tally};
 pub use trials::{Burst, burst, crowd, fixed_load, idle, limit};
 use wire::{Instant, Span};

@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 use anyhow::{Result, anyhow};
 use wire::{Instant, Span};
 
+use crate::network::Network;
 use crate::talk::Talk;
 use crate::{Media, Tally, now, seed, sleep_until};
 
@@ -20,7 +21,7 @@ const PLACING: Span = Span::from_micros(500);
 /// The calls that one load generator thread runs, with both parties of each.
 pub trait Crew: Send + 'static {
     /// Begins the next call.
-    fn place(&mut self) -> Result<()>;
+    fn place(&mut self);
 
     /// How many of its calls are ready for media.
     fn calls_up(&self) -> usize;
@@ -43,15 +44,23 @@ pub struct Load {
 }
 
 impl Load {
-    pub fn start(media: Media, crews: Vec<impl Crew>) -> Result<Self> {
-        let mut load = Self { orders: Vec::new(), threads: Vec::new() };
-        for crew in crews {
-            let (order, orders) = channel();
-            let work = move || run(crew, Talk::new(now(), media, seed()), &orders);
-            load.threads.push(std::thread::Builder::new().name("crew".into()).spawn(work)?);
-            load.orders.push(order);
-        }
-        Ok(load)
+    /// Starts so many `threads` among the network's parties. `crew` is given each one's number.
+    pub fn start<C: Crew>(
+        network: &Network,
+        media: Media,
+        threads: usize,
+        crew: impl Fn(usize) -> Result<C> + Sync,
+    ) -> Result<Self> {
+        network.among_parties(|| {
+            let mut load = Self { orders: Vec::new(), threads: Vec::new() };
+            for number in 0..threads {
+                let (crew, (order, orders)) = (crew(number)?, channel());
+                let work = move || run(crew, Talk::new(now(), media, seed()), &orders);
+                load.threads.push(std::thread::Builder::new().name("crew".into()).spawn(work)?);
+                load.orders.push(order);
+            }
+            Ok(load)
+        })
     }
 
     /// Starts to place calls, until there are so many.
@@ -109,12 +118,12 @@ fn run(mut crew: impl Crew, mut talk: Talk, orders: &Receiver<Order>) -> Result<
             Ok(Order::Grow(calls)) => wanted = calls,
             Ok(Order::Count(answer)) => answer.send(crew.calls_up())?,
             Ok(Order::Watch(window)) => talk.window = window,
-            Ok(Order::Report(answer)) => answer.send(std::mem::take(&mut talk.tally))?,
+            Ok(Order::Report(answer)) => answer.send(talk.take_tally())?,
             Err(TryRecvError::Empty) => {}
             Err(TryRecvError::Disconnected) => return Ok(()),
         }
         while talk.calls() < wanted && now() < began + PLACING {
-            crew.place()?;
+            crew.place();
             talk.add_call();
         }
         crew.round(&mut talk);

@@ -1,21 +1,21 @@
-//! The parties' sockets and timers, whichever protocol the parties use.
+//! The parties' addresses and timers, whichever protocol the parties use.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr};
 
-use anyhow::{Context, Result};
-use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
-use rustc_hash::FxHashMap;
-use wire::{Instant, MAX_DATAGRAM, Outbox};
+use anyhow::Result;
+use lab::{Arrival, Batch, Ends, Slot, Socket, Wheel};
+use wire::{Instant, Outbox, Span};
 
 use crate::load::Crew;
+use crate::network::Network;
 use crate::talk::Talk;
 use crate::{Media, now};
 
-/// Sockets read for each look at which are ready, and looks in a round.
-const READY: usize = 256;
-const LOOKS: usize = 32;
+/// The resolution of the parties' timers.
+const ALARM_TICK: Span = Span::from_millis(1);
+
+/// Output is sent whenever there are so many datagrams, so that a long round does not become one burst.
+const LONGEST_BURST: usize = 32;
 
 /// One party's end of a protocol.
 pub trait Phone: Send + 'static {
@@ -30,104 +30,98 @@ pub trait Phone: Send + 'static {
     fn advance(&mut self, now: Instant, out: &mut Outbox) -> Instant;
 }
 
-/// Makes the two phones of a call, which will use these sockets.
-pub type Exchange<P> = Box<dyn FnMut([&UdpSocket; 2]) -> Result<[P; 2]> + Send>;
+/// Makes the two phones of a call.
+pub type Exchange<P> = Box<dyn FnMut() -> [P; 2] + Send>;
 
+/// The parties of one thread. They share a socket, and each has an IP address of its own.
 pub struct Phones<P> {
     exchange: Exchange<P>,
+    socket: Socket,
+    parties: Parties<P>,
+}
+
+struct Parties<P> {
     /// By voice, each with the time of its entry in `alarms`.
     phones: Vec<(P, Instant)>,
-    alarms: BinaryHeap<Reverse<(Instant, usize)>>,
-    sockets: Vec<UdpSocket>,
-    per_socket: usize,
-    /// Who has which trunk, where callers share sockets.
-    sessions: FxHashMap<(usize, u32), usize>,
-    epoll: Epoll,
+    alarms: Wheel<Vec<(Instant, usize)>>,
+    /// The address of voice 0.
+    first_ip: u32,
     outbox: Outbox,
+    output: Batch,
 }
 
 impl<P: Phone> Phones<P> {
-    /// Only Meshline's callers can be more than one `per_socket`.
-    pub fn new(exchange: Exchange<P>, per_socket: usize) -> Result<Self> {
-        let (phones, alarms, sockets, sessions, outbox) = Default::default();
-        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-        Ok(Self { exchange, phones, alarms, sockets, per_socket, sessions, epoll, outbox })
+    pub fn new(network: &Network, exchange: Exchange<P>) -> Result<Self> {
+        let ((socket, block), (phones, outbox, output)) = (network.party_socket()?, Default::default());
+        let (alarms, first_ip) = (Wheel::new(now(), ALARM_TICK), block.to_bits() + 1);
+        Ok(Self { exchange, socket, parties: Parties { phones, alarms, first_ip, outbox, output } })
     }
+}
 
-    fn listen(&mut self, talk: &mut Talk) {
-        let (mut ready, mut buffer) = ([EpollEvent::empty(); READY], [0; MAX_DATAGRAM]);
-        for _ in 0..LOOKS {
-            let Ok(count @ 1..) = self.epoll.wait(&mut ready, EpollTimeout::ZERO) else { return };
-            for socket in ready[..count].iter().map(|event| event.data() as usize) {
-                let Ok((len, from)) = self.sockets[socket].recv_from(&mut buffer) else { continue };
-                let Some(voice) = self.owner(socket, &buffer[..len]) else { continue };
-                let now = now();
-                self.phones[voice]
-                    .0
-                    .receive(now, from, &mut buffer[..len], |packet| talk.hear(now, voice, packet));
-                self.run(now, voice);
-            }
-        }
-    }
-
-    fn owner(&self, socket: usize, datagram: &[u8]) -> Option<usize> {
-        if self.per_socket == 1 {
-            return Some(socket);
-        }
-        self.sessions.get(&(socket, trunk::session_of(datagram)?)).copied()
-    }
-
+impl<P: Phone> Parties<P> {
     fn run(&mut self, now: Instant, voice: usize) {
         let (phone, alarm) = &mut self.phones[voice];
-        let (deadline, socket) = (phone.advance(now, &mut self.outbox), voice / self.per_socket);
+        let deadline = phone.advance(now, &mut self.outbox);
         if deadline < *alarm {
             *alarm = deadline;
-            self.alarms.push(Reverse((deadline, voice)));
+            self.alarms.at(deadline).push((deadline, voice));
         }
+        let local = Ipv4Addr::from_bits(self.first_ip + voice as u32);
         for (to, datagram) in self.outbox.iter() {
-            if self.per_socket > 1 {
-                self.sessions.extend(trunk::session_of(datagram).map(|session| ((socket, session), voice)));
-            }
-            // One that the kernel refuses shows as lost.
-            self.sockets[socket].send_to(datagram, to).ok();
+            let SocketAddr::V4(remote) = to else { unreachable!("the rigs have only IPv4") };
+            self.output.push(Ends { local, remote }, datagram);
         }
         self.outbox.clear();
+    }
+
+    /// Sends the output if there are at `least` so many datagrams. One that the kernel refuses shows as lost.
+    fn flush(&mut self, socket: &mut Socket, least: usize) {
+        if self.output.len() >= least {
+            socket.send(&self.output);
+            self.output.clear();
+        }
     }
 }
 
 impl<P: Phone> Crew for Phones<P> {
-    fn place(&mut self) -> Result<()> {
-        let voices = [self.phones.len(), self.phones.len() + 1];
-        while self.sockets.len() * self.per_socket <= voices[1] {
-            let socket = UdpSocket::bind("127.0.0.1:0").context("opening a party's socket")?;
-            self.epoll.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, self.sockets.len() as u64))?;
-            self.sockets.push(socket);
+    fn place(&mut self) {
+        for phone in (self.exchange)() {
+            self.parties.phones.push((phone, Instant::NEVER));
+            self.parties.run(now(), self.parties.phones.len() - 1);
         }
-        let sockets = voices.map(|voice| &self.sockets[voice / self.per_socket]);
-        self.phones.extend((self.exchange)(sockets)?.map(|phone| (phone, Instant::NEVER)));
-        sockets.iter().try_for_each(|socket| socket.set_nonblocking(true))?;
-        voices.into_iter().for_each(|voice| self.run(now(), voice));
-        Ok(())
     }
 
     fn calls_up(&self) -> usize {
-        self.phones.chunks(2).filter(|call| call.iter().all(|(phone, _)| phone.is_up())).count()
+        self.parties.phones.chunks(2).filter(|call| call.iter().all(|(phone, _)| phone.is_up())).count()
     }
 
     fn round(&mut self, talk: &mut Talk) {
-        self.listen(talk);
+        let Self { socket, parties, .. } = self;
+        socket.drain(|Arrival { ends, datagrams, .. }| {
+            let (now, voice) = (now(), ends.local.to_bits().wrapping_sub(parties.first_ip) as usize);
+            let Some((phone, _)) = parties.phones.get_mut(voice) else { return };
+            for datagram in datagrams {
+                phone.receive(now, ends.remote.into(), datagram, |packet| talk.hear(now, voice, packet));
+            }
+            parties.run(now, voice);
+        });
         let (began, media) = (now(), talk.media);
         talk.speak(began, |voice, packet| {
             let now = now();
-            self.phones[voice].0.say(now, media, packet, &mut self.outbox);
-            self.run(now, voice);
+            parties.phones[voice].0.say(now, media, packet, &mut parties.outbox);
+            parties.run(now, voice);
+            parties.flush(socket, LONGEST_BURST);
         });
-        while let Some(&Reverse((at, voice))) = self.alarms.peek().filter(|alarm| alarm.0.0 < began) {
-            self.alarms.pop();
-            if self.phones[voice].1 == at {
-                self.phones[voice].1 = Instant::NEVER;
-                self.run(now(), voice);
+        while let Some((_, due)) = parties.alarms.take(began) {
+            for &(at, voice) in &due {
+                if parties.phones[voice].1 == at {
+                    parties.phones[voice].1 = Instant::NEVER;
+                    parties.run(now(), voice);
+                    parties.flush(socket, LONGEST_BURST);
+                }
             }
+            parties.alarms.hand_back(due);
         }
+        parties.flush(socket, 1);
     }
 }

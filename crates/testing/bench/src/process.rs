@@ -8,38 +8,59 @@ use nix::time::ClockId;
 use nix::unistd::Pid;
 use wire::Span;
 
+use crate::namespace::threads_named;
+use crate::network::Host;
 use crate::now;
 
 /// A relay is ready in 3 s, or in 15 if it has a neighbour that shares no link state.
 const START_LIMIT: Span = Span::from_secs(30);
 
 /// A process that is killed when this is dropped.
-pub struct Process(Child);
+pub struct Process {
+    child: Child,
+    host: Host,
+}
 
 impl Process {
-    pub fn start(command: &mut Command) -> Result<Self> {
-        let started = command.stdin(Stdio::null()).stdout(Stdio::null()).spawn();
-        Ok(Self(started.with_context(|| format!("starting {}", command.get_program().display()))?))
+    pub fn start(host: Host, command: &mut Command) -> Result<Self> {
+        let started = host.enter(|| Ok(command.stdin(Stdio::null()).stdout(Stdio::null()).spawn()?));
+        Ok(Self {
+            child: started.with_context(|| format!("starting {}", command.get_program().display()))?,
+            host,
+        })
     }
 
-    /// Waits until it `is_ready`.
-    pub fn wait_until(&mut self, mut is_ready: impl FnMut() -> bool) -> Result<()> {
+    /// Waits until it `is_ready`, which is asked on its own host.
+    pub fn wait_until(&mut self, mut is_ready: impl FnMut() -> bool + Send) -> Result<()> {
         let limit = now() + START_LIMIT;
-        while !is_ready() {
-            ensure!(self.0.try_wait()?.is_none() && now() < limit, "a server did not come up");
-            std::thread::sleep(Duration::from_millis(50));
-        }
-        Ok(())
+        self.host.enter(|| {
+            while !is_ready() {
+                ensure!(self.child.try_wait()?.is_none() && now() < limit, "a server did not come up");
+                std::thread::sleep(Duration::from_millis(50));
+            }
+            Ok(())
+        })
     }
 
-    /// The user and system time of all its threads.
+    /// Gives each of its lanes one of the host's cores.
+    pub fn pin_lanes(&self) -> Result<()> {
+        let lanes = threads_named(&format!("/proc/{}/task", self.child.id()), "lane-")?;
+        Ok(lanes
+            .into_iter()
+            .zip(&self.host.cores)
+            .try_for_each(|(lane, &core)| lab::confine_thread(lane, &[core]))?)
+    }
+
+    /// The processor time of all its threads, and of the kernel's threads that receive for it.
     pub fn cpu(&self) -> Result<Duration> {
-        Ok(ClockId::pid_cpu_clock_id(Pid::from_raw(self.0.id().cast_signed()))?.now()?.into())
+        let own = Pid::from_raw(self.child.id().cast_signed());
+        let time = |&id| Ok(Duration::from(ClockId::pid_cpu_clock_id(id)?.now()?));
+        self.host.receivers.iter().chain([&own]).map(time).sum()
     }
 
     /// The most memory that it has ever had resident, in bytes.
     pub fn peak_memory(&self) -> Result<u64> {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", self.0.id()))?;
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id()))?;
         let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
         Ok(kib.context("a server has died")?.trim().parse::<u64>()? * 1_024)
     }
@@ -47,7 +68,7 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.0.kill().ok();
-        self.0.wait().ok();
+        self.child.kill().ok();
+        self.child.wait().ok();
     }
 }

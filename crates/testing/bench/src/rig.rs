@@ -1,13 +1,15 @@
 //! The test rig: servers under load, and one measurement of them.
 
-use std::path::Path;
+use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
 use wire::{Instant, LIFETIME, Span};
 
-use crate::fleet::{self, Fleet, TURN_PORT};
+use crate::fleet::{Fleet, TURN_PORT};
 use crate::load::{Crew, Load};
+use crate::network::{Network, Wiring};
 use crate::process::Process;
 use crate::transit::{MIDDLE, Neighbours};
 use crate::{Media, Tally, callers, coturn, now, sleep_until, turn_clients};
@@ -23,6 +25,20 @@ const SETTLING: Span = Span::from_millis(600);
 /// the delay limit, a queue that is still growing would pass.
 const MOST_LOSS: f64 = 0.001;
 const LONGEST_DELAY: Span = Span::from_millis(50);
+
+/// A reading counts only if the generator sent this share of the calls' packets. Video's vary a little by chance.
+const LEAST_SENT: f64 = 0.99;
+
+/// Where and with what a rig runs.
+#[derive(Clone, Debug)]
+pub struct Testbed {
+    /// The `meshline` whose relay is measured.
+    pub program: PathBuf,
+    /// How the servers are connected.
+    pub wiring: Wiring,
+    /// Each lane of a server gets one of these, and the parties get the rest.
+    pub cores: Vec<usize>,
+}
 
 /// How parties reach Meshline's edges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +83,8 @@ pub struct Reading {
     pub tally: Tally,
     /// Packets delivered each second. Each passed through every server.
     pub rate: f64,
+    /// The share of the calls' packets that the generator sent.
+    pub offered: f64,
     /// The cores that a server used, on average.
     pub cores: f64,
     /// The most memory that any server has had, in bytes.
@@ -75,19 +93,38 @@ pub struct Reading {
 }
 
 impl Reading {
+    fn new(calls: usize, tally: Tally, span: Span, cpu: Duration, servers: usize, memory: u64) -> Self {
+        let seconds = Duration::from(span).as_secs_f64();
+        let (rate, cores) = (tally.heard as f64 / seconds, cpu.as_secs_f64() / seconds / servers as f64);
+        let offered = tally.sent as f64 / seconds / tally.nominal_rate;
+        Self { calls, tally, rate, offered, cores, memory, servers }
+    }
+
     /// Whether the servers, and the generator, kept up.
     pub fn is_carried(&self) -> bool {
-        self.tally.loss() < MOST_LOSS && self.tally.delay(0.99).max(self.tally.lag) < LONGEST_DELAY
+        self.tally.loss() < MOST_LOSS
+            && self.tally.delay(0.99) < LONGEST_DELAY
+            && !self.generator_fell_behind()
     }
 
-    /// Packets forwarded for each second of a server's processor time.
-    pub fn per_cpu_second(&self) -> f64 {
-        self.rate / self.cores
+    /// Whether the generator sent too little, or too late. The reading then says nothing of the servers' limit.
+    pub fn generator_fell_behind(&self) -> bool {
+        self.offered < LEAST_SENT || self.tally.lag >= LONGEST_DELAY
     }
 
-    /// Calls for each core, counting every server that they touch.
+    /// The share of the calls' packets that did not arrive, with those that a generator that fell behind left out.
+    pub fn missing(&self) -> f64 {
+        if self.offered < LEAST_SENT { 1.0 - self.rate / self.tally.nominal_rate } else { self.tally.loss() }
+    }
+
+    /// The processor time of all servers together for each packet that was delivered, in nanoseconds.
+    pub fn ns_per_packet(&self) -> f64 {
+        self.cores * self.servers as f64 * 1e9 / self.rate
+    }
+
+    /// Whole calls for each core, counting every server that they touch, and only the packets that were delivered.
     pub fn calls_per_core(&self) -> f64 {
-        self.calls as f64 / (self.cores * self.servers as f64)
+        self.calls as f64 * self.rate / self.tally.nominal_rate / (self.cores * self.servers as f64)
     }
 }
 
@@ -98,75 +135,73 @@ pub struct Rig {
     calls: usize,
     /// Its files must outlast the relays that read them.
     _fleet: Option<Fleet>,
+    _network: Network,
 }
 
-/// The threads that parties run on. The other half of the machine is left for what is measured.
-pub(crate) fn phone_threads() -> usize {
-    std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2))
+impl Testbed {
+    /// A network with a server for every relay of a fleet that has so many `relays` at each site.
+    pub(crate) fn fleet(&self, relays: &[u8], lanes: u8) -> Result<(Network, Fleet)> {
+        let network = Network::new(self.wiring, &self.cores, relays.iter().sum::<u8>().into(), lanes)?;
+        let fleet = Fleet::new(relays, lanes, |number| network.server_ip(number))?;
+        Ok((network, fleet))
+    }
 }
 
 impl Rig {
-    /// Starts the servers for `role`, with no calls yet. `program` is the `meshline` to measure.
-    pub fn start(program: &Path, role: Role, media: Media) -> Result<Self> {
-        daemon::udp::open_more_files()?;
+    /// Starts the servers for `role`, with no calls yet.
+    pub fn start(bed: &Testbed, role: Role, media: Media) -> Result<Self> {
         match role {
-            Role::Transit(lanes) => {
-                let fleet = Fleet::new(&[NEIGHBOURS, 1, NEIGHBOURS], lanes)?;
-                let places =
-                    (0..NEIGHBOURS).flat_map(|index| wire::Lane::all(lanes).map(move |lane| (index, lane)));
-                let crews = places.map(|(index, lane)| Neighbours::new(&fleet, index, lane));
-                let load = Load::start(media, crews.collect::<Result<_>>()?)?;
-                Ok(Self { load, servers: vec![fleet.start(program, MIDDLE)?], calls: 0, _fleet: Some(fleet) })
+            Role::Transit(lanes) => Self::of_transit(bed, lanes, media),
+            Role::Edges(Access::Library, lanes) => {
+                Self::of(bed, bed.fleet(&[1, 1], lanes)?, media, callers::crew)
             }
-            Role::Edges(access, lanes) => {
-                let mut fleet = Fleet::new(&[1, 1], lanes)?;
-                fleet.serves_turn = access == Access::Turn;
-                let ends: Vec<_> = fleet.directory.relays().map(|relay| fleet.turn_address(relay)).collect();
-                let threads = phone_threads();
-                match access {
-                    Access::Library => Self::of_edges(program, fleet, media, threads, 1),
-                    Access::Ice => {
-                        Self::of(program, fleet, media, threads, |it| callers::webrtc_crew(it, media))
-                    }
-                    Access::Turn => {
-                        Self::of(program, fleet, media, threads, |_| turn_clients::crew([ends[0], ends[1]]))
-                    }
-                }
+            Role::Edges(Access::Ice, lanes) => {
+                Self::of(bed, bed.fleet(&[1, 1], lanes)?, media, callers::webrtc_crew)
             }
-            Role::LoneEdge(lanes) => {
-                Self::of_edges(program, Fleet::new(&[1], lanes)?, media, phone_threads(), 1)
+            Role::Edges(Access::Turn, lanes) => {
+                let (network, mut fleet) = bed.fleet(&[1, 1], lanes)?;
+                fleet.serves_turn = true;
+                Self::of(bed, (network, fleet), media, |it, _, _| turn_clients::crew(it, turn_addresses(it)))
             }
+            Role::LoneEdge(lanes) => Self::of(bed, bed.fleet(&[1], lanes)?, media, callers::crew),
             Role::Coturn => {
-                let addresses = [0, 1].map(fleet::addresses()).map(|ip| (ip, TURN_PORT).into());
-                let servers = addresses.into_iter().map(coturn::start).collect::<Result<_>>()?;
-                let crews =
-                    (0..phone_threads()).map(|_| turn_clients::crew(addresses)).collect::<Result<_>>()?;
-                Ok(Self { load: Load::start(media, crews)?, servers, calls: 0, _fleet: None })
+                let network = Network::new(bed.wiring, &bed.cores, 2, 1)?;
+                let addresses = turn_addresses(&network);
+                let servers =
+                    (0..).zip(addresses).map(|(number, it)| coturn::start(network.host(number)?, it));
+                let servers = servers.collect::<Result<_>>()?;
+                let load = Load::start(&network, media, network.party_threads(), |_| {
+                    turn_clients::crew(&network, addresses)
+                })?;
+                Ok(Self { load, servers, calls: 0, _fleet: None, _network: network })
             }
         }
     }
 
-    /// Starts all of a fleet's relays, for the library's callers.
-    pub(crate) fn of_edges(
-        program: &Path,
-        fleet: Fleet,
-        media: Media,
-        threads: usize,
-        per_socket: usize,
-    ) -> Result<Self> {
-        Self::of(program, fleet, media, threads, |fleet| callers::crew(fleet, media, per_socket))
+    fn of_transit(bed: &Testbed, lanes: u8, media: Media) -> Result<Self> {
+        let network = Network::new(bed.wiring, &bed.cores, 1, lanes)?;
+        let ip =
+            |number| if number == NEIGHBOURS { network.server_ip(0) } else { network.stand_in_ip(number) };
+        let fleet = Fleet::new(&[NEIGHBOURS, 1, NEIGHBOURS], lanes, ip)?;
+        let places = (0..NEIGHBOURS).flat_map(|index| wire::Lane::all(lanes).map(move |lane| (index, lane)));
+        let places: Vec<_> = places.collect();
+        let load = Load::start(&network, media, places.len(), |at| {
+            Neighbours::new(&fleet, places[at].0, places[at].1)
+        })?;
+        let servers = vec![fleet.start(&bed.program, network.host(0)?, MIDDLE)?];
+        Ok(Self { load, servers, calls: 0, _fleet: Some(fleet), _network: network })
     }
 
-    fn of<C: Crew>(
-        program: &Path,
-        fleet: Fleet,
+    /// Starts all of a fleet's relays, and a `crew` on each of the parties' threads.
+    pub(crate) fn of<C: Crew>(
+        bed: &Testbed,
+        (network, fleet): (Network, Fleet),
         media: Media,
-        threads: usize,
-        crew: impl Fn(&Fleet) -> Result<C>,
+        crew: fn(&Network, &Fleet, Media) -> Result<C>,
     ) -> Result<Self> {
-        let servers = fleet.start_all(program)?;
-        let crews = (0..threads).map(|_| crew(&fleet)).collect::<Result<_>>()?;
-        Ok(Self { load: Load::start(media, crews)?, servers, calls: 0, _fleet: Some(fleet) })
+        let servers = fleet.start_all(&bed.program, &network)?;
+        let load = Load::start(&network, media, network.party_threads(), |_| crew(&network, &fleet, media))?;
+        Ok(Self { load, servers, calls: 0, _fleet: Some(fleet), _network: network })
     }
 
     /// Adds calls until there are so many, and lets them settle. Any that are not up by then show as loss.
@@ -174,6 +209,7 @@ impl Rig {
         self.calls = calls;
         self.load.grow(calls);
         await_calls(&mut self.load, calls, now() + PLACING_LIMIT)?;
+        self.servers.iter().try_for_each(Process::pin_lanes)?;
         sleep_until(now() + SETTLING);
         Ok(())
     }
@@ -199,18 +235,20 @@ impl Rig {
         sleep_until(end + LIFETIME);
 
         let (tally, servers) = (self.load.take_tally()?, self.servers.len());
-        let seconds = Duration::from(end - start).as_secs_f64();
-        let (rate, cores) = (tally.heard as f64 / seconds, cpu.as_secs_f64() / seconds / servers as f64);
         let memory =
             self.servers.iter().try_fold(0, |most, server| server.peak_memory().map(|own| own.max(most)))?;
         anyhow::ensure!(tally.wrong == 0, "{} packets were damaged, repeated or misdelivered", tally.wrong);
-        Ok(Reading { calls: self.calls, tally, rate, cores, memory, servers })
+        Ok(Reading::new(self.calls, tally, end - start, cpu, servers, memory))
     }
 
     fn cpu_at(&self, then: Instant) -> Result<Duration> {
         sleep_until(then);
         self.servers.iter().map(Process::cpu).sum()
     }
+}
+
+fn turn_addresses(network: &Network) -> [SocketAddr; 2] {
+    [0, 1].map(|number| (network.server_ip(number), TURN_PORT).into())
 }
 
 /// Waits until so many `calls` are up, but not past `limit`. Says how many are.
@@ -221,5 +259,36 @@ pub(crate) fn await_calls(load: &mut Load, calls: usize, limit: Instant) -> Resu
             return Ok(up);
         }
         std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::talk::Talk;
+
+    /// A reading of 300 calls through two perfect servers of half a core, by a generator that runs every so often.
+    fn reading(media: Media, every: Span) -> Reading {
+        let (start, span) = (Instant(1_000_000), Span::from_secs(2));
+        let (mut talk, mut said) = (Talk::new(start, media, 7), Vec::new());
+        (0..300).for_each(|_| talk.add_call());
+        talk.window = start + span..start + span * 2;
+        for now in (0..span.0 * 2 / every.0).map(|round| start + every * round) {
+            talk.speak(now, |voice, packet| said.push((voice, packet.to_vec())));
+            said.drain(..).for_each(|(voice, packet)| talk.hear(now, voice ^ 1, &packet));
+        }
+        Reading::new(300, talk.take_tally(), span, span.into(), 2, 0)
+    }
+
+    #[test]
+    fn calls_count_only_by_the_packets_that_were_delivered() {
+        for media in [Media::Audio, Media::Video] {
+            let punctual = reading(media, Span(200));
+            assert!(punctual.is_carried() && (punctual.calls_per_core() - 300.0).abs() < 2.0, "{punctual:?}");
+        }
+        // It leaves out every other packet, loses none of those that it sends, and is never 50 ms late.
+        let slow = reading(Media::Audio, Span::from_millis(40));
+        assert!(slow.tally.loss() == 0.0 && slow.tally.lag < LONGEST_DELAY);
+        assert!(!slow.is_carried() && (slow.calls_per_core() - 150.0).abs() < 2.0, "{slow:?}");
     }
 }

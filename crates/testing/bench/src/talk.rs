@@ -51,7 +51,9 @@ impl Media {
 /// What became of the packets that were sent in some window of time.
 #[derive(Clone, Debug)]
 pub struct Tally {
-    /// How many were sent.
+    /// The packets that all calls together should send in a second.
+    pub nominal_rate: f64,
+    /// How many were sent. A generator that falls behind leaves some out.
     pub sent: u64,
     /// How many arrived whole, once, where they should.
     pub heard: u64,
@@ -65,7 +67,7 @@ pub struct Tally {
 impl Default for Tally {
     fn default() -> Self {
         let delays = Histogram::new(2).expect("two figures are allowed");
-        Self { sent: 0, heard: 0, wrong: 0, lag: Span::ZERO, delays }
+        Self { nominal_rate: 0.0, sent: 0, heard: 0, wrong: 0, lag: Span::ZERO, delays }
     }
 }
 
@@ -82,6 +84,7 @@ impl Tally {
 
     pub(crate) fn merge(mut self, other: Self) -> Self {
         self.delays += other.delays;
+        self.nominal_rate += other.nominal_rate;
         let (sent, heard, wrong) =
             (self.sent + other.sent, self.heard + other.heard, self.wrong + other.wrong);
         Self { sent, heard, wrong, lag: self.lag.max(other.lag), ..self }
@@ -119,7 +122,7 @@ pub struct Talk {
     pub media: Media,
     /// Packets that are sent in this window are tallied.
     pub window: Range<Instant>,
-    pub tally: Tally,
+    tally: Tally,
     seed: u64,
     voices: Vec<Voice>,
     slots: Vec<Vec<u32>>,
@@ -156,6 +159,26 @@ impl Talk {
         }
     }
 
+    /// The tally since the last one was taken.
+    pub fn take_tally(&mut self) -> Tally {
+        let nominal_rate = (0..self.voices.len()).map(|voice| self.nominal_rate(voice)).sum();
+        Tally { nominal_rate, ..std::mem::take(&mut self.tally) }
+    }
+
+    /// The packets that a voice sends in a second, on average.
+    fn nominal_rate(&self, voice: usize) -> f64 {
+        let packets = |factor: u64| (self.usual_frame(voice) * factor).div_ceil(LONGEST_PACKET as u64);
+        let key_frame = packets(if self.media == Media::Video { KEY_FRAME.1 } else { 1 });
+        let cycle = self.media.frames().0 * KEY_FRAME.0;
+        (packets(1) * (KEY_FRAME.0 - 1) + key_frame) as f64 * 1e3 / cycle.as_millis_f64()
+    }
+
+    /// The bytes in each of a voice's frames, but for key frames.
+    fn usual_frame(&self, voice: usize) -> u64 {
+        let sizes = self.media.frames().1;
+        sizes.start + (self.name(voice) >> 24) % (sizes.end - sizes.start)
+    }
+
     /// Hands `send` each packet that is due, with its voice. It makes up for no more than one frame's time.
     pub fn speak(&mut self, now: Instant, mut send: impl FnMut(usize, &[u8])) {
         let (slots, counts) = (self.slots.len() as u64, self.window.contains(&now));
@@ -176,9 +199,8 @@ impl Talk {
 
     /// Writes a voice's next packet, and returns the number of slots until the one after it.
     fn write_next(&mut self, now: Instant, voice: usize) -> u64 {
-        let (name, sizes, interval) = (self.name(voice), self.media.frames().1, self.slots.len() as i64);
-        let (voice, usual) =
-            (&mut self.voices[voice], sizes.start + (name >> 24) % (sizes.end - sizes.start));
+        let (name, usual, interval) = (self.name(voice), self.usual_frame(voice), self.slots.len() as i64);
+        let voice = &mut self.voices[voice];
         if voice.unsent == 0 {
             let is_key =
                 self.media == Media::Video && (voice.frames + (name >> 48)).is_multiple_of(KEY_FRAME.0);

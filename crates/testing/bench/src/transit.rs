@@ -101,9 +101,8 @@ impl Neighbours {
 }
 
 impl Crew for Neighbours {
-    fn place(&mut self) -> Result<()> {
+    fn place(&mut self) {
         self.calls += 1;
-        Ok(())
     }
 
     fn calls_up(&self) -> usize {

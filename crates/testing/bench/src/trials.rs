@@ -1,27 +1,23 @@
 //! The benchmark's experiments: maximum load, idle cost, a burst of handshakes, and many callers at one edge.
 
-use std::path::Path;
-
 use anyhow::{Context, Result};
 use wire::Span;
 
-use crate::fleet::Fleet;
 use crate::load::Load;
-use crate::rig::{await_calls, phone_threads};
-use crate::{Media, Reading, Rig, Role, callers, now};
+use crate::rig::await_calls;
+use crate::{Media, Reading, Rig, Role, Testbed, Wiring, callers, now};
 
 /// Each step of a climb is measured for one cycle of key frames.
 const STEP: Span = Span::from_secs(2);
 
 /// The least and the greatest factor by which a step multiplies the calls, according to how busy the server is. A step
-/// goes half of the way to full load, since there is no stepping back from an overload.
-const GROWTH: (f64, f64) = (1.12, 3.0);
+/// goes most of the way to full load, since there is no stepping back from an overload.
+const GROWTH: (f64, f64) = (1.1, 3.0);
 
 /// The calls that talk all through a burst: about a quarter of what four lanes can carry.
 const TALKERS: usize = 1_000;
 
-/// A load generator's callers share sockets, so that a usual limit on open files is enough.
-const CROWD_PER_SOCKET: usize = 8;
+/// How long the callers of a burst may take to be let in.
 const CROWD_LIMIT: Span = Span::from_secs(30);
 
 /// Callers that join in one wave would stall their own load generator.
@@ -37,17 +33,29 @@ fn moderate_load(role: Role, media: Media) -> f64 {
     }
 }
 
-/// Measures at a moderate load, which is quicker than finding the [`limit`]. A packet costs more there.
-pub fn fixed_load(program: &Path, role: Role, media: Media) -> Result<Reading> {
-    let mut rig = Rig::start(program, role, media)?;
-    rig.grow(usize::from(role.threads()) * moderate_load(role, media) as usize)?;
-    rig.read(STEP * 2)
+/// Measures so many `calls` for `span`, or a moderate load. That is quicker than finding the [`limit`], where a packet
+/// costs less.
+pub fn fixed_load(
+    bed: &Testbed,
+    role: Role,
+    media: Media,
+    calls: Option<usize>,
+    span: Span,
+) -> Result<Reading> {
+    let mut rig = Rig::start(bed, role, media)?;
+    rig.grow(calls.unwrap_or(usize::from(role.threads()) * moderate_load(role, media) as usize))?;
+    rig.read(span)
 }
 
-/// Adds calls until they are no longer carried, and gives the reading of the most that were. One hiccup
-/// of the machine must not end the climb, so a step has two tries. `show` is given every reading.
-pub fn limit(program: &Path, role: Role, media: Media, mut show: impl FnMut(&Reading)) -> Result<Reading> {
-    let (mut rig, threads) = (Rig::start(program, role, media)?, f64::from(role.threads()));
+/// Adds calls until they are no longer carried. Returns the reading of the most that were, and that of the step after.
+/// One hiccup of the machine must not end the climb, so a step has two tries. `show` is given every reading.
+pub fn limit(
+    bed: &Testbed,
+    role: Role,
+    media: Media,
+    mut show: impl FnMut(&Reading),
+) -> Result<[Reading; 2]> {
+    let (mut rig, threads) = (Rig::start(bed, role, media)?, f64::from(role.threads()));
     let mut calls = threads * moderate_load(role, media) / 2.0;
     let mut best = None;
     loop {
@@ -56,16 +64,21 @@ pub fn limit(program: &Path, role: Role, media: Media, mut show: impl FnMut(&Rea
         let first = read()?;
         let reading = if first.is_carried() { first } else { read()? };
         if !reading.is_carried() {
-            return best.context("even the lightest load was not carried: is the machine busy?");
+            return Ok([
+                best.context("even the lightest load was not carried: is the machine busy?")?,
+                reading,
+            ]);
         }
-        calls *= (0.95 * threads / reading.cores).sqrt().clamp(GROWTH.0, GROWTH.1);
+        calls *= (0.95 * threads / reading.cores).powf(0.8).clamp(GROWTH.0, GROWTH.1);
         best = Some(reading);
     }
 }
 
-/// The cores that a relay uses with no calls, in a fleet of twelve sites of three.
-pub fn idle(program: &Path, lanes: u8) -> Result<f64> {
-    let mut rig = Rig::of_edges(program, Fleet::new(&[3; 12], lanes)?, Media::Audio, 0, 1)?;
+/// The cores that a relay uses with no calls, in a fleet of twelve sites of three. On AF_XDP it is two sites of two,
+/// for want of memory.
+pub fn idle(bed: &Testbed, lanes: u8) -> Result<f64> {
+    let relays: &[u8] = if bed.wiring == Wiring::Xdp { &[2; 2] } else { &[3; 12] };
+    let mut rig = Rig::of(bed, bed.fleet(relays, lanes)?, Media::Audio, callers::crew)?;
     rig.grow(0)?;
     Ok(rig.read(STEP * 2)?.cores)
 }
@@ -84,11 +97,11 @@ pub struct Burst {
 }
 
 /// Has so many `callers` take the same relay for their standby at once.
-pub fn burst(program: &Path, lanes: u8, callers: usize) -> Result<Burst> {
-    let (fleet, threads) = (Fleet::new(&[1], lanes)?, phone_threads().div_ceil(2));
-    let crews = (0..threads).map(|_| callers::standbys(&fleet, CROWD_PER_SOCKET));
-    let mut crowd = Load::start(Media::Murmur, crews.collect::<Result<_>>()?)?;
-    let mut rig = Rig::of_edges(program, fleet, Media::Audio, threads, 1)?;
+pub fn burst(bed: &Testbed, lanes: u8, callers: usize) -> Result<Burst> {
+    let (network, fleet) = bed.fleet(&[1], lanes)?;
+    let threads = network.party_threads().div_ceil(3);
+    let mut crowd = Load::start(&network, Media::Murmur, threads, |_| callers::standbys(&network, &fleet))?;
+    let mut rig = Rig::of(bed, (network, fleet), Media::Audio, callers::crew)?;
     rig.grow(TALKERS)?;
     let before = rig.read(STEP)?;
 
@@ -104,9 +117,8 @@ pub fn burst(program: &Path, lanes: u8, callers: usize) -> Result<Burst> {
 }
 
 /// Makes one relay the edge of so many murmuring `callers`, in calls with each other.
-pub fn crowd(program: &Path, lanes: u8, callers: usize) -> Result<Reading> {
-    let fleet = Fleet::new(&[1], lanes)?;
-    let mut rig = Rig::of_edges(program, fleet, Media::Murmur, phone_threads(), CROWD_PER_SOCKET)?;
+pub fn crowd(bed: &Testbed, lanes: u8, callers: usize) -> Result<Reading> {
+    let mut rig = Rig::of(bed, bed.fleet(&[1], lanes)?, Media::Murmur, callers::crew)?;
     (1..=CROWD_WAVES).try_for_each(|wave| rig.grow(callers / 2 * wave / CROWD_WAVES))?;
     rig.read(STEP * 2)
 }

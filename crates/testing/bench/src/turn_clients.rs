@@ -1,9 +1,10 @@
 //! A minimal TURN client (RFC 8656) that can put a call through two servers, coturn's or Meshline's.
 
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use stun_types::attribute::{AttributeWrite, Nonce, Realm, Username};
 use stun_types::message::{
     BINDING, IntegrityAlgorithm, LongTermKeyCredentials, Message, MessageClass, MessageWrite,
@@ -12,10 +13,11 @@ use stun_types::message::{
 use turn_types::attribute::{ChannelNumber, RequestedTransport, XorPeerAddress, XorRelayedAddress};
 use turn_types::channel::ChannelData;
 use turn_types::message::{ALLOCATE, CHANNEL_BIND};
-use wire::{Instant, Outbox};
+use wire::{Instant, Outbox, Span};
 
 use crate::Media;
 use crate::fleet::{EXPIRY, TURN_SECRET};
+use crate::network::Network;
 use crate::phones::{Phone, Phones};
 
 /// The first that a client may bind.
@@ -24,39 +26,50 @@ const CHANNEL: u16 = 0x4000;
 /// Each packet begins as RTP does, since a server may tell video from audio by that.
 const RTP_HEADER: [u8; 12] = [0x80, 96, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
 
-/// A request is sent this often, so far apart: a server near its limit drops some.
-const TRIES: (usize, Duration) = (10, Duration::from_millis(300));
+/// A request is sent again after this long: a server near its limit drops some.
+const RETRY: Span = Span::from_millis(300);
 
 /// Calls with one party at each of the `servers`.
-pub fn crew(servers: [SocketAddr; 2]) -> Result<Phones<Client>> {
-    let place = move |sockets: [&UdpSocket; 2]| {
-        let mut users = [0, 1].map(|party| User::new(sockets[party], servers[party]));
-        let relayed = [users[0].allocate()?, users[1].allocate()?];
-        for party in 0..2 {
-            users[party].ask(CHANNEL_BIND, &[&ChannelNumber::new(CHANNEL)], Some(relayed[1 - party]))?;
-        }
-        Ok(servers.map(Client))
+pub fn crew(network: &Network, servers: [SocketAddr; 2]) -> Result<Phones<Client>> {
+    let place = move || {
+        let relayed = Arc::<[OnceLock<SocketAddr>; 2]>::default();
+        [0, 1].map(|party| Client {
+            server: servers[party],
+            setup: Some(Box::new(Setup::new(party, relayed.clone()))),
+        })
     };
-    Phones::new(Box::new(place), 1)
+    Phones::new(network, Box::new(place))
 }
 
-/// Whether there is a STUN server at this address.
+/// Whether there is a STUN server at this address of the same host.
 pub fn answers(server: SocketAddr) -> bool {
-    UdpSocket::bind("127.0.0.1:0")
-        .is_ok_and(|socket| User::new(&socket, server).ask(BINDING, &[], None).is_ok())
+    let ask = || {
+        let socket = UdpSocket::bind((server.ip(), 0))?;
+        socket.set_read_timeout(Some(Duration::from(RETRY)))?;
+        socket.send_to(&Message::builder_request(BINDING, MessageWriteVec::new()).finish(), server)?;
+        socket.recv(&mut [0; 512])
+    };
+    ask().is_ok()
 }
 
-/// A client of the server at this address, once it has its channel.
-pub struct Client(SocketAddr);
+/// A client of one server.
+pub struct Client {
+    server: SocketAddr,
+    /// `None` once it has its channel.
+    setup: Option<Box<Setup>>,
+}
 
 impl Phone for Client {
     fn is_up(&self) -> bool {
-        true
+        self.setup.is_none()
     }
 
     fn say(&mut self, _: Instant, _: Media, packet: &[u8], out: &mut Outbox) {
+        if !self.is_up() {
+            return;
+        }
         let head = [CHANNEL, (RTP_HEADER.len() + packet.len()) as u16].map(u16::to_be_bytes);
-        out.write(self.0, |bytes| {
+        out.write(self.server, |bytes| {
             [head.as_flattened(), &RTP_HEADER, packet].iter().for_each(|part| bytes.extend_from_slice(part))
         });
     }
@@ -64,52 +77,65 @@ impl Phone for Client {
     fn receive(&mut self, _: Instant, _: SocketAddr, datagram: &mut [u8], mut hear: impl FnMut(&[u8])) {
         if let Ok(packet) = ChannelData::parse(datagram) {
             hear(packet.data().strip_prefix(&RTP_HEADER).unwrap_or_default());
+        } else {
+            // A client that is refused never comes up, and its call shows as lost.
+            self.setup.take_if(|setup| setup.handle_answer(datagram).unwrap_or(false));
         }
     }
 
-    fn advance(&mut self, _: Instant, _: &mut Outbox) -> Instant {
-        Instant::NEVER
+    fn advance(&mut self, now: Instant, out: &mut Outbox) -> Instant {
+        let Some(setup) = &mut self.setup else { return Instant::NEVER };
+        if now >= setup.send_at {
+            setup.send_at = now + RETRY;
+            setup.request = setup.request.take().or_else(|| setup.next_request()?.ok());
+            setup.request.iter().for_each(|request| out.push(self.server, request));
+        }
+        setup.send_at
     }
 }
 
-/// A client while it sets up its allocation.
-struct User<'a> {
-    socket: &'a UdpSocket,
-    server: SocketAddr,
+/// A client while it gets its allocation, and then a channel to the other party's.
+struct Setup {
+    party: usize,
+    /// The relayed address of each party, once it has one.
+    relayed: Arc<[OnceLock<SocketAddr>; 2]>,
     name: String,
     /// From the server's challenge, if it has made one.
     challenge: Option<(Realm, Nonce)>,
+    /// The request that has not been answered yet.
+    request: Option<Vec<u8>>,
+    send_at: Instant,
 }
 
-impl<'a> User<'a> {
-    fn new(socket: &'a UdpSocket, server: SocketAddr) -> Self {
+impl Setup {
+    fn new(party: usize, relayed: Arc<[OnceLock<SocketAddr>; 2]>) -> Self {
         let name = format!("{EXPIRY}:{}", String::from(daemon::secrets::random()));
-        Self { socket, server, name, challenge: None }
+        Self { party, relayed, name, challenge: None, request: None, send_at: Instant::default() }
     }
 
-    fn allocate(&mut self) -> Result<SocketAddr> {
-        let answer = self.ask(ALLOCATE, &[&RequestedTransport::new(RequestedTransport::UDP)], None)?;
-        let answer = Message::from_bytes(&answer)?;
-        let relayed = answer.attribute::<XorRelayedAddress>().context("no relayed address was given")?;
-        Ok(relayed.addr(answer.transaction_id()))
-    }
-
-    /// Makes a request, which may name a `peer`, and returns the answer that grants it.
-    fn ask(
-        &mut self,
-        method: Method,
-        attributes: &[&dyn AttributeWrite],
-        peer: Option<SocketAddr>,
-    ) -> Result<Vec<u8>> {
-        loop {
-            let bytes = self.exchange(&self.request(method, attributes, peer)?)?;
-            let answer = Message::from_bytes(&bytes)?;
-            if answer.has_class(MessageClass::Success) {
-                return Ok(bytes);
-            }
-            ensure!(self.challenge.is_none(), "{} did not grant {method}", self.server);
-            self.challenge = Some((answer.attribute()?, answer.attribute()?));
+    /// `None` while it must wait for the other party.
+    fn next_request(&self) -> Option<Result<Vec<u8>>> {
+        if self.relayed[self.party].get().is_none() {
+            return Some(self.request(ALLOCATE, &[&RequestedTransport::new(RequestedTransport::UDP)], None));
         }
+        let peer = *self.relayed[1 - self.party].get()?;
+        Some(self.request(CHANNEL_BIND, &[&ChannelNumber::new(CHANNEL)], Some(peer)))
+    }
+
+    /// Says whether the channel is now bound.
+    fn handle_answer(&mut self, datagram: &[u8]) -> Result<bool> {
+        let (answer, request) = (Message::from_bytes(datagram)?, self.request.as_deref().unwrap_or_default());
+        ensure!(answer.transaction_id() == Message::from_bytes(request)?.transaction_id(), "a stale answer");
+        if !answer.has_class(MessageClass::Success) {
+            self.challenge = Some((answer.attribute()?, answer.attribute()?));
+        } else if answer.has_method(ALLOCATE) {
+            let relayed = answer.attribute::<XorRelayedAddress>()?.addr(answer.transaction_id());
+            self.relayed[self.party].get_or_init(|| relayed);
+        } else {
+            return Ok(true);
+        }
+        (self.request, self.send_at) = (None, Instant::default());
+        Ok(false)
     }
 
     fn request(
@@ -132,19 +158,5 @@ impl<'a> User<'a> {
             request.add_message_integrity(&credentials.into(), IntegrityAlgorithm::Sha1)?;
         }
         Ok(request.finish())
-    }
-
-    fn exchange(&self, request: &[u8]) -> Result<Vec<u8>> {
-        let (transaction, mut answer) = (Message::from_bytes(request)?.transaction_id(), [0; 512]);
-        self.socket.set_read_timeout(Some(TRIES.1))?;
-        for _ in 0..TRIES.0 {
-            self.socket.send_to(request, self.server)?;
-            while let Ok(len) = self.socket.recv(&mut answer) {
-                if Message::from_bytes(&answer[..len]).is_ok_and(|it| it.transaction_id() == transaction) {
-                    return Ok(answer[..len].to_vec());
-                }
-            }
-        }
-        bail!("{} did not answer", self.server)
     }
 }

@@ -48,6 +48,7 @@ pub fn confine(cores: &[usize]) -> std::io::Result<()> {
     confine_thread(Pid::from_raw(0), cores)
 }
 
+/// Keeps any `thread` on these `cores`.
 pub fn confine_thread(thread: Pid, cores: &[usize]) -> std::io::Result<()> {
     let mut set = CpuSet::new();
     cores.iter().try_for_each(|&core| set.set(core))?;

@@ -29,10 +29,11 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-pub use cores::{confine, usable_cores};
+pub use cores::{confine, confine_thread, usable_cores};
 pub use demo::Demo;
 pub use hosts::{forward, tether};
 pub use load::{Load, Shard, netem};
+pub use net::{Arrival, Batch, Ends, Slot, Socket, Wheel};
 pub use run::{LANES_FILE, Progress, run};
 pub use threads::Stop;
 pub use up::{Blow, Cluster, Handle, Lab, RelayEntry, Remote, StoreEntry};

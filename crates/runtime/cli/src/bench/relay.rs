@@ -1,10 +1,12 @@
 //! `meshline bench relay`
 
+use std::fmt;
 use std::path::PathBuf;
+use std::sync::Mutex;
 
 use anyhow::Result;
-use bench::{Access, Media, Reading, Rig, Role};
-use clap::ValueEnum;
+use bench::{Access, Media, Reading, Role, Testbed, Wiring};
+use clap::{ValueEnum, value_parser};
 use wire::Span;
 
 use crate::{Exit, Outcome};
@@ -12,19 +14,28 @@ use crate::{Exit, Outcome};
 /// The calls through one transit relay, and the callers of one edge, that the design asks for.
 const DESIGN_LOAD: usize = 40_000;
 
-/// How long a fixed load is measured.
-const HOLD: Span = Span::from_secs(5);
-
 #[derive(clap::Args)]
 pub struct Args {
-    /// What to measure [default: all, which takes about a quarter of an hour and wants 32 quiet cores]
+    /// What to measure [default: all, which takes about ten minutes and wants 32 quiet cores]
     trials: Vec<Trial>,
     /// Compare with coturn for this kind of media only
     #[arg(long)]
     media: Option<Stream>,
+    /// How the relays send and receive [default: sockets for root, and otherwise loopback]
+    #[arg(long, value_delimiter = ',')]
+    io: Vec<Io>,
     /// Measure at one moderate load instead of finding each limit. No aim for a limit is judged
     #[arg(long)]
     quick: bool,
+    /// The same with so many calls, and without coturn. For profiling
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    calls: Option<u32>,
+    /// Seconds for which a fixed load is measured
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u64).range(1..=240))]
+    seconds: u64,
+    /// Rows of one lane run side by side, each on so many cores
+    #[arg(long, default_value_t = 8, value_parser = value_parser!(u16).range(3..))]
+    row_cores: u16,
     /// The program whose relay is measured [default: this one]
     #[arg(long)]
     program: Option<PathBuf>,
@@ -40,16 +51,24 @@ enum Stream {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
+enum Io {
+    /// Sockets over veth. Each server is charged for its own receiving, and not for its clients'
+    Sockets,
+    /// Sockets over loopback, which needs no rights. Each sender is charged for its receiver's work in the kernel
+    Loopback,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
 enum Trial {
     /// Calls for each core with the library, against coturn's, and the delay at half the limit
     Library,
-    /// The same for WebRTC parties, whose edges are the far ends of ICE
+    /// Calls for each core with WebRTC parties, whose edges are the far ends of ICE
     Webrtc,
-    /// The same for Meshline's TURN servers, with one lane and with four
+    /// The same for Meshline's TURN servers
     Turn,
-    /// The limits of eight lanes against those of one, as transit and as edge
+    /// The limits of eight lanes against those of one, as transit and as edge, and of four for TURN
     Lanes,
-    /// A transit relay with the traffic of 40,000 calls
+    /// A transit relay's limit, and the traffic of 40,000 calls through one
     Transit,
     /// 40,000 callers take one busy relay for their standby at once
     Burst,
@@ -61,160 +80,280 @@ enum Trial {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let program = self.program.map_or_else(std::env::current_exe, Ok)?;
-        let Self { steps, quick, .. } = self;
-        let mut bench = Bench { program, steps, quick, limits: Vec::new(), all_met: true };
-        let media = match self.media {
-            Some(Stream::Audio) => [Media::Audio].iter(),
-            Some(Stream::Video) => [Media::Video].iter(),
-            None => [Media::Audio, Media::Video].iter(),
-        }
-        .copied();
-        println!("{:22} calls packets/s cores /CPU-s loss% p50ms p99ms  MB", "");
-        for trial in if self.trials.is_empty() { Trial::value_variants() } else { &self.trials } {
-            match trial {
-                Trial::Library => media.clone().try_for_each(|media| bench.library(media)),
-                Trial::Webrtc => media.clone().try_for_each(|media| bench.webrtc(media)),
-                Trial::Turn => media.clone().try_for_each(|media| bench.turn(media)),
-                Trial::Lanes => bench.lanes(),
-                Trial::Transit => bench.transit(),
-                Trial::Burst => bench.burst(),
-                Trial::Crowd => bench.crowd(),
-                Trial::Idle => bench.idle(),
-            }?;
+        let program = self.program.clone().map_or_else(std::env::current_exe, Ok)?;
+        let trials = if self.trials.is_empty() { Trial::value_variants() } else { &self.trials };
+        let mut bench = Bench {
+            args: &self,
+            program,
+            wirings: self.wirings()?,
+            cores: lab::usable_cores()?,
+            all_met: true,
+        };
+        println!("{:22} calls /core busy% ns/pkt loss% p50ms p99ms", "");
+        let accesses = trials.iter().filter_map(|trial| match trial {
+            Trial::Library => Some(Access::Library),
+            Trial::Webrtc => Some(Access::Ice),
+            Trial::Turn => Some(Access::Turn),
+            _ => None,
+        });
+        bench.against_coturn(&accesses.collect::<Vec<_>>())?;
+        for trial in trials {
+            for wiring in bench.wirings.clone() {
+                match trial {
+                    Trial::Library | Trial::Webrtc | Trial::Turn => Ok(()),
+                    Trial::Lanes => bench.lanes(wiring),
+                    Trial::Transit => bench.transit(wiring),
+                    Trial::Burst => bench.burst(wiring),
+                    Trial::Crowd => bench.crowd(wiring),
+                    Trial::Idle => bench.idle(wiring),
+                }?;
+            }
         }
         Ok(Exit::passed(bench.all_met))
     }
+
+    fn wirings(&self) -> Result<Vec<Wiring>> {
+        let wiring = |io: &Io| match io {
+            Io::Sockets => Wiring::Veth,
+            Io::Loopback => Wiring::Loopback,
+        };
+        if !self.io.is_empty() {
+            return self.io.iter().map(wiring).map(|it| it.check().map(|()| it)).collect();
+        }
+        Ok(match Wiring::Veth.check() {
+            Ok(()) => vec![Wiring::Veth],
+            Err(why) => {
+                eprintln!("Measuring over loopback, and not over veth: {why:#}");
+                vec![Wiring::Loopback]
+            }
+        })
+    }
+
+    fn media(&self) -> &'static [Media] {
+        match self.media {
+            Some(Stream::Audio) => &[Media::Audio],
+            Some(Stream::Video) => &[Media::Video],
+            None => &[Media::Audio, Media::Video],
+        }
+    }
+
+    fn finds_limits(&self) -> bool {
+        !self.quick && self.calls.is_none()
+    }
 }
 
-struct Bench {
+/// One thing to measure.
+#[derive(Clone, Copy, PartialEq)]
+struct Row {
+    role: Role,
+    media: Media,
+    wiring: Wiring,
+}
+
+impl Row {
+    /// The row of coturn that this one is compared with.
+    fn yardstick(self) -> Self {
+        let wiring = if self.wiring == Wiring::Xdp { Wiring::Veth } else { self.wiring };
+        Self { role: Role::Coturn, wiring, ..self }
+    }
+
+    /// How many times coturn's calls a core should carry.
+    fn aim(self) -> f64 {
+        match (self.role, self.media, self.wiring) {
+            (Role::Edges(Access::Turn, _), Media::Video, _) => 1.0,
+            (Role::Edges(Access::Turn, _), ..) => 2.5,
+            (_, Media::Video, Wiring::Xdp) => 2.2,
+            (_, Media::Video, _) => 1.7,
+            (.., Wiring::Xdp) => 5.0,
+            _ => 3.0,
+        }
+    }
+
+    /// The 99th percentile of delay at half the limit, in ms, if that is measured.
+    fn delay_aim(self) -> Option<f64> {
+        match self.role {
+            Role::Edges(Access::Library, 1) => Some(3.0),
+            Role::Transit(1) => Some(2.0),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Row {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let role = match self.role {
+            Role::Transit(_) => "transit",
+            Role::Edges(Access::Library, _) => "library",
+            Role::Edges(Access::Ice, _) => "webrtc",
+            Role::Edges(Access::Turn, _) => "turn",
+            Role::LoneEdge(_) => "edge",
+            Role::Coturn => "coturn",
+        };
+        let media = if self.media == Media::Video { "video" } else { "audio" };
+        let lanes =
+            if self.role.threads() > 1 { format!(" x{}", self.role.threads()) } else { String::new() };
+        write!(f, "{role} {media}{}{lanes}", suffix(self.wiring))
+    }
+}
+
+/// What was found for one row.
+struct Found {
+    row: Row,
+    /// At its limit, or at the fixed load.
+    reading: Reading,
+    at_half: Option<Reading>,
+}
+
+struct Bench<'a> {
+    args: &'a Args,
     program: PathBuf,
-    steps: bool,
-    quick: bool,
-    limits: Vec<(Role, Media, Reading)>,
+    wirings: Vec<Wiring>,
+    cores: Vec<usize>,
     all_met: bool,
 }
 
-impl Bench {
-    fn library(&mut self, media: Media) -> Result<()> {
-        let (edges, transit) = (Role::Edges(Access::Library, 1), Role::Transit(1));
-        let is_audio = media == Media::Audio;
-        self.against_coturn("two edges", &[edges], media, if is_audio { 2.5 } else { 1.7 })?;
-        self.against_coturn("with transit", &[edges, transit], media, if is_audio { 2.5 } else { 1.0 })?;
-        if self.quick {
-            return Ok(());
+impl Bench<'_> {
+    /// Compares whole calls for each core, through two servers of one lane.
+    fn against_coturn(&mut self, accesses: &[Access]) -> Result<()> {
+        let mut rows = Vec::new();
+        for (&media, &access) in self.args.media().iter().flat_map(|it| std::iter::repeat(it).zip(accesses)) {
+            // The TURN server has sockets of its own.
+            for &wiring in self.wirings.iter().filter(|&&it| (it, access) != (Wiring::Xdp, Access::Turn)) {
+                let row = Row { role: Role::Edges(access, 1), media, wiring };
+                rows.extend(
+                    Some(row.yardstick()).filter(|it| self.args.calls.is_none() && !rows.contains(it)),
+                );
+                rows.push(row);
+            }
         }
-        for (role, aim) in [(transit, 2.0), (edges, 4.0)] {
-            let calls = self.limit(role, media)?.calls / 2;
-            let half = self.hold(&format!("{}, half", name(role)), role, media, calls)?;
-            self.under("p99 ms", half.tally.delay(0.99).as_millis_f64(), aim);
-        }
-        Ok(())
-    }
-
-    fn webrtc(&mut self, media: Media) -> Result<()> {
-        let aim = if media == Media::Audio { 1.5 } else { 1.3 };
-        self.against_coturn("two edges", &[Role::Edges(Access::Ice, 1)], media, aim)
-    }
-
-    fn turn(&mut self, media: Media) -> Result<()> {
-        self.against_coturn("one lane", &[Role::Edges(Access::Turn, 1)], media, 1.0)?;
-        if media == Media::Audio && !self.quick {
-            self.scaling(|lanes| Role::Edges(Access::Turn, lanes), 4, 3.0)?;
+        let all = self.side_by_side(&rows)?;
+        for ours in all.iter().filter(|it| it.row.role != Role::Coturn) {
+            if let Some(theirs) = all.iter().find(|it| it.row == ours.row.yardstick()) {
+                let ratio = ours.reading.calls_per_core() / theirs.reading.calls_per_core();
+                self.at_limit(&format!("{} over coturn", ours.row), ratio, ours.row.aim());
+            }
+            self.judge_delay(ours);
         }
         Ok(())
     }
 
-    fn lanes(&mut self) -> Result<()> {
-        self.scaling(Role::Transit, 8, 6.0)?;
+    fn lanes(&mut self, wiring: Wiring) -> Result<()> {
+        self.scaling(wiring, Role::Transit, 8, 7.0)?;
         // Two edges of eight lanes would leave too few of 32 cores for their callers.
-        self.scaling(Role::LoneEdge, 8, 6.0)
-    }
-
-    /// Compares calls for each core, when every call touches all of `roles`.
-    fn against_coturn(&mut self, what: &str, roles: &[Role], media: Media, aim: f64) -> Result<()> {
-        let theirs = self.limit(Role::Coturn, media)?.calls_per_core();
-        let cores = roles.iter().map(|&role| Ok(1.0 / self.limit(role, media)?.calls_per_core()));
-        let ours = 1.0 / cores.sum::<Result<f64>>()?;
-        let what = format!("{what}: {ours:.0} calls a core, times coturn's {theirs:.0}");
-        self.at_limit(&what, ours / theirs, aim);
+        self.scaling(wiring, Role::LoneEdge, 8, 7.0)?;
+        if wiring != Wiring::Xdp {
+            self.scaling(wiring, |lanes| Role::Edges(Access::Turn, lanes), 4, 3.0)?;
+        }
         Ok(())
     }
 
-    fn scaling(&mut self, role: fn(u8) -> Role, lanes: u8, aim: f64) -> Result<()> {
-        let (one, many) = (self.limit(role(1), Media::Audio)?, self.limit(role(lanes), Media::Audio)?);
-        self.at_limit(&format!("{lanes} lanes over one"), many.rate / one.rate, aim);
+    fn scaling(&mut self, wiring: Wiring, role: fn(u8) -> Role, lanes: u8, aim: f64) -> Result<()> {
+        let measure =
+            |lanes| self.measure(Row { role: role(lanes), media: Media::Audio, wiring }, &self.cores);
+        let (one, many) = (measure(1)?, measure(lanes)?);
+        self.at_limit(&format!("{lanes} lanes over one"), many.reading.rate / one.reading.rate, aim);
         Ok(())
     }
 
-    fn transit(&mut self) -> Result<()> {
-        let reading = self.hold("transit audio x4", Role::Transit(4), Media::Audio, DESIGN_LOAD)?;
-        self.under("% lost of 40,000 calls", reading.tally.loss() * 100.0, 0.1);
+    fn transit(&mut self, wiring: Wiring) -> Result<()> {
+        let rows = self.args.media().iter().map(|&media| Row { role: Role::Transit(1), media, wiring });
+        self.side_by_side(&rows.collect::<Vec<_>>())?.iter().for_each(|found| self.judge_delay(found));
+        let row = Row { role: Role::Transit(4), media: Media::Audio, wiring };
+        let reading = self.hold(row, &self.cores, Some(DESIGN_LOAD))?;
+        show(&row.to_string(), &reading);
+        self.under("% lost of 40,000 calls", reading.missing() * 100.0, 0.1);
         Ok(())
     }
 
-    fn burst(&mut self) -> Result<()> {
-        let burst = bench::burst(&self.program, 4, DESIGN_LOAD)?;
-        row("before the burst", &burst.before);
-        row("during it", &burst.during);
-        self.at_least(
-            &format!("welcomed in {:.1} s", burst.took.as_millis_f64() / 1e3),
-            burst.welcomed as f64,
-            DESIGN_LOAD as f64,
-        );
-        self.under("% lost during it", burst.during.tally.loss() * 100.0, 0.1);
+    fn burst(&mut self, wiring: Wiring) -> Result<()> {
+        let burst = bench::burst(&self.testbed(wiring, &self.cores), 4, DESIGN_LOAD)?;
+        show(&format!("before the burst{}", suffix(wiring)), &burst.before);
+        show("during it", &burst.during);
+        let took = format!("welcomed in {:.1} s", burst.took.as_millis_f64() / 1e3);
+        self.at_least(&took, burst.welcomed as f64, DESIGN_LOAD as f64);
+        self.under("% lost during it", burst.during.missing() * 100.0, 0.1);
         Ok(())
     }
 
-    fn crowd(&mut self) -> Result<()> {
+    fn crowd(&mut self, wiring: Wiring) -> Result<()> {
         // The callers' probes alone are 800,000 datagrams a second each way.
-        let reading = bench::crowd(&self.program, 12, DESIGN_LOAD)?;
-        row("edge murmur x12", &reading);
-        self.under("% lost of 40,000 callers", reading.tally.loss() * 100.0, 0.1);
-        self.under("MB for them", reading.memory as f64 / 1e6, 400.0);
+        let reading = bench::crowd(&self.testbed(wiring, &self.cores), 12, DESIGN_LOAD)?;
+        show(&format!("edge murmur{} x12", suffix(wiring)), &reading);
+        self.under("% lost of 40,000 callers", reading.missing() * 100.0, 0.1);
+        // AF_XDP's frames would be counted too, whereas a socket's buffers are the kernel's.
+        if wiring != Wiring::Xdp {
+            self.under("MB for them", reading.memory as f64 / 1e6, 400.0);
+        }
         Ok(())
     }
 
-    fn idle(&mut self) -> Result<()> {
+    fn idle(&mut self, wiring: Wiring) -> Result<()> {
         for lanes in [1, 8] {
-            self.under(
-                &format!("% of a core, idle x{lanes}"),
-                bench::idle(&self.program, lanes)? * 100.0,
-                1.0,
-            );
+            let cores = bench::idle(&self.testbed(wiring, &self.cores), lanes)?;
+            self.under(&format!("% of a core, idle{} x{lanes}", suffix(wiring)), cores * 100.0, 1.0);
         }
         Ok(())
     }
 
-    /// Finds the highest load that the relay carries. It is measured only once in a run.
-    fn limit(&mut self, role: Role, media: Media) -> Result<Reading> {
-        if let Some((.., known)) = self.limits.iter().find(|known| (known.0, known.1) == (role, media)) {
-            return Ok(known.clone());
+    /// Measures `rows`, as many at once as there are cores for. The results are in the same order.
+    fn side_by_side(&self, rows: &[Row]) -> Result<Vec<Found>> {
+        let waiting = Mutex::new(rows.iter());
+        let next = || waiting.lock().expect("nothing panics while it is held").next();
+        let work = |cores| std::iter::from_fn(next).map(|&row| self.measure(row, cores)).collect::<Vec<_>>();
+        let shares = self.cores.chunks_exact(self.cores.len().min(self.args.row_cores.into()));
+        let mut all = std::thread::scope(|scope| {
+            let threads: Vec<_> = shares.map(|cores| scope.spawn(move || work(cores))).collect();
+            threads.into_iter().flat_map(|it| it.join().expect("a row panicked")).collect::<Result<Vec<_>>>()
+        })?;
+        all.sort_by_key(|found| rows.iter().position(|&row| row == found.row));
+        Ok(all)
+    }
+
+    fn measure(&self, row: Row, cores: &[usize]) -> Result<Found> {
+        if !self.args.finds_limits() {
+            let reading = self.hold(
+                row,
+                cores,
+                self.args.calls.map(|it| it as usize * usize::from(row.role.threads())),
+            )?;
+            show(&row.to_string(), &reading);
+            return Ok(Found { row, reading, at_half: None });
         }
-        let show = |step: &Reading| {
-            if self.steps {
-                row("  step", step);
+        let show_step = |step: &Reading| {
+            if self.args.steps {
+                show(&format!("  {row}"), step);
             }
         };
-        let reading = if self.quick {
-            bench::fixed_load(&self.program, role, media)?
-        } else {
-            bench::limit(&self.program, role, media, show)?
-        };
-        row(&format!("{} {media:?} x{}", name(role), role.threads()).to_lowercase(), &reading);
-        self.limits.push((role, media, reading.clone()));
-        Ok(reading)
+        let [reading, beyond] =
+            bench::limit(&self.testbed(row.wiring, cores), row.role, row.media, show_step)?;
+        // The servers may carry more than this, if it was the generator that could not.
+        show(&format!("{row}{}", if beyond.generator_fell_behind() { " +" } else { "" }), &reading);
+        let at_half = row.delay_aim().map(|_| self.hold(row, cores, Some(reading.calls / 2))).transpose()?;
+        Ok(Found { row, reading, at_half })
     }
 
-    fn hold(&self, label: &str, role: Role, media: Media, calls: usize) -> Result<Reading> {
-        let mut rig = Rig::start(&self.program, role, media)?;
-        rig.grow(calls)?;
-        rig.read(HOLD).inspect(|reading| row(label, reading))
+    fn hold(&self, row: Row, cores: &[usize], calls: Option<usize>) -> Result<Reading> {
+        let span = Span::from_secs(self.args.seconds);
+        bench::fixed_load(&self.testbed(row.wiring, cores), row.role, row.media, calls, span)
+    }
+
+    fn testbed(&self, wiring: Wiring, cores: &[usize]) -> Testbed {
+        Testbed { program: self.program.clone(), wiring, cores: cores.to_vec() }
+    }
+
+    fn judge_delay(&mut self, found: &Found) {
+        if let Some((half, aim)) = found.at_half.as_ref().zip(found.row.delay_aim()) {
+            self.under(&format!("{} p99 ms at half", found.row), half.tally.delay(0.99).as_millis_f64(), aim);
+        }
     }
 
     /// Judges an aim that applies only to limits.
     fn at_limit(&mut self, what: &str, value: f64, aim: f64) {
-        if self.quick { println!("  {what}: {value:.2}") } else { self.at_least(what, value, aim) }
+        if self.args.finds_limits() {
+            self.at_least(what, value, aim)
+        } else {
+            println!("  {what}: {value:.2}")
+        }
     }
 
     fn at_least(&mut self, what: &str, value: f64, aim: f64) {
@@ -231,23 +370,17 @@ impl Bench {
     }
 }
 
-fn name(role: Role) -> &'static str {
-    match role {
-        Role::Transit(_) => "transit",
-        Role::Edges(Access::Library, _) => "library",
-        Role::Edges(Access::Ice, _) => "webrtc",
-        Role::Edges(Access::Turn, _) => "turn",
-        Role::LoneEdge(_) => "lone edge",
-        Role::Coturn => "coturn",
+fn suffix(wiring: Wiring) -> &'static str {
+    match wiring {
+        Wiring::Loopback => " lo",
+        Wiring::Veth => "",
+        Wiring::Xdp => " xdp",
     }
 }
 
-fn row(label: &str, reading: &Reading) {
-    let Reading { calls, tally, rate, cores, memory, .. } = reading;
-    let [median, p99] = [0.5, 0.99].map(|share| tally.delay(share).as_millis_f64());
-    let (thousands, loss, megabytes) =
-        (reading.per_cpu_second() / 1e3, tally.loss() * 100.0, memory / 1_000_000);
-    println!(
-        "{label:21} {calls:6} {rate:9.0} {cores:5.2} {thousands:5.0}k {loss:5.2} {median:5.2} {p99:5.2} {megabytes:3}"
-    );
+fn show(label: &str, reading: &Reading) {
+    let [median, p99] = [0.5, 0.99].map(|share| reading.tally.delay(share).as_millis_f64());
+    let (calls, per_core, ns) = (reading.calls, reading.calls_per_core(), reading.ns_per_packet());
+    let (busy, loss) = (reading.cores * 100.0, reading.missing() * 100.0);
+    println!("{label:21} {calls:6} {per_core:5.0} {busy:5.0} {ns:6.0} {loss:5.2} {median:5.2} {p99:5.2}");
 }

@@ -38,20 +38,22 @@ impl<L: Copy> Batch<L> {
         &mut self.bytes[start..]
     }
 
+    /// How many there are.
     pub fn len(&self) -> usize {
         self.entries.len()
     }
 
+    /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
 
-    pub fn get(&self, index: usize) -> (L, &[u8]) {
+    pub(crate) fn get(&self, index: usize) -> (L, &[u8]) {
         let (label, ref range) = self.entries[index];
         (label, &self.bytes[range.start as usize..range.end as usize])
     }
 
-    pub fn get_mut(&mut self, index: usize) -> (L, &mut [u8]) {
+    pub(crate) fn get_mut(&mut self, index: usize) -> (L, &mut [u8]) {
         let (label, ref range) = self.entries[index];
         (label, &mut self.bytes[range.start as usize..range.end as usize])
     }

@@ -31,12 +31,15 @@ const BUFFER: usize = 64 << 20;
 
 /// A run of datagrams that came together.
 pub struct Arrival<'a> {
+    /// Who sent them, and to which address.
     pub ends: Ends,
     /// When the kernel got them, which is when they were sent: how soon the lab looks makes no difference.
     pub sent: Instant,
+    /// The datagrams, in order.
     pub datagrams: std::slice::ChunksMut<'a, u8>,
 }
 
+/// A UDP socket that receives at many addresses, and sends from any of them.
 pub struct Socket {
     socket: socket2::Socket,
     joins_runs: bool,
@@ -56,7 +59,15 @@ unsafe impl Send for Socket {}
 impl Socket {
     /// Sockets that share a `port` share its flows, each flow staying with one. Port 0 is any free port.
     pub fn bind(port: u16) -> io::Result<Self> {
-        let socket = on_loopback(socket2::Socket::new(Domain::IPV4, Type::DGRAM, None)?);
+        Self::open(on_loopback(socket2::Socket::new(Domain::IPV4, Type::DGRAM, None)?), port)
+    }
+
+    /// A socket for every local address, at any free port. Use it only in a network namespace of your own.
+    pub fn bind_on_every_device() -> io::Result<Self> {
+        Self::open(socket2::Socket::new(Domain::IPV4, Type::DGRAM, None)?, 0)
+    }
+
+    fn open(socket: socket2::Socket, port: u16) -> io::Result<Self> {
         socket.set_reuse_port(port != 0)?;
         socket.bind(&SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, port).into())?;
         socket.set_send_buffer_size(BUFFER)?;

@@ -6,6 +6,7 @@ use wire::{Instant, Span};
 
 /// What a wheel holds for one tick. Its memory is used again once it has been emptied.
 pub trait Slot: Default {
+    /// Empties it.
     fn clear(&mut self);
 }
 
@@ -27,6 +28,7 @@ pub struct Wheel<S> {
 }
 
 impl<S: Slot> Wheel<S> {
+    /// An empty wheel, whose deadlines are rounded to a `tick`.
     pub fn new(now: Instant, tick: Span) -> Self {
         Self { tick, first: now.0 / tick.0, slots: VecDeque::new(), spare: Vec::new() }
     }
@@ -61,12 +63,13 @@ impl<S: Slot> Wheel<S> {
         None
     }
 
+    /// Keeps the memory of a slot that was taken.
     pub fn hand_back(&mut self, mut slot: S) {
         slot.clear();
         self.spare.push(slot);
     }
 
-    pub fn tick(&self) -> Span {
+    pub(crate) fn tick(&self) -> Span {
         self.tick
     }
 
