@@ -1,9 +1,9 @@
 //! The edge's last checks on a packet for its party: drop duplicates, and put video back in order.
 
+use rtp::age::Overtaking;
 use wire::Instant;
 
 use crate::media::{Classifier, RecentPackets};
-use crate::overtaking::Overtaking;
 use crate::resequencer::{LONGEST_HOLD, Resequencer};
 
 #[derive(Default)]

@@ -1,5 +1,6 @@
 //! Classifies encrypted packets as audio, video or DTLS, and detects duplicates.
 
+use rtp::{Header, Protocol};
 use rustc_hash::FxHashSet;
 use wire::{Instant, Kind, LIFETIME, mix};
 
@@ -13,33 +14,9 @@ const MOST_STREAMS: usize = 10;
 const VIDEO_SCORE: u8 = 2;
 const TOP_SCORE: u8 = 8;
 
-pub fn is_dtls(packet: &[u8]) -> bool {
-    matches!(packet, [20..=63, ..])
-}
-
-/// Whether `packet` begins with a DTLS handshake record that is not encrypted, as the first from each end does.
-pub fn is_handshake(packet: &[u8]) -> bool {
-    packet.first() == Some(&22)
-}
-
-pub fn is_rtcp(packet: &[u8]) -> bool {
-    matches!(packet, [128..=191, 192..=223, ..])
-}
-
 /// The SSRC and the sequence number of an RTP packet.
 pub fn rtp_position(packet: &[u8]) -> Option<(u32, u16)> {
-    let &[128..=191, _, high, low, _, _, _, _, a, b, c, d, ..] = packet else { return None };
-    (!is_rtcp(packet)).then_some((u32::from_be_bytes([a, b, c, d]), u16::from_be_bytes([high, low])))
-}
-
-/// The timestamp and the SSRC of an RTP packet, which all packets of one frame share.
-pub fn rtp_frame(packet: &[u8]) -> u64 {
-    packet.get(4..).and_then(<[u8]>::first_chunk).copied().map_or(0, u64::from_be_bytes)
-}
-
-/// Whether an RTP packet has a header extension.
-pub fn has_extension(packet: &[u8]) -> bool {
-    packet.first().is_some_and(|first| first & 0x10 != 0)
+    Header::of(packet).map(|it| (it.ssrc, it.sequence))
 }
 
 /// Tells audio from video. A payload type means nothing without the SDP, which relays never see.
@@ -70,13 +47,12 @@ pub fn is_frame_part(packet: &[u8]) -> bool {
 impl Classifier {
     /// By RFC 7983 and RFC 5761. RTCP goes as audio, since the sender needs it most when video is being dropped.
     pub fn classify(&mut self, packet: &[u8]) -> Option<Kind> {
-        match *packet {
-            _ if is_dtls(packet) => Some(Kind::Control),
-            _ if is_rtcp(packet) => Some(Kind::Audio),
-            [first @ 128..=191, second, _, _, _, _, _, _, a, b, c, d, ..] => {
-                let (is_large, is_padded, is_marked) =
-                    (packet.len() >= FRAME_PART, first & 0x20 != 0, second & 0x80 != 0);
-                let Signs { score, is_audio } = self.signs(u32::from_be_bytes([a, b, c, d]));
+        match Protocol::of(packet) {
+            Protocol::Dtls => Some(Kind::Control),
+            Protocol::Rtcp => Some(Kind::Audio),
+            Protocol::Rtp(Header { is_padded, is_marked, ssrc, .. }) => {
+                let is_large = packet.len() >= FRAME_PART;
+                let Signs { score, is_audio } = self.signs(ssrc);
                 if is_padded && !is_large && *is_audio {
                     return Some(Kind::Audio);
                 }
@@ -91,8 +67,7 @@ impl Classifier {
 
     /// Whether `packet` is RTP of a stream that has been seen, or RTCP from its sender.
     pub fn knows(&self, packet: &[u8]) -> bool {
-        let sender = packet.get(4..).and_then(<[u8]>::first_chunk).filter(|_| is_rtcp(packet));
-        let ssrc = rtp_position(packet).map(|(ssrc, _)| ssrc).or(sender.copied().map(u32::from_be_bytes));
+        let ssrc = rtp::sender(packet);
         self.streams.iter().any(|&(known, _)| Some(known) == ssrc)
     }
 

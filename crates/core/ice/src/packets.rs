@@ -4,13 +4,13 @@ use std::net::SocketAddr;
 
 use wire::{Instant, Leg, RelayId, Timestamp};
 
-use crate::stun::{self, Incoming};
+use crate::stun::Incoming;
 use crate::{Agent, Delivery, Media, Title, media};
 
 impl Agent {
     /// Whether a datagram is for the agent, and not for the trunks that share its port.
     pub fn accepts(&self, from: SocketAddr, datagram: &[u8]) -> bool {
-        stun::is_stun(datagram) || self.sessions.at(from).is_some()
+        rtp::is_stun(datagram) || self.sessions.at(from).is_some()
     }
 
     /// Whether `datagram` is video from the party at `from`, as far as can be told without changing anything.
@@ -28,7 +28,7 @@ impl Agent {
         from: SocketAddr,
         datagram: &[u8],
     ) -> Option<Media> {
-        if !stun::is_stun(datagram) {
+        if !rtp::is_stun(datagram) {
             let slot = self.sessions.at(from)?;
             if self.is_newcomers(now, slot, from, datagram) {
                 self.shared.counters.without_consent += 1;

@@ -19,13 +19,6 @@ const ICE_CONTROLLING: AttributeType = AttributeType::new(0x802a);
 /// Only libwebrtc sends this, and it does so in every check.
 const GOOG_NETWORK_INFO: AttributeType = AttributeType::new(0xc057);
 
-const MAGIC_COOKIE: [u8; 4] = [0x21, 0x12, 0xa4, 0x42];
-
-/// Whether `datagram` is STUN and not media (RFC 7983) or a trunk's.
-pub fn is_stun(datagram: &[u8]) -> bool {
-    datagram.get(4..8) == Some(&MAGIC_COOKIE) && datagram[0] < 4
-}
-
 /// The call that `datagram` claims to be a check of, for a shell that must choose a lane. Nothing is verified.
 pub fn call_of_check(datagram: &[u8]) -> Option<CallId> {
     let Incoming::Check(check) = Incoming::parse(datagram)? else { return None };
@@ -122,11 +115,6 @@ impl<'a> Check<'a> {
             .expect("it is signed once");
         finish(response)
     }
-}
-
-/// An unsigned request. Whoever echoes its random identifier has shown that they receive at that address.
-pub fn challenge(id: TransactionId) -> Vec<u8> {
-    finish(begin(MessageClass::Request, id))
 }
 
 /// A party's password, and the key that is made from it.

@@ -30,7 +30,6 @@ mod timestamp;
 mod token;
 mod traffic;
 mod units;
-pub mod uplink;
 mod video;
 
 pub use batch::Batch;

@@ -127,14 +127,18 @@ impl From<Vec<u64>> for Packed {
 /// What a meter needs to know of a packet.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
-    kind: Kind,
-    source: u32,
+    /// Audio or video.
+    pub kind: Kind,
+    /// The stream, of which a meter follows one for each kind.
+    pub source: u32,
     /// Only its low 14 bits are used.
-    sequence: u16,
+    pub sequence: u16,
     /// When its sender made it, and the ticks of that clock in a millisecond.
-    clock: (u32, u32),
-    sent_at: Instant,
-    bytes: usize,
+    pub clock: (u32, u32),
+    /// When it was sent, by the meter's clock.
+    pub sent_at: Instant,
+    /// Its length.
+    pub bytes: usize,
 }
 
 /// Whether the caller library's sealed `packet` is a piece of a larger one that has more. Only the last is not full.
@@ -160,17 +164,6 @@ impl Sample {
         let &[_, _, high, low, ..] = packet else { return None };
         let (sequence, clock) = (u16::from_be_bytes([high, low]), ((sent_at.0 / 1_000) as u32, 1));
         kind.is_media().then_some(Self { kind, source: 0, sequence, clock, sent_at, bytes: packet.len() })
-    }
-
-    /// Of SRTP, but not of RTCP or DTLS. The clock rates are those of the telephone's codecs, of Opus, and of video.
-    pub fn rtp(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Self> {
-        let &[128..=191, ..192 | 224.., high, low, t0, t1, t2, t3, s0, s1, s2, s3, ..] = packet else {
-            return None;
-        };
-        let (source, sequence) = (u32::from_be_bytes([s0, s1, s2, s3]), u16::from_be_bytes([high, low]));
-        let audio_rate = if crate::uplink::is_telephone(packet) { 8 } else { 48 };
-        let clock = (u32::from_be_bytes([t0, t1, t2, t3]), if kind == Kind::Audio { audio_rate } else { 90 });
-        Some(Self { kind, source, sequence, clock, sent_at, bytes: packet.len() })
     }
 }
 
@@ -314,29 +307,6 @@ mod tests {
     #[test]
     fn a_sender_that_restarts_has_lost_nothing() {
         assert_eq!(audio(&[(900, 0, 50), (0, 2_000, 2_050), (1, 2_020, 2_070)]), [3, 0, 20]);
-    }
-
-    #[test]
-    fn rtp_is_timed_by_its_own_clock_and_rtcp_and_other_streams_are_left_out() {
-        let mut meter = Meter::default();
-        let mut note = |ms, kind: u8, sequence: u8, ticks: u32, ssrc| {
-            let packet = [&[0x80, kind, 0, sequence][..], &ticks.to_be_bytes(), &[0, 0, 0, ssrc]].concat();
-            Sample::rtp(Kind::Audio, at(ms), &packet).is_some_and(|sample| meter.note(at(ms), sample))
-        };
-        let counted =
-            [note(0, 111, 1, 0, 7), note(9, 200, 2, 0, 7), note(9, 111, 2, 0, 8), note(250, 111, 2, 960, 7)];
-        assert_eq!(counted, [true, false, false, true]);
-        assert_eq!(meter.reception().audio.worst_gap_ms, 250);
-    }
-
-    #[test]
-    fn a_telephone_that_is_silent_leaves_no_gap() {
-        let mut meter = Meter::default();
-        for (sequence, ms) in [(1, 0_u32), (2, 1_000)] {
-            let packet = [&[0x80, 0, 0, sequence][..], &(ms * 8).to_be_bytes(), &[0; 4]].concat();
-            meter.note(at(ms.into()), Sample::rtp(Kind::Audio, at(ms.into()), &packet).unwrap());
-        }
-        assert_eq!(meter.reception().audio.worst_gap_ms, PACKET_MS);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::path::Path;
 const FLOORS: [&[&str]; 8] = [
     &["wire"],
     &["trunk", "routing", "directory"],
-    &["ice", "record", "forward", "edge", "leader", "relay", "caller", "turn"],
+    &["rtp", "ice", "record", "forward", "edge", "leader", "relay", "caller", "turn"],
     &["mailbox", "sdk", "ffi", "connect", "daemon", "dashboard"],
     &["scenario", "check"],
     &["emulation", "attack"],
@@ -22,6 +22,7 @@ const PURE: &[&str] = &[
     "trunk",
     "routing",
     "directory",
+    "rtp",
     "ice",
     "record",
     "forward",

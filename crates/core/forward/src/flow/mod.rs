@@ -44,7 +44,7 @@ impl Access {
     fn sample(self, kind: Kind, sent_at: Instant, body: &[u8]) -> Option<Sample> {
         match self {
             Self::Trunk => Sample::sealed(kind, sent_at, body),
-            Self::Ice => Sample::rtp(kind, sent_at, body),
+            Self::Ice => rtp::sample(kind, sent_at, body),
             Self::Turn => Sample::numbered(kind, sent_at, body),
         }
     }

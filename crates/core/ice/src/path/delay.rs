@@ -1,6 +1,6 @@
 //! How long a packet takes on a path, as far as its echoes show.
 
-use wire::uplink::NOTABLE;
+use rtp::age::NOTABLE;
 use wire::{Instant, Span};
 
 use super::{AWAY_INTERVAL, Path};

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 
+use rtp::age::DRAINING;
 use stun_types::message::TransactionId;
-use wire::uplink::DRAINING;
 use wire::{IP_UDP_OVERHEAD, Instant, Span, UserId};
 
 use super::{CHECK_INTERVAL, OWNED_AT_FIRST, Origin, PROOF, Path, SAMPLES};
@@ -18,9 +18,6 @@ const UNCHECKED: Span = OWNED_AT_FIRST;
 
 /// A party that is sending on one path is drawn to a newer one at most this often.
 const DRAW_INTERVAL: Span = Span::from_secs(8);
-
-/// No challenge is longer.
-const CHALLENGE_BYTES: usize = 28;
 
 #[derive(Default)]
 pub struct Paths {
@@ -108,7 +105,7 @@ impl Paths {
             return None;
         }
         let (origin, is_new) = (known.unwrap_or(best).origin, known.is_none());
-        let (path, evicted) = self.note(now, address, origin, CHALLENGE_BYTES);
+        let (path, evicted) = self.note(now, address, origin, rtp::CHALLENGE_BYTES);
         if is_new {
             (path.proved, path.is_in_doubt) = (now - PROOF, true);
         }

@@ -1,4 +1,3 @@
-
 use super::*;
 
 const UDP: u16 = 2;

@@ -19,7 +19,7 @@ struct Handed {
     at: Instant,
     hash: u64,
     /// Its SSRC and sequence number, if it looks like RTP.
-    position: Option<([u8; 4], u16)>,
+    position: Option<(u32, u16)>,
 }
 
 /// What one client has lately been handed from one peer.
@@ -31,11 +31,9 @@ pub struct Copies {
 impl Copies {
     /// Whether a `packet` for the client is a copy. If not, it counts as handed over.
     pub fn is_copy(&mut self, now: Instant, packet: &[u8]) -> bool {
-        let position = match *packet {
-            [128..=191, 0..192 | 224.., s0, s1, _, _, _, _, a, b, c, d, ..] => {
-                Some(([a, b, c, d], u16::from_be_bytes([s0, s1])))
-            }
-            _ if is_dtls_data(packet) => None,
+        let position = match rtp::Header::of(packet) {
+            Some(header) => Some((header.ssrc, header.sequence)),
+            _ if rtp::is_dtls_data(packet) => None,
             _ => return false,
         };
         while self.handed.pop_front_if(|it| now > it.at + MEMORY).is_some() {}
@@ -52,20 +50,8 @@ impl Copies {
 
     /// Whether a stream's numbers go up by one, as RTP's do (RFC 3550, A.1). Other data may look like RTP, and be repeated
     /// on purpose.
-    fn counts_up(&self, ssrc: [u8; 4]) -> bool {
+    fn counts_up(&self, ssrc: u32) -> bool {
         let stream = self.handed.iter().filter_map(|it| it.position).filter(|it| it.0 == ssrc);
         stream.clone().zip(stream.skip(1)).any(|(last, next)| next.1 == last.1.wrapping_add(1))
     }
-}
-
-/// Whether `packet` is one whole record of application data, in DTLS 1.0 or 1.2, or one encrypted record of 1.3.
-fn is_dtls_data(packet: &[u8]) -> bool {
-    // That of 1.3 has one or two bytes of its number, and then its length (RFC 9147, section 4).
-    if let [0x24..=0x27, _, high, low, body @ ..] | [0x2c..=0x2f, _, _, high, low, body @ ..] = packet {
-        return body.len() == usize::from(u16::from_be_bytes([*high, *low]));
-    }
-    let Some((&[23, 0xfe, 0xfd | 0xff, .., high, low], body)) = packet.split_first_chunk::<13>() else {
-        return false;
-    };
-    body.len() == usize::from(u16::from_be_bytes([high, low]))
 }

@@ -6,15 +6,9 @@
 //! A client with a format of its own shows no sending times. But a packet that follows an echo was sent after that
 //! echo's challenge. So such a client is challenged all the time.
 
-use stun_types::message::{
-    BINDING, Message, MessageClass, MessageType, MessageWrite, MessageWriteExt, MessageWriteVec,
-};
-use wire::uplink::{NOTABLE, Uplink};
+use rtp::Challenge;
+use rtp::age::{NOTABLE, Unconfirmed, Uplink};
 use wire::{Instant, Kind, Span};
-
-use super::uplink;
-
-const MAGIC_COOKIE: [u8; 4] = [0x21, 0x12, 0xa4, 0x42];
 
 /// The interval between challenges while there seems to be a queue or samples are lacking, and otherwise.
 const INTERVALS: (Span, Span) = (Span::from_millis(80), Span::from_secs(2));
@@ -44,7 +38,7 @@ pub struct LastMile {
     /// When the latest challenge that has been answered since then was sent.
     answered: Option<Instant>,
     confirmed: Uplink,
-    unconfirmed: uplink::Uplink,
+    unconfirmed: Unconfirmed,
 }
 
 /// The latest RTTs, the least, the last answered challenge and the streams' waits, as one pair hands them to another.
@@ -73,7 +67,7 @@ impl LastMile {
     /// Says whether a `packet`, whose date counts the usual RTT, is the echo of a challenge.
     pub fn on_echo(&mut self, dated: Instant, packet: &[u8]) -> bool {
         let Some((head, &[a, b, c, d, ..])) = packet.split_at_checked(16) else { return false };
-        self.is_ice |= head[..2] == [0, 1] && head[4..8] == MAGIC_COOKIE;
+        self.is_ice |= head[..2] == [0, 1] && rtp::is_stun(head);
         if head[0] != 1 || head[8..] != self.prefix {
             return false;
         }
@@ -99,7 +93,7 @@ impl LastMile {
         dated: Instant,
         packet: &[u8],
         kind: Kind,
-    ) -> (Span, Option<Vec<u8>>) {
+    ) -> (Span, Option<Challenge>) {
         let unconfirmed = self.unconfirmed.wait(dated, packet, kind == Kind::Audio);
         let lag = self.confirmed.lag(dated, packet);
         let longest = self.echoed.zip(self.shortest).map(|(sent, least)| dated + self.counted - sent - least);
@@ -135,9 +129,9 @@ impl LastMile {
         self.answered.map_or(Instant::NEVER, |_| self.challenges.1 + INTERVALS.0)
     }
 
-    pub fn challenge(&mut self, now: Instant) -> Vec<u8> {
+    pub fn challenge(&mut self, now: Instant) -> Challenge {
         self.challenges = (self.challenges.0.saturating_add(1), now);
-        challenge([&self.prefix[..], &millis(now).to_be_bytes()].concat())
+        rtp::challenge((u128::from(u64::from_be_bytes(self.prefix)) << 32 | u128::from(millis(now))).into())
     }
 
     /// The call has ended, and with it the challenges that need no packet.
@@ -180,12 +174,4 @@ fn is_data(packet: &[u8]) -> bool {
 
 fn millis(time: Instant) -> u32 {
     (time.0 / 1_000) as u32
-}
-
-fn challenge(id: Vec<u8>) -> Vec<u8> {
-    let id = id.into_iter().fold(0_u128, |id, byte| id << 8 | u128::from(byte));
-    let kind = MessageType::from_class_method(MessageClass::Request, BINDING);
-    let mut message = Message::builder(kind, id.into(), MessageWriteVec::new());
-    message.add_fingerprint().expect("it is finished once");
-    message.finish()
 }

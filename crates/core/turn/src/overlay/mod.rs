@@ -4,7 +4,7 @@
 //! - `pair`: the call between two allocations: when to open it, and when to hang up
 //! - `hello`: telling the far server to join
 //! - `classifier`: telling audio from video without decrypting either
-//! - `last_mile`, `uplink`: how long a client's packets were held up on their way here
+//! - `last_mile`: how long a client's packets were held up on their way here
 //! - `video`: reserving video while it is sent
 //! - `framing`: delivering each packet whole, and at most once
 //! - `copies`: telling a copy that a client's uplink has made from a packet that was asked for again
@@ -15,7 +15,6 @@ mod framing;
 mod hello;
 mod last_mile;
 mod pair;
-mod uplink;
 mod video;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -85,7 +84,7 @@ pub enum News {
     /// A datagram to send from the relayed port to this far one.
     Hello(SocketAddr, Vec<u8>),
     /// A challenge for its client, which must seem to come from this far one.
-    Challenge(SocketAddr, Vec<u8>),
+    Challenge(SocketAddr, rtp::Challenge),
 }
 
 /// A packet from a client to a peer.
@@ -179,7 +178,7 @@ impl Overlay {
         packet: Packet,
         quotas: CallQuotas,
         counters: &mut Counters,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<rtp::Challenge> {
         let id = self.find_or_make(now, near, far, MOST_PAIRS);
         let pairs = self.pairs.entry(near.port).or_default();
         let begins = |it: &Pair| it.far.address == far.address && it.last_mile.begins_with(packet.payload);

@@ -18,6 +18,7 @@ const UNSEEN: Span = Span::from_millis(30);
 /// The margin falls by a millisecond in each second.
 const FORGETTING: u64 = 1_000;
 
+/// What one party's silences have shown.
 #[derive(Default)]
 pub struct Stalls {
     last_packet: Option<Instant>,

@@ -7,11 +7,11 @@
 
 use std::ops::RangeInclusive;
 
-use wire::uplink::{TELEPHONE_KHZ, is_telephone};
 use wire::{Instant, Span};
 
+use crate::packet::{Header, OPUS_KHZ, TELEPHONE_KHZ, VIDEO_KHZ};
+
 /// Other audio than a telephone's is taken to count 48 kHz, as Opus does (RFC 7587), until it shows another rate.
-const OPUS_KHZ: u64 = 48;
 const RATES_KHZ: [u64; 6] = [8, 12, 16, 24, 32, OPUS_KHZ];
 
 /// Audio whose packets are a multiple of 441 ticks long counts 44.1 kHz, or a half or a quarter of that. Its ticks are
@@ -42,9 +42,6 @@ const PATIENCE: Span = Span::from_millis(100);
 /// A sender's clock may be slow by one part in this many. A wait that grows no faster is forgiven.
 const DRIFT: u64 = 1_000;
 
-/// Video always counts 90 kHz.
-const VIDEO_KHZ: i64 = 90;
-
 /// Video whose timestamps have fallen this far behind does not keep time. No more than a second beyond it is remembered.
 const MOST_LAG: Span = Span::from_secs(5);
 
@@ -57,8 +54,9 @@ const MOST_REORDERING: Span = Span::from_secs(1);
 /// A stream that has been silent for this long gives way to another.
 const ENDED: Span = Span::from_secs(5);
 
+/// One client's audio and video.
 #[derive(Default)]
-pub struct Uplink {
+pub struct Unconfirmed {
     audio: Audio,
     video: Video,
     /// When the last RTP packet arrived.
@@ -116,8 +114,8 @@ struct Rate {
 }
 
 impl Rate {
-    fn of(packet: &[u8]) -> Self {
-        Self { kind: packet[1] & 0x7f, is_telephone: is_telephone(packet), ..Self::default() }
+    fn of(header: Header) -> Self {
+        Self { kind: header.payload_type, is_telephone: header.is_telephone(), ..Self::default() }
     }
 
     fn note(&mut self, ticks: u64, interval: Span) {
@@ -164,10 +162,10 @@ impl Rate {
     }
 }
 
-impl Uplink {
+impl Unconfirmed {
     /// How long a `packet` that `arrived` then has waited. All streams have been in the same queue.
     pub fn wait(&mut self, arrived: Instant, packet: &[u8], is_audio: bool) -> Span {
-        let &[128..=191, 0..192 | 224.., s0, s1, t0, t1, t2, t3, a, b, c, d, ..] = packet else {
+        let Some(header @ Header { ssrc, sequence, timestamp, .. }) = Header::of(packet) else {
             return Span::ZERO;
         };
         let Self { audio, video, .. } = self;
@@ -176,7 +174,6 @@ impl Uplink {
                 (*wait, *mark) = (Span::ZERO, (Span::ZERO, arrived));
             }
         }
-        let [ssrc, timestamp] = [[a, b, c, d], [t0, t1, t2, t3]].map(u32::from_be_bytes);
         let stop = arrived - std::mem::replace(&mut self.arrived, arrived);
         // The end of a long rush of audio is classified as video.
         let is_of_audio = audio.newest.is_some_and(|it| it.0 == ssrc);
@@ -188,7 +185,7 @@ impl Uplink {
             video.on_packet(arrived, ssrc, timestamp, stop);
         }
         if is_audio || is_of_audio {
-            audio.on_packet(arrived, ssrc, u16::from_be_bytes([s0, s1]), timestamp, Rate::of(packet), stop);
+            audio.on_packet(arrived, ssrc, sequence, timestamp, Rate::of(header), stop);
         }
         audio.wait.max(audio.standing).max(video.longest_wait())
     }
@@ -208,7 +205,8 @@ impl Video {
             self.latest = Some((ssrc, timestamp, arrived));
         }
         let Some((_, last_timestamp, last_arrived)) = latest else { return };
-        let sending = i64::from(timestamp.wrapping_sub(last_timestamp).cast_signed()) * 1_000 / VIDEO_KHZ;
+        let sending =
+            i64::from(timestamp.wrapping_sub(last_timestamp).cast_signed()) * 1_000 / VIDEO_KHZ as i64;
         let wait = Span((self.wait + (arrived - last_arrived)).0.saturating_add_signed(-sending));
         let behind = Span(self.behind.0.saturating_add_signed(-sending));
         self.behind = if behind <= MOST_REORDERING { behind } else { Span::ZERO };

@@ -5,8 +5,10 @@
 //!
 //! Video is left alone. Its timestamps do not count its pacer, and the overlay itself reorders it under load.
 
-use wire::uplink::{MOST_OVERTAKING, MOST_STREAMS, RESTART, header, usual_khz};
 use wire::{Instant, Span};
+
+use super::uplink::{MOST_OVERTAKING, MOST_STREAMS, RESTART};
+use crate::Header;
 
 /// The newest packet of a stream.
 struct Newest {
@@ -16,6 +18,7 @@ struct Newest {
     sent: Instant,
 }
 
+/// The streams of audio that one party is sent.
 #[derive(Default)]
 pub struct Overtaking {
     streams: Vec<Newest>,
@@ -24,7 +27,7 @@ pub struct Overtaking {
 impl Overtaking {
     /// When a `packet` was sent, which its sender's edge has dated as `sent`.
     pub fn date(&mut self, now: Instant, sent: Instant, packet: &[u8]) -> Instant {
-        let Some((ssrc, sequence, timestamp)) = header(packet) else { return sent };
+        let Some(header @ Header { ssrc, sequence, timestamp, .. }) = Header::of(packet) else { return sent };
         // A stream may begin again with lower numbers.
         self.streams.retain(|it| now < it.sent + RESTART);
         let (own, has_room) = (Newest { ssrc, sequence, timestamp, sent }, self.streams.len() < MOST_STREAMS);
@@ -33,7 +36,7 @@ impl Overtaking {
                 if (0..MOST_OVERTAKING).contains(&newest.sequence.wrapping_sub(sequence).cast_signed()) =>
             {
                 let ticks = u64::try_from(newest.timestamp.wrapping_sub(timestamp).cast_signed());
-                let lag = |ticks| Span(ticks * 1_000 / usual_khz(packet));
+                let lag = |ticks| Span(ticks * 1_000 / header.usual_khz());
                 return ticks.map_or(sent, |ticks| sent.min(newest.sent - lag(ticks)));
             }
             Some(newest) => *newest = own,

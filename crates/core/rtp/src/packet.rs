@@ -1,0 +1,163 @@
+//! The parts of a client's packet that are not encrypted.
+
+use wire::reception::Sample;
+use wire::{Instant, Kind};
+
+/// The rate of the timestamps of G.711, G.722, G.729 and their comfort noise (RFC 3551), of Opus (RFC 7587), and of video.
+pub(crate) const TELEPHONE_KHZ: u64 = 8;
+pub(crate) const OPUS_KHZ: u64 = 48;
+pub(crate) const VIDEO_KHZ: u64 = 90;
+
+/// The protocols that share a client's port, told apart as the client itself does (RFC 7983, RFC 5761).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    /// A check or its response.
+    Stun,
+    /// A handshake, or a data channel.
+    Dtls,
+    /// Media.
+    Rtp(Header),
+    /// Feedback on media.
+    Rtcp,
+    /// Anything else. TURN carries any format.
+    Other,
+}
+
+impl Protocol {
+    /// The protocol of `packet`.
+    #[inline]
+    pub fn of(packet: &[u8]) -> Self {
+        match *packet {
+            [128..=191, 192..=223, ..] => Self::Rtcp,
+            [first @ 128..=191, second, s0, s1, t0, t1, t2, t3, a, b, c, d, ..] => Self::Rtp(Header {
+                is_padded: first & 0x20 != 0,
+                has_extension: first & 0x10 != 0,
+                is_marked: second & 0x80 != 0,
+                payload_type: second & 0x7f,
+                sequence: u16::from_be_bytes([s0, s1]),
+                timestamp: u32::from_be_bytes([t0, t1, t2, t3]),
+                ssrc: u32::from_be_bytes([a, b, c, d]),
+            }),
+            [0..=3, _, _, _, 0x21, 0x12, 0xa4, 0x42, ..] => Self::Stun,
+            [20..=63, ..] => Self::Dtls,
+            _ => Self::Other,
+        }
+    }
+
+    /// Whether it is RTP or RTCP.
+    pub fn is_media(self) -> bool {
+        matches!(self, Self::Rtp(_) | Self::Rtcp)
+    }
+}
+
+/// The fixed header of RTP (RFC 3550, section 5.1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// It ends in padding, as a bandwidth probe does.
+    pub is_padded: bool,
+    /// It has header extensions, which a bandwidth estimator needs.
+    pub has_extension: bool,
+    /// It ends a frame of video, or begins a talk spurt.
+    pub is_marked: bool,
+    /// The codec. Most numbers mean nothing without the SDP, which relays never see.
+    pub payload_type: u8,
+    /// Its number in its stream.
+    pub sequence: u16,
+    /// When its content was captured.
+    pub timestamp: u32,
+    /// Its stream.
+    pub ssrc: u32,
+}
+
+impl Header {
+    /// The header of `packet`, if that is RTP.
+    #[inline]
+    pub fn of(packet: &[u8]) -> Option<Self> {
+        let Protocol::Rtp(header) = Protocol::of(packet) else { return None };
+        Some(header)
+    }
+
+    /// Whether it has one of the fixed payload types that count 8 kHz.
+    pub(crate) fn is_telephone(self) -> bool {
+        matches!(self.payload_type, 0 | 8 | 9 | 13 | 18)
+    }
+
+    /// The rate of its timestamps if it is audio, and its stream has not been measured.
+    pub(crate) fn usual_khz(self) -> u64 {
+        if self.is_telephone() { TELEPHONE_KHZ } else { OPUS_KHZ }
+    }
+}
+
+/// Whether `datagram` is STUN, and not media or a trunk's.
+#[inline]
+pub fn is_stun(datagram: &[u8]) -> bool {
+    Protocol::of(datagram) == Protocol::Stun
+}
+
+/// Whether `packet` begins with a DTLS handshake record that is not encrypted, as the first from each end does.
+pub fn is_handshake(packet: &[u8]) -> bool {
+    packet.first() == Some(&22)
+}
+
+/// Whether `packet` is one whole record of application data, in DTLS 1.0 or 1.2, or one encrypted record of 1.3.
+pub fn is_dtls_data(packet: &[u8]) -> bool {
+    // That of 1.3 has one or two bytes of its number, and then its length (RFC 9147, section 4).
+    if let [0x24..=0x27, _, high, low, body @ ..] | [0x2c..=0x2f, _, _, high, low, body @ ..] = packet {
+        return body.len() == usize::from(u16::from_be_bytes([*high, *low]));
+    }
+    let Some((&[23, 0xfe, 0xfd | 0xff, .., high, low], body)) = packet.split_first_chunk::<13>() else {
+        return false;
+    };
+    body.len() == usize::from(u16::from_be_bytes([high, low]))
+}
+
+/// The SSRC of a packet of RTP, or of the sender of RTCP.
+#[inline]
+pub fn sender(packet: &[u8]) -> Option<u32> {
+    match Protocol::of(packet) {
+        Protocol::Rtp(header) => Some(header.ssrc),
+        Protocol::Rtcp => Some(u32::from_be_bytes(*packet.get(4..)?.first_chunk()?)),
+        _ => None,
+    }
+}
+
+/// What a meter needs to know of a `packet` of this `kind`, if that is RTP.
+pub fn sample(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Sample> {
+    let header @ Header { ssrc: source, sequence, timestamp, .. } = Header::of(packet)?;
+    let khz = if kind == Kind::Audio { header.usual_khz() } else { VIDEO_KHZ };
+    Some(Sample { kind, source, sequence, clock: (timestamp, khz as u32), sent_at, bytes: packet.len() })
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::reception::{Meter, PACKET_MS};
+
+    use super::*;
+
+    fn at(ms: u64) -> Instant {
+        Instant(ms * 1_000)
+    }
+
+    #[test]
+    fn rtp_is_timed_by_its_own_clock_and_rtcp_and_other_streams_are_left_out() {
+        let mut meter = Meter::default();
+        let mut note = |ms, kind: u8, sequence: u8, ticks: u32, ssrc| {
+            let packet = [&[0x80, kind, 0, sequence][..], &ticks.to_be_bytes(), &[0, 0, 0, ssrc]].concat();
+            sample(Kind::Audio, at(ms), &packet).is_some_and(|sample| meter.note(at(ms), sample))
+        };
+        let counted =
+            [note(0, 111, 1, 0, 7), note(9, 200, 2, 0, 7), note(9, 111, 2, 0, 8), note(250, 111, 2, 960, 7)];
+        assert_eq!(counted, [true, false, false, true]);
+        assert_eq!(meter.reception().audio.worst_gap_ms, 250);
+    }
+
+    #[test]
+    fn a_telephone_that_is_silent_leaves_no_gap() {
+        let mut meter = Meter::default();
+        for (sequence, ms) in [(1, 0_u32), (2, 1_000)] {
+            let packet = [&[0x80, 0, 0, sequence][..], &(ms * 8).to_be_bytes(), &[0; 4]].concat();
+            meter.note(at(ms.into()), sample(Kind::Audio, at(ms.into()), &packet).unwrap());
+        }
+        assert_eq!(meter.reception().audio.worst_gap_ms, PACKET_MS);
+    }
+}
