@@ -11,9 +11,19 @@ pub struct WebRtc {
 }
 
 impl WebRtc {
-    /// Writes out the agent's datagrams.
-    pub fn transmit(&mut self, now: Instant, endpoint: &mut Endpoint, out: &mut Outbox) {
+    /// Writes out the agent's datagrams, except those that have expired because the relay was paused in this turn.
+    pub fn transmit(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        counters: &mut Counters,
+        out: &mut Outbox,
+    ) {
         for (_, to, datagram, expires) in self.agent.outbox().with_expiry() {
+            if now >= expires {
+                counters.late += 1;
+                continue;
+            }
             // The scheduler has been charged for the bytes of each packet, and for nothing else.
             let unpaid = if ice::is_stun(datagram) { datagram.len() } else { 0 };
             endpoint.charge(now, unpaid + IP_UDP_OVERHEAD);

@@ -91,7 +91,7 @@ impl Parts {
                 None => self.out.embedded.deliver(id, packet.payload()),
             }
         }
-        self.webrtc.transmit(now, endpoint, out);
+        self.webrtc.transmit(now, endpoint, &mut self.out.counters, out);
     }
 
     pub fn control(&mut self) -> Control<'_> {

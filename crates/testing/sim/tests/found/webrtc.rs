@@ -28,6 +28,22 @@ fn a_party_that_is_away_gets_nothing_late_from_a_queue_that_is_growing() {
     }
 }
 
+/// A full relay was paused again between reading a batch of packets and sending them.
+#[test]
+fn a_packet_that_expires_in_a_pause_is_not_sent() {
+    let world = "seed = 4\nduration_s = 16\n[world]\nhost_scale = 0.1\nsites = ['london', 'paris']\nrelays_per_site = 1\n\
+                 lanes = 1\nrelay_mbps = 25000\nlink_mbps = 25000\nstores = [['paris']]\n\
+                 [[calls]]\nname = 'a'\ncount = 70\nfrom = 'london'\nto = 'london'\nclient = 'webrtc'\n\
+                 video_share = 0\nramp_s = 5\n";
+    let pause = |n: u32| {
+        format!(
+            "[[fault]]\nat_s = {}\nkind = 'pause'\nfor_s = 0.4\ntarget = 'london/0'\n",
+            f64::from(7_000 + n * (450 + n * 9)) / 1e3
+        )
+    };
+    delivers_nothing_late(&(world.to_owned() + &String::from_iter((0..12).map(pause))));
+}
+
 /// The last packets of a party that had hung up were still in its uplink's queue, and that wait was not recorded.
 #[test]
 fn a_queue_on_the_last_mile_is_recorded_until_it_is_empty() {
