@@ -1,12 +1,11 @@
 //! The edge's last checks on a packet for its party: drop duplicates, and put video back in order.
 
 use rtp::age::Overtaking;
+use rtp::{Classifier, RecentPackets};
 use wire::Instant;
 
-use crate::media::{Classifier, RecentPackets};
 use crate::resequencer::{LONGEST_HOLD, Resequencer};
 
-#[derive(Default)]
 pub struct Downlink {
     /// Those that were sent or handed on, and those that were lent to the standby and have not come back.
     pub recent: RecentPackets,
@@ -14,6 +13,13 @@ pub struct Downlink {
     pub resequencer: Resequencer,
     pub classifier: Classifier,
     pub overtaking: Overtaking,
+}
+
+impl Default for Downlink {
+    fn default() -> Self {
+        let (recent, lent, resequencer, overtaking) = Default::default();
+        Self { recent, lent, resequencer, classifier: Classifier::of_webrtc(), overtaking }
+    }
 }
 
 impl Downlink {

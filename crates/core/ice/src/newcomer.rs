@@ -8,7 +8,6 @@ use std::net::SocketAddr;
 use wire::{Instant, Span};
 
 use crate::Agent;
-use crate::media::rtp_position;
 use crate::session::{REBINDING, STOPPED};
 
 /// Bounds the search among sessions that use one SSRC.
@@ -44,7 +43,7 @@ impl Agent {
         from: SocketAddr,
         packet: &[u8],
     ) -> bool {
-        let (owner, position) = (&self.sessions[slot], rtp_position(packet));
+        let (owner, position) = (&self.sessions[slot], rtp::position(packet));
         let known = owner.newcomer.filter(|it| it.address == from);
         let (step, its_step) =
             (distance(position, owner.position), distance(position, known.map(|it| it.latest)));

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use wire::{Instant, Leg, RelayId, Timestamp};
 
 use crate::stun::Incoming;
-use crate::{Agent, Delivery, Media, Title, media};
+use crate::{Agent, Delivery, Media, Title};
 
 impl Agent {
     /// Whether a datagram is for the agent, and not for the trunks that share its port.
@@ -16,7 +16,7 @@ impl Agent {
     /// Whether `datagram` is video from the party at `from`, as far as can be told without changing anything.
     pub fn is_video(&self, from: SocketAddr, datagram: &[u8]) -> bool {
         let may_send_video = |slot| self.sessions[slot].claims.video_limit != wire::VideoRate::NONE;
-        media::is_frame_part(datagram) && self.sessions.at(from).is_some_and(may_send_video)
+        rtp::is_surely_video(datagram) && self.sessions.at(from).is_some_and(may_send_video)
     }
 
     /// Handles a datagram that it [accepts](Self::accepts). `arrived` is its earliest possible arrival time. The
@@ -55,7 +55,7 @@ impl Agent {
 
     /// Takes a datagram that neither it nor the trunks know. It may be from a party whose address has changed.
     pub fn handle_stray(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
-        let sender = media::rtp_position(datagram).and_then(|(ssrc, _)| self.sessions.only_sender(ssrc));
+        let sender = rtp::position(datagram).and_then(|(ssrc, _)| self.sessions.only_sender(ssrc));
         let Some(slot) = sender.filter(|&slot| !self.sessions.is_anothers(slot, from)) else { return };
         let evicted = self.with(Some(slot), |it, shared| it.on_stray_audio(now, shared, from, datagram));
         evicted.flatten().into_iter().for_each(|address| self.sessions.unbind(slot, address));

@@ -1,5 +1,6 @@
 //! Tracks a party's video rate. A WebRTC client can't request a reservation, so the edge requests what it measures.
 
+use rtp::Reservation;
 use wire::access::{VideoRequest, VideoStatus};
 use wire::{Instant, Rate, Span, VideoRate};
 
@@ -15,15 +16,8 @@ const NEARLY_FULL: f64 = 0.85;
 /// Bandwidth that is unused for this long is released. It outlasts a bandwidth estimator's recovery from a drop.
 const HOLD: Span = Span::from_secs(15);
 
-/// The wait after a refusal, as for a refused call.
-const RETRY: Span = Span::from_secs(5);
-
 pub struct Follower {
-    request: VideoRequest,
-    /// What is reserved, or nothing while a request is open.
-    reserved: Option<VideoRate>,
-    /// After a refusal, no increase is requested until this time. The next one is then small.
-    refused_until: Option<Instant>,
+    reservation: Reservation,
     window_began: Instant,
     window_bytes: u64,
     hold_began: Instant,
@@ -34,9 +28,7 @@ impl Follower {
     /// Begins by asking for `video`.
     pub fn new(now: Instant, video: VideoRate) -> Self {
         Self {
-            request: VideoRequest { number: 0, video, is_joint: false, receivable: None },
-            reserved: None,
-            refused_until: None,
+            reservation: Reservation::of(video),
             window_began: now,
             window_bytes: 0,
             hold_began: now,
@@ -46,24 +38,22 @@ impl Follower {
 
     /// Carries on with the `video` that was reserved at another edge.
     pub fn resume(&mut self, now: Instant, video: VideoRate) {
-        let number = self.request.number.wrapping_add(1);
-        *self = Self::new(now, video);
-        self.request.number = number;
+        self.reservation.resume(video);
+        *self = Self { reservation: std::mem::take(&mut self.reservation), ..Self::new(now, video) };
     }
 
     pub fn request(&self) -> VideoRequest {
-        self.request
+        self.reservation.request()
     }
 
     pub fn on_status(&mut self, now: Instant, status: VideoStatus) {
-        if status.answered == Some(self.request.number) && self.reserved.replace(status.reserved).is_none() {
-            self.refused_until = (status.reserved < self.request.video).then_some(now + RETRY);
+        if self.reservation.reserved().is_none() && self.reservation.on_status(now, status) {
             (self.hold_began, self.peak) = (now, Rate::ZERO);
         }
     }
 
     pub fn is_refused(&self) -> bool {
-        self.refused_until.is_some()
+        self.reservation.retry_at().is_some()
     }
 
     /// Counts a packet with so many bytes of video, and says whether there is a new request.
@@ -82,12 +72,10 @@ impl Follower {
         // The window is not over, so the rate is at least this.
         let rate = Rate::of(self.window_bytes, WINDOW);
         self.peak = self.peak.max(rate);
-        let Some(reserved) = self.reserved else { return false };
+        let Some(reserved) = self.reservation.reserved() else { return false };
         let wanted = self.wanted(now, reserved, rate, has_outgrown).min(limit);
         if wanted != reserved {
-            self.request =
-                VideoRequest { number: self.request.number.wrapping_add(1), video: wanted, ..self.request };
-            self.reserved = None;
+            self.reservation.ask(wanted);
         }
         wanted != reserved
     }
@@ -96,10 +84,11 @@ impl Follower {
         let with_headroom = |rate: Rate| VideoRate((rate.scaled(HEADROOM).0 / 1_000) as u32);
         let more = with_headroom(reserved.payload());
         if has_outgrown || rate > reserved.payload().scaled(NEARLY_FULL) {
-            return match self.refused_until {
+            return match self.reservation.retry_at() {
                 // A camera has come on, or its picture has grown, and nothing says yet to what rate.
                 None if has_outgrown || reserved < VideoRate::LEAST => VideoRate::MOST,
                 None => more.max(VideoRate::USUAL),
+                // The next request after a refusal is small.
                 Some(until) if now >= until => more.max(VideoRate(VideoRate::USUAL.0 / 5)),
                 Some(_) => reserved,
             };

@@ -6,8 +6,6 @@
 
 use wire::{Instant, Span};
 
-use crate::media::rtp_position;
-
 /// How long a gap is waited for. A packet that was really lost delays those behind it by this much.
 pub const LONGEST_HOLD: Span = Span::from_millis(10);
 
@@ -47,7 +45,7 @@ impl Resequencer {
         expires: Instant,
         mut send: impl FnMut(&[u8], Instant),
     ) {
-        let Some((stream, sequence)) = rtp_position(packet).and_then(|it| Some((self.stream(it)?, it.1)))
+        let Some((stream, sequence)) = rtp::position(packet).and_then(|it| Some((self.stream(it)?, it.1)))
         else {
             return send(packet, expires);
         };
@@ -110,7 +108,7 @@ mod tests {
     fn departures(arrivals: &[(u64, u16)]) -> Vec<(u64, u16)> {
         let (mut resequencer, mut sent) = (Resequencer::default(), Vec::new());
         for ms in 0..50 {
-            let mut send = |packet: &[u8], _| sent.push((ms, rtp_position(packet).unwrap().1));
+            let mut send = |packet: &[u8], _| sent.push((ms, rtp::position(packet).unwrap().1));
             resequencer.release(Instant(ms * 1_000), &mut send);
             for (_, sequence) in arrivals.iter().filter(|&&(at, _)| at == ms) {
                 let packet = [&[0x80, 96][..], &sequence.to_be_bytes(), &[0; 8]].concat();

@@ -2,12 +2,21 @@
 //! this, so they agree on every packet.
 //!
 //! - `packet`: its protocol, and the header of RTP
+//! - `classifier`: whether it is audio or video
+//! - `reservation`: asking the edge for that video's bandwidth
+//! - `duplicates`: whether it has passed before
 //! - [`age`]: how long ago it was sent
 //! - `challenge`: the request with which a relay measures a client's RTT
 
 pub mod age;
 mod challenge;
+mod classifier;
+mod duplicates;
 mod packet;
+mod reservation;
 
 pub use self::challenge::{CHALLENGE_BYTES, Challenge, challenge};
-pub use self::packet::{Header, Protocol, is_dtls_data, is_handshake, is_stun, sample, sender};
+pub use self::classifier::{Classifier, VIDEO_MEMORY, is_surely_video};
+pub use self::duplicates::RecentPackets;
+pub use self::packet::{Header, Protocol, is_dtls_data, is_handshake, is_stun, position, sample, sender};
+pub use self::reservation::Reservation;

@@ -111,6 +111,12 @@ pub fn is_dtls_data(packet: &[u8]) -> bool {
     body.len() == usize::from(u16::from_be_bytes([high, low]))
 }
 
+/// The SSRC and the sequence number of a packet of RTP.
+#[inline]
+pub fn position(packet: &[u8]) -> Option<(u32, u16)> {
+    Header::of(packet).map(|it| (it.ssrc, it.sequence))
+}
+
 /// The SSRC of a packet of RTP, or of the sender of RTCP.
 #[inline]
 pub fn sender(packet: &[u8]) -> Option<u32> {

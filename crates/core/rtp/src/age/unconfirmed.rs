@@ -5,10 +5,9 @@
 //! wait counts only while it drains, as it does when the packets that were held behind the first come in a rush. One
 //! that has grown little by little counts for as long as it stands.
 
-use std::ops::RangeInclusive;
-
 use wire::{Instant, Span};
 
+use crate::classifier::AUDIO_TICKS;
 use crate::packet::{Header, OPUS_KHZ, TELEPHONE_KHZ, VIDEO_KHZ};
 
 /// Other audio than a telephone's is taken to count 48 kHz, as Opus does (RFC 7587), until it shows another rate.
@@ -17,9 +16,6 @@ const RATES_KHZ: [u64; 6] = [8, 12, 16, 24, 32, OPUS_KHZ];
 /// Audio whose packets are a multiple of 441 ticks long counts 44.1 kHz, or a half or a quarter of that. Its ticks are
 /// scaled to 48 kHz.
 const COMPACT_DISC: (u64, u64) = (441, 480);
-
-/// A step of so many ticks may be a packet of audio, whatever its rate: from 10 ms at 8 kHz to 25 ms at 48.
-const AUDIO_TICKS: RangeInclusive<u64> = 80..=1_200;
 
 /// A rate gets a vote for each period in which the timestamps have kept within a tenth of it.
 const PERIOD: Span = Span::from_millis(300);

@@ -3,14 +3,10 @@
 //!
 //! - `pair`: the call between two allocations: when to open it, and when to hang up
 //! - `hello`: telling the far server to join
-//! - `classifier`: telling audio from video without decrypting either
 //! - `last_mile`: how long a client's packets were held up on their way here
 //! - `video`: reserving video while it is sent
 //! - `framing`: delivering each packet whole, and at most once
-//! - `copies`: telling a copy that a client's uplink has made from a packet that was asked for again
 
-mod classifier;
-mod copies;
 mod framing;
 mod hello;
 mod last_mile;

@@ -1,20 +1,15 @@
 //! A pair's reservation for the video that it sends. TURN does not say what a client will send, so video is asked for
 //! when it is seen, and given back when it has stopped.
 
-use wire::access::{VideoRequest, VideoStatus};
-use wire::{Instant, Span, VideoRate};
+use rtp::{Reservation, VIDEO_MEMORY};
+use wire::access::VideoStatus;
+use wire::{Instant, VideoRate};
 
-use super::classifier::MEMORY;
 use crate::users::{Permit, Quota};
-
-/// The wait after a refusal, as for a refused call.
-const RETRY: Span = Span::from_secs(5);
 
 #[derive(Default)]
 pub struct Video {
-    pub request: VideoRequest,
-    /// After a refusal, and until a grant: the earliest time for the next request.
-    refused_until: Option<Instant>,
+    pub reservation: Reservation,
     last_packet: Instant,
     /// Its unit of the user's quota, held from the first packet until the reservation ends.
     permit: Option<Permit>,
@@ -30,25 +25,25 @@ impl Video {
 
     /// Whether video is dropped. Before the first answer it is sent, and the edge carries it as best effort.
     pub fn is_refused(&self) -> bool {
-        self.refused_until.is_some()
+        self.reservation.retry_at().is_some()
     }
 
     /// Brings the request up to date with what is being sent, and says whether it has changed.
     pub fn review(&mut self, now: Instant) -> bool {
-        self.permit.take_if(|_| now >= self.last_packet + MEMORY);
-        let is_wanted = self.permit.is_some() && self.refused_until.is_none_or(|until| now >= until);
+        self.permit.take_if(|_| now >= self.last_packet + VIDEO_MEMORY);
+        let is_wanted = self.permit.is_some() && self.reservation.retry_at().is_none_or(|until| now >= until);
         let video = if is_wanted { VideoRate::USUAL } else { VideoRate::NONE };
-        let has_changed = std::mem::replace(&mut self.request.video, video) != video;
-        self.request.number += u32::from(has_changed);
+        let has_changed = self.reservation.request().video != video;
+        if has_changed {
+            self.reservation.ask(video);
+        }
         has_changed
     }
 
     /// Takes the edge's status, and says whether that is a refusal of the request.
     pub fn on_status(&mut self, now: Instant, status: VideoStatus) -> bool {
-        if status.answered != Some(self.request.number) || !self.request.video.is_some() {
-            return false;
-        }
-        self.refused_until = (status.reserved < self.request.video).then_some(now + RETRY);
-        self.is_refused()
+        self.reservation.request().video.is_some()
+            && self.reservation.on_status(now, status)
+            && self.is_refused()
     }
 }

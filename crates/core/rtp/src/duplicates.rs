@@ -1,0 +1,192 @@
+//! A duplicate filter for a stock client's packets, by their digests.
+//!
+//! Nearly every packet has a sequence number that its stream has not had lately. That is known from the range of those
+//! numbers, so the digests are only appended to, and seldom searched.
+
+use std::hash::BuildHasher;
+
+use arrayvec::ArrayVec;
+use rustc_hash::FxBuildHasher;
+use wire::prefetch::Pass;
+use wire::{Instant, LIFETIME, Span};
+
+use crate::Header;
+
+/// The most streams whose ranges are kept. The packets of any more are always searched for.
+const MOST_RANGES: usize = 3;
+
+/// A period ends early after so many packets, which bounds a search. In a lifetime that is 10,000 a second.
+const MOST_PACKETS: usize = 4_096;
+
+/// The packets that have lately passed in one direction.
+pub struct RecentPackets {
+    /// Each is remembered for at least this long.
+    memory: Span,
+    turned: Instant,
+    /// Those since `turned`, and those of the period before.
+    periods: [Period; 2],
+}
+
+#[derive(Default)]
+struct Period {
+    ranges: ArrayVec<Range, MOST_RANGES>,
+    digests: Vec<u64>,
+}
+
+/// The sequence numbers that one stream has had in a period: from `first`, and `more` after it. They may wrap.
+struct Range {
+    ssrc: u32,
+    first: u16,
+    more: u16,
+    /// One of them was the next after the highest.
+    counts_up: bool,
+}
+
+impl Default for RecentPackets {
+    /// It remembers for a lifetime, after which a copy is late.
+    fn default() -> Self {
+        Self::new(LIFETIME)
+    }
+}
+
+impl RecentPackets {
+    /// One that has at least so long a `memory`.
+    pub fn new(memory: Span) -> Self {
+        Self { memory, turned: Instant(0), periods: Default::default() }
+    }
+
+    /// Whether a packet with the very same bytes is remembered.
+    pub fn contains(&self, packet: &[u8]) -> bool {
+        let header = Header::of(packet);
+        self.periods.iter().any(|it| it.may_have(header) && it.digests.contains(&digest(packet)))
+    }
+
+    /// Remembers `packet`, and says whether it is new.
+    pub fn insert(&mut self, now: Instant, packet: &[u8]) -> bool {
+        if now >= self.turned + self.memory || self.periods[0].digests.len() >= MOST_PACKETS {
+            self.periods.swap(0, 1);
+            self.periods[0].ranges.clear();
+            self.periods[0].digests.clear();
+            self.turned = now;
+        }
+        let is_new = !self.contains(packet);
+        if is_new {
+            let [current, before] = &mut self.periods;
+            current.digests.push(digest(packet));
+            Header::of(packet).into_iter().for_each(|header| current.extend(header, before));
+        }
+        is_new
+    }
+
+    /// Forgets `packet`.
+    pub fn remove(&mut self, packet: &[u8]) {
+        for period in self.periods.iter_mut().filter(|it| it.may_have(Header::of(packet))) {
+            let digest = digest(packet);
+            period.digests.retain(|&it| it != digest);
+        }
+    }
+
+    /// Whether the numbers of this stream have gone up by one, as RTP's do (RFC 3550, A.1). Other data may look like RTP.
+    pub fn counts_up(&self, ssrc: u32) -> bool {
+        self.periods
+            .iter()
+            .any(|period| period.range(ssrc).map_or_else(|| period.is_crowded(), |it| it.counts_up))
+    }
+
+    /// Whether it need remember none any longer.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        now >= self.turned + self.memory * 2
+    }
+
+    /// Prefetches what [`Self::insert`] will need.
+    pub fn prefetch(&self, pass: Pass) {
+        pass.fetch_end(&self.periods[0].digests, 1);
+    }
+}
+
+impl Period {
+    fn range(&self, ssrc: u32) -> Option<&Range> {
+        self.ranges.iter().find(|it| it.ssrc == ssrc)
+    }
+
+    /// Whether it has no room for more streams, and one of those that it has counts up.
+    fn is_crowded(&self) -> bool {
+        self.ranges.is_full() && self.ranges.iter().any(|it| it.counts_up)
+    }
+
+    fn may_have(&self, header: Option<Header>) -> bool {
+        let Some(Header { ssrc, sequence, .. }) = header else { return !self.digests.is_empty() };
+        self.range(ssrc).map_or(self.ranges.is_full(), |it| sequence.wrapping_sub(it.first) <= it.more)
+    }
+
+    /// Makes a stream's range take in one more number, by whichever end is nearer.
+    fn extend(&mut self, Header { ssrc, sequence, .. }: Header, before: &Self) {
+        let Some(range) = self.ranges.iter_mut().find(|it| it.ssrc == ssrc) else {
+            let counts_up = before.range(ssrc).is_some_and(|it| it.ahead(sequence) == 1);
+            self.ranges.try_push(Range { ssrc, first: sequence, more: 0, counts_up }).ok();
+            return;
+        };
+        let (ahead, behind) = (range.ahead(sequence), range.first.wrapping_sub(sequence));
+        if sequence.wrapping_sub(range.first) > range.more {
+            range.counts_up |= ahead == 1;
+            range.more += ahead.min(behind);
+            range.first = if behind < ahead { sequence } else { range.first };
+        }
+    }
+}
+
+impl Range {
+    /// How far `sequence` is beyond its end.
+    fn ahead(&self, sequence: u16) -> u16 {
+        sequence.wrapping_sub(self.first).wrapping_sub(self.more)
+    }
+}
+
+fn digest(packet: &[u8]) -> u64 {
+    FxBuildHasher.hash_one(packet)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn packet(ssrc: u8, sequence: u16, content: u8) -> Vec<u8> {
+        [&[0x80, 96][..], &sequence.to_be_bytes(), &[ssrc; 20], &[content], &[0; 20]].concat()
+    }
+
+    #[test]
+    fn a_resent_dtls_flight_is_no_repeat_though_only_its_sequence_number_differs() {
+        let flight =
+            |sequence| [&[22, 254, 253, 0, 0, 0, 0, 0, 0, 0, sequence, 0, 99][..], &[7; 99]].concat();
+        let mut recent = RecentPackets::default();
+        assert_eq!(
+            [0, 0, 1].map(|sequence| recent.insert(Instant(0), &flight(sequence))),
+            [true, false, true]
+        );
+    }
+
+    #[test]
+    fn no_packet_is_forgotten_within_its_lifetime_at_ten_thousand_a_second() {
+        let mut recent = RecentPackets::default();
+        for n in 0..20_000 {
+            assert!(recent.insert(Instant(u64::from(n) * 100), &packet(1, n, 0)));
+            assert!(recent.contains(&packet(1, n.saturating_sub(3_999), 0)), "{n}");
+        }
+        assert!(!recent.contains(&packet(1, 0, 0)));
+    }
+
+    #[test]
+    fn it_agrees_with_a_set_however_the_numbers_jump_and_however_many_streams_there_are() {
+        for seed in 0..200 {
+            let (mut recent, mut set) = (RecentPackets::default(), BTreeSet::new());
+            for n in 0..300 {
+                let [a, b, c, d, ..] = wire::mix(seed, n).to_le_bytes();
+                let sequence = (u16::from(b % 4) << 14).wrapping_sub((c % 3).into());
+                let packet = packet(a % (1 + seed as u8 % 7), sequence, d % 2);
+                assert_eq!(recent.insert(Instant(n * 2_000), &packet), set.insert(packet), "{seed}, {n}");
+            }
+        }
+    }
+}
