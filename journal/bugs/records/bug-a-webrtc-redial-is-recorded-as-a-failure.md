@@ -1,6 +1,6 @@
 # A WebRTC redial is recorded as a failure
 
-Status: open
+Status: mended
 
 **How it shows.** Two WebRTC parties leave, and call again under the same name, with new credentials, sockets and streams. Nothing fails, and the sites have three relays.
 
@@ -12,7 +12,15 @@ Status: open
 
 The library's redials are recorded rightly. The false hits would also raise the share of calls that are said to survive a failure.
 
-**Likely cause.** The new connection first checks other candidates, and a sibling takes the leg from its sound edge, often with the cause `edge-failed`. That counts as a failover, with an estimated gap (`relay/src/edge/history.rs`).
-After 20 s the first stretch has ended as `vanished`, which is also how a browser hangs up. `LegTotals::of` (`relay/src/record/merge.rs`) takes the time until the next admission for an `absence`.
+**Causes.** A bare client hangs up by falling silent, so its edge asks its successors to bid for it, for about 3 s. Nothing withdrew that request.
+The new connection echoed a bidder's challenge, and so went to that relay, often at another site. It did so even before it had checked that relay, since the edge had announced its new address.
+After 20 s the first stretch has ended as `vanished`, and the merge took the time until the next admission for an absence.
 
-**Test.** `stock/redial_record.py redial`, also with `WAIT=30`. In its control the second calls have other names.
+**Fix.** A bid ends, unless the edge has failed, when the party checks with a new ufrag or the edge announces a new address (`end_requested_bid`).
+An absence does not count if both parties were silent and the party came back with a new credential (`is_redial`).
+
+**Tried in vain.** Ending bids only at a new check, and ignoring requests for 400 ms after one, changed nothing in the story: the bidder won 1.4 s before the client first checked it.
+
+**What is left.** Parties that both leave, and come back with the *same* credentials, look like parties that were cut off, and are recorded so.
+
+**Tests.** `a_webrtc_call_that_is_dialled_again_is_neither_hit_nor_blamed`, and the case `stock/redial_record.py redial`, also with `WAIT=30`.

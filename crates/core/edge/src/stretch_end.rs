@@ -225,6 +225,8 @@ impl CallLeg {
             missed_at_edge_ms: as_ms(far_idle.unwrap_or(missed).min(missed)),
             is_hit,
             may_be_far_failover,
+            is_far_silent: far_idle.is_none_or(|it| it >= SILENT),
+            expires: self.pass.expires,
             carried,
             at_party: recorder.at_party.map(|it| wire::reception::Reception { final_silence_ms: 0, ..it }),
             ..Stretch::of_history(self.pass.leg, self.epoch, &recorder.history, end, directory)

@@ -114,6 +114,7 @@ impl<'a> LegTotals<'a> {
         let absences = stretches.windows(2).filter(|pair| pair[0].ending == Ending::Vanished);
         let absences = absences
             .filter(|pair| pair[0].written_by.is_none() && pair[1].cause != Cause::EdgeFailed)
+            .filter(|pair| !is_redial(pair[0], pair[1]))
             .map(|pair| pair[1].began.saturating_sub(pair[0].left()));
         let absence = absences.filter(|&it| it >= ABSENT_S).max().unwrap_or(0);
         let accounts = admissions().filter_map(|it| it.iter().rev().find_map(|it| it.at_party));
@@ -146,6 +147,11 @@ impl<'a> LegTotals<'a> {
         let ms = |seconds: u64| seconds.min(u32::MAX.into()) * 1_000;
         Span::from_millis((idle + ms(time) + 1_000).saturating_sub(ms(self.last.ended)))
     }
+}
+
+/// Whether both parties had left, and this one came back with a new credential. A bare WebRTC client hangs up by falling silent.
+fn is_redial(before: &Stretch, after: &Stretch) -> bool {
+    before.is_far_silent && before.at_party.is_none() && before.expires != after.expires
 }
 
 /// The media of one admission.

@@ -48,6 +48,12 @@ pub struct Stretch {
     /// The other party changed edge, and there was a gap. It counts as a hit only where that party's stretches are missing.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_far_failover: bool,
+    /// Nothing had come from the other party for some seconds when it ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_far_silent: bool,
+    /// When the party's credential expires, in seconds since 1970. It tells one credential from the next.
+    #[serde(default)]
+    pub expires: u64,
     /// One of its edges has failed.
     pub has_lost_edge: bool,
     /// Its first edge and path, and its latest few.
@@ -114,6 +120,8 @@ impl Stretch {
             missed_at_edge_ms: 0,
             is_hit: history.is_hit,
             may_be_far_failover: false,
+            is_far_silent: false,
+            expires: 0,
             has_lost_edge: history.has_lost_edge,
             placements,
             moves: history.move_count,

@@ -189,8 +189,13 @@ impl World {
 
     /// The credentials of a new call between two sites.
     pub fn mint(&mut self, video: VideoRate, homes: [u8; 2]) -> [Credential; 2] {
+        self.mint_named(format!("call-{}", self.serial), video, homes)
+    }
+
+    /// The same for a `call` of this name.
+    pub fn mint_named(&mut self, call: String, video: VideoRate, homes: [u8; 2]) -> [Credential; 2] {
         let (secret, expires) = (Secret(self.seed()), self.unix_time() + TOKEN_LIFETIME_S);
-        let (call, homes) = (format!("call-{}", self.serial), homes.map(SiteId));
+        let homes = homes.map(SiteId);
         Issuer::new(&self.app_key).mint(
             &self.directory,
             &Invitation { call, video: [video; 2], homes, since: self.unix_time(), expires, secret },

@@ -266,6 +266,14 @@ impl Session {
         }
     }
 
+    /// Ends a bid that a working edge asked for when it lost its party. The party has since shown up at a new address, or
+    /// with a new connection, which may not know this relay yet.
+    pub fn end_requested_bid(&mut self, shared: &Shared) {
+        if self.watch(shared).is_some_and(|(watched, _)| !shared.liveness.has_failed(watched)) {
+            self.election.timers.set(Timer::Bid, None);
+        }
+    }
+
     pub(super) fn repeat_bid(&mut self, now: Instant, shared: &mut Shared) {
         let may_bid = self.election.timers.is_running(now, Period::Bid) && !shared.is_cut_off;
         let Some(path) = self.paths.best(now).filter(|path| may_bid && !path.is_given_up(now)) else {

@@ -110,6 +110,7 @@ impl Session {
     ) -> Option<SocketAddr> {
         self.election.lead.as_ref().filter(|lead| lead.edge == from && !self.election.is_edge())?;
         self.classifier.learn(streams);
+        self.end_requested_bid(shared);
         if self.has_expelled {
             return None;
         }

@@ -31,6 +31,11 @@ pub struct Paths {
 }
 
 impl Paths {
+    /// Whether the party is known here, and has made a new connection or restarted ICE since.
+    pub fn is_new_generation(&self, origin: Origin) -> bool {
+        !self.all.is_empty() && self.all.iter().all(|path| path.origin.generation != origin.generation)
+    }
+
     /// Records a signed check of so many `bytes`, with the credential of `user`. Also returns any address that this evicted.
     pub fn note_check(
         &mut self,

@@ -463,6 +463,22 @@ fn both_webrtc_parties_are_away_and_come_back() {
     assert_eq!((record.seconds.abs_diff(36) <= 1, record.blame), (true, Some(Blame::LastMile(Party::A))));
 }
 
+#[test]
+fn a_webrtc_call_that_is_dialled_again_is_neither_hit_nor_blamed() {
+    for wait_ms in [1_000, 1_500, 2_000, 2_500, 3_000, 8_000, 30_000] {
+        let (mut world, credentials, parties, _) = webrtc_call([0, 1]);
+        parties.into_iter().for_each(|it| world.kill(it));
+        world.run(Span::from_millis(wait_ms));
+        let again = world.mint_named(credentials[0].call.clone(), VideoRate::NONE, [0, 1]);
+        let parties = again.map(|it| world.browse(&attack::with_ice(it)));
+        world.run(Span::from_secs(5));
+        assert!(world.browser(parties[0]).heard[0] > 0);
+        parties.into_iter().for_each(|it| world.kill(it));
+        let record = record(world);
+        assert_eq!((record.is_hit, record.blame), (false, None), "after {wait_ms} ms: {record:?}");
+    }
+}
+
 /// Its edge hears what it has received every 10 s, so only the harm of that long can be forgotten.
 fn harm_before_a_rejoin_without_state(seconds_before: u64) -> Option<Blame> {
     let (mut world, credentials, [a, b]) = call(&[2, 2], [0, 1]);
