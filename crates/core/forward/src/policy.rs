@@ -25,6 +25,8 @@ pub struct Policy {
     /// New calls are refused when a lane would be busy for more than this share of its time after a sibling's death.
     pub most_busy: f64,
     /// For a scenario's callers: store each control message, instead of only those that get no receipt.
+    /// Near a cell that acknowledges 15 ms sooner. It is off because it takes a write for each message, so use it only to
+    /// load a store. See `journal/decisions/call-control/direct-first-or-always-store.md`.
     pub always_store: bool,
 }
 
@@ -35,6 +37,7 @@ pub enum Steering {
     /// A primary and a backup, with bandwidth reserved on both.
     Reserved,
     /// Always the best path by the latest link state, with nothing reserved. All calls then move at once.
+    /// It is only for comparisons: `journal/decisions/admission/moving-without-a-stampede.md`.
     Naive,
     /// Always the direct link, as if there were no overlay.
     Direct,
@@ -47,6 +50,8 @@ pub enum Protection {
     /// Fast reroute: the link's gateway sends packets round it.
     Detour,
     /// Audio always takes the backup too, and gateways make no detours.
+    /// Audio then never hears a cut, but video has no protection, so it suits only a fleet without video.
+    /// See `journal/decisions/failover/a-detour-or-audio-on-both-paths.md`.
     DualAudio,
     /// Detours, and audio on both paths for the calls that cross a hop too long to repair without an audible gap.
     Mixed,
