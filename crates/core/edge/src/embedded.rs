@@ -26,6 +26,7 @@ impl Edge {
                 );
                 self.on_proof(now, parts, id);
             }
+            (ToEdge::Denied, Some(id)) => self.on_closed(now, parts, id, Ending::Denied),
             (ToEdge::Signal(signal), Some(id)) => {
                 if self.with(now, parts, id, |client, cx| client.on_message(cx, signal)) == Some(Stay::No) {
                     self.on_closed(now, parts, id, Ending::Left);

@@ -29,6 +29,8 @@ pub enum ToEdge {
     },
     /// As from the caller library.
     Signal(Up),
+    /// Its user has been denied, which ends its session.
+    Denied,
     /// For the other party.
     Packet(Packet),
 }

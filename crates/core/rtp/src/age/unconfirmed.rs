@@ -3,7 +3,7 @@
 //! A packet that follows a silence has waited for as much of it as its timestamp does not explain. But the sender may
 //! have let its timestamps stand still, and this is for a client that answers no challenge with which to tell. So such a
 //! wait counts only while it drains, as it does when the packets that were held behind the first come in a rush. One
-//! that has grown little by little counts for as long as it stands.
+//! that has grown little by little counts for as long as it stands, or until the client is seen to answer promptly.
 
 use wire::{Instant, Span};
 
@@ -91,6 +91,8 @@ struct Audio {
     mark: (Span, Instant),
     /// The wait that has grown in steps of under `PATIENCE`.
     standing: Span,
+    /// How much more of it has been taken for drift, since the last answer.
+    drift: Span,
 }
 
 /// The rate of one payload type's timestamps. One that is too high would silence it, so none is ever final.
@@ -159,6 +161,12 @@ impl Rate {
 }
 
 impl Unconfirmed {
+    /// The client has answered a request so much `later` than in its usual RTT. Whatever more its audio has seemed to
+    /// wait came from a slow clock.
+    pub fn on_answer(&mut self, later: Span) {
+        self.audio.standing = (self.audio.standing + std::mem::take(&mut self.audio.drift)).min(later);
+    }
+
     /// How long a `packet` that `arrived` then has waited. All streams have been in the same queue.
     pub fn wait(&mut self, arrived: Instant, packet: &[u8], is_audio: bool) -> Span {
         let Some(header @ Header { ssrc, sequence, timestamp, .. }) = Header::of(packet) else {
@@ -285,6 +293,7 @@ impl Audio {
         let step = if interval < sending + PATIENCE { interval } else { sending };
         self.standing =
             if is_regular { self.standing + step - sending - sending / DRIFT } else { Span::ZERO };
+        self.drift = if self.standing > Span::ZERO { self.drift + sending / DRIFT } else { Span::ZERO };
         let was_waiting = self.mark.0 > JITTER;
         // What always comes seldom, such as text, has not been held up.
         let was_sparse = std::mem::replace(&mut self.is_sparse, interval >= PATIENCE);

@@ -1,7 +1,9 @@
 //! Measures a client's last mile during its call, with challenges to its ICE agent.
 //!
-//! TURN has no exchange that the server can begin. But any ICE agent rejects an unsigned Binding request from its peer,
+//! TURN has no exchange that the server can begin. But an ICE agent must reject an unsigned Binding request from its peer,
 //! and that error comes back through this server. Only a client that has sent checks and data is challenged.
+//!
+//! pion, libdatachannel and werift ignore such a request. But they answer their peers' checks, which pass here too.
 //!
 //! A client with a format of its own shows no sending times. But a packet that follows an echo was sent after that
 //! echo's challenge. So such a client is challenged all the time.
@@ -37,6 +39,8 @@ pub struct LastMile {
     has_own_format: bool,
     /// When the latest challenge that has been answered since then was sent.
     answered: Option<Instant>,
+    /// The identifier of its peer's latest check, and when that was first handed to it.
+    peers_check: Option<([u8; 12], Instant)>,
     confirmed: Uplink,
     unconfirmed: Unconfirmed,
 }
@@ -59,6 +63,7 @@ impl LastMile {
             echoed: None,
             has_own_format: false,
             answered: None,
+            peers_check: None,
             confirmed,
             unconfirmed,
         }
@@ -68,6 +73,11 @@ impl LastMile {
     pub fn on_echo(&mut self, dated: Instant, packet: &[u8]) -> bool {
         let Some((head, &[a, b, c, d, ..])) = packet.split_at_checked(16) else { return false };
         self.is_ice |= head[..2] == [0, 1] && rtp::is_stun(head);
+        if let Some((_, sent)) =
+            self.peers_check.filter(|(id, _)| head[0] == 1 && packet[8..].starts_with(id))
+        {
+            self.unconfirmed.on_answer(dated - sent);
+        }
         if head[0] != 1 || head[8..] != self.prefix {
             return false;
         }
@@ -84,6 +94,16 @@ impl LastMile {
         self.echoed = self.echoed.max(sent);
         self.answered = self.answered.max(sent.filter(|_| self.has_own_format));
         true
+    }
+
+    /// Notes a `packet` that the client is handed.
+    pub fn on_delivery(&mut self, now: Instant, packet: &[u8]) {
+        if let Some(&[0, 1, _, _, _, _, _, _, ref id @ ..]) = packet.first_chunk::<20>()
+            && rtp::is_stun(packet)
+            && self.peers_check.is_none_or(|(latest, _)| latest != *id)
+        {
+            self.peers_check = Some((*id, now));
+        }
     }
 
     /// How much older than its date a `packet` is, and the challenge that the client is due, if any.

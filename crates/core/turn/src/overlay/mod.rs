@@ -216,11 +216,11 @@ impl Overlay {
         Some((port, peer, self.with(now, id, counters, |pair, cx| pair.on_message(cx, message))??))
     }
 
-    /// The allocation at `port` has ended.
-    pub fn release(&mut self, now: Instant, port: u16, counters: &mut Counters) {
+    /// The allocation at `port` has ended, perhaps because its user `is_denied`.
+    pub fn release(&mut self, now: Instant, port: u16, is_denied: bool, counters: &mut Counters) {
         for mut pair in self.pairs.remove(&port).into_iter().flatten() {
             self.alarms.remove(&(pair.alarm, (port, pair.far.address)));
-            pair.hang_up(&mut Context { now, shared: &mut self.shared, counters });
+            pair.hang_up(&mut Context { now, shared: &mut self.shared, counters }, is_denied);
         }
     }
 

@@ -1373,3 +1373,64 @@ fn a_call_whose_clients_give_up_during_a_short_cut_is_blamed_on_the_overlay() {
     let [record] = &relay::merge(&world.stretches)[..] else { panic!("{:#?}", world.stretches) };
     assert_eq!((record.is_hit, record.blame), (true, Some(relay::Blame::Overlay)));
 }
+
+#[test]
+fn a_denied_user_is_recorded_as_denied() {
+    let (mut world, mut call) = far_call(100.0);
+    call.talk(&mut world, &[AUDIO], 3);
+    let Host { server, settings, .. } = world.host(LONDON);
+    let user = call.parties[0].username.split_once(':').unwrap().1;
+    std::sync::Arc::make_mut(&mut settings.directory).denied.users.insert(wire::UserId::named(user));
+    server.follow(settings.clone());
+    world.run(Span::from_secs(65));
+    let [record] = &relay::merge(&world.stretches)[..] else { panic!("{:#?}", world.stretches) };
+    let denied = world.stretches.iter().filter(|it| it.ending == relay::Ending::Denied);
+    assert_eq!((denied.count(), record.is_complete, record.blame, calls(&world)), (1, true, None, 0));
+}
+
+/// A client ignores challenges, as pion does, and answers its peer's checks, which come so often. Each of its packets has
+/// 20 ms of audio, and arrives 21 ms after the last. Returns how many of 1,500 are heard.
+fn heard_of_a_slow_stream(check_every_ms: u32, is_queued: bool) -> usize {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    let mut uplink = std::collections::VecDeque::new();
+    for ms in 0..34_000_u32 {
+        let (n, pace) = if is_queued { (ms / 20, 20) } else { (ms / 21, 21) };
+        let (now, queue) = (world.now, Span::from_millis(if is_queued { n.into() } else { 0 }));
+        if ms % pace == 0 && n < 1_500 {
+            uplink.push_back((now + queue, [&numbered(n as u16)[..], &now.0.to_be_bytes()].concat()));
+        }
+        if ms % check_every_ms == 0 {
+            let check = [&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &ms.to_be_bytes().repeat(3)].concat();
+            b.send_on_channel(&mut world, &check);
+        }
+        for (_, check) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
+            uplink.push_back((now + queue, [&[1, 1, 0, 0], &check[8..24]].concat()));
+        }
+        while let Some((_, packet)) = uplink.pop_front_if(|(due, _)| *due <= now) {
+            a.send_on_channel(&mut world, &packet);
+        }
+        world.run(Span::from_millis(1));
+    }
+    let mut heard = b.collect(&mut world);
+    heard.retain(|it| it.payload[0] == 0x80);
+    for packet in &heard {
+        let sent_at = Instant(u64::from_be_bytes(*packet.payload.last_chunk().unwrap()));
+        assert!(packet.at - sent_at < wire::LIFETIME, "a packet was delivered late");
+    }
+    heard.len()
+}
+
+#[test]
+fn its_peers_checks_tell_a_slow_clock_from_a_growing_queue() {
+    assert_eq!(
+        [2_000, 6_000].map(|check_every_ms| heard_of_a_slow_stream(check_every_ms, false)),
+        [1_500; 2]
+    );
+    assert!((300..400).contains(&heard_of_a_slow_stream(2_000, true)));
+}
+
+#[test]
+#[should_panic(expected = "a packet that was in time was dropped")]
+fn known_issue_a_slow_clock_silences_a_client_that_answers_nothing() {
+    assert!(heard_of_a_slow_stream(60_000, false) == 1_500, "a packet that was in time was dropped");
+}
