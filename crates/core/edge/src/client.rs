@@ -214,7 +214,7 @@ impl ClientSession {
         if access == Access::Ice && cx.flows.get(&leg).is_none_or(|flow| flow.access != Access::Ice) {
             cx.webrtc.agent.close(leg);
         }
-        cx.out.embedded.sessions.remove(&self.id);
+        cx.out.embedded.round_trips.remove(&self.id);
         match access {
             Access::Trunk => cx.out.messages.push_back(Message::Close(self.id)),
             Access::Ice | Access::Turn => cx.neighbours.endpoint.release(self.id),

@@ -17,13 +17,14 @@ impl Edge {
         match (message, session_of(parts, leg)) {
             (ToEdge::Join { video_limit, homes, last_mile }, _) => {
                 let id = parts.neighbours.endpoint.reserve();
-                parts.out.embedded.sessions.insert(id, (worker, leg, last_mile));
+                parts.out.embedded.join(id, worker, last_mile);
                 self.register(
                     now,
                     parts,
                     ClientSession::new(id, Pass::trusted(leg, video_limit, homes)),
                     Access::Turn,
                 );
+                parts.flows.at_mut(id).into_iter().for_each(|flow| flow.handle = worker.into());
                 self.on_proof(now, parts, id);
             }
             (ToEdge::Denied, Some(id)) => self.on_closed(now, parts, id, Ending::Denied),
@@ -32,15 +33,19 @@ impl Edge {
                     self.on_closed(now, parts, id, Ending::Left);
                 }
             }
-            (ToEdge::Packet(Packet { kind, sent_at, body }), Some(id)) => {
-                self.on_packet(
-                    now,
-                    parts,
-                    id,
-                    &FromParty { kind, sent_at: sent_at.into(), body: &body, grade: Grade::Usual },
-                );
-            }
             (_, None) => {}
+        }
+    }
+
+    pub fn on_embedded_packet(&mut self, now: Instant, parts: &mut Parts, packet: Packet, body: &[u8]) {
+        if let Some(id) = session_of(parts, packet.leg) {
+            let Packet { kind, sent_at, .. } = packet;
+            self.on_packet(
+                now,
+                parts,
+                id,
+                &FromParty { kind, sent_at: sent_at.into(), body, grade: Grade::Usual },
+            );
         }
     }
 }

@@ -2,37 +2,43 @@
 
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Payload};
-use wire::embedded::{Envelope, FromEdge, Packet};
-use wire::{Kind, Leg, Span};
+use wire::access::Down;
+use wire::embedded::{Batch, Envelope, Packet};
+use wire::{Kind, Span};
 
-/// The sessions that stand for embedded parties at the edge, and what waits for them.
+use crate::flow::Flow;
+
+/// What waits for embedded parties, and their last miles.
 #[derive(Default)]
 pub struct EmbeddedParties {
-    /// The worker, the leg and the last mile's RTT of each.
-    pub sessions: FxHashMap<AccessId, (u8, Leg, Span)>,
-    pub outbox: Vec<Envelope<FromEdge>>,
+    /// The RTT of each session's last mile.
+    pub round_trips: FxHashMap<AccessId, Span>,
+    /// One for each of the TURN server's workers, up to the highest that has had a party here.
+    pub outboxes: Vec<Batch<Down>>,
 }
 
 impl EmbeddedParties {
-    /// Half the RTT of a session's last mile.
-    pub fn delay(&self, id: AccessId) -> Option<Span> {
-        self.sessions.get(&id).map(|&(.., round_trip)| round_trip / 2)
+    pub fn join(&mut self, id: AccessId, worker: u8, round_trip: Span) {
+        self.round_trips.insert(id, round_trip);
+        self.outboxes.resize_with(self.outboxes.len().max(usize::from(worker) + 1), Batch::default);
     }
 
-    pub fn tell(&mut self, id: AccessId, message: FromEdge) {
-        self.outbox.extend(self.sessions.get(&id).map(|&(worker, leg, _)| Envelope { worker, leg, message }));
+    /// Half the RTT of a session's last mile.
+    pub fn delay(&self, id: AccessId) -> Option<Span> {
+        self.round_trips.get(&id).map(|&round_trip| round_trip / 2)
+    }
+
+    pub fn tell(&mut self, &Flow { leg, handle, .. }: &Flow, message: Down) {
+        self.outboxes[handle as usize].tell(Envelope { worker: handle as u8, leg, message });
     }
 
     /// The `payload` is what a party with a trunk would be sent: a packet behind its kind.
-    pub fn deliver(&mut self, id: AccessId, payload: Payload) {
-        // What was queued for a WebRTC party that has left also comes here. It has no kind, and may be empty.
-        let mut body = [payload.head, payload.body].concat();
-        if self.sessions.contains_key(&id)
-            && let Some(kind) = body.first().copied().and_then(Kind::from_byte)
-        {
-            body.remove(0);
-            let packet = Packet { kind, sent_at: payload.sent_at.earliest(), body };
-            self.tell(id, FromEdge::Packet(packet));
+    pub fn deliver(&mut self, &Flow { leg, handle, .. }: &Flow, payload: Payload) {
+        // A payload that has waited in the scheduler is in one piece.
+        let (([kind], body) | ([], [kind, body @ ..])) = (payload.head, payload.body) else { return };
+        if let Some(kind) = Kind::from_byte(*kind) {
+            let packet = Packet { leg, kind, sent_at: payload.sent_at.earliest() };
+            self.outboxes[handle as usize].send(packet, &[], body);
         }
     }
 }

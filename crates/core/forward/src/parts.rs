@@ -86,9 +86,14 @@ impl Parts {
         endpoint.advance(now, out);
         while let Some(packet) = endpoint.poll_plain() {
             let Peer::Access(id) = packet.to else { continue };
-            match self.flows.at(id).filter(|flow| flow.access == Access::Ice) {
-                Some(flow) => self.webrtc.send(now, flow.leg, packet.payload(), &mut self.out.counters),
-                None => self.out.embedded.deliver(id, packet.payload()),
+            match self.flows.at(id) {
+                Some(flow) if flow.access == Access::Ice => {
+                    self.webrtc.send(now, flow.leg, packet.payload(), &mut self.out.counters)
+                }
+                Some(flow) if flow.access == Access::Turn => {
+                    self.out.embedded.deliver(flow, packet.payload())
+                }
+                _ => {}
             }
         }
         self.webrtc.transmit(now, endpoint, &mut self.out.counters, out);

@@ -1,25 +1,38 @@
 //! The shell's interface for embedded parties. See [`wire::embedded`].
 
-use wire::Instant;
-use wire::embedded::{Envelope, FromEdge, ToEdge};
+use wire::access::Down;
+use wire::embedded::{Batch, Envelope, Item, ToEdge};
+use wire::{Instant, Span};
 
-use crate::Relay;
+use crate::{Relay, prefetch};
 
 impl Relay {
-    /// Takes a message from an embedded party, whose call must be in this lane.
+    /// Takes all of a `batch` from embedded parties, whose calls must be in this lane.
+    pub fn handle_embedded_batch(&mut self, now: Instant, batch: &mut Batch<ToEdge>) {
+        let prefetch = |relay: &Self, legs| prefetch::prefetch_embedded(&relay.parts, legs);
+        batch.drain_into(self, prefetch, |relay, item| match item {
+            Item::Message(envelope) => relay.handle_embedded(now, envelope),
+            Item::Packet(packet, body) => relay.edge.on_embedded_packet(now, &mut relay.parts, packet, body),
+        });
+        self.handle_signals(now);
+    }
+
+    /// Takes one message from such a party.
     pub fn handle_embedded(&mut self, now: Instant, envelope: Envelope<ToEdge>) {
         self.edge.on_embedded(now, &mut self.parts, envelope);
         self.handle_signals(now);
     }
 
-    /// Notes that embedded parties' messages have piled up `since` then, which counts as input that waits in the socket.
-    pub fn note_embedded_backlog(&mut self, now: Instant, since: Instant) {
-        self.parts.load.cpu_overload.backlog.note_wait(now - since);
-        self.note_backlog(now);
+    /// Notes that embedded parties' input has piled up, and waits this long. That counts as this lane's own backlog, so
+    /// that their calls are shed in the same order as any others.
+    pub fn note_embedded_backlog(&mut self, wait: Span) {
+        let backlog = &mut self.parts.load.cpu_overload.backlog;
+        backlog.note_wait(wait);
+        backlog.note_unread();
     }
 
-    /// Takes out the messages for embedded parties. Call it after [`Self::advance`].
-    pub fn drain_embedded(&mut self) -> impl Iterator<Item = Envelope<FromEdge>> {
-        self.parts.out.embedded.outbox.drain(..)
+    /// What waits for embedded parties, by their worker. Empty these after [`Self::advance`].
+    pub fn embedded_outboxes(&mut self) -> &mut [Batch<Down>] {
+        &mut self.parts.out.embedded.outboxes
     }
 }

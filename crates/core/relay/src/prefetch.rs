@@ -24,6 +24,11 @@ pub fn prefetch_senders<'a>(parts: &Parts, datagrams: impl Iterator<Item = &'a [
     prefetch_legs(parts, senders.map(|slot| Some(parts.flows.in_slot(slot?)?.leg.other())));
 }
 
+/// Prefetches the flows of the embedded parties of these `legs`, which have sent packets.
+pub fn prefetch_embedded(parts: &Parts, legs: [Option<Leg>; BATCH]) {
+    prefetch(parts, Way::In, slots(legs, |leg| parts.flows.slot_of(&leg?)));
+}
+
 /// Prefetches the local callers that these `packets` are for.
 pub fn prefetch_receivers<'a>(parts: &Parts, packets: impl Iterator<Item = &'a [u8]>) {
     prefetch_legs(parts, packets.map(Header::peek_caller));

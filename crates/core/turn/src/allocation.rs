@@ -7,10 +7,12 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use stun_types::attribute::ErrorCode;
 use stun_types::message::TransactionId;
+use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
 use crate::Client;
 use crate::authenticator::Login;
+use crate::by_port::ByPort;
 use crate::message::{Code, Question};
 use crate::overlay::Near;
 use crate::ports::Grant;
@@ -153,8 +155,8 @@ impl Allocation {
     /// Whether data may pass to and from `peer`. A live channel permits its peer, as in coturn, though RFC 8656 gives
     /// that permission half of the channel's lifetime. aiortc and werift renew only the channel.
     pub fn permits(&self, now: Instant, peer: SocketAddr) -> bool {
-        self.permissions.iter().any(|&(ip, expires)| ip == peer.ip() && now < expires)
-            || self.channel_of(now, peer).is_some()
+        self.channel_of(now, peer).is_some()
+            || self.permissions.iter().any(|&(ip, expires)| ip == peer.ip() && now < expires)
     }
 
     /// Permits all of `peers`, or none.
@@ -204,14 +206,14 @@ impl Allocation {
 /// Every allocation, found by its port or by its client.
 #[derive(Default)]
 pub struct Allocations {
-    by_port: FxHashMap<u16, Allocation>,
+    by_port: ByPort<Option<Box<Allocation>>>,
     ports: FxHashMap<Client, u16>,
     alarms: BTreeSet<(Instant, u16)>,
 }
 
 impl Allocations {
     pub fn len(&self) -> usize {
-        self.by_port.len()
+        self.ports.len()
     }
 
     pub fn port_of(&self, client: Client) -> Option<u16> {
@@ -219,22 +221,30 @@ impl Allocations {
     }
 
     pub fn at(&mut self, port: u16) -> Option<&mut Allocation> {
-        self.by_port.get_mut(&port)
+        self.by_port.get_mut(port)?.as_deref_mut()
     }
 
     pub fn of(&mut self, client: Client) -> Option<&mut Allocation> {
         self.at(self.port_of(client)?)
     }
 
+    /// Prefetches what a packet to or from the client at `port` will need.
+    pub fn prefetch(&self, pass: Pass, port: u16) -> Option<()> {
+        let allocation = self.by_port.get(port)?.as_deref()?;
+        let pass = pass.follow(allocation)?;
+        pass.fetch(&allocation.channels[..]);
+        pass.receives().then(|| pass.fetch(&allocation.user.traffic))
+    }
+
     pub fn insert(&mut self, allocation: Allocation) {
         let port = allocation.grant.port;
         self.ports.insert(allocation.client, port);
-        self.by_port.insert(port, allocation);
+        *self.by_port.entry(port) = Some(allocation.into());
         self.set_alarm(port);
     }
 
     pub fn remove(&mut self, port: u16) {
-        let Some(Allocation { client, alarm, .. }) = self.by_port.remove(&port) else { return };
+        let Some(Allocation { client, alarm, .. }) = self.by_port.take(port).map(|it| *it) else { return };
         self.ports.remove(&client);
         self.alarms.remove(&(alarm, port));
     }
@@ -251,7 +261,7 @@ impl Allocations {
 
     /// Call this after changing an allocation's expiry or its held requests.
     pub fn set_alarm(&mut self, port: u16) {
-        let Some(allocation) = self.by_port.get_mut(&port) else { return };
+        let Some(Some(allocation)) = self.by_port.get_mut(port) else { return };
         self.alarms.remove(&(allocation.alarm, port));
         allocation.alarm =
             allocation.held.iter().map(|held| held.until).fold(allocation.expires, Instant::min);

@@ -1,6 +1,6 @@
 //! What the workers of one server share, so that ports, quotas and rate limits hold for the server as a whole.
 //!
-//! A packet on the overlay takes only its own user's lock.
+//! A packet on the overlay takes no lock.
 
 use std::sync::{Mutex, MutexGuard};
 

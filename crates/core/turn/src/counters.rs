@@ -44,6 +44,9 @@ pub struct Counters {
     pub late_dropped: u64,
     /// Further copies of a packet.
     pub duplicates_dropped: u64,
+    /// Packets dropped because the listening socket, or a queue to or from a lane, was full.
+    #[serde(default)]
+    pub overflows: u64,
 }
 
 /// What a server holds at one moment.

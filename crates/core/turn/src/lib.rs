@@ -14,6 +14,7 @@
 
 mod allocation;
 mod authenticator;
+mod by_port;
 mod commons;
 mod counters;
 mod direct;
@@ -36,7 +37,9 @@ use rand_chacha::ChaCha20Rng;
 use stun_types::message::{Message, MessageClass};
 use turn_types::channel::ChannelData;
 use turn_types::message::SEND;
-use wire::embedded::{FromEdge, ToEdge};
+use wire::access::Down;
+use wire::embedded::{Batch, Item, ToEdge};
+use wire::prefetch::{BATCH, Pass, Way, in_batches};
 use wire::{Instant, Leg, WallClock};
 
 use crate::allocation::Allocations;
@@ -45,7 +48,7 @@ pub use crate::authenticator::password;
 pub use crate::commons::Commons;
 pub use crate::counters::{Counters, Population};
 pub use crate::message::{MAX_PAYLOAD, framed_length};
-use crate::overlay::{News, Overlay, Packet};
+use crate::overlay::{News, Overlay};
 use crate::peers::Peers;
 pub use crate::settings::{Rules, Settings};
 
@@ -69,14 +72,12 @@ pub trait Sockets {
     fn close(&mut self, port: u16);
     /// Sends one whole message to a client.
     fn send_to_client(&mut self, client: Client, message: &[u8]);
-    /// The same for a peer's packet, which must not leave the host once it `expires`.
-    fn relay_to_client(&mut self, client: Client, message: &[u8], expires: Instant);
+    /// The same for a peer's packet, in `parts` to be joined. It must not leave the host once it `expires`.
+    fn relay_to_client(&mut self, client: Client, parts: &[&[u8]], expires: Instant);
     /// Sends a datagram from a relayed port.
     fn send_to_peer(&mut self, port: u16, peer: SocketAddr, datagram: &[u8]);
     /// Gives a datagram for one of the relay's ports to [`Server::handle_peer`] of the other workers.
     fn pass_to_workers(&mut self, port: u16, from: SocketAddr, datagram: &[u8]);
-    /// Sends a message to the lane that has the call of `leg`. A signal must not be dropped.
-    fn send_to_edge(&mut self, leg: Leg, message: ToEdge);
 }
 
 /// One worker of a relay's TURN server.
@@ -139,6 +140,35 @@ impl Server {
         self.rules = settings.rules;
     }
 
+    /// Says which `worker` this is, and how many `lanes` its relay runs. Until then it is the first, with one lane.
+    pub fn set_place(&mut self, worker: u8, lanes: u8) {
+        self.overlay.set_place(worker, lanes);
+    }
+
+    /// What waits for each lane's edge. A packet may be dropped, but a message must not be.
+    pub fn outboxes(&mut self) -> &mut [Batch<ToEdge>] {
+        self.overlay.outboxes()
+    }
+
+    /// Takes datagrams from clients on UDP, each with when it arrived. That is quicker than [one by one](Self::handle_client).
+    pub fn handle_datagrams<'a>(
+        &mut self,
+        now: Instant,
+        datagrams: impl Iterator<Item = (Instant, SocketAddr, &'a mut [u8])>,
+        sockets: &mut dyn Sockets,
+    ) {
+        let client = |address| Client { address, connection: None };
+        in_batches(datagrams, |few| {
+            self.prefetch(
+                Way::In,
+                std::array::from_fn(|at| self.allocations.port_of(client(few.get(at)?.1))),
+            );
+            few.iter().for_each(|(arrived, from, bytes)| {
+                self.handle_client(now, *arrived, client(*from), bytes, sockets)
+            });
+        });
+    }
+
     /// Takes a datagram from a client, or one message cut from its stream by [`framed_length`].
     /// It may have been waiting in a socket since `sent_at`.
     pub fn handle_client(
@@ -181,17 +211,27 @@ impl Server {
         }
     }
 
-    /// Takes a message from the edge, for the party of `leg`.
-    pub fn handle_edge(&mut self, now: Instant, leg: Leg, message: FromEdge, sockets: &mut dyn Sockets) {
-        if let Some((port, peer, (sent_at, payload))) =
-            self.overlay.handle_message(now, leg, message, &mut self.counters)
-            && self.is_still_there(now, port, peer, sockets)
-        {
-            self.deliver(now, port, peer, Packet { sent_at, payload: &payload }, sockets);
+    /// Takes all of a `batch` from the edge.
+    pub fn handle_edge(&mut self, now: Instant, batch: &mut Batch<Down>, sockets: &mut dyn Sockets) {
+        let prefetch = |server: &Self, legs: [Option<Leg>; BATCH]| {
+            server.prefetch(Way::Out, legs.map(|leg| server.overlay.port_of(leg?)))
+        };
+        batch.drain_into(self, prefetch, |server, item| match item {
+            Item::Message(it) => server.overlay.handle_signal(now, it.leg, it.message, &mut server.counters),
+            Item::Packet(packet, body) => server.handle_overlay(now, packet, body, sockets),
+        });
+    }
+
+    fn prefetch(&self, way: Way, ports: [Option<u16>; BATCH]) {
+        for pass in Pass::all(way, 3) {
+            for port in ports.into_iter().flatten() {
+                self.allocations.prefetch(pass, port);
+                self.overlay.prefetch(pass, port);
+            }
         }
     }
 
-    /// Runs the timers that are due, and sends what there is for the edge.
+    /// Runs the timers that are due. The shell must then empty the [outboxes](Self::outboxes).
     pub fn advance(&mut self, now: Instant, sockets: &mut dyn Sockets) {
         while !self.is_catching_up
             && let Some((_, (client, request))) = self.waiting.pop_first()
@@ -211,7 +251,6 @@ impl Server {
                 }
             }
         }
-        self.overlay.drain_messages().for_each(|(leg, message)| sockets.send_to_edge(leg, message));
     }
 
     /// When [`Self::advance`] is next needed.

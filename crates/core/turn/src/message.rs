@@ -14,7 +14,6 @@ use turn_types::attribute::{
     ChannelNumber, Data, EvenPort, Lifetime, RequestedAddressFamily, RequestedTransport, ReservationToken,
     XorPeerAddress,
 };
-use turn_types::channel::ChannelData;
 use turn_types::message::DATA;
 
 /// The largest packet that is relayed: ten times what WebRTC sends.
@@ -141,13 +140,10 @@ impl Answer {
     }
 }
 
-/// Replaces `out` with a payload for a channel. A stream needs it `padded`.
-pub fn write_channel_data(out: &mut Vec<u8>, channel: u16, payload: &[u8], padded: bool) {
-    out.resize(CHANNEL_HEADER + payload.len(), 0);
-    let length = ChannelData::new(channel, payload).write_into_unchecked(out);
-    if padded {
-        out.resize(length.next_multiple_of(4), 0);
-    }
+/// What goes before and after a payload of so many `bytes` on a `channel`. In a TCP stream it is `padded`.
+pub fn channel_framing(channel: u16, bytes: usize, padded: bool) -> ([u8; CHANNEL_HEADER], &'static [u8]) {
+    let padding = if padded { bytes.next_multiple_of(4) - bytes } else { 0 };
+    ((u32::from(channel) << 16 | bytes as u32).to_be_bytes(), &[0; 3][..padding])
 }
 
 /// Replaces `out` with a payload from a peer that has no channel.

@@ -6,7 +6,7 @@ use rand::Rng;
 use stun_types::message::Message;
 use turn_types::attribute::Data;
 use turn_types::channel::ChannelData;
-use wire::{IP_UDP_OVERHEAD, Instant, MAX_AGE, Rate};
+use wire::{IP_UDP_OVERHEAD, Instant, MAX_AGE, Rate, embedded};
 
 use crate::direct::BURST;
 use crate::message::{self, MAX_PAYLOAD};
@@ -23,8 +23,10 @@ impl Server {
         data: &ChannelData,
         sockets: &mut dyn Sockets,
     ) {
-        match self.allocations.of(client).and_then(|allocation| allocation.peer_of(now, data.id())) {
-            Some(peer) => self.forward(now, client, peer, Packet { sent_at, payload: data.data() }, sockets),
+        match self.allocations.of(client).and_then(|it| Some((it.grant.port, it.peer_of(now, data.id())?))) {
+            Some((port, peer)) => {
+                self.forward(now, Some(port), peer, Packet { sent_at, payload: data.data() }, sockets)
+            }
             None => self.counters.unpermitted += 1,
         }
     }
@@ -38,9 +40,13 @@ impl Server {
         sockets: &mut dyn Sockets,
     ) {
         match (message::peers(send).next(), send.attribute::<Data>(), message::not_understood(send).next()) {
-            (Some(Ok(peer)), Ok(data), None) => {
-                self.forward(now, client, peer, Packet { sent_at, payload: data.data() }, sockets)
-            }
+            (Some(Ok(peer)), Ok(data), None) => self.forward(
+                now,
+                self.allocations.port_of(client),
+                peer,
+                Packet { sent_at, payload: data.data() },
+                sockets,
+            ),
             _ => self.counters.malformed += 1,
         }
     }
@@ -48,12 +54,14 @@ impl Server {
     fn forward(
         &mut self,
         now: Instant,
-        client: Client,
+        port: Option<u16>,
         peer: SocketAddr,
         packet: Packet,
         sockets: &mut dyn Sockets,
     ) {
-        let Some(allocation) = self.allocations.of(client).filter(|it| it.permits(now, peer)) else {
+        let Some(allocation) =
+            port.and_then(|port| self.allocations.at(port)).filter(|it| it.permits(now, peer))
+        else {
             self.counters.unpermitted += 1;
             return;
         };
@@ -121,8 +129,24 @@ impl Server {
         }
     }
 
+    /// Takes a packet that the overlay has brought.
+    pub(crate) fn handle_overlay(
+        &mut self,
+        now: Instant,
+        packet: embedded::Packet,
+        body: &[u8],
+        sockets: &mut dyn Sockets,
+    ) {
+        if let Some((port, peer, (sent_at, payload))) =
+            self.overlay.handle_packet(now, packet, body, &mut self.counters)
+            && self.is_still_there(now, port, peer, sockets)
+        {
+            self.deliver(now, port, peer, Packet { sent_at, payload: &payload }, sockets);
+        }
+    }
+
     /// Whether the client at `port` may be sent what the overlay has brought from `peer`. A silent one is challenged.
-    pub(crate) fn is_still_there(
+    fn is_still_there(
         &mut self,
         now: Instant,
         port: u16,
@@ -160,13 +184,21 @@ impl Server {
             self.counters.unpermitted += 1;
             return;
         };
-        let (client, out) = (allocation.client, &mut self.scratch);
-        match allocation.channel_of(now, peer) {
-            Some(channel) => message::write_channel_data(out, channel, payload, client.connection.is_some()),
-            None => message::write_data_indication(out, self.random.random::<u128>().into(), peer, payload),
-        }
+        let (client, expires) = (allocation.client, sent_at + MAX_AGE - allocation.last_mile);
         self.counters.delivered += 1;
-        sockets.relay_to_client(client, out, sent_at + MAX_AGE - allocation.last_mile);
+        if let Some(channel) = allocation.channel_of(now, peer) {
+            let (head, padding) =
+                message::channel_framing(channel, payload.len(), client.connection.is_some());
+            sockets.relay_to_client(client, &[&head, payload, padding], expires);
+        } else {
+            message::write_data_indication(
+                &mut self.scratch,
+                self.random.random::<u128>().into(),
+                peer,
+                payload,
+            );
+            sockets.relay_to_client(client, &[&self.scratch], expires);
+        }
     }
 
     /// Sends a hello. A local one is delivered internally, since a host behind a NAT may not reach its own public
@@ -193,11 +225,12 @@ impl Server {
     /// On the overlay the edge has a stricter limit, but a flood should not get as far as a lane.
     fn police(&mut self, now: Instant, port: u16, way: Way, payload: &[u8]) -> bool {
         let Some(allocation) = self.allocations.at(port) else { return false };
-        let (mut user, bytes) = (allocation.user.rates.lock(), payload.len() + IP_UDP_OVERHEAD);
+        let (user, bytes) = (&allocation.user, payload.len() + IP_UDP_OVERHEAD);
         let [each, all] = [self.rules.user_mbps, self.rules.direct_mbps].map(Rate::from_mbps);
         let fits = payload.len() <= MAX_PAYLOAD
             && user.traffic.take(now, bytes, each, BURST)
-            && (way != Way::Direct || self.commons.direct.lock().take(now, &mut user.direct, bytes, all));
+            && (way != Way::Direct
+                || self.commons.direct.lock().take(now, &mut user.rates.lock().direct, bytes, all));
         self.counters.policed += u64::from(!fits);
         fits
     }

@@ -1,5 +1,8 @@
 //! A token bucket, for policing and rate limits.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use crate::{Instant, Rate, Span};
 
 /// A token bucket, kept as the moment at which it will be full again.
@@ -35,6 +38,28 @@ impl Bucket {
     /// How long the bucket needs to fill again.
     pub fn debt(&self, now: Instant) -> Span {
         Instant(self.full_at_nanos / 1_000) - now
+    }
+}
+
+/// A [`Bucket`] that several threads take from without a lock.
+#[derive(Debug, Default)]
+pub struct SharedBucket {
+    full_at_nanos: AtomicU64,
+}
+
+impl SharedBucket {
+    /// See [`Bucket::take`].
+    pub fn take(&self, now: Instant, bytes: usize, rate: Rate, depth: Span) -> bool {
+        let take = |full_at_nanos| {
+            let mut bucket = Bucket { full_at_nanos };
+            bucket.take(now, bytes, rate, depth).then_some(bucket.full_at_nanos)
+        };
+        self.full_at_nanos.fetch_update(Relaxed, Relaxed, take).is_ok()
+    }
+
+    /// Its present state.
+    pub fn get(&self) -> Bucket {
+        Bucket { full_at_nanos: self.full_at_nanos.load(Relaxed) }
     }
 }
 

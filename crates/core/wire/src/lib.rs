@@ -33,7 +33,7 @@ mod units;
 mod video;
 
 pub use batch::Batch;
-pub use bucket::Bucket;
+pub use bucket::{Bucket, SharedBucket};
 pub use channel::Channel;
 pub use credential::{Credential, Invitation, Issuer};
 pub use datagram::{BASE_DATAGRAM, IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PAYLOAD, MAX_SEALED, Purpose};

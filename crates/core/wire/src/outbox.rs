@@ -40,6 +40,13 @@ impl Outbox {
         self.0.push((SourcePort::LISTENING, to, expires), datagram);
     }
 
+    /// The same for one that is made of several `parts`.
+    pub fn join_until(&mut self, to: SocketAddr, parts: &[&[u8]], expires: Instant) {
+        self.0.write((SourcePort::LISTENING, to, expires), |bytes| {
+            parts.iter().for_each(|it| bytes.extend_from_slice(it))
+        });
+    }
+
     /// Adds whatever `append` puts at the end of the buffer, to leave from the listening port.
     pub fn write(&mut self, to: SocketAddr, append: impl FnOnce(&mut Vec<u8>)) {
         self.write_from(SourcePort::LISTENING, to, append);

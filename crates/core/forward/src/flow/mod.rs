@@ -55,6 +55,8 @@ pub struct Flow {
     pub id: AccessId,
     pub leg: Leg,
     pub access: Access,
+    /// Where the party is found without a lookup: its slot in the ICE agent, or the TURN server's worker.
+    pub handle: u32,
     pub policer: Policer,
     /// There is none until the party attaches, and none at its standby.
     pub uplink: Option<Uplink>,
@@ -126,6 +128,7 @@ impl Flows {
             id,
             leg,
             access,
+            handle: 0,
             policer: Policer::default(),
             uplink: None,
             last_packet: Instant(0),

@@ -321,7 +321,7 @@ impl Switch<'_> {
             Access::Turn => {
                 // The TURN server will send it through the same interface.
                 if self.neighbours.endpoint.schedule_plain(now, id, LinkId::LOCAL, &payload) {
-                    self.out.embedded.deliver(id, payload);
+                    self.out.embedded.deliver(flow, payload);
                 }
                 true
             }

@@ -17,7 +17,6 @@ mod webrtc;
 
 use trunk::{AccessId, Payload, Peer};
 use wire::access::{Down, State};
-use wire::embedded::FromEdge;
 use wire::{Address, Header, Instant, Kind, Path, RelayId, SiteId, Span, TrafficClass};
 
 pub use self::ingress::Punt;
@@ -72,10 +71,14 @@ impl Switch<'_> {
     }
 
     pub fn send_to_caller(&mut self, now: Instant, id: AccessId, message: &Down) {
-        match self.flows.at(id).map(|flow| (flow.access, flow.leg)) {
-            Some((Access::Ice, leg)) => return self.webrtc.agent.handle_signal(now, leg, message),
-            Some((Access::Turn, _)) => return self.out.embedded.tell(id, FromEdge::Signal(message.clone())),
-            Some((Access::Trunk, _)) | None => {}
+        match self.flows.at(id) {
+            Some(flow) if flow.access == Access::Ice => {
+                return self.webrtc.agent.handle_signal(now, flow.leg, message);
+            }
+            Some(flow) if flow.access == Access::Turn => {
+                return self.out.embedded.tell(flow, message.clone());
+            }
+            _ => {}
         }
         let class = match message {
             Down::Mail(_) | Down::Status { state: State::Waiting | State::Refused(_), .. } => {

@@ -8,6 +8,7 @@
 //! that follows an echo was sent after that echo's challenge. So a stream begins as old as that, until the next echo.
 //! The same bound dates any packet whose timestamp is of no use, such as a B-frame's.
 
+use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
 use crate::packet::{Header, OPUS_KHZ, TELEPHONE_KHZ, VIDEO_KHZ};
@@ -131,6 +132,11 @@ impl Uplink {
     /// delay what is sent to the client. Only audio shows it, since video also waits for its encoder and its pacer.
     pub fn wait_of_echo(&self, now: Instant) -> Span {
         self.audio().filter(|it| now < it.arrived + STOPPED).map_or(Span::ZERO, |it| it.shown.min(it.wait))
+    }
+
+    /// Prefetches what [`Self::wait`] will need.
+    pub fn prefetch(&self, pass: Pass) {
+        pass.fetch(&self.streams[..]);
     }
 
     /// The stream of audio that was heard last.

@@ -6,6 +6,7 @@
 //!
 //! Each kind of packet is numbered by itself. A sender that starts from zero again does so in a new, random series.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use wire::replay_window::{Seen, Window};
@@ -40,15 +41,19 @@ impl Framer {
         Self { series, next: [0; 3] }
     }
 
-    /// The bodies that carry `payload`.
-    pub fn frame(&mut self, kind: Kind, payload: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    /// The header and the piece of each body that carries `payload`.
+    pub fn frame<'a>(
+        &mut self,
+        kind: Kind,
+        payload: &'a [u8],
+    ) -> impl Iterator<Item = ([u8; HEADER], &'a [u8])> {
         let (count, series) = (payload.len().div_ceil(PIECE).max(1), self.series.to_be_bytes());
         let next = &mut self.next[stream_of(kind)];
         let first = std::mem::replace(next, next.wrapping_add(count as u32));
         (0..count).map(move |index| {
             let piece = &payload[index * PIECE..payload.len().min((index + 1) * PIECE)];
-            let number = first.wrapping_add(index as u32).to_be_bytes();
-            [&number[..], &series, &[(index << 4 | (count - 1)) as u8], piece].concat()
+            let [a, b, c, d] = first.wrapping_add(index as u32).to_be_bytes();
+            ([a, b, c, d, series[0], series[1], (index << 4 | (count - 1)) as u8], piece)
         })
     }
 }
@@ -63,8 +68,8 @@ pub struct Deframer {
 
 /// What a body turned out to be.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Deframed {
-    Payload(Vec<u8>),
+pub enum Deframed<'a> {
+    Payload(Cow<'a, [u8]>),
     /// It was seen before, or is too far behind to tell.
     Duplicate,
     /// It is not a whole packet.
@@ -72,8 +77,10 @@ pub enum Deframed {
 }
 
 impl Deframer {
-    pub fn deframe(&mut self, kind: Kind, mut body: Vec<u8>) -> Deframed {
-        let Some(&[a, b, c, d, high, low, pieces]) = body.first_chunk() else { return Deframed::Piece };
+    pub fn deframe<'a>(&mut self, kind: Kind, body: &'a [u8]) -> Deframed<'a> {
+        let Some((&[a, b, c, d, high, low, pieces], body)) = body.split_first_chunk() else {
+            return Deframed::Piece;
+        };
         let (number, series, stream) =
             (u32::from_be_bytes([a, b, c, d]), u16::from_be_bytes([high, low]), stream_of(kind));
         if series != self.series {
@@ -82,14 +89,13 @@ impl Deframer {
         if self.windows[stream].mark(number) != Seen::Never {
             return Deframed::Duplicate;
         }
-        body.drain(..HEADER);
         if pieces == 0 {
-            return Deframed::Payload(body);
+            return Deframed::Payload(body.into());
         }
         if self.held.len() == MOST_HELD {
             self.held.pop_first();
         }
-        self.held.insert((number, stream), body);
+        self.held.insert((number, stream), body.into());
         let first = number.wrapping_sub(u32::from(pieces >> 4));
         let keys = (0..=u32::from(pieces & 15)).map(|index| (first.wrapping_add(index), stream));
         if !keys.clone().all(|key| self.held.contains_key(&key)) {
@@ -108,13 +114,13 @@ mod tests {
         let (mut framer, mut deframer) = (Framer::new(7), Deframer::default());
         for size in [0, 1, PIECE, PIECE + 1, MAX_PAYLOAD] {
             let payload: Vec<_> = (0..size).map(|at| (at % 251) as u8).collect();
-            let bodies: Vec<_> = framer.frame(Kind::Video, &payload).collect();
+            let bodies: Vec<_> =
+                framer.frame(Kind::Video, &payload).map(|(head, piece)| [&head, piece].concat()).collect();
             assert!(bodies.iter().all(|body| body.len() <= MAX_SEALED));
             let arrivals = bodies.iter().rev().chain(&bodies);
-            let mut results: Vec<_> =
-                arrivals.map(|body| deframer.deframe(Kind::Video, body.clone())).collect();
+            let mut results: Vec<_> = arrivals.map(|body| deframer.deframe(Kind::Video, body)).collect();
             results.retain(|result| matches!(result, Deframed::Payload(_)));
-            assert_eq!(results, [Deframed::Payload(payload)]);
+            assert_eq!(results, [Deframed::Payload(payload.into())]);
         }
     }
 
@@ -122,8 +128,11 @@ mod tests {
     fn a_sender_that_starts_again_is_not_taken_to_repeat_itself() {
         let mut deframer = Deframer::default();
         for series in [1, 2] {
-            let body = Framer::new(series).frame(Kind::Audio, b"hi").next().unwrap();
-            assert_eq!(deframer.deframe(Kind::Audio, body), Deframed::Payload(b"hi".into()));
+            let (head, piece) = Framer::new(series).frame(Kind::Audio, b"hi").next().unwrap();
+            assert_eq!(
+                deframer.deframe(Kind::Audio, &[&head, piece].concat()),
+                Deframed::Payload(b"hi".into())
+            );
         }
     }
 }

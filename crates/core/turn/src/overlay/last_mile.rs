@@ -10,6 +10,7 @@
 
 use rtp::Challenge;
 use rtp::age::{NOTABLE, Unconfirmed, Uplink};
+use wire::prefetch::Pass;
 use wire::{Instant, Kind, Span};
 
 /// The interval between challenges while there seems to be a queue or samples are lacking, and otherwise.
@@ -42,7 +43,7 @@ pub struct LastMile {
     /// The identifier of its peer's latest check, and when that was first handed to it.
     peers_check: Option<([u8; 12], Instant)>,
     confirmed: Uplink,
-    unconfirmed: Unconfirmed,
+    unconfirmed: Box<Unconfirmed>,
 }
 
 /// The latest RTTs, the least, the last answered challenge and the streams' waits, as one pair hands them to another.
@@ -114,7 +115,10 @@ impl LastMile {
         packet: &[u8],
         kind: Kind,
     ) -> (Span, Option<Challenge>) {
-        let unconfirmed = self.unconfirmed.wait(dated, packet, kind == Kind::Audio);
+        let unconfirmed = match self.shortest {
+            Some(_) => Span::ZERO,
+            None => self.unconfirmed.wait(dated, packet, kind == Kind::Audio),
+        };
         let lag = self.confirmed.lag(dated, packet);
         let longest = self.echoed.zip(self.shortest).map(|(sent, least)| dated + self.counted - sent - least);
         let wait = self.confirmed.wait(dated, packet, kind == Kind::Video, longest);
@@ -171,6 +175,13 @@ impl LastMile {
     pub fn downlink_excess(&self) -> Span {
         let way_down = self.ways_down.into_iter().min().flatten();
         way_down.map_or(self.excess(), |it| self.excess().min(it - self.counted))
+    }
+
+    pub fn prefetch(&self, pass: Pass) {
+        self.confirmed.prefetch(pass);
+        if self.shortest.is_none() {
+            pass.fetch(&*self.unconfirmed);
+        }
     }
 
     pub fn has_answered(&self) -> bool {

@@ -13,6 +13,7 @@ mod last_mile;
 mod pair;
 mod video;
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -20,12 +21,15 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rustc_hash::FxHashMap;
-use wire::embedded::{FromEdge, ToEdge};
+use wire::access::Down;
+use wire::embedded::{self, Batch, ToEdge};
+use wire::prefetch::Pass;
 use wire::{Instant, Leg, SiteId, Span};
 
 use self::hello::Hellos;
 use self::last_mile::LastMile;
 use self::pair::Pair;
+use crate::by_port::ByPort;
 use crate::users::CallQuotas;
 use crate::{Commons, Counters, Settings};
 
@@ -60,7 +64,7 @@ pub struct Far {
 }
 
 /// When a payload was sent, at the earliest, and the payload.
-type Dated = (Instant, Vec<u8>);
+type Dated<'a> = (Instant, Cow<'a, [u8]>);
 
 /// A pair, by its port here and its address there.
 type PairId = (u16, SocketAddr);
@@ -92,7 +96,8 @@ pub struct Packet<'a> {
 }
 
 pub struct Overlay {
-    pairs: FxHashMap<u16, Vec<Pair>>,
+    /// The last of an allocation's is the one on which its client last sent data.
+    pairs: ByPort<Vec<Pair>>,
     alarms: BTreeSet<(Instant, PairId)>,
     shared: SharedState,
 }
@@ -106,8 +111,18 @@ struct SharedState {
     most_calls: usize,
     commons: Arc<Commons>,
     news: VecDeque<(u16, News)>,
-    to_edge: Vec<(Leg, ToEdge)>,
+    worker: u8,
+    /// One for each lane.
+    outboxes: Vec<Batch<ToEdge>>,
     random: ChaCha20Rng,
+}
+
+impl SharedState {
+    /// That of the lane which has the call of `leg`.
+    fn outbox(&mut self, leg: Leg) -> &mut Batch<ToEdge> {
+        let lane = leg.call.lane(self.outboxes.len() as u8);
+        &mut self.outboxes[usize::from(lane)]
+    }
 }
 
 /// All that a pair may touch.
@@ -126,10 +141,11 @@ impl Overlay {
             most_calls: most_calls(settings),
             commons,
             news: VecDeque::new(),
-            to_edge: Vec::new(),
+            worker: 0,
+            outboxes: vec![Batch::default()],
             random: ChaCha20Rng::from_seed(seed),
         };
-        Self { pairs: FxHashMap::default(), alarms: BTreeSet::new(), shared }
+        Self { pairs: ByPort::default(), alarms: BTreeSet::new(), shared }
     }
 
     pub fn follow(&mut self, settings: &Settings) {
@@ -155,13 +171,13 @@ impl Overlay {
     }
 
     pub fn verdict(&self, port: u16, peer: SocketAddr) -> Verdict {
-        let pair = self.pairs.get(&port).and_then(|pairs| pairs.iter().find(|pair| pair.far.address == peer));
+        let pair = self.pairs.get(port).and_then(|pairs| pairs.iter().find(|pair| pair.far.address == peer));
         pair.map_or(Verdict::Refused, Pair::verdict)
     }
 
     /// The last mile of a pair, if its client has answered a challenge there.
     pub fn answering(&mut self, port: u16, peer: SocketAddr) -> Option<&mut LastMile> {
-        let pair = self.pairs.get_mut(&port)?.iter_mut().find(|pair| pair.far.address == peer)?;
+        let pair = self.pairs.get_mut(port)?.iter_mut().rfind(|pair| pair.far.address == peer)?;
         Some(&mut pair.last_mile).filter(|it| it.has_answered())
     }
 
@@ -176,12 +192,17 @@ impl Overlay {
         counters: &mut Counters,
     ) -> Option<rtp::Challenge> {
         let id = self.find_or_make(now, near, far, MOST_PAIRS);
-        let pairs = self.pairs.entry(near.port).or_default();
-        let begins = |it: &Pair| it.far.address == far.address && it.last_mile.begins_with(packet.payload);
-        if let Some(index) = pairs.iter().position(begins)
-            && let Some(measured) = LastMile::latest(pairs.iter().map(|it| &it.last_mile))
-        {
-            pairs[index].last_mile.inherit(measured);
+        let pairs = self.pairs.entry(near.port);
+        if let Some(index) = index_of(pairs, far.address) {
+            if pairs[index].last_mile.begins_with(packet.payload)
+                && let Some(measured) = LastMile::latest(pairs.iter().map(|it| &it.last_mile))
+            {
+                pairs[index].last_mile.inherit(measured);
+            }
+            let last = pairs.len() - 1;
+            if index != last && !rtp::is_stun(packet.payload) {
+                pairs.swap(index, last);
+            }
         }
         let challenge = self.with(now, id, counters, |pair, cx| pair.send(cx, packet, quotas));
         counters.unadmitted += u64::from(challenge.is_none());
@@ -204,21 +225,36 @@ impl Overlay {
         self.with(now, id, counters, Pair::want);
     }
 
-    /// Takes a message from the edge. If it brought a packet, returns its port here, its source and its payload.
-    pub fn handle_message(
+    pub fn handle_signal(&mut self, now: Instant, leg: Leg, signal: Down, counters: &mut Counters) {
+        if let Some(&id) = self.shared.calls.get(&leg) {
+            self.with(now, id, counters, |pair, cx| pair.on_signal(cx, signal));
+        }
+    }
+
+    /// Takes a packet from the edge. If it is for a client, returns that one's port, its source and its payload.
+    pub fn handle_packet<'a>(
         &mut self,
         now: Instant,
-        leg: Leg,
-        message: FromEdge,
+        packet: embedded::Packet,
+        body: &'a [u8],
         counters: &mut Counters,
-    ) -> Option<(u16, SocketAddr, Dated)> {
-        let id @ (port, peer) = *self.shared.calls.get(&leg)?;
-        Some((port, peer, self.with(now, id, counters, |pair, cx| pair.on_message(cx, message))??))
+    ) -> Option<(u16, SocketAddr, Dated<'a>)> {
+        let id @ (port, peer) = *self.shared.calls.get(&packet.leg)?;
+        Some((port, peer, self.with(now, id, counters, |pair, cx| pair.on_packet(cx, packet, body))??))
+    }
+
+    pub fn port_of(&self, leg: Leg) -> Option<u16> {
+        self.shared.calls.get(&leg).map(|&(port, _)| port)
+    }
+
+    /// Prefetches the pair that the client at `port` uses.
+    pub fn prefetch(&self, pass: Pass, port: u16) -> Option<()> {
+        self.pairs.get(port)?.last()?.prefetch(pass)
     }
 
     /// The allocation at `port` has ended, perhaps because its user `is_denied`.
     pub fn release(&mut self, now: Instant, port: u16, is_denied: bool, counters: &mut Counters) {
-        for mut pair in self.pairs.remove(&port).into_iter().flatten() {
+        for mut pair in self.pairs.take(port) {
             self.alarms.remove(&(pair.alarm, (port, pair.far.address)));
             pair.hang_up(&mut Context { now, shared: &mut self.shared, counters }, is_denied);
         }
@@ -231,7 +267,7 @@ impl Overlay {
     }
 
     pub fn deadline(&self) -> Instant {
-        match self.shared.news.is_empty() && self.shared.to_edge.is_empty() {
+        match self.shared.news.is_empty() && self.shared.outboxes.iter().all(Batch::is_empty) {
             true => self.alarms.first().map_or(Instant::NEVER, |&(at, _)| at),
             false => Instant(0),
         }
@@ -241,8 +277,13 @@ impl Overlay {
         self.shared.news.pop_front()
     }
 
-    pub fn drain_messages(&mut self) -> impl Iterator<Item = (Leg, ToEdge)> {
-        self.shared.to_edge.drain(..)
+    pub fn set_place(&mut self, worker: u8, lanes: u8) {
+        self.shared.worker = worker;
+        self.shared.outboxes.resize_with(lanes.into(), Batch::default);
+    }
+
+    pub fn outboxes(&mut self) -> &mut [Batch<ToEdge>] {
+        &mut self.shared.outboxes
     }
 
     /// Runs `act` on one pair, and then moves its alarm if that has changed.
@@ -253,7 +294,7 @@ impl Overlay {
         counters: &mut Counters,
         act: impl FnOnce(&mut Pair, &mut Context) -> T,
     ) -> Option<T> {
-        let pair = self.pairs.get_mut(&port)?.iter_mut().find(|pair| pair.far.address == peer)?;
+        let pair = self.pairs.get_mut(port)?.iter_mut().rfind(|pair| pair.far.address == peer)?;
         let alarm = pair.alarm;
         let outcome = act(pair, &mut Context { now, shared: &mut self.shared, counters });
         if pair.alarm != alarm {
@@ -265,18 +306,26 @@ impl Overlay {
 
     /// Makes the pair, unless it exists or the allocation has `most` active ones. The oldest idle one may be evicted.
     fn find_or_make(&mut self, now: Instant, near: Near, far: Far, most: usize) -> PairId {
-        let pairs = self.pairs.entry(near.port).or_default();
-        if !pairs.iter().any(|pair| pair.far.address == far.address)
+        let pairs = self.pairs.entry(near.port);
+        if index_of(pairs, far.address).is_none()
             && pairs.iter().filter(|pair| !pair.is_idle()).count() < most
         {
             if let Some(idle) = pairs.iter().position(Pair::is_idle).filter(|_| pairs.len() == MOST_PAIRS) {
                 pairs.remove(idle);
             }
+            // Most allocations have one pair, and a pair is large.
+            pairs.reserve_exact(1);
             pairs.push(Pair::new(now, &mut self.shared, near, far));
         }
-        pairs.iter_mut().for_each(|pair| pair.last_mile.by_nonce = near.by_nonce);
+        index_of(pairs, far.address)
+            .into_iter()
+            .for_each(|index| pairs[index].last_mile.by_nonce = near.by_nonce);
         (near.port, far.address)
     }
+}
+
+fn index_of(pairs: &[Pair], peer: SocketAddr) -> Option<usize> {
+    pairs.iter().rposition(|pair| pair.far.address == peer)
 }
 
 fn most_calls(settings: &Settings) -> usize {

@@ -6,10 +6,7 @@ use std::sync::Arc;
 
 use meshline_turn::{Client, Commons, Rules, Server, Settings, Sockets};
 use relay::{Policy, Relay, Setup};
-use wire::embedded::{Envelope, ToEdge};
-use wire::{
-    Directory, Identity, Instant, Issuer, Leg, Member, Outbox, Rate, RelayId, Secret, Site, SiteId, Span,
-};
+use wire::{Directory, Identity, Instant, Issuer, Member, Outbox, Rate, RelayId, Secret, Site, SiteId, Span};
 
 pub const LONDON: RelayId = RelayId { site: SiteId(0), index: 0 };
 pub const PARIS: RelayId = RelayId { site: SiteId(1), index: 0 };
@@ -36,7 +33,6 @@ pub struct Wires {
     pub open: BTreeSet<u16>,
     pub to_clients: Vec<(Client, Vec<u8>)>,
     to_peers: Vec<(u16, SocketAddr, Vec<u8>)>,
-    to_edge: Vec<Envelope<ToEdge>>,
 }
 
 impl Sockets for Wires {
@@ -52,8 +48,8 @@ impl Sockets for Wires {
         self.to_clients.push((client, message.into()));
     }
 
-    fn relay_to_client(&mut self, client: Client, message: &[u8], _: Instant) {
-        self.send_to_client(client, message);
+    fn relay_to_client(&mut self, client: Client, parts: &[&[u8]], _: Instant) {
+        self.send_to_client(client, &parts.concat());
     }
 
     fn send_to_peer(&mut self, port: u16, peer: SocketAddr, datagram: &[u8]) {
@@ -63,10 +59,6 @@ impl Sockets for Wires {
 
     /// Each host has one worker.
     fn pass_to_workers(&mut self, _: u16, _: SocketAddr, _: &[u8]) {}
-
-    fn send_to_edge(&mut self, leg: Leg, message: ToEdge) {
-        self.to_edge.push(Envelope { worker: 0, leg, message });
-    }
 }
 
 pub struct Host {
@@ -205,14 +197,14 @@ impl World {
         let (now, mut relayed) = (self.now, Outbox::default());
         let Host { relay, server, wires, .. } = self.hosts.get_mut(&id).unwrap();
         server.advance(now, wires);
-        wires.to_edge.drain(..).for_each(|envelope| relay.handle_embedded(now, envelope));
+        relay.handle_embedded_batch(now, &mut server.outboxes()[0]);
         relay.advance(now, &mut relayed);
         while let Some(event) = relay.poll_event() {
             if let relay::Event::Stretch(stretch) = event {
                 self.stretches.push(*stretch);
             }
         }
-        relay.drain_embedded().for_each(|it| server.handle_edge(now, it.leg, it.message, wires));
+        relay.embedded_outboxes().iter_mut().for_each(|batch| server.handle_edge(now, batch, wires));
         for (client, message) in wires.to_clients.drain(..) {
             self.inboxes.entry(client.address).or_default().push((now, message));
         }

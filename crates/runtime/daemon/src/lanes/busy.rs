@@ -10,7 +10,7 @@ use relay::BUSY_EVERY;
 use wire::{Instant, Span};
 
 #[derive(Default)]
-pub(super) struct Busy {
+pub(crate) struct Busy {
     since: Instant,
     used_before: Span,
     slept: Span,
@@ -37,7 +37,7 @@ impl Busy {
 }
 
 /// The CPU time that this thread has used so far.
-pub(super) fn thread_time() -> Span {
+pub(crate) fn thread_time() -> Span {
     clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID)
         .map_or(Span::ZERO, |time| std::time::Duration::from(time).into())
 }

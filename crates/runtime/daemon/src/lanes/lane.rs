@@ -1,18 +1,16 @@
 //! One lane: a UDP socket, and the relay state machine that it feeds.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use relay::{Event, MAX_READ_TIME, MailJob, Relay, Setup};
 use wire::{Instant, Outbox, Span};
 
 use super::busy::{Busy, thread_time};
-use super::spool::Spool;
+use super::spool::{Spool, arrivals};
 use super::{LaneHandle, Plan, Services, Spares, Traffic};
-use crate::clock::Clock;
 use crate::secrets;
 use crate::tunnel::{Port, is_tunnelled};
-use crate::turn::LaneQueues;
+use crate::turn::TurnLink;
 use crate::udp::{Inbox, Sender, Socket};
 
 /// If this long has passed since the socket was read, it is read again before timers run. Otherwise a short preemption
@@ -37,8 +35,7 @@ pub(crate) struct Lane {
     spares: Arc<Spares>,
     tunnel: Port,
     /// To and from the workers of the TURN server, if there is one.
-    pub turn_queues: Option<LaneQueues>,
-    turn_queue_emptied: Instant,
+    pub turn: Option<TurnLink>,
     traffic: Traffic,
     me: wire::Lane,
     /// Of all the relay's lanes, this one included.
@@ -64,8 +61,7 @@ impl Lane {
             spool: Spool::default(),
             spares,
             tunnel,
-            turn_queues: None,
-            turn_queue_emptied: services.clock.now(),
+            turn: None,
             traffic: Traffic::default(),
             me,
             lane_handles,
@@ -76,7 +72,8 @@ impl Lane {
 
     /// One turn of the event loop: reads input, runs timers and sends output. Returns the number of datagrams received.
     pub(super) fn turn(&mut self, buffers: &mut Buffers, busy: &mut Busy) -> usize {
-        let from_turn = self.receive_from_turn();
+        let from_turn =
+            self.turn.as_mut().map_or(0, |turn| turn.receive(self.services.clock, &mut self.relay));
         let (now, received) = self.receive(&mut buffers.inbox);
         if self.relay.handshake_deadline() <= now {
             let before = thread_time();
@@ -84,10 +81,7 @@ impl Lane {
             busy.excuse(thread_time() - before);
         }
         self.relay.advance(now, &mut buffers.outbox);
-        if let Some(queues) = &mut self.turn_queues {
-            self.relay.drain_embedded().for_each(|envelope| queues.push(envelope.worker, envelope));
-            queues.flush();
-        }
+        self.turn.iter().for_each(|turn| turn.send(&mut self.relay));
         self.send(now, buffers);
         self.tunnel.review(|call, address| self.relay.has_party_at(call, address));
         while let Some(message) = self.relay.poll_lane_message() {
@@ -107,19 +101,6 @@ impl Lane {
             }
         }
         received + from_turn
-    }
-
-    fn receive_from_turn(&mut self) -> usize {
-        let Some(queues) = &self.turn_queues else { return 0 };
-        let batch = queues.receive();
-        let (now, received) = (self.services.clock.now(), batch.len());
-        let waiting_since = std::mem::replace(&mut self.turn_queue_emptied, now);
-        batch.into_iter().for_each(|envelope| self.relay.handle_embedded(now, envelope));
-        // The whole queue is taken at once, so a backlog shows as long turns.
-        if received > 0 && self.services.clock.now() >= now + MAX_READ_TIME {
-            self.relay.note_embedded_backlog(now, waiting_since);
-        }
-        received
     }
 
     fn receive(&mut self, inbox: &mut Inbox) -> (Instant, usize) {
@@ -154,25 +135,12 @@ impl Lane {
             }
             if now >= began + MAX_READ_TIME {
                 self.relay.note_backlog(now);
-                self.empty_socket(inbox);
+                self.spool.fill(&self.socket, inbox, clock);
                 break clock.now();
             }
         };
         self.traffic.received += received as u64;
         (now, received)
-    }
-
-    /// Moves what waits in the socket to the spool. A flood may never let it end, so it has a limit in time too.
-    fn empty_socket(&mut self, inbox: &mut Inbox) {
-        let clock = self.services.clock;
-        let until = clock.now() + MAX_READ_TIME;
-        while !self.spool.is_full() && clock.now() < until {
-            self.socket.receive(inbox);
-            self.spool.push(arrivals(inbox, clock));
-            if !inbox.is_full() {
-                break;
-            }
-        }
     }
 
     /// Whether input waits that the socket no longer shows.
@@ -227,10 +195,6 @@ impl Lane {
     pub fn traffic(&self) -> Traffic {
         Traffic { overflows: self.socket.overflows(), ..self.traffic }
     }
-}
-
-fn arrivals(inbox: &mut Inbox, clock: Clock) -> impl Iterator<Item = (Instant, SocketAddr, &mut [u8])> {
-    inbox.with_arrivals().map(move |(arrived, from, datagram)| (clock.at(arrived), from, datagram))
 }
 
 fn start(lane: wire::Lane, plan: &Plan, services: &Services) -> Relay {

@@ -19,12 +19,14 @@ use std::sync::Arc;
 use std::thread;
 
 pub(crate) use beat::Beat;
+pub(crate) use busy::{Busy, thread_time};
 use futures_util::future::{join_all, select_all};
 pub(crate) use lane::Lane;
 use mailbox::Mailbox;
 use relay::LaneMessage;
 use serde::{Deserialize, Serialize};
 use spares::Spares;
+pub(crate) use spool::{Spool, arrivals};
 use tokio::sync::{mpsc, oneshot};
 use wire::{CellId, Directory, Instant, RelayId, Secret};
 use worker::Worker;

@@ -7,14 +7,18 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use relay::MAX_READ_TIME;
 use wire::Instant;
+
+use crate::clock::Clock;
+use crate::udp::{Inbox, Socket};
 
 /// The most memory that it takes: about 300 ms of a busy lane's input, after which the relay drops what has waited.
 const MOST_BYTES: usize = 32 << 20;
 
 /// The datagrams of one read from the socket.
 #[derive(Default)]
-pub(super) struct Batch {
+pub(crate) struct Batch {
     bytes: Vec<u8>,
     /// When each arrived, its sender, and its length.
     datagrams: Vec<(Instant, SocketAddr, usize)>,
@@ -34,7 +38,7 @@ impl Batch {
 }
 
 #[derive(Default)]
-pub(super) struct Spool {
+pub(crate) struct Spool {
     batches: VecDeque<Batch>,
     size: usize,
 }
@@ -60,10 +64,29 @@ impl Spool {
         }
     }
 
+    /// Takes what waits in a `socket`. A flood may never let that end, so it has a limit in time too.
+    pub fn fill(&mut self, socket: &Socket, inbox: &mut Inbox, clock: Clock) {
+        let until = clock.now() + MAX_READ_TIME;
+        while !self.is_full() && clock.now() < until {
+            socket.receive(inbox);
+            self.push(arrivals(inbox, clock));
+            if !inbox.is_full() {
+                break;
+            }
+        }
+    }
+
     /// Takes the oldest batch.
     pub fn pop(&mut self) -> Option<Batch> {
         self.batches.pop_front().inspect(|batch| self.size -= batch.size())
     }
+}
+
+pub(crate) fn arrivals(
+    inbox: &mut Inbox,
+    clock: Clock,
+) -> impl Iterator<Item = (Instant, SocketAddr, &mut [u8])> {
+    inbox.with_arrivals().map(move |(arrived, from, datagram)| (clock.at(arrived), from, datagram))
 }
 
 #[cfg(test)]

@@ -65,7 +65,9 @@ impl Worker {
             stalls.note("waking", due, woke);
             let slept = if due > worked { woke - worked } else { Span::ZERO };
             if let Some(share) = busy.note(woke, slept, thread_time) {
-                self.lanes.iter_mut().for_each(|(lane, _)| lane.relay.note_busy(share));
+                self.lanes.iter_mut().for_each(|(lane, _)| {
+                    lane.relay.note_busy(lane.turn.as_ref().map_or(share, |turn| turn.busy_beside(share)))
+                });
             }
         }
     }

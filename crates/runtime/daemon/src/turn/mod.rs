@@ -2,9 +2,11 @@
 //!
 //! - `worker` runs the server and its UDP sockets, on each core
 //! - `queues` carry the overlay's traffic between the workers and the lanes
+//! - `load` tells the lanes how busy the workers are
 //! - `streams` reads and writes TCP and TLS connections, once an acceptor has done their handshakes
 
 mod config;
+mod load;
 mod queues;
 mod sockets;
 mod streams;
@@ -20,7 +22,8 @@ use turn::{Commons, Counters, Population, Server};
 use wire::Instant;
 
 pub use self::config::{Keys, TurnConfig};
-pub(crate) use self::queues::LaneQueues;
+pub(crate) use self::load::TurnLink;
+use self::load::WorkerLoad;
 use self::queues::{Queue, Queues};
 use self::sockets::Sockets;
 use self::worker::Worker;
@@ -47,6 +50,7 @@ struct WorkerHandle {
     turns: Turns,
     /// When the lease on the directory ends. It is no order, since clients can keep that queue full.
     lease: Arc<AtomicU64>,
+    load: Arc<WorkerLoad>,
 }
 
 impl WorkerHandle {
@@ -72,7 +76,7 @@ impl WorkerHandle {
 
     async fn figures(&self) -> Option<(Counters, Population)> {
         let (reply, answer) = oneshot::channel();
-        self.tell(|worker, _| _ = reply.send((worker.server.counters(), worker.server.population()))).await;
+        self.tell(|worker, _| _ = reply.send((worker.counters(), worker.server.population()))).await;
         answer.await.ok()
     }
 }
@@ -80,6 +84,8 @@ impl WorkerHandle {
 /// A running TURN server.
 pub(crate) struct Turn {
     workers: Arc<[WorkerHandle]>,
+    /// The packets that have found a queue full.
+    overflows: Arc<AtomicU64>,
     tls: watch::Sender<Tls>,
     /// Receives the TURN connections that arrive at the shared `[tcp]` port.
     pub service: Service,
@@ -95,7 +101,13 @@ impl Turn {
         for _ in 0..lanes::cores(settings).min(lanes.iter().count()) {
             let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
             let bell = Arc::new(Bell::new().map_err(Problem::exhausted)?);
-            workers.push(WorkerHandle { orders, bell, turns: Turns::default(), lease: Arc::default() });
+            workers.push(WorkerHandle {
+                orders,
+                bell,
+                turns: Turns::default(),
+                lease: Arc::default(),
+                load: Arc::default(),
+            });
             to_obey.push(waiting);
         }
         let workers: Arc<[_]> = workers.into();
@@ -103,23 +115,34 @@ impl Turn {
         let (tls, certificates) = watch::channel(keys.tls.clone());
         let service = streams::start(config, workers.clone(), certificates, clock)?;
 
-        let of_workers: Vec<_> = workers.iter().map(|worker| Queue::new(worker.bell.clone())).collect();
-        let mut of_lanes = Vec::new();
+        let mut of_workers: Vec<_> = workers.iter().map(|_| Queues::default()).collect();
+        let (overflows, shares_cores) = (Arc::default(), lanes::cores(settings) < 2 * workers.len());
         for lane in lanes.iter() {
-            let queues = Queues::new(of_lanes.push_mut(Queue::new(lane.bell.clone())).clone(), &of_workers);
-            lane.ask(|lane, _| lane.turn_queues = Some(queues)).await;
+            let mut queues = Queues::default();
+            for (worker, its_queues) in workers.iter().zip(&mut of_workers) {
+                queues.connect(its_queues, Queue::new(&worker.bell, &overflows));
+                its_queues.connect(&mut queues, Queue::new(&lane.bell, &overflows));
+            }
+            let link = TurnLink::new(
+                clock.now(),
+                queues,
+                workers.iter().map(|it| it.load.clone()).collect(),
+                shares_cores,
+            );
+            lane.ask(|lane, _| lane.turn = Some(link)).await;
         }
         let commons = Arc::new(Commons::new(&config.rules, u64::from_le_bytes(random())));
-        for ((number, orders), queue) in (0..).zip(to_obey).zip(of_workers) {
-            let (advertised, queues) = (settings.member().address.ip(), Queues::new(queue, &of_lanes));
-            let sockets = Sockets::bind(config.listen, advertised, queues, workers.clone(), number)?;
+        for ((number, orders), queues) in (0..).zip(to_obey).zip(of_workers) {
+            let advertised = settings.member().address.ip();
+            let sockets = Sockets::bind(config.listen, advertised, workers.clone(), number)?;
             let plan = plan(settings, config, keys);
             let mut server =
                 Server::new(clock.now(), clock.unix().as_secs(), plan, commons.clone(), random());
             server.set_catching_up(true);
-            Worker::start(server, sockets, clock, workers[usize::from(number)].clone(), orders)?;
+            server.set_place(number, lanes.iter().count() as u8);
+            Worker::start(server, sockets, queues, clock, workers[usize::from(number)].clone(), orders)?;
         }
-        Ok(Some(Self { workers, tls, service }))
+        Ok(Some(Self { workers, overflows, tls, service }))
     }
 
     /// Applies reloaded settings. Connections keep the certificate that they began with.
@@ -162,7 +185,8 @@ impl Turn {
     /// The sums over all workers. `None` if one has died.
     pub async fn figures(&self) -> Option<(Counters, Population)> {
         let each = join_all(self.workers.iter().map(WorkerHandle::figures)).await;
-        each.into_iter().try_fold(Default::default(), |(counters, population), one| {
+        let of_queues = Counters { overflows: self.overflows.load(Ordering::Relaxed), ..Counters::default() };
+        each.into_iter().try_fold((of_queues, Population::default()), |(counters, population), one| {
             one.map(|one| (one.0 + counters, one.1 + population))
         })
     }
@@ -200,7 +224,13 @@ mod tests {
     #[test]
     fn a_lease_begins_expired_and_is_renewed_though_clients_keep_the_queue_full() {
         let ((orders, _waiting), bell) = (mpsc::channel(WAITING_ORDERS), Bell::new().unwrap().into());
-        let handle = WorkerHandle { orders, bell, turns: Turns::default(), lease: Arc::default() };
+        let handle = WorkerHandle {
+            orders,
+            bell,
+            turns: Turns::default(),
+            lease: Arc::default(),
+            load: Arc::default(),
+        };
         assert_eq!(handle.current_until(), Instant(0));
         (0..WAITING_ORDERS).for_each(|_| handle.offer(|_, _| ()));
         handle.renew(Instant(7));

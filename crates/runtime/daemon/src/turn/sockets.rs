@@ -1,4 +1,4 @@
-//! One worker's I/O: its listener, its connections, a socket for each of its relayed ports, and its queues.
+//! One worker's I/O: its listener, its connections, and a socket for each of its relayed ports.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
@@ -6,11 +6,9 @@ use std::sync::Arc;
 
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use turn::Client;
-use wire::embedded::{Envelope, FromEdge, ToEdge};
-use wire::{Instant, Leg, Outbox};
+use wire::{Instant, Outbox};
 
 use super::WorkerHandle;
-use super::queues::Queues;
 use super::streams::Connection;
 use crate::Problem;
 use crate::udp::Socket;
@@ -23,7 +21,6 @@ pub(super) struct Sockets {
     pub relayed: HashMap<u16, UdpSocket>,
     /// Says which relayed ports have input.
     pub epoll: Arc<Epoll>,
-    pub lanes: Queues<FromEdge, ToEdge>,
     /// All the workers, and the number of this one.
     pub workers: Arc<[WorkerHandle]>,
     number: u8,
@@ -35,7 +32,6 @@ impl Sockets {
     pub fn bind(
         listen: SocketAddr,
         advertised: IpAddr,
-        lanes: Queues<FromEdge, ToEdge>,
         workers: Arc<[WorkerHandle]>,
         number: u8,
     ) -> Result<Self, Problem> {
@@ -60,7 +56,6 @@ impl Sockets {
             connections: HashMap::new(),
             relayed: HashMap::new(),
             epoll: Arc::new(epoll),
-            lanes,
             workers,
             number,
             relayed_ip,
@@ -82,14 +77,14 @@ impl turn::Sockets for Sockets {
     }
 
     fn send_to_client(&mut self, client: Client, message: &[u8]) {
-        self.relay_to_client(client, message, Instant::NEVER);
+        self.relay_to_client(client, &[message], Instant::NEVER);
     }
 
-    fn relay_to_client(&mut self, client: Client, message: &[u8], expires: Instant) {
+    fn relay_to_client(&mut self, client: Client, parts: &[&[u8]], expires: Instant) {
         if client.connection.is_none() {
-            self.to_clients.push_until(client.address, message, expires);
+            self.to_clients.join_until(client.address, parts, expires);
         } else if let Some(connection) = self.connections.get(&client) {
-            connection.send(message, expires);
+            connection.send(parts, expires);
         }
     }
 
@@ -104,9 +99,5 @@ impl turn::Sockets for Sockets {
             let datagram = datagram.to_vec();
             other.offer(move |it, now| it.server.handle_peer(now, port, from, &datagram, &mut it.sockets));
         }
-    }
-
-    fn send_to_edge(&mut self, leg: Leg, message: ToEdge) {
-        self.lanes.push(leg.call.lane(self.lanes.others()), Envelope { worker: self.number, leg, message });
     }
 }

@@ -38,10 +38,10 @@ impl Connection {
         (Self { messages, _hold: hold, was_idle: false }, to_write, let_go)
     }
 
-    pub fn send(&self, message: &[u8], expires: Instant) {
+    pub fn send(&self, parts: &[&[u8]], expires: Instant) {
         let has_room = expires == Instant::NEVER || self.messages.capacity() > WAITING_ANSWERS;
         if has_room && let Ok(place) = self.messages.try_reserve() {
-            place.send((message.to_vec(), expires));
+            place.send((parts.concat(), expires));
         }
     }
 }
@@ -132,8 +132,8 @@ mod tests {
     #[test]
     fn an_answer_is_queued_behind_any_amount_of_media() {
         let (connection, mut to_write, _) = Connection::new();
-        (0..1_000).for_each(|_| connection.send(b"media", Instant(1)));
-        connection.send(b"answer", Instant::NEVER);
+        (0..1_000).for_each(|_| connection.send(&[b"media"], Instant(1)));
+        connection.send(&[b"answer"], Instant::NEVER);
         let queued: Vec<_> = std::iter::from_fn(|| to_write.try_recv().ok()).collect();
         assert_eq!((queued.len(), &queued.last().unwrap().0[..]), (WAITING_MESSAGES + 1, &b"answer"[..]));
     }

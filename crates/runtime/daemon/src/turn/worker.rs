@@ -5,15 +5,19 @@ use std::os::fd::AsFd;
 
 use nix::sys::epoll::{EpollEvent, EpollTimeout};
 use tokio::sync::mpsc;
-use turn::{Client, MAX_PAYLOAD, Server};
+use turn::{Client, Counters, MAX_PAYLOAD, Server};
+use wire::access::Down;
+use wire::embedded::ToEdge;
 use wire::{Instant, Span};
 
+use super::load::WorkerLoad;
+use super::queues::Queues;
 use super::sockets::Sockets;
 use super::streams::Connection;
 use super::{Order, WorkerHandle};
 use crate::Problem;
 use crate::clock::Clock;
-use crate::lanes::Beat;
+use crate::lanes::{Beat, Busy, Spool, arrivals, thread_time};
 use crate::udp::{Bell, Inbox, Sender, Socket, Waiter};
 
 /// How much of each kind of input is taken in one turn, so that a flood of one leaves time for the others.
@@ -21,6 +25,9 @@ const ORDERS_IN_A_TURN: usize = 256;
 const PORTS_IN_A_TURN: usize = 64;
 const DATAGRAMS_PER_PORT: usize = 16;
 const BATCHES_IN_A_TURN: usize = 16;
+
+/// Input that waits this long is moved from the socket to the spool. A shorter wait may be only a lane's turn on the core.
+const SPOOLED_FROM: Span = Span::from_millis(15);
 
 /// A connection without an allocation is closed after one or two such periods. A client needs three RTTs to allocate.
 const GRACE: Span = Span::from_secs(15);
@@ -32,6 +39,11 @@ const MOST_NEWCOMERS: usize = 1_024;
 pub(super) struct Worker {
     pub server: Server,
     pub sockets: Sockets,
+    lanes: Queues<Down, ToEdge>,
+    spool: Spool,
+    /// How many packets for the overlay it had read at its last report of its load, and how many others it has since.
+    reported_packets: u64,
+    other_datagrams: u64,
     newcomers: VecDeque<Client>,
     next_sweep: Instant,
     clock: Clock,
@@ -49,50 +61,69 @@ impl Worker {
     pub fn start(
         server: Server,
         sockets: Sockets,
+        lanes: Queues<Down, ToEdge>,
         clock: Clock,
         handle: WorkerHandle,
         orders: mpsc::Receiver<Order>,
     ) -> Result<(), Problem> {
         let (newcomers, now) = (VecDeque::new(), clock.now());
-        let worker = Self { server, sockets, newcomers, next_sweep: now, clock };
+        let worker = Self {
+            server,
+            sockets,
+            lanes,
+            spool: Spool::default(),
+            reported_packets: 0,
+            other_datagrams: 0,
+            newcomers,
+            next_sweep: now,
+            clock,
+        };
         let thread = std::thread::Builder::new().name("turn".into());
         thread.spawn(move || worker.run(&handle, orders)).map(drop).map_err(Problem::exhausted)
     }
 
     fn run(mut self, handle: &WorkerHandle, mut orders: mpsc::Receiver<Order>) -> ! {
-        let WorkerHandle { bell, turns, .. } = handle;
+        let WorkerHandle { bell, turns, load, .. } = handle;
         let (listener, epoll) = (self.sockets.listener.clone(), self.sockets.epoll.clone());
         let mut waiter = Waiter::new([bell.as_fd(), listener.as_fd(), epoll.0.as_fd()]);
         // One byte more than the largest payload, so that an oversized datagram can be detected.
         let mut buffers = Buffers { datagram: vec![0; MAX_PAYLOAD + 1], ..Buffers::default() };
-        let (mut beat, mut next_beat) = (Beat::default(), None);
+        let (mut beat, mut next_beat, mut busy) = (Beat::default(), None, Busy::default());
         loop {
             turns.count();
             let dozed = self.clock.now();
-            let due = next_beat.unwrap_or_else(|| self.deadline());
+            let due = next_beat.unwrap_or_else(|| self.deadline(dozed, load));
             if next_beat.is_some() {
                 std::thread::sleep((due - dozed).into());
             }
             waiter.wait((due - self.clock.now()).into());
             let began = self.clock.now();
+            if let Some(share) =
+                busy.note(began, if due > dozed { began - dozed } else { Span::ZERO }, thread_time)
+            {
+                self.report_busy(share, load);
+            }
             self.server.set_current_until(handle.current_until());
             let mut received = 0;
             if waiter.has_input(0) {
                 received += self.obey(bell, &mut orders) + self.read_lanes();
             }
-            if waiter.has_input(1) {
-                received += self.read_clients(&listener, &mut buffers.inbox);
+            if waiter.has_input(1) || !self.spool.is_empty() {
+                received += self.read_clients(&listener, &mut buffers.inbox, load);
+            } else {
+                load.set_wait(Span::ZERO);
             }
             if waiter.has_input(2) {
                 received += self.read_peers(&mut buffers.datagram);
             }
             self.advance(&mut buffers.sender);
-            next_beat = beat.next(began, received);
+            next_beat = beat.next(began, received).filter(|_| self.spool.is_empty());
         }
     }
 
-    fn deadline(&self) -> Instant {
-        self.server.deadline().min(self.next_sweep)
+    fn deadline(&self, now: Instant, load: &WorkerLoad) -> Instant {
+        let next_report = if load.busy() > 0.0 { now + relay::BUSY_EVERY } else { Instant::NEVER };
+        if self.spool.is_empty() { self.server.deadline().min(self.next_sweep).min(next_report) } else { now }
     }
 
     /// Like each of the readers below, it returns how many inputs it took.
@@ -107,28 +138,59 @@ impl Worker {
     }
 
     fn read_lanes(&mut self) -> usize {
-        let batch = self.sockets.lanes.receive();
-        let (now, received) = (self.clock.now(), batch.len());
-        batch.into_iter().for_each(|it| self.server.handle_edge(now, it.leg, it.message, &mut self.sockets));
-        received
+        self.lanes.receive(|batch| self.server.handle_edge(self.clock.now(), batch, &mut self.sockets))
     }
 
-    /// The time that a datagram has waited at the socket counts against their lifetime.
-    fn read_clients(&mut self, listener: &Socket, inbox: &mut Inbox) -> usize {
-        let mut received = 0;
+    /// The time that a datagram has waited counts against its lifetime. If some are left unread, the lanes are told.
+    fn read_clients(&mut self, listener: &Socket, inbox: &mut Inbox, load: &WorkerLoad) -> usize {
+        let (clock, before) = (self.clock, overlay_packets(self.server.counters()));
+        let (mut received, mut wait) = (0, Span::ZERO);
         for _ in 0..BATCHES_IN_A_TURN {
-            listener.receive(inbox);
-            let now = self.clock.now();
-            for (arrived, address, datagram) in inbox.with_arrivals() {
-                let client = Client { address, connection: None };
-                self.server.handle_client(now, self.clock.at(arrived), client, datagram, &mut self.sockets);
-                received += 1;
+            let mut spooled = self.spool.pop();
+            if spooled.is_none() {
+                listener.receive(inbox);
             }
-            if !inbox.is_full() {
+            let now = clock.now();
+            let count =
+                |&(arrived, ..): &(Instant, _, &mut [u8])| (received, wait) = (received + 1, now - arrived);
+            match &mut spooled {
+                Some(batch) => {
+                    self.server.handle_datagrams(now, batch.datagrams().inspect(count), &mut self.sockets)
+                }
+                None => self.server.handle_datagrams(
+                    now,
+                    arrivals(inbox, clock).inspect(count),
+                    &mut self.sockets,
+                ),
+            }
+            if spooled.is_none() && !inbox.is_full() {
+                wait = Span::ZERO;
                 break;
             }
         }
+        let others = (received as u64).saturating_sub(overlay_packets(self.server.counters()) - before);
+        self.other_datagrams += others;
+        // To queue a flood would only make the clients' packets late.
+        let is_behind = wait > Span::ZERO && others <= received as u64 / 2;
+        load.set_wait(if is_behind { wait } else { Span::ZERO });
+        if is_behind && wait >= SPOOLED_FROM {
+            self.spool.fill(listener, inbox, clock);
+        }
         received
+    }
+
+    /// Tells the lanes what part of the `share` of its time that it was busy went to the overlay's packets.
+    fn report_busy(&mut self, share: f64, load: &WorkerLoad) {
+        let total = overlay_packets(self.server.counters());
+        let (packets, others) = (
+            total - std::mem::replace(&mut self.reported_packets, total),
+            std::mem::take(&mut self.other_datagrams),
+        );
+        load.set_busy(share * packets as f64 / (packets + others).max(1) as f64);
+    }
+
+    pub fn counters(&self) -> Counters {
+        Counters { overflows: self.sockets.listener.overflows(), ..self.server.counters() }
     }
 
     fn read_peers(&mut self, buffer: &mut [u8]) -> usize {
@@ -139,6 +201,7 @@ impl Worker {
             for _ in 0..DATAGRAMS_PER_PORT {
                 let received = self.sockets.relayed.get(&port).map(|socket| socket.recv_from(buffer));
                 let Some(Ok((length, peer))) = received else { break };
+                self.other_datagrams += 1;
                 self.server.handle_peer(now, port, peer, &buffer[..length], &mut self.sockets);
             }
         }
@@ -148,7 +211,7 @@ impl Worker {
     fn advance(&mut self, sender: &mut Sender) {
         let now = self.clock.now();
         self.server.advance(now, &mut self.sockets);
-        self.sockets.lanes.flush();
+        self.lanes.send(self.server.outboxes());
         let Sockets { listener, to_clients, .. } = &self.sockets;
         let answers = to_clients.with_expiry().filter(|&(.., expires)| expires == Instant::NEVER);
         sender.send(listener, answers.map(|(_, to, it, _)| (to, it)));
@@ -178,4 +241,9 @@ impl Worker {
         self.sockets.connections.remove(&client);
         self.server.handle_closed(now, client, &mut self.sockets);
     }
+}
+
+/// The packets from clients that were for the overlay, whether or not they were in time.
+fn overlay_packets(counters: Counters) -> u64 {
+    counters.sent_overlay + counters.late_dropped
 }

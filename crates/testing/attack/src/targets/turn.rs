@@ -8,8 +8,6 @@ use stun_types::message::{
     MessageWriteExt, MessageWriteVec, Method,
 };
 use turn::{Client, Commons, Rules, Server, Settings, Sockets};
-use wire::Leg;
-use wire::embedded::ToEdge;
 
 use super::script::{Step, steps};
 use crate::{FLEET_SECRET, START, UNIX_START, address, directory, relay};
@@ -41,8 +39,8 @@ impl Sockets for Wires {
         self.nonce = nonce.map(|nonce| nonce.nonce().to_owned());
     }
 
-    fn relay_to_client(&mut self, client: Client, message: &[u8], _: wire::Instant) {
-        self.send_to_client(client, message);
+    fn relay_to_client(&mut self, client: Client, parts: &[&[u8]], _: wire::Instant) {
+        self.send_to_client(client, &parts.concat());
     }
 
     fn send_to_peer(&mut self, _: u16, peer: SocketAddr, _: &[u8]) {
@@ -52,8 +50,6 @@ impl Sockets for Wires {
     }
 
     fn pass_to_workers(&mut self, _: u16, _: SocketAddr, _: &[u8]) {}
-
-    fn send_to_edge(&mut self, _: Leg, _: ToEdge) {}
 }
 
 /// Any bytes from a client or a peer, and any attributes under a good signature.
@@ -92,6 +88,7 @@ pub fn turn(input: &[u8]) {
             }
         }
         server.advance(now, &mut wires);
+        server.outboxes()[0].drain(|_| ());
     }
 }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use emulation::{Fleet, SiteNet};
 use scenario::Scenario;
 use serde::{Deserialize, Serialize};
-use wire::embedded::{self, FromEdge};
+use wire::embedded::{self, Item};
 use wire::{Instant, RelayId, SiteId, Span};
 
 use self::currents::{Current, Currents};
@@ -114,11 +114,12 @@ impl FluidModel {
     /// Gives the parties the signals of a relay that has just been advanced.
     pub fn obey(&mut self, ground: &mut Ground, index: usize) {
         let Some((relay, _)) = ground.machines[index].running(ground.now) else { return };
-        for embedded::Envelope { leg, message, .. } in relay.drain_embedded().collect::<Vec<_>>() {
-            if let FromEdge::Signal(signal) = message {
-                self.extras.obey(ground, index as u8, (leg, signal), &self.serving, &mut self.currents);
+        let mut batch = relay.embedded_outboxes().first_mut().map(std::mem::take).unwrap_or_default();
+        batch.drain(|item| {
+            if let Item::Message(embedded::Envelope { leg, message, .. }) = item {
+                self.extras.obey(ground, index as u8, (leg, message), &self.serving, &mut self.currents);
             }
-        }
+        });
     }
 
     fn follow_relays(&mut self, ground: &mut Ground) {
