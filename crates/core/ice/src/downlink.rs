@@ -13,12 +13,13 @@ pub struct Downlink {
     pub resequencer: Resequencer,
     pub classifier: Classifier,
     pub overtaking: Overtaking,
+    pub joiner: rtp::pieces::Joiner,
 }
 
 impl Default for Downlink {
     fn default() -> Self {
-        let (recent, lent, resequencer, overtaking) = Default::default();
-        Self { recent, lent, resequencer, classifier: Classifier::of_webrtc(), overtaking }
+        let (recent, lent, resequencer, overtaking, joiner) = Default::default();
+        Self { recent, lent, resequencer, classifier: Classifier::of_webrtc(), overtaking, joiner }
     }
 }
 
@@ -26,6 +27,12 @@ impl Downlink {
     /// Whether it holds no packet, and remembers none of which a copy could still be in time.
     pub fn is_idle(&self, now: Instant) -> bool {
         self.resequencer.deadline() == Instant::NEVER && self.recent.is_idle(now) && self.lent.is_idle(now)
+    }
+
+    /// Notes that `packet` is being sent, and says whether that is the first time.
+    pub fn is_new(&mut self, now: Instant, packet: &[u8]) -> bool {
+        // Another copy may have been lent while this one waited for its turn.
+        !self.lent.contains(packet) && self.recent.insert(now, packet)
     }
 
     /// Passes `packet` to `send`, unless it is a duplicate. Video may be held for reordering, if it `expires` late
@@ -38,8 +45,7 @@ impl Downlink {
         expires: Instant,
         mut send: impl FnMut(&[u8], Instant),
     ) {
-        // Another copy may have been lent while this one waited for its turn.
-        if self.lent.contains(packet) || !self.recent.insert(now, packet) {
+        if !self.is_new(now, packet) {
             return;
         }
         // Audio packets are too far apart to be reordered, so a gap in audio is a loss.

@@ -120,4 +120,7 @@ pub struct Counters {
     pub over_rate: u64,
     /// Parties taken over from another edge.
     pub takeovers: u64,
+    /// Packets of over 1,500 bytes.
+    #[serde(default)]
+    pub too_large: u64,
 }

@@ -142,7 +142,7 @@ impl Range {
     }
 }
 
-fn digest(packet: &[u8]) -> u64 {
+pub(crate) fn digest(packet: &[u8]) -> u64 {
     FxBuildHasher.hash_one(packet)
 }
 

@@ -6,6 +6,7 @@
 //! - `reservation`: asking the edge for that video's bandwidth
 //! - `duplicates`: whether it has passed before
 //! - [`age`]: how long ago it was sent
+//! - [`pieces`]: carrying one that is too long for a trunk
 //! - `challenge`: the request with which a relay measures a client's RTT
 
 pub mod age;
@@ -13,6 +14,7 @@ mod challenge;
 mod classifier;
 mod duplicates;
 mod packet;
+pub mod pieces;
 mod reservation;
 
 pub use self::challenge::{CHALLENGE_BYTES, Challenge, challenge};

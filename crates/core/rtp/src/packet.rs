@@ -127,11 +127,12 @@ pub fn sender(packet: &[u8]) -> Option<u32> {
     }
 }
 
-/// What a meter needs to know of a `packet` of this `kind`, if that is RTP.
+/// What a meter needs to know of a `packet` of this `kind`, if that is RTP or its first piece.
 pub fn sample(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Sample> {
+    let (packet, bytes) = crate::pieces::start_of(packet);
     let header @ Header { ssrc: source, sequence, timestamp, .. } = Header::of(packet)?;
     let khz = if kind == Kind::Audio { header.usual_khz() } else { VIDEO_KHZ };
-    Some(Sample { kind, source, sequence, clock: (timestamp, khz as u32), sent_at, bytes: packet.len() })
+    Some(Sample { kind, source, sequence, clock: (timestamp, khz as u32), sent_at, bytes })
 }
 
 #[cfg(test)]

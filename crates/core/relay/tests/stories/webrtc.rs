@@ -386,6 +386,23 @@ fn a_packet_is_dated_by_its_arrival_and_goes_to_the_socket_with_its_expiry() {
     }
 }
 
+#[test]
+fn a_packet_that_fills_a_frame_of_ethernet_comes_whole_and_once_and_a_longer_one_is_counted() {
+    for (length, copies) in [(1_262, 1), (1_263, 1), (1_500, 1), (1_501, 0)] {
+        let mut world = three_sites(100.0);
+        let (_, parties) = call(&mut world, VideoRate::USUAL);
+        let (mut packet, edge) = (next_audio(&mut world, parties[0]), edge_of(&mut world, parties[0]));
+        packet.resize(length, 7);
+        world.browser(parties[1]).is_judged = false;
+        let sent = sent_to(&mut world, parties[1], |world| {
+            (0..2).for_each(|_| world.inject(parties[0], address(edge), &packet))
+        });
+        let long: Vec<_> = sent.into_iter().filter(|it| it.len() > 1_250).collect();
+        assert_eq!(long, vec![packet; copies]);
+        assert_eq!(world.total(|status| status.ice_counters.too_large), 2 - 2 * copies as u64);
+    }
+}
+
 /// A page may have reloaded meanwhile, and a packet of its earlier handshake would end the new one.
 #[test]
 fn a_handshake_that_waited_through_a_pause_is_not_passed_on() {
