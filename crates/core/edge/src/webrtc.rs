@@ -14,6 +14,11 @@ impl Edge {
     pub fn on_webrtc_arrival(&mut self, now: Instant, parts: &mut Parts, claims: IceClaims) {
         let id = parts.neighbours.endpoint.reserve();
         self.register(now, parts, ClientSession::of_webrtc(parts, id, claims), Access::Ice);
+        if let Some((flow, slot)) =
+            parts.flows.at_mut(id).zip(parts.webrtc.agent.link_flow(claims.leg, id.slot() as u32))
+        {
+            flow.handle = slot;
+        }
         self.on_proof(now, parts, id);
     }
 
@@ -48,14 +53,19 @@ impl Edge {
             ice::Media { is_unreserved: true, .. } => Grade::Unreserved,
             _ => Grade::Usual,
         };
-        if let Some(id) = session_of(parts, media.leg) {
+        let flow = parts
+            .flows
+            .in_slot(media.flow as usize)
+            .filter(|it| (it.leg, it.access) == (media.leg, Access::Ice));
+        let Some(id) = flow.map(|flow| flow.id) else { return };
+        rtp::pieces::split(packet, |body| {
             self.on_packet(
                 now,
                 parts,
                 id,
-                &FromParty { kind: media.kind, sent_at: media.sent.into(), body: packet, grade },
-            );
-        }
+                &FromParty { kind: media.kind, sent_at: media.sent.into(), body, grade },
+            )
+        });
     }
 
     pub fn on_webrtc_superseded(&mut self, now: Instant, parts: &mut Parts, leg: Leg) {

@@ -1,7 +1,7 @@
 //! A relay's ICE agent, and how its datagrams pass through the scheduler.
 
 use trunk::{Endpoint, Payload};
-use wire::{IP_UDP_OVERHEAD, Instant, Leg, Outbox};
+use wire::{IP_UDP_OVERHEAD, Instant, Outbox};
 
 use crate::Counters;
 
@@ -32,8 +32,8 @@ impl WebRtc {
         self.agent.outbox().clear();
     }
 
-    pub fn send(&mut self, now: Instant, leg: Leg, payload: Payload, counters: &mut Counters) {
-        let is_in_time = self.agent.send(now, leg, payload.sent_at.earliest(), payload.body);
+    pub fn send(&mut self, now: Instant, party: ice::Handle, payload: Payload, counters: &mut Counters) {
+        let is_in_time = self.agent.send(now, party, payload.sent_at.earliest(), payload.body);
         *if is_in_time { &mut counters.delivered } else { &mut counters.late } += 1;
     }
 }

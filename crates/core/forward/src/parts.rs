@@ -88,7 +88,7 @@ impl Parts {
             let Peer::Access(id) = packet.to else { continue };
             match self.flows.at(id) {
                 Some(flow) if flow.access == Access::Ice => {
-                    self.webrtc.send(now, flow.leg, packet.payload(), &mut self.out.counters)
+                    self.webrtc.send(now, flow.in_agent(), packet.payload(), &mut self.out.counters)
                 }
                 Some(flow) if flow.access == Access::Turn => {
                     self.out.embedded.deliver(flow, packet.payload())

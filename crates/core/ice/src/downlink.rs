@@ -3,6 +3,7 @@
 use rtp::age::Overtaking;
 use rtp::{Classifier, RecentPackets};
 use wire::Instant;
+use wire::prefetch::Pass;
 
 use crate::resequencer::{LONGEST_HOLD, Resequencer};
 
@@ -27,6 +28,14 @@ impl Downlink {
     /// Whether it holds no packet, and remembers none of which a copy could still be in time.
     pub fn is_idle(&self, now: Instant) -> bool {
         self.resequencer.deadline() == Instant::NEVER && self.recent.is_idle(now) && self.lent.is_idle(now)
+    }
+
+    pub fn prefetch(&self, pass: Pass) -> Option<()> {
+        let pass = pass.follow(self)?;
+        self.recent.prefetch(pass);
+        self.classifier.prefetch(pass);
+        self.overtaking.prefetch(pass);
+        Some(())
     }
 
     /// Notes that `packet` is being sent, and says whether that is the first time.

@@ -62,6 +62,8 @@ pub enum Action {
 pub struct Media {
     /// The party.
     pub leg: Leg,
+    /// Its flow, as given to [`Agent::link_flow`](crate::Agent::link_flow).
+    pub flow: u32,
     /// What it seems to be.
     pub kind: Kind,
     /// When the party sent it, estimated from the RTT.
@@ -70,6 +72,15 @@ pub struct Media {
     pub is_excess: bool,
     /// Its party has another edge, which holds the reservation. It may go only as best effort.
     pub is_unreserved: bool,
+}
+
+/// A party, and where the agent finds it without a lookup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Handle {
+    /// The party.
+    pub leg: Leg,
+    /// What [`Agent::link_flow`](crate::Agent::link_flow) has returned. One that is out of date only costs that lookup.
+    pub slot: u32,
 }
 
 /// What to do with a packet for a party.

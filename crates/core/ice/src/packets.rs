@@ -2,12 +2,30 @@
 
 use std::net::SocketAddr;
 
+use wire::prefetch::Pass;
 use wire::{Instant, Leg, RelayId, Timestamp};
 
 use crate::stun::Incoming;
-use crate::{Agent, Delivery, Media, Title};
+use crate::{Agent, Delivery, Handle, Media, Title};
 
 impl Agent {
+    /// Gives the slot of a party's `flow` in the relay's table, and returns its own here.
+    pub fn link_flow(&mut self, leg: Leg, flow: u32) -> Option<u32> {
+        let slot = self.sessions.of(leg)?;
+        self.sessions[slot].flow = flow;
+        Some(slot as u32)
+    }
+
+    /// The slot of the party that has validated `address`.
+    pub fn slot_at(&self, address: SocketAddr) -> Option<usize> {
+        self.sessions.at(address)
+    }
+
+    /// Prefetches the party in `slot`.
+    pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
+        self.sessions.get(slot)?.prefetch(pass)
+    }
+
     /// Whether a datagram is for the agent, and not for the trunks that share its port.
     pub fn accepts(&self, from: SocketAddr, datagram: &[u8]) -> bool {
         rtp::is_stun(datagram) || self.sessions.at(from).is_some()
@@ -67,11 +85,11 @@ impl Agent {
         floor.is_some_and(|floor| self.shared.custody.may_take(now, edge, sent, floor))
     }
 
-    /// Where a packet for the party of `leg`, which was `sent` then, must go.
+    /// Where a packet for a `party`, which was `sent` then, must go.
     pub fn route(
         &mut self,
         now: Instant,
-        leg: Leg,
+        party: Handle,
         title: Title,
         sent: Timestamp,
         packet: &[u8],
@@ -80,15 +98,15 @@ impl Agent {
         if sent.earliest() < self.started {
             return Delivery::Repeat;
         }
-        let slot = self.sessions.of(leg);
+        let slot = self.sessions.find(party);
         self.with(slot, |session, shared| session.route(now, shared, (title, sent), packet))
             .unwrap_or(Delivery::Unreachable)
     }
 
-    /// Sends the party of `leg` a packet, whose earliest send time is `sent`. It is dropped if it would arrive late,
+    /// Sends a `party` a packet, whose earliest send time is `sent`. It is dropped if it would arrive late,
     /// since the party has no way to tell. Returns whether it is in time.
-    pub fn send(&mut self, now: Instant, leg: Leg, sent: Instant, packet: &[u8]) -> bool {
-        self.with(self.sessions.of(leg), |session, shared| session.send(now, shared, sent, packet))
+    pub fn send(&mut self, now: Instant, party: Handle, sent: Instant, packet: &[u8]) -> bool {
+        self.with(self.sessions.find(party), |session, shared| session.send(now, shared, sent, packet))
             == Some(true)
     }
 }

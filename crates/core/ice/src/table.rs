@@ -8,6 +8,7 @@ use std::ops::{Index, IndexMut, Range};
 use rustc_hash::FxHashMap;
 use wire::{Instant, Leg};
 
+use crate::Handle;
 use crate::session::Session;
 
 #[derive(Default)]
@@ -27,6 +28,12 @@ pub struct Table {
 impl Table {
     pub fn of(&self, leg: Leg) -> Option<usize> {
         self.by_leg.get(&leg).copied()
+    }
+
+    pub fn find(&self, Handle { leg, slot }: Handle) -> Option<usize> {
+        Some(slot as usize)
+            .filter(|&slot| self.get(slot).is_some_and(|it| it.leg() == leg))
+            .or_else(|| self.of(leg))
     }
 
     pub fn at(&self, address: SocketAddr) -> Option<usize> {

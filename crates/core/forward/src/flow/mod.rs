@@ -82,6 +82,11 @@ pub struct DownlinkMeter {
 }
 
 impl Flow {
+    /// Where the ICE agent finds the party, if that is its access.
+    pub fn in_agent(&self) -> ice::Handle {
+        ice::Handle { leg: self.leg, slot: self.handle }
+    }
+
     /// Counts a packet for the party. Returns its class on the last hop, or `None` if it is a duplicate.
     pub(crate) fn admit_down(&mut self, now: Instant, packet: &Packet) -> Option<TrafficClass> {
         let Packet { header, sent_at, body, .. } = packet;

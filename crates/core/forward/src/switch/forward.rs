@@ -317,7 +317,10 @@ impl Switch<'_> {
             Payload { sent_at, deadline, class, flow: packet.stream(), link_state: false, head, body };
         let is_sent = match flow.access {
             Access::Trunk => self.neighbours.endpoint.send(now, Peer::Access(id), payload),
-            Access::Ice => return self.deliver_to_webrtc(now, packet, (id, leg), payload),
+            Access::Ice => {
+                let party = flow.in_agent();
+                return self.deliver_to_webrtc(now, packet, (id, party), payload);
+            }
             Access::Turn => {
                 // The TURN server will send it through the same interface.
                 if self.neighbours.endpoint.schedule_plain(now, id, LinkId::LOCAL, &payload) {

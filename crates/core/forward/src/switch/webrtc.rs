@@ -2,7 +2,7 @@
 
 use ice::{Delivery, Title};
 use trunk::{AccessId, LinkId, Payload};
-use wire::{Address, Header, Instant, Leg, Location};
+use wire::{Address, Header, Instant, Location};
 
 use super::drops::Fate;
 use super::{Packet, Switch};
@@ -13,7 +13,7 @@ impl Switch<'_> {
         &mut self,
         now: Instant,
         packet: Packet,
-        (id, leg): (AccessId, Leg),
+        (id, party): (AccessId, ice::Handle),
         payload: Payload,
     ) -> Fate {
         let title = match packet.header.to {
@@ -22,21 +22,21 @@ impl Switch<'_> {
             }
             _ => Title::Handed,
         };
-        match self.webrtc.agent.route(now, leg, title, packet.sent_at, packet.body) {
+        match self.webrtc.agent.route(now, party, title, packet.sent_at, packet.body) {
             Delivery::Here { home } => {
                 self.out.census.saw(&packet.header, true, None);
                 let is_shaped = self.links.get_mut(home).is_some_and(|link| link.bandwidth().is_some());
                 let link = if is_shaped { LinkId::to_site(home) } else { LinkId::LOCAL };
                 let payload = Payload { head: &[], ..payload };
                 if self.neighbours.endpoint.schedule_plain(now, id, link, &payload) {
-                    self.webrtc.send(now, leg, payload, &mut self.out.counters);
+                    self.webrtc.send(now, party, payload, &mut self.out.counters);
                 }
                 Fate::Sent
             }
             Delivery::Through(edge) => {
                 // A detour could take a copy to a third relay.
                 let header = Header { is_pinned: false, detours: Header::MAX_DETOURS, ..packet.header };
-                self.redirect(now, Packet { header, ..packet }, leg, Location { edge, standby: None })
+                self.redirect(now, Packet { header, ..packet }, party.leg, Location { edge, standby: None })
             }
             Delivery::Repeat => {
                 self.out.counters.repeats += 1;

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use rtp::age::DRAINING;
 use stun_types::message::TransactionId;
+use wire::prefetch::Pass;
 use wire::{IP_UDP_OVERHEAD, Instant, Span, UserId};
 
 use super::{CHECK_INTERVAL, OWNED_AT_FIRST, Origin, PROOF, Path, SAMPLES};
@@ -282,6 +283,10 @@ impl Paths {
     pub fn keep_to(&mut self, may_stay: impl Fn(UserId) -> bool) -> Vec<SocketAddr> {
         let gone = self.all.extract_if(.., |path| !path.users.iter().copied().any(&may_stay));
         gone.map(|path| path.address).collect()
+    }
+
+    pub fn prefetch(&self, pass: Pass) {
+        pass.fetch(&self.all[..]);
     }
 
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {

@@ -243,7 +243,8 @@ fn an_edge_does_not_send_what_it_has_lent_while_that_waited_in_its_queue() {
     agent.handle_datagram(now, now, party, &Signer::new(credential.ice.as_ref().unwrap(), 1).check(1, false));
     let echo = [&[1, 0x11, 0, 0], &agent.outbox().iter().next().unwrap().1[4..20]].concat();
     [&echo[..], &[22; 40]].into_iter().for_each(|it| _ = agent.handle_datagram(now, now, party, it));
-    let (leg, named) = (agent.leg_at(party).unwrap(), Title::Named(Some(standby)));
+    let (leg, named) =
+        (ice::Handle { leg: agent.leg_at(party).unwrap(), slot: 0 }, Title::Named(Some(standby)));
     let packet = |n: u8| [0x80, 111, 0, n, 0, 0, 0, 0, 0, 0, 0, 0];
     for n in 0..10 {
         now += ms(20);

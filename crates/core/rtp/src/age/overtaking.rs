@@ -5,6 +5,7 @@
 //!
 //! Video is left alone. Its timestamps do not count its pacer, and the overlay itself reorders it under load.
 
+use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
 use super::uplink::{MOST_OVERTAKING, MOST_STREAMS, RESTART};
@@ -25,6 +26,11 @@ pub struct Overtaking {
 }
 
 impl Overtaking {
+    /// Prefetches what [`Self::date`] will need.
+    pub fn prefetch(&self, pass: Pass) {
+        pass.fetch(&self.streams[..]);
+    }
+
     /// When a `packet` was sent, which its sender's edge has dated as `sent`.
     pub fn date(&mut self, now: Instant, sent: Instant, packet: &[u8]) -> Instant {
         let Some(header @ Header { ssrc, sequence, timestamp, .. }) = Header::of(packet) else { return sent };
