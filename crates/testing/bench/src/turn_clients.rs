@@ -23,8 +23,8 @@ use crate::phones::{Phone, Phones};
 /// The first that a client may bind.
 const CHANNEL: u16 = 0x4000;
 
-/// Each packet begins as RTP does, since a server may tell video from audio by that.
-const RTP_HEADER: [u8; 12] = [0x80, 96, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
+/// Each packet has RTP's header, since Meshline's server classifies it, dates it and filters copies by that.
+const RTP_HEADER: usize = 12;
 
 /// A request is sent again after this long: a server near its limit drops some.
 const RETRY: Span = Span::from_millis(300);
@@ -35,6 +35,7 @@ pub fn crew(network: &Network, servers: [SocketAddr; 2]) -> Result<Phones<Client
         let relayed = Arc::<[OnceLock<SocketAddr>; 2]>::default();
         [0, 1].map(|party| Client {
             server: servers[party],
+            sent: [0; 2],
             setup: Some(Box::new(Setup::new(party, relayed.clone()))),
         })
     };
@@ -55,6 +56,8 @@ pub fn answers(server: SocketAddr) -> bool {
 /// A client of one server.
 pub struct Client {
     server: SocketAddr,
+    /// The sequence numbers of its audio and its video.
+    sent: [u16; 2],
     /// `None` once it has its channel.
     setup: Option<Box<Setup>>,
 }
@@ -64,19 +67,27 @@ impl Phone for Client {
         self.setup.is_none()
     }
 
-    fn say(&mut self, _: Instant, _: Media, packet: &[u8], out: &mut Outbox) {
+    fn say(&mut self, now: Instant, media: Media, packet: &[u8], out: &mut Outbox) {
         if !self.is_up() {
             return;
         }
-        let head = [CHANNEL, (RTP_HEADER.len() + packet.len()) as u16].map(u16::to_be_bytes);
+        let (stream, timestamp) = match media {
+            Media::Video => (1, now.0 / 1_000 * 90),
+            _ => (0, now.0 / 20_000 * 960),
+        };
+        self.sent[stream] = self.sent[stream].wrapping_add(1);
+        let ([s0, s1], [t0, t1, t2, t3]) =
+            (self.sent[stream].to_be_bytes(), (timestamp as u32).to_be_bytes());
+        let rtp: [u8; RTP_HEADER] = [0x80, 96, s0, s1, t0, t1, t2, t3, 0, 0, 1, stream as u8];
+        let head = [CHANNEL, (RTP_HEADER + packet.len()) as u16].map(u16::to_be_bytes);
         out.write(self.server, |bytes| {
-            [head.as_flattened(), &RTP_HEADER, packet].iter().for_each(|part| bytes.extend_from_slice(part))
+            [head.as_flattened(), &rtp, packet].iter().for_each(|part| bytes.extend_from_slice(part))
         });
     }
 
     fn receive(&mut self, _: Instant, _: SocketAddr, datagram: &mut [u8], mut hear: impl FnMut(&[u8])) {
         if let Ok(packet) = ChannelData::parse(datagram) {
-            hear(packet.data().strip_prefix(&RTP_HEADER).unwrap_or_default());
+            hear(packet.data().get(RTP_HEADER..).unwrap_or_default());
         } else {
             // A client that is refused never comes up, and its call shows as lost.
             self.setup.take_if(|setup| setup.handle_answer(datagram).unwrap_or(false));
