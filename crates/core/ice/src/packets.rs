@@ -48,7 +48,10 @@ impl Agent {
     ) -> Option<Media> {
         if !rtp::is_stun(datagram) {
             let slot = self.sessions.at(from)?;
-            if self.is_newcomers(now, slot, from, datagram) {
+            if datagram.len() > rtp::pieces::MAX_PACKET {
+                self.shared.counters.too_large += 1;
+                return None;
+            } else if self.is_newcomers(now, slot, from, datagram) {
                 self.shared.counters.without_consent += 1;
                 return None;
             }
