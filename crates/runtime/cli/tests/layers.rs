@@ -9,7 +9,7 @@ const FLOORS: [&[&str]; 8] = [
     &["wire"],
     &["trunk", "routing", "directory"],
     &["rtp", "ice", "record", "forward", "edge", "leader", "relay", "caller", "turn"],
-    &["mailbox", "sdk", "ffi", "connect", "daemon", "dashboard"],
+    &["net", "mailbox", "sdk", "ffi", "connect", "daemon", "dashboard"],
     &["scenario", "check"],
     &["emulation", "attack"],
     &["sim", "lab", "bench"],

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use nix::time::ClockId;
+pub(crate) use net::since_boot;
 use wire::{Instant, Span};
 
 /// A trunk's timestamps wrap after so many µs.
@@ -57,11 +57,6 @@ impl Clock {
 
 fn unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
-/// Reads `CLOCK_BOOTTIME`. Unlike the standard library's clock it counts time in suspend, during which packets age too.
-pub(crate) fn since_boot() -> Duration {
-    ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2011").into()
 }
 
 #[cfg(test)]

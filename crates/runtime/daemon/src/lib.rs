@@ -26,7 +26,6 @@ mod spread;
 mod tcp;
 mod tunnel;
 mod turn;
-pub mod udp;
 mod watchdog;
 mod web;
 

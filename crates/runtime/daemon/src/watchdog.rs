@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::thread;
 use std::time::Duration;
 
-use crate::udp::Bell;
+use net::Bell;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 

@@ -1,7 +1,7 @@
 //! Stand-ins for the relays on either side of a transit relay: real trunks, with nothing behind them.
 
 use anyhow::{Context, Result};
-use daemon::udp::{Inbox, Sender, Socket};
+use net::{Inbox, Sender, Socket};
 use trunk::{Endpoint, Health, Payload, Payloads, Peer, Settings};
 use wire::{
     Address, CallId, Header, Kind, LIFETIME, Lane, LaneId, Leg, Location, MAX_HEADER, Outbox, Party, Path,

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use daemon::admin::Client;
-use daemon::udp::open_more_files;
 use emulation::{Fleet, StoreNode};
+use net::open_more_files;
 use scenario::{CELL_NODES, Scenario};
 use wire::{Credential, RelayId, Secret, SiteId, Span, VideoRate};
 

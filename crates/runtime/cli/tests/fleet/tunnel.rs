@@ -61,7 +61,7 @@ fn descriptors(fleet: &Deployment) -> usize {
 
 #[test]
 fn strangers_hold_only_so_many_connections_for_so_long_and_push_out_no_call() {
-    daemon::udp::open_more_files().unwrap();
+    net::open_more_files().unwrap();
     let (fleet, server) = start();
     let call = call_without_udp(&fleet);
     let before = descriptors(&fleet);

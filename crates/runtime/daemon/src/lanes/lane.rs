@@ -11,7 +11,7 @@ use super::{LaneHandle, Plan, Services, Spares, Traffic};
 use crate::secrets;
 use crate::tunnel::{Port, is_tunnelled};
 use crate::turn::TurnLink;
-use crate::udp::{Inbox, Sender, Socket};
+use net::{Inbox, Sender, Socket};
 
 /// If this long has passed since the socket was read, it is read again before timers run. Otherwise a short preemption
 /// would make peers look silent while their packets wait in the socket buffer.

@@ -33,10 +33,10 @@ use worker::Worker;
 
 use crate::clock::Clock;
 use crate::tunnel::{Entrance, Port};
-use crate::udp::{BUFFER_BYTES, Bell, Socket};
 use crate::watchdog::Turns;
 use crate::web::Pages;
 use crate::{Problem, Settings};
+use net::{BUFFER_BYTES, Bell, Socket};
 
 /// Length of a lane's order queue. It is large because the mailbox answers all requests of a commit at once.
 const WAITING_ORDERS: usize = 8_192;

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use wire::{Instant, Outbox, SourcePort};
 
 use crate::tunnel::is_tunnelled;
-use crate::udp::{Sender, Socket};
 use crate::{Config, Problem};
+use net::{Sender, Socket};
 
 pub(super) struct Spares(Vec<Socket>);
 

@@ -11,7 +11,7 @@ use relay::MAX_READ_TIME;
 use wire::Instant;
 
 use crate::clock::Clock;
-use crate::udp::{Inbox, Socket};
+use net::{Inbox, Socket};
 
 /// The most memory that it takes: about 300 ms of a busy lane's input, after which the relay drops what has waited.
 const MOST_BYTES: usize = 32 << 20;

@@ -13,8 +13,8 @@ use super::busy::{Busy, thread_time};
 use super::lane::{Buffers, Lane};
 use super::stalls::Stalls;
 use crate::clock::Clock;
-use crate::udp::{Bell, Waiter};
 use crate::watchdog::Turns;
+use net::{Bell, Waiter};
 
 /// Most orders that a lane runs before its socket is read again.
 const ORDERS_IN_A_TURN: usize = 64;

@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use super::arrival::Dating;
 use super::unacknowledged::Unacknowledged;
 use crate::clock::since_boot;
-use crate::udp::expiry;
+use net::expiry;
 
 const FLAGS: libc::c_int = libc::MSG_EOR | libc::MSG_NOSIGNAL;
 

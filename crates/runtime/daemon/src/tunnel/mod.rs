@@ -34,7 +34,7 @@ struct Shared {
 /// Starts the thread, and returns the service to listen for.
 pub(crate) fn start(lanes: Vec<Entrance>, clock: Clock) -> Result<Service, Problem> {
     // If this fails, the relay only holds fewer connections.
-    crate::udp::open_more_files().ok();
+    net::open_more_files().ok();
     let (acceptor, service) = Acceptor::new(Protocol::Framed);
     let clients = Mutex::new(BoundedTasks::new(MOST_CLIENTS));
     let shared = Arc::new(Shared { lanes, clients, clock });

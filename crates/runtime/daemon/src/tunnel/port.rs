@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use wire::{CallId, Instant};
 
-use crate::udp::Bell;
+use net::Bell;
 
 /// Length of a lane's input queue. When it is full, connections wait, and TCP flow control slows their clients.
 const WAITING_INPUT: usize = 256;

@@ -30,9 +30,9 @@ use self::worker::Worker;
 use crate::clock::Clock;
 use crate::lanes::{self, Lanes};
 use crate::tcp::{Service, Tls};
-use crate::udp::{Bell, open_more_files};
 use crate::watchdog::Turns;
 use crate::{Problem, Settings, secrets};
+use net::{Bell, open_more_files};
 
 /// Length of a worker's order queue. Most orders are messages from connections, which stop reading when it is full.
 const WAITING_ORDERS: usize = 1_024;

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use wire::Kind;
 use wire::embedded::{Batch, Item};
 
-use crate::udp::Bell;
+use net::Bell;
 
 /// Beyond so many items a queue takes no video, and beyond twice as many no audio. That is 100 ms of a busy thread's packets.
 const MOST_WITH_VIDEO: usize = 16_384;

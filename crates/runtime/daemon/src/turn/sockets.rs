@@ -11,7 +11,7 @@ use wire::{Instant, Outbox};
 use super::WorkerHandle;
 use super::streams::Connection;
 use crate::Problem;
-use crate::udp::Socket;
+use net::Socket;
 
 pub(super) struct Sockets {
     pub listener: Arc<Socket>,

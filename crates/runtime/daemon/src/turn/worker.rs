@@ -18,7 +18,7 @@ use super::{Order, WorkerHandle};
 use crate::Problem;
 use crate::clock::Clock;
 use crate::lanes::{Beat, Busy, Spool, arrivals, thread_time};
-use crate::udp::{Bell, Inbox, Sender, Socket, Waiter};
+use net::{Bell, Inbox, Sender, Socket, Waiter};
 
 /// How much of each kind of input is taken in one turn, so that a flood of one leaves time for the others.
 const ORDERS_IN_A_TURN: usize = 256;

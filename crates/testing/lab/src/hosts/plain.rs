@@ -5,9 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use daemon::udp::BUFFER_BYTES;
 use daemon::{Config, Listing};
 use emulation::Forwarder;
+use net::BUFFER_BYTES;
 use wire::Outbox;
 
 /// Forwards datagrams on each lane of the relay that `config` describes, until it is killed.

@@ -16,8 +16,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use check::{Mode, Run};
 use daemon::admin::Console;
-use daemon::udp::open_more_files;
 use emulation::{Action, COLLECTION, Call, Script, Timetable};
+use net::open_more_files;
 use scenario::{Scenario, World};
 use wire::{Directory, IceKey, Instant, Invitation, Issuer, Party, RelayId, Secret, SiteId, Span};
 

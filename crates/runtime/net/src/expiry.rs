@@ -13,7 +13,7 @@ use nix::sys::signal::{SaFlags, SigAction, SigEvent, SigHandler, SigSet, SigevNo
 use nix::sys::timer::{Expiration, Timer, TimerSetTimeFlags};
 use nix::time::ClockId;
 
-use crate::clock::since_boot;
+use crate::since_boot;
 
 /// The timer's signal, which nothing else uses.
 const SIGNAL: Signal = Signal::SIGVTALRM;
@@ -49,7 +49,7 @@ fn open_timer() -> nix::Result<Timer> {
 ///
 /// # Safety
 /// The pointers of `message` must be good for the lengths that it gives.
-pub(crate) unsafe fn send(
+pub unsafe fn send(
     socket: RawFd,
     message: &libc::msghdr,
     flags: libc::c_int,
@@ -99,8 +99,8 @@ mod tests {
     use std::os::fd::AsRawFd;
     use std::os::unix::net::UnixDatagram;
 
-    use super::super::Plain;
     use super::*;
+    use crate::socket::Plain;
 
     #[test]
     fn a_thread_that_is_held_up_after_its_last_look_at_the_clock_sends_nothing() {

@@ -2,12 +2,10 @@
 
 mod address;
 mod arrival;
-pub(crate) mod expiry;
 mod inbox;
 mod sender;
 #[cfg(test)]
 mod tests;
-mod wait;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -16,11 +14,9 @@ use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 
 pub use inbox::Inbox;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::socket::{setsockopt, sockopt};
 pub use sender::Sender;
 use socket2::{Domain, Type};
-pub use wait::{Bell, Waiter};
 
 use self::arrival::Readings;
 
@@ -123,12 +119,6 @@ impl AsFd for Socket {
     }
 }
 
-/// Lifts the usual soft limit of 1,024 open files, for a process that has a socket for each of its clients.
-pub fn open_more_files() -> nix::Result<()> {
-    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, most, most)
-}
-
 /// A control message (`cmsg`) that holds the segment size for GSO.
 #[derive(Clone, Copy)]
 #[repr(C)]
@@ -141,7 +131,7 @@ struct Control<T> {
 ///
 /// # Safety
 /// Every field must be an integer or a raw pointer.
-unsafe trait Plain: Sized {
+pub(crate) unsafe trait Plain: Sized {
     fn zeroed() -> Self {
         // SAFETY: zero is a valid integer and a valid raw pointer.
         unsafe { std::mem::zeroed() }

@@ -11,8 +11,8 @@ use std::time::Duration;
 use rustc_hash::FxBuildHasher;
 
 use super::address::RawAddress;
-use super::{Control, Plain, Socket, expiry};
-use crate::clock::since_boot;
+use super::{Control, Plain, Socket};
+use crate::{expiry, since_boot};
 
 /// Datagrams handed over by one call. Their list lives on the stack, at 16 bytes each.
 const BATCH: usize = 256;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::*;
-use crate::clock::since_boot;
+use crate::{Waiter, since_boot};
 
 fn bound(address: &str) -> (Socket, SocketAddr) {
     let socket = Socket::bind(address.parse().unwrap()).unwrap();

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use crate::clock::since_boot;
+use crate::since_boot;
 
 /// The clock that counts from boot, and the wall clock, at one moment.
 #[derive(Clone, Copy, Debug, Default)]
