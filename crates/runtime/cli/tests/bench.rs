@@ -9,6 +9,9 @@ fn every_rig_carries_a_few_calls() {
     let best = if Wiring::Veth.check().is_ok() { Wiring::Veth } else { Wiring::Loopback };
     std::thread::scope(|scope| {
         scope.spawn(|| carries_a_few_calls(Wiring::Loopback, Role::LoneEdge(1)));
+        if best == Wiring::Veth {
+            scope.spawn(|| carries_a_few_calls(Wiring::Xdp, Role::Edges(Access::Ice, 2)));
+        }
         for role in [Role::Transit(2), Role::Coturn].into_iter().chain(edges) {
             scope.spawn(move || carries_a_few_calls(best, role));
         }

@@ -27,6 +27,10 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Extra source ports, used to move a trunk off a failed ECMP path. By default the kernel picks seven.
     pub spare_ports: Option<Vec<u16>>,
+    /// The network device on which the lanes use AF_XDP, which makes a packet cheaper. It is off by default because it
+    /// needs privileges and bypasses the host's firewall. Turn it on where a host's cores limit its calls. See
+    /// `journal/decisions/speed/af-xdp.md`.
+    pub device: Option<String>,
     /// The relay's private key.
     pub key_file: PathBuf,
     /// The secrets that the fleet shares. The first seals tickets, and all open them.
@@ -113,6 +117,7 @@ impl Config {
             name: name.into(),
             listen,
             spare_ports: None,
+            device: None,
             key_file: "relay.key".into(),
             fleet_secret_files: vec!["fleet.key".into()],
             publishers: vec![publisher],

@@ -19,6 +19,7 @@ pub(crate) fn check(running: &Settings, next: Settings) -> Result<Settings, Prob
         ("lanes", running.member().lanes != next.member().lanes),
         ("listen", old.listen != new.listen),
         ("spare_ports", old.spare_ports != new.spare_ports),
+        ("device", old.device != new.device),
         ("threads", old.threads != new.threads),
         ("log", old.log != new.log),
         ("admin.listen", old.admin.listen != new.admin.listen),

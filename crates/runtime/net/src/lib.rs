@@ -1,15 +1,23 @@
 //! Datagrams in and out of the host.
+//!
+//! A lane has one [`LaneIo`]. Behind it are UDP sockets that move many datagrams in a system call (`socket`) and, if
+//! the relay is given a device, AF_XDP (`xdp`). Either way each datagram is dated when it reaches the host, and one that
+//! has an [`expiry`] never leaves after it.
 
 pub mod expiry;
+mod lane_io;
 mod socket;
 mod wait;
+mod xdp;
 
 use std::time::Duration;
 
+pub use lane_io::{Incoming, LaneIo, Outgoing, Received, Sent};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::time::ClockId;
 pub use socket::{BUFFER_BYTES, Inbox, Sender, Socket};
 pub use wait::{Bell, Waiter};
+pub use xdp::DeviceError;
 
 /// Reads `CLOCK_BOOTTIME`. Unlike the standard library's clock it counts time in suspend, during which packets age too.
 pub fn since_boot() -> Duration {

@@ -77,6 +77,7 @@ impl Fleet {
         (config.key_file, config.admin.listen) = (file.with_extension("key"), self.admin_address(relay));
         // A limit is found by going beyond it, which a relay would not let happen.
         (config.policy.most_busy, config.is_test_rig) = (f64::INFINITY, true);
+        config.device = host.xdp_device.clone();
         config.turn = self.serves_turn.then(|| turn_config(self.turn_address(relay)));
         secrets::write(&config.key_file, &secret(&self.root, relay))?;
         config.write(&file)?;

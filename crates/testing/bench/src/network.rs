@@ -47,6 +47,7 @@ impl Wiring {
 
 /// The network of one rig.
 pub struct Network {
+    wiring: Wiring,
     router: Option<Namespace>,
     /// Makes its addresses and its devices' names differ from other rigs'.
     salt: [u8; 3],
@@ -58,6 +59,8 @@ pub struct Network {
 /// The place of one server.
 pub struct Host {
     namespace: Option<Namespace>,
+    /// The device on which a relay is to use AF_XDP.
+    pub xdp_device: Option<String>,
     /// One for each lane.
     pub cores: Vec<usize>,
     /// The kernel's threads that receive for it.
@@ -75,7 +78,7 @@ impl Network {
             router.shell("ip route add local 198.19.0.0/16 dev lo; echo 1 >/proc/sys/net/ipv4/ip_forward")?;
         }
         let [x, y, z, ..] = daemon::secrets::random().0;
-        Ok(Self { router, salt: [x, y, z], server_cores, party_cores })
+        Ok(Self { wiring, router, salt: [x, y, z], server_cores, party_cores })
     }
 
     /// The address of a server.
@@ -113,7 +116,7 @@ impl Network {
     pub fn host(&self, number: u8) -> Result<Host> {
         let cores = self.server_cores[usize::from(number)].clone();
         let Some(router) = &self.router else {
-            return Ok(Host { namespace: None, cores, receivers: Vec::new() });
+            return Ok(Host { namespace: None, xdp_device: None, cores, receivers: Vec::new() });
         };
         let ([x, y, z], namespace) = (self.salt, Namespace::new()?);
         let [device, peer] = ["s", "r"].map(|end| format!("{end}{x:02x}{y:02x}{z:02x}{number:x}"));
@@ -137,7 +140,8 @@ impl Network {
         }
         let receivers = namespace.receive_on_threads(&device, SERVER_MODERATION)?;
         receivers.iter().zip(&cores).try_for_each(|(&thread, &core)| run_first(thread, &[core]))?;
-        Ok(Host { namespace: Some(namespace), cores, receivers })
+        let xdp_device = (self.wiring == Wiring::Xdp).then_some(device);
+        Ok(Host { namespace: Some(namespace), xdp_device, cores, receivers })
     }
 }
 

@@ -21,7 +21,7 @@ pub struct Args {
     /// Compare with coturn for this kind of media only
     #[arg(long)]
     media: Option<Stream>,
-    /// How the relays send and receive [default: sockets for root, and otherwise loopback]
+    /// How the relays send and receive [default: sockets and xdp for root, and otherwise loopback]
     #[arg(long, value_delimiter = ',')]
     io: Vec<Io>,
     /// Measure at one moderate load instead of finding each limit. No aim for a limit is judged
@@ -54,6 +54,8 @@ enum Stream {
 enum Io {
     /// Sockets over veth. Each server is charged for its own receiving, and not for its clients'
     Sockets,
+    /// AF_XDP over veth. coturn stays on sockets
+    Xdp,
     /// Sockets over loopback, which needs no rights. Each sender is charged for its receiver's work in the kernel
     Loopback,
 }
@@ -115,13 +117,16 @@ impl Args {
     fn wirings(&self) -> Result<Vec<Wiring>> {
         let wiring = |io: &Io| match io {
             Io::Sockets => Wiring::Veth,
+            Io::Xdp => Wiring::Xdp,
             Io::Loopback => Wiring::Loopback,
         };
         if !self.io.is_empty() {
             return self.io.iter().map(wiring).map(|it| it.check().map(|()| it)).collect();
         }
         Ok(match Wiring::Veth.check() {
-            Ok(()) => vec![Wiring::Veth],
+            // Another version's program may lack AF_XDP.
+            Ok(()) if self.program.is_some() => vec![Wiring::Veth],
+            Ok(()) => vec![Wiring::Veth, Wiring::Xdp],
             Err(why) => {
                 eprintln!("Measuring over loopback, and not over veth: {why:#}");
                 vec![Wiring::Loopback]

@@ -26,3 +26,4 @@ mod returning;
 mod tunnel;
 mod turn;
 mod watchdog;
+mod xdp;

@@ -1,17 +1,17 @@
-//! One lane: a UDP socket, and the relay state machine that it feeds.
+//! One lane: its input and output, and the relay state machine between them.
 
 use std::sync::Arc;
 
+use net::{Inbox, LaneIo, Outgoing, Sender};
 use relay::{Event, MAX_READ_TIME, MailJob, Relay, Setup};
 use wire::{Instant, Outbox, Span};
 
 use super::busy::{Busy, thread_time};
 use super::spool::{Spool, arrivals};
-use super::{LaneHandle, Plan, Services, Spares, Traffic};
+use super::{LaneHandle, Plan, Services, Traffic};
 use crate::secrets;
 use crate::tunnel::{Port, is_tunnelled};
 use crate::turn::TurnLink;
-use net::{Inbox, Sender, Socket};
 
 /// If this long has passed since the socket was read, it is read again before timers run. Otherwise a short preemption
 /// would make peers look silent while their packets wait in the socket buffer.
@@ -30,9 +30,9 @@ pub(super) struct Buffers {
 
 pub(crate) struct Lane {
     pub relay: Relay,
-    pub(super) socket: Arc<Socket>,
+    io: LaneIo,
+    overflows_read: Instant,
     spool: Spool,
-    spares: Arc<Spares>,
     tunnel: Port,
     /// To and from the workers of the TURN server, if there is one.
     pub turn: Option<TurnLink>,
@@ -47,8 +47,7 @@ pub(crate) struct Lane {
 impl Lane {
     pub(super) fn new(
         me: wire::Lane,
-        socket: Arc<Socket>,
-        spares: Arc<Spares>,
+        io: LaneIo,
         tunnel: Port,
         lane_handles: Arc<[LaneHandle]>,
         services: Services,
@@ -57,9 +56,9 @@ impl Lane {
         let relay = start(me, &plan, &services);
         Self {
             relay,
-            socket,
+            io,
+            overflows_read: Instant::default(),
             spool: Spool::default(),
-            spares,
             tunnel,
             turn: None,
             traffic: Traffic::default(),
@@ -107,7 +106,11 @@ impl Lane {
         let clock = self.services.clock;
         let began = clock.now();
         let mut received = 0;
-        self.relay.note_overflows(began, self.socket.overflows());
+        // Input can't overflow any sooner than this after it was read.
+        if began >= self.overflows_read + MAX_READ_TIME {
+            self.overflows_read = began;
+            self.relay.note_overflows(began, self.io.overflows());
+        }
         self.tunnel.receive(|arrived, from, datagram| {
             received += 1;
             self.traffic.received_over_tcp += 1;
@@ -116,26 +119,31 @@ impl Lane {
         });
         let now = loop {
             let (asked, mut spooled) = (clock.now(), self.spool.pop());
-            if spooled.is_none() {
-                self.socket.receive(inbox);
-            }
+            let mut fresh = spooled.is_none().then(|| self.io.receive(inbox));
             // Read the clock after the socket, so that no trunk's round trip seems too short.
             let read = clock.now();
             let mut count = |(.., datagram): &(_, _, &mut [u8])| {
                 received += 1;
                 self.traffic.received_bytes += datagram.len() as u64;
             };
-            match &mut spooled {
-                Some(batch) => self.relay.handle_datagrams(read, batch.datagrams().inspect(&mut count)),
-                None => self.relay.handle_datagrams(read, arrivals(inbox, clock).inspect(&mut count)),
+            if let Some(batch) = &mut spooled {
+                self.relay.handle_datagrams(read, batch.datagrams().inspect(&mut count));
+            } else if let Some(batch) = &mut fresh {
+                self.relay.handle_datagrams(read, arrivals(batch.datagrams(), clock).inspect(&mut count));
+                self.traffic.received_by_xdp += batch.by_xdp() as u64;
             }
             let now = clock.now();
-            if spooled.is_none() && !inbox.is_full() && now - asked < STALE_AFTER {
+            if fresh.is_some_and(|batch| !batch.is_full()) && now - asked < STALE_AFTER {
                 break now;
             }
             if now >= began + MAX_READ_TIME {
                 self.relay.note_backlog(now);
-                self.spool.fill(&self.socket, inbox, clock);
+                self.spool.fill(clock, |spool| {
+                    let mut batch = self.io.receive(inbox);
+                    self.traffic.received_by_xdp += batch.by_xdp() as u64;
+                    spool.push(arrivals(batch.datagrams(), clock));
+                    batch.is_full()
+                });
                 break clock.now();
             }
         };
@@ -148,6 +156,11 @@ impl Lane {
         !self.spool.is_empty()
     }
 
+    /// Whether output waits for room on the device.
+    pub(super) fn has_unsent(&self) -> bool {
+        self.io.has_unsent()
+    }
+
     fn send(&mut self, now: Instant, Buffers { outbox, sender, .. }: &mut Buffers) {
         let clock = self.services.clock;
         let refused = if clock.now() - now >= PAUSED {
@@ -155,12 +168,18 @@ impl Lane {
         } else {
             let tunnelled = outbox.with_expiry().filter(|&(_, to, ..)| is_tunnelled(to));
             let lost = tunnelled.filter(|&(_, to, it, expires)| !self.tunnel.send(now, to, it, expires));
-            let expiring =
-                outbox.with_expiry().filter(|&(_, to, _, at)| at != Instant::NEVER && !is_tunnelled(to));
-            let expiring = expiring.map(|(_, to, it, expires)| (to, it, clock.since_boot_at(expires)));
-            lost.count()
-                + self.spares.send(&self.socket, outbox, sender)
-                + sender.send_in_time(&self.socket, expiring)
+            let lost = lost.count();
+            let datagrams = || {
+                outbox.with_expiry().filter(|&(_, to, ..)| !is_tunnelled(to)).map(
+                    |(port, to, bytes, expires)| {
+                        let expires = (expires != Instant::NEVER).then(|| clock.since_boot_at(expires));
+                        Outgoing { source: port.0, to, bytes, expires }
+                    },
+                )
+            };
+            let sent = self.io.send(sender, datagrams);
+            self.traffic.sent_by_xdp += sent.by_xdp as u64;
+            lost + sent.refused
         };
         self.traffic.sent_bytes += outbox.iter().map(|(_, datagram)| datagram.len() as u64).sum::<u64>();
         self.traffic.sent += outbox.len() as u64;
@@ -193,7 +212,7 @@ impl Lane {
     }
 
     pub fn traffic(&self) -> Traffic {
-        Traffic { overflows: self.socket.overflows(), ..self.traffic }
+        Traffic { overflows: self.io.overflows(), ..self.traffic }
     }
 }
 

@@ -7,7 +7,6 @@
 mod beat;
 mod busy;
 mod lane;
-mod spares;
 mod spool;
 mod stalls;
 mod worker;
@@ -23,20 +22,19 @@ pub(crate) use busy::{Busy, thread_time};
 use futures_util::future::{join_all, select_all};
 pub(crate) use lane::Lane;
 use mailbox::Mailbox;
+use net::{BUFFER_BYTES, Bell, LaneIo, Socket};
 use relay::LaneMessage;
 use serde::{Deserialize, Serialize};
-use spares::Spares;
 pub(crate) use spool::{Spool, arrivals};
 use tokio::sync::{mpsc, oneshot};
-use wire::{CellId, Directory, Instant, RelayId, Secret};
+use wire::{CellId, Directory, Instant, RelayId, Secret, SourcePort};
 use worker::Worker;
 
 use crate::clock::Clock;
 use crate::tunnel::{Entrance, Port};
 use crate::watchdog::Turns;
 use crate::web::Pages;
-use crate::{Problem, Settings};
-use net::{BUFFER_BYTES, Bell, Socket};
+use crate::{Config, Problem, Settings};
 
 /// Length of a lane's order queue. It is large because the mailbox answers all requests of a commit at once.
 const WAITING_ORDERS: usize = 8_192;
@@ -52,10 +50,16 @@ pub struct Traffic {
     pub received_bytes: u64,
     /// Received datagrams that came over TCP.
     pub received_over_tcp: u64,
+    /// Received datagrams that came by AF_XDP.
+    #[serde(default)]
+    pub received_by_xdp: u64,
     /// Datagrams sent.
     pub sent: u64,
     /// UDP payload bytes sent.
     pub sent_bytes: u64,
+    /// Sent datagrams that left by AF_XDP.
+    #[serde(default)]
+    pub sent_by_xdp: u64,
     /// Sent datagrams that were dropped: refused by the kernel or a TCP connection, or delayed too long by a pause.
     pub refused: u64,
     /// Receive buffer overflows: times that the kernel dropped input because a lane had fallen behind.
@@ -142,14 +146,13 @@ pub(crate) struct Lanes(Arc<[LaneHandle]>);
 impl Lanes {
     /// Opens the sockets and starts the threads.
     pub fn start(settings: &Settings, services: &Services) -> Result<Self, Problem> {
-        let sockets = bind(settings.config.listen, settings.member().lanes)?;
-        let spares = Arc::new(Spares::bind(&settings.config)?);
+        let ios = open_io(&settings.config, settings.member().lanes)?;
         let cores = cores(settings);
         let worker = |_| {
-            let (lanes, turns) = Default::default();
-            Ok(Worker { lanes, bell: Arc::new(Bell::new()?), turns, clock: services.clock })
+            let (lanes, sources, turns) = Default::default();
+            Ok(Worker { lanes, sources, bell: Arc::new(Bell::new()?), turns, clock: services.clock })
         };
-        let workers: std::io::Result<Vec<_>> = (0..cores.min(sockets.len())).map(worker).collect();
+        let workers: std::io::Result<Vec<_>> = (0..cores.min(ios.len())).map(worker).collect();
         let mut workers = workers.map_err(Problem::exhausted)?;
         let open = |worker: &Worker| {
             let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
@@ -159,13 +162,12 @@ impl Lanes {
                 (port, waiting),
             )
         };
-        let (lane_handles, ends): (Vec<_>, Vec<_>) =
-            workers.iter().cycle().take(sockets.len()).map(open).unzip();
+        let (lane_handles, ends): (Vec<_>, Vec<_>) = workers.iter().cycle().take(ios.len()).map(open).unzip();
         let (lane_handles, plan) = (Arc::<[_]>::from(lane_handles), Plan::new(settings));
-        let lanes = wire::Lane::all(settings.member().lanes).zip(sockets).zip(ends);
-        for (((me, socket), (port, waiting)), turn) in lanes.zip((0..workers.len()).cycle()) {
-            let (socket, spares, lane_handles) = (Arc::new(socket), spares.clone(), lane_handles.clone());
-            let lane = Lane::new(me, socket, spares, port, lane_handles, services.clone(), plan.clone());
+        let lanes = wire::Lane::all(settings.member().lanes).zip(ios).zip(ends);
+        for (((me, io), (port, waiting)), turn) in lanes.zip((0..workers.len()).cycle()) {
+            workers[turn].sources.extend(io.sources().map_err(Problem::exhausted)?);
+            let lane = Lane::new(me, io, port, lane_handles.clone(), services.clone(), plan.clone());
             workers[turn].lanes.push((lane, waiting));
         }
         for (number, worker) in workers.into_iter().enumerate() {
@@ -231,17 +233,24 @@ pub(crate) fn cores(settings: &Settings) -> usize {
     settings.config.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get)
 }
 
-fn bind(first: SocketAddr, lanes: u8) -> Result<Vec<Socket>, Problem> {
-    let open = |lane: u8| {
-        let address = SocketAddr::new(first.ip(), first.port() + u16::from(lane));
-        Socket::bind(address)
-            .and_then(Socket::forbid_fragments)
-            .map_err(|error| Problem::listening("listen", address, &error))
+fn open_io(config: &Config, lanes: u8) -> Result<Vec<LaneIo>, Problem> {
+    let bind = |key, port, finish: fn(Socket) -> std::io::Result<Socket>| {
+        let address = SocketAddr::new(config.listen.ip(), port);
+        let socket = Socket::bind(address).and_then(Socket::forbid_fragments).and_then(finish);
+        socket.map_err(|error| Problem::listening(key, address, &error))
     };
-    let sockets = (0..lanes).map(open).collect::<Result<Vec<_>, _>>()?;
+    let sockets = (0..lanes).map(|lane| bind("listen", config.listen.port() + u16::from(lane), Ok));
+    let sockets = sockets.collect::<Result<Vec<_>, _>>()?;
+    let spare_ports = config.spare_ports.as_deref().unwrap_or(&[0; SourcePort::SPARES as usize]);
+    let spares = spare_ports.iter().take(SourcePort::SPARES.into());
+    let spares =
+        spares.map(|&port| bind("spare_ports", port, Socket::send_only)).collect::<Result<_, _>>()?;
     let granted = sockets[0].receive_buffer();
     if granted < BUFFER_BYTES {
         tracing::info!(granted, "for heavy load, raise net.core.rmem_max and wmem_max to {BUFFER_BYTES}");
     }
-    Ok(sockets)
+    // AF_XDP takes a socket for each lane on each queue. If this fails, so does that, and says why.
+    net::open_more_files().ok();
+    LaneIo::open(sockets, spares, config.device.as_deref())
+        .map_err(|error| Problem::new(&error, format!("{}, or remove `device`", error.remedy())))
 }

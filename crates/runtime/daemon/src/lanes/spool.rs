@@ -7,11 +7,11 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use net::Incoming;
 use relay::MAX_READ_TIME;
 use wire::Instant;
 
 use crate::clock::Clock;
-use net::{Inbox, Socket};
 
 /// The most memory that it takes: about 300 ms of a busy lane's input, after which the relay drops what has waited.
 const MOST_BYTES: usize = 32 << 20;
@@ -64,16 +64,11 @@ impl Spool {
         }
     }
 
-    /// Takes what waits in a `socket`. A flood may never let that end, so it has a limit in time too.
-    pub fn fill(&mut self, socket: &Socket, inbox: &mut Inbox, clock: Clock) {
+    /// Has `read` push batches for as long as it says that more may wait. A flood may never let that end, so it has a
+    /// limit in time too.
+    pub fn fill(&mut self, clock: Clock, mut read: impl FnMut(&mut Self) -> bool) {
         let until = clock.now() + MAX_READ_TIME;
-        while !self.is_full() && clock.now() < until {
-            socket.receive(inbox);
-            self.push(arrivals(inbox, clock));
-            if !inbox.is_full() {
-                break;
-            }
-        }
+        while !self.is_full() && clock.now() < until && read(self) {}
     }
 
     /// Takes the oldest batch.
@@ -82,11 +77,11 @@ impl Spool {
     }
 }
 
-pub(crate) fn arrivals(
-    inbox: &mut Inbox,
+pub(crate) fn arrivals<'a>(
+    datagrams: impl Iterator<Item = Incoming<'a>>,
     clock: Clock,
-) -> impl Iterator<Item = (Instant, SocketAddr, &mut [u8])> {
-    inbox.with_arrivals().map(move |(arrived, from, datagram)| (clock.at(arrived), from, datagram))
+) -> impl Iterator<Item = (Instant, SocketAddr, &'a mut [u8])> {
+    datagrams.map(move |(arrived, from, datagram)| (clock.at(arrived), from, datagram))
 }
 
 #[cfg(test)]

@@ -1,8 +1,9 @@
 //! The thread that runs one lane, or several when cores are few.
 
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
+use net::{Bell, Waiter};
 use relay::Relay;
 use tokio::sync::mpsc;
 use wire::{Instant, Span};
@@ -14,7 +15,6 @@ use super::lane::{Buffers, Lane};
 use super::stalls::Stalls;
 use crate::clock::Clock;
 use crate::watchdog::Turns;
-use net::{Bell, Waiter};
 
 /// Most orders that a lane runs before its socket is read again.
 const ORDERS_IN_A_TURN: usize = 64;
@@ -22,8 +22,13 @@ const ORDERS_IN_A_TURN: usize = 64;
 /// An idle lane wakes this often, to read the link state that has been queued for it.
 const LONGEST_SLEEP: Span = Span::from_secs(10);
 
+/// Output for which the device had no room is offered again after this long.
+const RETRY_OUTPUT: Span = Span::from_micros(100);
+
 pub(super) struct Worker {
     pub lanes: Vec<(Lane, mpsc::Receiver<Order>)>,
+    /// What shows that those lanes have input.
+    pub sources: Vec<OwnedFd>,
     pub bell: Arc<Bell>,
     pub turns: Turns,
     pub clock: Clock,
@@ -33,9 +38,8 @@ impl Worker {
     /// Runs until the process ends.
     pub fn run(mut self) -> ! {
         let (bell, clock) = (self.bell.clone(), self.clock);
-        let sockets: Vec<_> = self.lanes.iter().map(|(lane, _)| lane.socket.clone()).collect();
-        let mut waiter =
-            Waiter::new([bell.as_fd()].into_iter().chain(sockets.iter().map(|socket| socket.as_fd())));
+        let sources = std::mem::take(&mut self.sources);
+        let mut waiter = Waiter::new([bell.as_fd()].into_iter().chain(sources.iter().map(AsFd::as_fd)));
         let mut buffers = Buffers::default();
         let (mut beat, mut stalls, mut busy) = (Beat::default(), Stalls::default(), Busy::default());
         loop {
@@ -45,7 +49,8 @@ impl Worker {
             let received = self.lanes.iter_mut().map(|(lane, _)| lane.turn(&mut buffers, &mut busy)).sum();
             let worked = clock.now();
             stalls.note("working", began, worked);
-            let due = match beat.next(began, received) {
+            let retry = self.lanes.iter().any(|(lane, _)| lane.has_unsent()).then_some(worked + RETRY_OUTPUT);
+            let due = match beat.next(began, received).into_iter().chain(retry).min() {
                 _ if has_orders || self.lanes.iter().any(|(lane, _)| lane.has_spooled()) => worked,
                 Some(next) => {
                     let due = self.earliest(Relay::firm_deadline).min(next).max(worked);

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use net::expiry;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
@@ -15,7 +16,6 @@ use tokio::net::TcpStream;
 use super::arrival::Dating;
 use super::unacknowledged::Unacknowledged;
 use crate::clock::since_boot;
-use net::expiry;
 
 const FLAGS: libc::c_int = libc::MSG_EOR | libc::MSG_NOSIGNAL;
 

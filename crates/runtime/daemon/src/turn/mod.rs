@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
+use net::{Bell, open_more_files};
 use tokio::sync::{mpsc, oneshot, watch};
 use turn::{Commons, Counters, Population, Server};
 use wire::Instant;
@@ -32,7 +33,6 @@ use crate::lanes::{self, Lanes};
 use crate::tcp::{Service, Tls};
 use crate::watchdog::Turns;
 use crate::{Problem, Settings, secrets};
-use net::{Bell, open_more_files};
 
 /// Length of a worker's order queue. Most orders are messages from connections, which stop reading when it is full.
 const WAITING_ORDERS: usize = 1_024;

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
+use net::Socket;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use turn::Client;
 use wire::{Instant, Outbox};
@@ -11,7 +12,6 @@ use wire::{Instant, Outbox};
 use super::WorkerHandle;
 use super::streams::Connection;
 use crate::Problem;
-use net::Socket;
 
 pub(super) struct Sockets {
     pub listener: Arc<Socket>,

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::os::fd::AsFd;
 
+use net::{Bell, Inbox, Sender, Socket, Waiter};
 use nix::sys::epoll::{EpollEvent, EpollTimeout};
 use tokio::sync::mpsc;
 use turn::{Client, Counters, MAX_PAYLOAD, Server};
@@ -18,7 +19,6 @@ use super::{Order, WorkerHandle};
 use crate::Problem;
 use crate::clock::Clock;
 use crate::lanes::{Beat, Busy, Spool, arrivals, thread_time};
-use net::{Bell, Inbox, Sender, Socket, Waiter};
 
 /// How much of each kind of input is taken in one turn, so that a flood of one leaves time for the others.
 const ORDERS_IN_A_TURN: usize = 256;
@@ -159,7 +159,7 @@ impl Worker {
                 }
                 None => self.server.handle_datagrams(
                     now,
-                    arrivals(inbox, clock).inspect(count),
+                    arrivals(inbox.with_arrivals(), clock).inspect(count),
                     &mut self.sockets,
                 ),
             }
@@ -174,7 +174,11 @@ impl Worker {
         let is_behind = wait > Span::ZERO && others <= received as u64 / 2;
         load.set_wait(if is_behind { wait } else { Span::ZERO });
         if is_behind && wait >= SPOOLED_FROM {
-            self.spool.fill(listener, inbox, clock);
+            self.spool.fill(clock, |spool| {
+                listener.receive(inbox);
+                spool.push(arrivals(inbox.with_arrivals(), clock));
+                inbox.is_full()
+            });
         }
         received
     }

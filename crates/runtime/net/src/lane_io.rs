@@ -1,0 +1,170 @@
+//! The one interface through which a lane receives and sends, on sockets or on AF_XDP.
+
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::{DeviceError, Inbox, Sender, Socket, xdp};
+
+/// A datagram that was received: the earliest that it can have reached the host, counted from boot; its sender; and
+/// its bytes.
+pub type Incoming<'a> = (Duration, SocketAddr, &'a mut [u8]);
+
+/// A datagram to send.
+#[derive(Clone, Copy)]
+pub struct Outgoing<'a> {
+    /// The port that it leaves from: 0 is the lane's own, and the spare ones follow. The lane's own stands in for any
+    /// that is missing.
+    pub source: u8,
+    /// Its receiver.
+    pub to: SocketAddr,
+    /// Its bytes.
+    pub bytes: &'a [u8],
+    /// It must not leave after this time, counted from boot, however long the thread is paused.
+    pub expires: Option<Duration>,
+}
+
+/// What became of a batch of output.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sent {
+    /// Datagrams that had expired, or for which there was no room. Waiting for room would delay all the others.
+    pub refused: usize,
+    /// Datagrams that were given to AF_XDP.
+    pub by_xdp: usize,
+}
+
+/// A lane's input and output.
+///
+/// With AF_XDP the socket remains, for all that is unusual: other devices, fragments, and next hops that are not
+/// resolved yet.
+pub struct LaneIo {
+    socket: Socket,
+    /// They only send, so all lanes share them.
+    spares: Arc<[Socket]>,
+    xdp: Option<xdp::Lane>,
+}
+
+/// One batch of input.
+pub struct Received<'a> {
+    frames: Option<&'a mut xdp::Input>,
+    inbox: &'a mut Inbox,
+}
+
+impl Received<'_> {
+    /// Whether more may be waiting.
+    pub fn is_full(&self) -> bool {
+        self.inbox.is_full() || self.frames.as_ref().is_some_and(|frames| frames.is_full())
+    }
+
+    /// How many of the datagrams came by AF_XDP.
+    pub fn by_xdp(&self) -> usize {
+        self.frames.as_ref().map_or(0, |frames| frames.len())
+    }
+
+    /// The datagrams. Empty ones are left out.
+    pub fn datagrams(&mut self) -> impl Iterator<Item = Incoming<'_>> {
+        self.inbox.with_arrivals().chain(self.frames.iter_mut().flat_map(|frames| frames.datagrams()))
+    }
+}
+
+impl LaneIo {
+    /// One for each of the `sockets`, whose ports must be consecutive. With a `device` they use AF_XDP on it.
+    pub fn open(
+        sockets: Vec<Socket>,
+        spares: Vec<Socket>,
+        device: Option<&str>,
+    ) -> Result<Vec<Self>, DeviceError> {
+        let xdp = device.map(|name| xdp::open(name, &sockets, &spares)).transpose()?;
+        let (mut xdp, spares) = (xdp.into_iter().flatten(), Arc::<[_]>::from(spares));
+        Ok(sockets
+            .into_iter()
+            .map(|socket| Self { socket, spares: spares.clone(), xdp: xdp.next() })
+            .collect())
+    }
+
+    /// Files that are readable while there is input, for a [`Waiter`](crate::Waiter).
+    pub fn sources(&self) -> std::io::Result<Vec<OwnedFd>> {
+        let rings = self.xdp.iter().flat_map(|xdp| xdp.input.sources());
+        rings.chain([self.socket.as_fd()]).map(|source| source.try_clone_to_owned()).collect()
+    }
+
+    /// Reads one batch.
+    pub fn receive<'a>(&'a mut self, inbox: &'a mut Inbox) -> Received<'a> {
+        self.socket.receive(inbox);
+        Received { frames: self.xdp.as_mut().map(|xdp| xdp.input.receive()), inbox }
+    }
+
+    /// How many datagrams the kernel has dropped because they were not read in time. It takes system calls.
+    pub fn overflows(&self) -> u64 {
+        self.socket.overflows() + self.xdp.as_ref().map_or(0, |xdp| xdp.input.overflows())
+    }
+
+    /// Sends the `datagrams`, which it may go through more than once.
+    /// Those to one peer keep their order, if they leave from one port and all or none expire.
+    pub fn send<'a, I: Iterator<Item = Outgoing<'a>>>(
+        &mut self,
+        sender: &mut Sender,
+        datagrams: impl Fn() -> I,
+    ) -> Sent {
+        let ports = self.spares.len() as u8;
+        let datagrams =
+            || datagrams().map(|it| Outgoing { source: if it.source > ports { 0 } else { it.source }, ..it });
+        let Some(xdp) = &mut self.xdp else {
+            return Sent { refused: self.send_by_sockets(sender, datagrams), by_xdp: 0 };
+        };
+        let mut unrouted = Vec::new();
+        let sent = xdp.output.send(datagrams(), |datagram| unrouted.push(datagram));
+        Sent { refused: sent.refused + self.send_by_sockets(sender, || unrouted.iter().copied()), ..sent }
+    }
+
+    /// Whether the device was too busy to take all the output. Call [`Self::send`] again soon, even with nothing new.
+    pub fn has_unsent(&self) -> bool {
+        self.xdp.as_ref().is_some_and(|xdp| xdp.output.is_blocked())
+    }
+
+    fn send_by_sockets<'a, I: Iterator<Item = Outgoing<'a>>>(
+        &self,
+        sender: &mut Sender,
+        datagrams: impl Fn() -> I,
+    ) -> usize {
+        // A group for each port, and for whether its datagrams expire. Usually there are one or two.
+        let group = |it: &Outgoing| u32::from(it.source) * 2 + u32::from(it.expires.is_some());
+        let used = datagrams().fold(0_u64, |used, it| used | 1 << group(&it));
+        let send = |index: u32| {
+            let socket =
+                (index as usize / 2).checked_sub(1).map_or(&self.socket, |spare| &self.spares[spare]);
+            let own = datagrams().filter(|it| group(it) == index);
+            match index % 2 {
+                0 => sender.send(socket, own.map(|it| (it.to, it.bytes))),
+                _ => sender.send_in_time(socket, own.filter_map(|it| Some((it.to, it.bytes, it.expires?)))),
+            }
+        };
+        (0..u64::BITS - used.leading_zeros()).filter(|index| used & 1 << index != 0).map(send).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::net::UdpSocket;
+
+    use super::*;
+
+    /// How many distinct source ports a peer sees, if a datagram is sent from each of eight.
+    fn ports_seen(spares: usize) -> usize {
+        let bind = |_| Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut io = LaneIo::open(vec![bind(0)], (0..spares).map(bind).collect(), None).unwrap().remove(0);
+        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        peer.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        let hello =
+            |source| Outgoing { source, to: peer.local_addr().unwrap(), bytes: b"hello", expires: None };
+        assert_eq!(io.send(&mut Sender::default(), || (0..8).map(hello)), Sent::default());
+        (0..8).map(|_| peer.recv_from(&mut [0; 8]).unwrap().1).collect::<BTreeSet<_>>().len()
+    }
+
+    #[test]
+    fn each_spare_is_a_port_of_its_own_and_the_listening_one_stands_in_for_any_that_is_missing() {
+        assert_eq!([7, 2, 0].map(ports_seen), [8, 3, 1]);
+    }
+}

@@ -1,0 +1,84 @@
+//! What the kernel says of a network device.
+
+use std::io;
+use std::net::IpAddr;
+use std::os::fd::AsRawFd;
+
+use libc::__c_anonymous_ifr_ifru as Request;
+use socket2::{Domain, Type};
+
+use super::checked;
+
+/// The request for a device's numbers of queues, from `linux/ethtool.h`.
+const ETHTOOL_GCHANNELS: u32 = 0x3c;
+
+pub type Mac = [u8; 6];
+
+#[derive(Clone, Debug)]
+pub struct Device {
+    name: String,
+    pub index: u32,
+    pub receive_queues: usize,
+    /// No more than it has for receiving.
+    send_queues: usize,
+}
+
+impl Device {
+    pub fn find(name: &str) -> io::Result<Self> {
+        let index = nix::net::if_::if_nametoindex(name)?;
+        // The name may be an alternative one, under which its addresses are not listed.
+        let name = nix::net::if_::if_indextoname(index)?.to_string_lossy().into();
+        let device = Self { name, index, receive_queues: 1, send_queues: 1 };
+        device.mac()?;
+        // A driver that does not answer has one queue.
+        let mut channels = [ETHTOOL_GCHANNELS, 0, 0, 0, 0, 0, 0, 0, 0];
+        device.ask(libc::SIOCETHTOOL, Request { ifru_data: channels.as_mut_ptr().cast() }).ok();
+        let [.., receive, send, _, both] = channels.map(|count| count as usize);
+        Ok(Self {
+            receive_queues: (receive + both).max(1),
+            send_queues: (send.min(receive) + both).max(1),
+            ..device
+        })
+    }
+
+    /// The queue on which a lane sends.
+    pub fn sending_queue(&self, lane: usize) -> usize {
+        lane % self.send_queues
+    }
+
+    pub fn mac(&self) -> io::Result<Mac> {
+        // SAFETY: this request fills that field.
+        let address = unsafe { self.ask(libc::SIOCGIFHWADDR, Request { ifru_mtu: 0 })?.ifru_hwaddr };
+        match address.sa_family {
+            libc::ARPHRD_ETHER => Ok(std::array::from_fn(|at| address.sa_data[at] as u8)),
+            _ => Err(io::Error::other("it is not an Ethernet device")),
+        }
+    }
+
+    pub fn mtu(&self) -> io::Result<usize> {
+        // SAFETY: this request fills that field.
+        Ok(unsafe { self.ask(libc::SIOCGIFMTU, Request { ifru_mtu: 0 })?.ifru_mtu } as usize)
+    }
+
+    /// The addresses at which a socket that is bound to `listen` receives on this device, but for link-local IPv6 ones.
+    pub fn addresses(&self, listen: IpAddr) -> io::Result<Vec<IpAddr>> {
+        let own = nix::ifaddrs::getifaddrs()?.filter(|it| it.interface_name == self.name).filter_map(|it| {
+            let address = it.address?;
+            let v6 = address.as_sockaddr_in6().map(|it| it.ip().into()).filter(|_| listen.is_ipv6());
+            v6.or(address.as_sockaddr_in().map(|it| it.ip().into()))
+        });
+        let mut all: Vec<IpAddr> =
+            if listen.is_unspecified() { own.collect() } else { vec![listen.to_canonical()] };
+        all.retain(|ip| !ip.is_loopback() && !matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local()));
+        Ok(all)
+    }
+
+    fn ask(&self, command: libc::c_ulong, data: Request) -> io::Result<Request> {
+        let socket = socket2::Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+        let mut request = libc::ifreq { ifr_name: [0; _], ifr_ifru: data };
+        request.ifr_name.iter_mut().zip(self.name.bytes()).for_each(|(to, byte)| *to = byte as _);
+        // SAFETY: the kernel writes to the request, or to the array that `find` has pointed it at.
+        checked(unsafe { libc::ioctl(socket.as_raw_fd(), command as _, &raw mut request) })?;
+        Ok(request.ifr_ifru)
+    }
+}
