@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use relay::{Policy, Setup};
 use scenario::{Client, Scenario, World};
 use wire::{
     Cell, CellId, Credential, Directory, IceKey, Identity, Invitation, Issuer, Member, RelayId, Secret, Site,
@@ -61,6 +62,13 @@ impl Fleet {
         };
         directory.choose_neighbours(|a, b| world.link(a, b).delay);
         Self { directory: Arc::new(directory), cells: world.stores.clone(), root, issuer }
+    }
+
+    /// What starts a relay of one lane, at the start of 1970.
+    pub fn setup(&self, id: RelayId, policy: Policy, seed: [u8; 32]) -> Setup {
+        let (identity, directory) = (Identity::new(&self.secret(id)), self.directory.clone());
+        let (lane, fleet_secrets) = (Default::default(), vec![self.fleet_secret()]);
+        Setup { id, lane, identity, directory, fleet_secrets, policy, unix_time: 0, seed }
     }
 
     /// What is in a relay's key file.
