@@ -16,7 +16,7 @@ impl Endpoint {
         self.responder.send_replies(out);
         self.serve_queues(now);
         self.run_ready(now, out);
-        while let Some((_, slot)) = self.timers.first().filter(|&(at, _)| at <= now) {
+        while let Some(slot) = self.timers.due(now) {
             self.run_trunk(now, slot, out);
         }
         self.pad(now, out);

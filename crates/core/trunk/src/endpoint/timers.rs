@@ -1,62 +1,88 @@
-//! One timer for each trunk, in an indexed binary heap.
+//! One timer for each trunk, in a tournament tree.
+//!
+//! Every packet postpones its trunk's timer, and few timers ever expire. In a heap that moves the entry from near the top
+//! to the bottom. Here it mostly writes one cache line, since few timers are the earliest of their group.
 
 use wire::Instant;
 use wire::prefetch::Pass;
 
-const ABSENT: u32 = u32::MAX;
+/// The timers in a group, which fill a cache line.
+const GROUP: usize = 8;
 
-#[derive(Default)]
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Group([Instant; GROUP]);
+
+impl Default for Group {
+    fn default() -> Self {
+        Self([Instant::NEVER; GROUP])
+    }
+}
+
+impl Group {
+    fn earliest(&self) -> Instant {
+        Instant(self.0.iter().fold(u64::MAX, |earliest, at| earliest.min(at.0)))
+    }
+}
+
 pub struct Timers {
-    heap: Vec<(Instant, u32)>,
-    positions: Vec<u32>,
+    /// The levels of the tree, from the root down. Entry `n` is the earliest of group `n + 1`.
+    groups: Vec<Group>,
+    /// The entry of slot 0, in the last level.
+    first_leaf: usize,
+    earliest: Instant,
+}
+
+impl Default for Timers {
+    fn default() -> Self {
+        Self { groups: vec![Group::default()], first_leaf: 0, earliest: Instant::NEVER }
+    }
 }
 
 impl Timers {
-    /// The earliest deadline, and whose it is.
-    pub fn first(&self) -> Option<(Instant, u32)> {
-        self.heap.first().copied()
-    }
-
     pub fn deadline(&self) -> Instant {
-        self.first().map_or(Instant::NEVER, |(at, _)| at)
+        self.earliest
     }
 
+    /// The slot with the earliest deadline, if that has come.
+    pub fn due(&self, now: Instant) -> Option<u32> {
+        let mut group = (self.earliest <= now).then_some(0)?;
+        while let Some(Group(entries)) = self.groups.get(group) {
+            group = group * GROUP + entries.iter().position(|&at| at == self.earliest)? + 1;
+        }
+        Some((group - 1 - self.first_leaf) as u32)
+    }
+
+    /// Prefetches the root, which at a caller is all there is.
     pub fn prefetch(&self, pass: Pass) {
-        self.heap.first().into_iter().for_each(|first| pass.fetch(first));
-        self.positions.first().into_iter().for_each(|first| pass.fetch(first));
+        pass.fetch(&self.groups[0]);
     }
 
-    /// Sets the deadline of `slot`. [`Instant::NEVER`] sinks to the bottom, and so cancels it.
-    pub fn set(&mut self, slot: u32, at: Instant) {
-        if self.positions.len() <= slot as usize {
-            self.positions.resize(slot as usize + 1, ABSENT);
-        }
-        let mut hole = self.positions[slot as usize] as usize;
-        if hole == ABSENT as usize {
-            hole = self.heap.len();
-            self.heap.push((at, slot));
-        } else if self.heap[hole].0 == at {
-            return;
-        }
-        while hole > 0 && self.heap[(hole - 1) / 2].0 > at {
-            hole = self.lift((hole - 1) / 2, hole);
-        }
-        while let Some(child) = self.earlier_child(hole).filter(|&child| self.heap[child].0 < at) {
-            hole = self.lift(child, hole);
-        }
-        self.heap[hole] = (at, slot);
-        self.positions[slot as usize] = hole as u32;
+    pub fn prefetch_slot(&self, pass: Pass, slot: usize) {
+        self.groups.get((self.first_leaf + slot) / GROUP).into_iter().for_each(|group| pass.fetch(group));
     }
 
-    fn earlier_child(&self, parent: usize) -> Option<usize> {
-        (2 * parent + 1..self.heap.len().min(2 * parent + 3)).min_by_key(|&child| self.heap[child].0)
+    /// Sets the deadline of `slot`. [`Instant::NEVER`] cancels it.
+    pub fn set(&mut self, slot: u32, mut at: Instant) {
+        while self.first_leaf + slot as usize >= self.groups.len() * GROUP {
+            self.add_level();
+        }
+        let mut entry = self.first_leaf + slot as usize;
+        while std::mem::replace(&mut self.groups[entry / GROUP].0[entry % GROUP], at) != at {
+            at = self.groups[entry / GROUP].earliest();
+            let Some(parent) = (entry / GROUP).checked_sub(1) else { return self.earliest = at };
+            entry = parent;
+        }
     }
 
-    /// Moves an entry into the hole, and returns the position of the new hole.
-    fn lift(&mut self, from: usize, hole: usize) -> usize {
-        self.heap[hole] = self.heap[from];
-        self.positions[self.heap[hole].1 as usize] = hole as u32;
-        from
+    #[cold]
+    fn add_level(&mut self) {
+        let first_leaf = self.groups.len() * GROUP;
+        let larger =
+            Self { groups: vec![Group::default(); first_leaf + 1], first_leaf, earliest: Instant::NEVER };
+        let old = std::mem::replace(self, larger);
+        let deadlines = old.groups.iter().flat_map(|group| group.0).skip(old.first_leaf);
+        (0..).zip(deadlines).for_each(|(slot, at)| self.set(slot, at));
     }
 }
 
@@ -67,11 +93,11 @@ mod tests {
     proptest::proptest! {
         #[test]
         fn the_deadline_is_always_the_earliest_one_set(changes: Vec<(u8, u16)>) {
-            let (mut timers, mut model) = (Timers::default(), [Instant::NEVER; 16]);
+            let (mut timers, mut model) = (Timers::default(), [Instant::NEVER; 100]);
             for (slot, at) in changes {
-                model[usize::from(slot % 16)] = Instant(at.into());
-                timers.set((slot % 16).into(), Instant(at.into()));
-                let (first, whose) = timers.first().unwrap();
+                model[usize::from(slot % 100)] = Instant(at.into());
+                timers.set((slot % 100).into(), Instant(at.into()));
+                let (first, whose) = (timers.deadline(), timers.due(timers.deadline()).unwrap());
                 assert_eq!((first, first), (*model.iter().min().unwrap(), model[whose as usize]));
             }
         }
