@@ -16,16 +16,12 @@ const MOST_WAITING: usize = 64;
 /// With [`MOST_WAITING`], this bounds a session's memory at 45 kB.
 const LONGEST_HALF: usize = MAX_DATAGRAM / 2;
 
-/// Joins the `parts` of a body in `buffer`, behind its kind, and cuts that in two.
-pub fn split<'a>(
-    body_kind: BodyKind,
-    parts: [&[u8]; 2],
-    buffer: &'a mut Vec<u8>,
-) -> [(Fragment, &'a [u8]); 2] {
+/// Puts a `body` in `buffer`, behind its kind, and cuts that in two.
+pub fn split<'a>(body_kind: BodyKind, body: &[u8], buffer: &'a mut Vec<u8>) -> [(Fragment, &'a [u8]); 2] {
     buffer.clear();
     buffer.push(body_kind.code());
     body_kind.write_fields(buffer);
-    parts.iter().for_each(|part| buffer.extend_from_slice(part));
+    buffer.extend_from_slice(body);
     let (first, second) = buffer.split_at(buffer.len().div_ceil(2));
     [(Fragment::First, first), (Fragment::Second, second)]
 }
@@ -79,7 +75,7 @@ mod tests {
     #[test]
     fn halves_are_joined_in_either_order() {
         let (mut buffer, mut reassembly) = (Vec::new(), Reassembly::default());
-        let [(_, first), (_, second)] = split(RESENT, [b"one ", b"bundle"], &mut buffer);
+        let [(_, first), (_, second)] = split(RESENT, b"one bundle", &mut buffer);
         let whole = |number| Ok(Some(Whole { number, body_kind: RESENT, bytes: b"one bundle".to_vec() }));
         assert_eq!(reassembly.add(7, Fragment::First, first), Ok(None));
         assert_eq!(reassembly.add(10, Fragment::Second, second), Ok(None));
@@ -101,8 +97,7 @@ mod tests {
     #[test]
     fn a_half_is_never_split_again() {
         let (mut buffer, mut reassembly) = (Vec::new(), Reassembly::default());
-        let [(_, first), (_, second)] =
-            split(BodyKind::Fragment(Fragment::First), [b"again", b""], &mut buffer);
+        let [(_, first), (_, second)] = split(BodyKind::Fragment(Fragment::First), b"again", &mut buffer);
         assert_eq!(reassembly.add(1, Fragment::First, first), Ok(None));
         assert_eq!(reassembly.add(2, Fragment::Second, second), Err(Malformed));
     }

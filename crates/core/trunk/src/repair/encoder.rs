@@ -180,11 +180,8 @@ impl Row {
         let start = out.len();
         out.resize(start + usize::from(members.iter().map(|member| member.len).max()?), 0);
         for (column, member) in members.iter().enumerate() {
-            let mut at = start;
-            for part in store.bytes(store.get(member.bundle)?) {
-                galois_8::mul_slice_xor(coefficient(self.row, column), part, &mut out[at..at + part.len()]);
-                at += part.len();
-            }
+            let bytes = store.bytes(store.get(member.bundle)?);
+            galois_8::mul_slice_xor(coefficient(self.row, column), bytes, &mut out[start..][..bytes.len()]);
         }
         (out.len() <= wire::MAX_DATAGRAM - crate::format::DATAGRAM_OVERHEAD).then_some(())
     }

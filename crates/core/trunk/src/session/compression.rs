@@ -32,7 +32,7 @@ impl Session {
         &self,
         now: Instant,
         header: &SessionHeader,
-        body: [&[u8]; 2],
+        body: &[u8],
         out: &mut Vec<u8>,
     ) -> Option<Framing> {
         let is_usual = header.body_kind == BodyKind::NEW_BUNDLE && header.token.is_none() && !header.ack_now;
@@ -57,9 +57,7 @@ impl Session {
             None => ack.iter().for_each(|ack| ack.write(out)),
         }
         out.extend_from_slice(&age.to_le_bytes());
-        let skipped = body[0].len().min(PAYLOAD_HEADER + 1);
-        out.extend_from_slice(&body[0][skipped..]);
-        out.extend_from_slice(&body[1][PAYLOAD_HEADER + 1 - skipped..]);
+        out.extend_from_slice(&body[PAYLOAD_HEADER + 1..]);
         Some(short.framing())
     }
 
@@ -142,11 +140,10 @@ impl Session {
 /// The kind of the payload in `bundle`, and its age and error, if it is alone there and young enough.
 ///
 /// Video gains little, and a frame whose headers differ in length could not be sent as one batch (UDP GSO).
-fn lone_payload(now: Instant, stamp: Instant, bundle: [&[u8]; 2]) -> Option<(Kind, u16)> {
-    let mut bytes = bundle.into_iter().flatten().copied();
-    let [header @ .., kind] = [(); PAYLOAD_HEADER + 1].map(|()| bytes.next().unwrap_or(u8::MAX));
+fn lone_payload(now: Instant, stamp: Instant, bundle: &[u8]) -> Option<(Kind, u16)> {
+    let &[header @ .., kind] = bundle.first_chunk::<{ PAYLOAD_HEADER + 1 }>()?;
     let (header, kind) = (PayloadHeader::from_bytes(header)?, Kind::from_byte(kind)?);
-    let is_alone = PAYLOAD_HEADER + header.len == bundle[0].len() + bundle[1].len();
+    let is_alone = PAYLOAD_HEADER + header.len == bundle.len();
     let age = (header.age(now.0 as u32) - (now - stamp)).0.div_ceil(AGE_UNIT.0);
     (is_alone && kind != Kind::Video && age < 1 << AGE_BITS)
         .then(|| (kind, age as u16 | u16::from(header.error) << AGE_BITS))

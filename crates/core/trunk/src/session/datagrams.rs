@@ -25,10 +25,9 @@ struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    /// Its body's bytes, which may lie across the end of the store's ring.
-    fn body(&self, outflow: Option<&'a Outflow>) -> [&'a [u8]; 2] {
+    fn body(&self, outflow: Option<&'a Outflow>) -> &'a [u8] {
         let stored = || Some(outflow?.store.bytes(outflow?.store.get(self.bundle?)?));
-        self.bytes.map(|bytes| [bytes, &[]]).or_else(stored).unwrap_or_default()
+        self.bytes.or_else(stored).unwrap_or_default()
     }
 }
 
@@ -212,7 +211,7 @@ impl Session {
             let short = (draft.padding == 0).then(|| self.write_short(now, &draft.header, body, bytes));
             let framing = short.flatten().unwrap_or_else(|| {
                 draft.header.write(self.id, number, bytes);
-                body.iter().for_each(|part| bytes.extend_from_slice(part));
+                bytes.extend_from_slice(body);
                 bytes.resize(bytes.len() + draft.padding, 0);
                 Framing::full(number)
             });

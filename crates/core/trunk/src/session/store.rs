@@ -13,7 +13,8 @@ const LONGEST_SPEECH: usize = 256;
 
 /// The payloads of one datagram.
 pub struct Bundle {
-    start: u64,
+    /// Where its bytes are in the store.
+    start: u32,
     begun: Instant,
     pub len: u16,
     /// The earliest and the latest deadline of its payloads.
@@ -31,11 +32,17 @@ pub struct Bundle {
     pub settled: bool,
 }
 
+impl Bundle {
+    fn place(&self) -> std::ops::Range<usize> {
+        self.start as usize..self.start as usize + usize::from(self.len)
+    }
+}
+
 /// The bundles of one session, in a ring buffer. Each is identified by a running index, which wraps.
 #[derive(Default)]
 pub struct Store {
-    bytes: VecDeque<u8>,
-    bytes_dropped: u64,
+    /// A ring in which each bundle is in one piece.
+    bytes: Box<[u8]>,
     bundles: VecDeque<Bundle>,
     first: u32,
     /// How many of the newest bundles are unsent. The very last is open to more payloads.
@@ -58,7 +65,7 @@ impl Store {
         if begins {
             self.unsent += 1;
             self.bundles.push_back(Bundle {
-                start: self.bytes_dropped + self.bytes.len() as u64,
+                start: self.end() as u32,
                 begun: now,
                 len: 0,
                 first_deadline: deadline,
@@ -71,6 +78,13 @@ impl Store {
                 settled: false,
             });
         }
+        let end = self.make_room(PAYLOAD_HEADER + len);
+        let (header, rest) = self.bytes[end..][..PAYLOAD_HEADER + len].split_at_mut(PAYLOAD_HEADER);
+        let (head, body) = rest.split_at_mut(payload.head.len());
+        header.copy_from_slice(&payload_header(len, payload.sent_at, now));
+        head.copy_from_slice(payload.head);
+        body.copy_from_slice(payload.body);
+
         let open = self.bundles.back_mut().expect("there is an open bundle");
         open.len += (PAYLOAD_HEADER + len) as u16;
         (open.first_deadline, open.last_deadline) = (
@@ -80,16 +94,49 @@ impl Store {
         open.class = open.class.min(payload.class);
         open.only_link_state &= payload.link_state;
         open.only_speech &= is_speech;
-        for part in [&payload_header(len, payload.sent_at, now), payload.head, payload.body] {
-            self.bytes.extend(part);
-        }
         begins
+    }
+
+    /// Where the newest bundle ends.
+    fn end(&self) -> usize {
+        self.bundles.back().map_or(0, |newest| newest.place().end)
+    }
+
+    /// Makes room for `more` bytes at the end of the open bundle, which may move. Returns where that end is.
+    fn make_room(&mut self, more: usize) -> usize {
+        let (oldest, is_alone) = (self.bundles[0].start as usize, self.bundles.len() == 1);
+        let open = self.bundles.back_mut().expect("there is an open bundle");
+        let (place, size) = (open.place(), self.bytes.len());
+        let has_wrapped = place.start < oldest;
+        // The newest bundle never quite reaches the oldest, or the next would not seem to have wrapped.
+        if place.end + more < if has_wrapped { oldest } else { size } {
+            place.end
+        } else if !has_wrapped && place.len() + more < if is_alone { size } else { oldest } {
+            open.start = 0;
+            self.bytes.copy_within(place.clone(), 0);
+            place.len()
+        } else {
+            self.grow(more)
+        }
+    }
+
+    #[cold]
+    fn grow(&mut self, more: usize) -> usize {
+        let size = (self.bytes.len() + more + 1).next_power_of_two();
+        let (old, mut end) = (std::mem::replace(&mut self.bytes, vec![0; size].into()), 0);
+        for bundle in &mut self.bundles {
+            let bytes = &old[bundle.place()];
+            bundle.start = end as u32;
+            self.bytes[bundle.place()].copy_from_slice(bytes);
+            end += bytes.len();
+        }
+        end
     }
 
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch_ends(&self.bundles, 1);
         if pass.sends() {
-            pass.fetch_ends(&self.bytes, USUAL_PACKET);
+            pass.fetch_end(&self.bytes[..self.end()], USUAL_PACKET);
         }
     }
 
@@ -121,27 +168,19 @@ impl Store {
         }
     }
 
-    /// A bundle's bytes, which may lie across the end of the ring.
-    pub fn bytes(&self, bundle: &Bundle) -> [&[u8]; 2] {
-        let start = (bundle.start - self.bytes_dropped) as usize;
-        let end = start + usize::from(bundle.len);
-        let (front, back) = self.bytes.as_slices();
-        let split = front.len();
-        [&front[start.min(split)..end.min(split)], &back[start.max(split) - split..end.max(split) - split]]
+    pub fn bytes(&self, bundle: &Bundle) -> &[u8] {
+        &self.bytes[bundle.place()]
     }
 
     /// Returns the payloads of every unsettled, unexpired bundle that was begun at or after `since`. Unsent bundles are
     /// still sent: the peer may only have stalled, and the owner may have no capacity for a second copy.
     pub fn reclaim(&mut self, now: Instant, since: Instant, into: &mut Payloads) {
-        let mut joined = Vec::new();
         for bundle in self
             .bundles
             .iter()
             .filter(|bundle| bundle.begun >= since && !bundle.settled && now <= bundle.last_deadline)
         {
-            joined.clear();
-            self.bytes(bundle).iter().for_each(|part| joined.extend_from_slice(part));
-            unbundle(&joined, now.0 as u32, now.into())
+            unbundle(self.bytes(bundle), now.0 as u32, now.into())
                 .for_each(|(sent_at, payload)| into.push(sent_at, payload));
         }
         self.bundles.iter_mut().for_each(|bundle| bundle.settled |= bundle.begun >= since);
@@ -167,11 +206,43 @@ impl Store {
             if !done || oldest.covered_until.is_some_and(|until| now < until) {
                 break;
             }
-            self.bytes.drain(..usize::from(oldest.len));
-            self.bytes_dropped += u64::from(oldest.len);
             self.bundles.pop_front();
             self.first = self.first.wrapping_add(1);
             self.unsent -= usize::from(!is_sent);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::format::MAX_BUNDLE;
+
+    proptest! {
+        #[test]
+        fn payloads_stay_whole_as_the_ring_wraps_and_grows(steps in vec((0..400_usize, 0..3_u8), 1..300)) {
+            let (now, mut store, mut kept) = (Instant(5_000_000), Store::default(), VecDeque::new());
+            let payloads = |store: &Store, bundle: &Bundle| -> Vec<_> {
+                unbundle(store.bytes(bundle), 0, now.into()).map(|(_, payload)| payload.to_vec()).collect()
+            };
+            for (number, (len, action)) in (0..).zip(steps) {
+                let (class, body) = (TrafficClass::Audio, &vec![number as u8; len]);
+                let payload = Payload { sent_at: now.into(), deadline: now, class, flow: 0, link_state: false, head: &[], body };
+                store.push(now, &payload, false, MAX_BUNDLE);
+                kept.push_back(body.clone());
+                while action > 0 && store.unsent() > 0 {
+                    store.take_unsent(number);
+                }
+                for _ in 0..if action == 2 { store.bundles.len().min(2) } else { 0 } {
+                    kept.drain(..payloads(&store, &store.bundles[0]).len());
+                    store.settle(store.first);
+                    store.prune(now);
+                }
+                prop_assert!(store.bundles.iter().flat_map(|it| payloads(&store, it)).eq(kept.iter().cloned()));
+            }
         }
     }
 }
