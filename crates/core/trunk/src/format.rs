@@ -100,8 +100,14 @@ impl<'a> Reader<'a> {
     }
 }
 
+const LARGEST_VARINT: u64 = (1 << 35) - 1;
+
+fn varint_len(value: u64) -> usize {
+    value.clamp(1, LARGEST_VARINT).ilog2() as usize / 7 + 1
+}
+
 pub fn put_varint(out: &mut Vec<u8>, value: u64) {
-    let mut rest = value.min((1 << 35) - 1);
+    let mut rest = value.min(LARGEST_VARINT);
     while rest >= 0x80 {
         out.push(rest as u8 | 0x80);
         rest >>= 7;
@@ -237,42 +243,47 @@ pub struct SessionHeader<'a> {
     pub stamp: u32,
     /// For address validation: an edge's challenge to a caller at a new address, or the caller's echo of it.
     pub token: Option<[u8; 8]>,
-    /// An encoded [`Ack`], or nothing.
-    pub ack: &'a [u8],
+    pub ack: Option<Ack<'a>>,
     pub body_kind: BodyKind,
 }
 
 impl<'a> SessionHeader<'a> {
-    /// The first byte of a datagram with a new bundle, and with nothing else unless it `has_ack`.
-    pub fn first_byte_of_bundle(has_ack: bool) -> u8 {
-        Purpose::Traffic as u8
-            | BodyKind::NEW_BUNDLE.code() << BODY_KIND_SHIFT
-            | if has_ack { HAS_ACK } else { 0 }
+    /// That of a datagram with a new bundle, and nothing else but an `ack`.
+    pub fn of_bundle(stamp: u32, ack: Option<Ack<'a>>) -> Self {
+        Self {
+            purpose: Purpose::Traffic,
+            ack_now: false,
+            stamp,
+            token: None,
+            ack,
+            body_kind: BodyKind::NEW_BUNDLE,
+        }
     }
 
     pub fn write(&self, session: u32, number: u64, out: &mut Vec<u8>) {
         let flag = |set: bool, bit: u8| if set { bit } else { 0 };
         let flags = flag(self.ack_now, ACK_NOW)
-            | flag(!self.ack.is_empty(), HAS_ACK)
+            | flag(self.ack.is_some(), HAS_ACK)
             | flag(self.token.is_some(), HAS_TOKEN);
         out.push(self.purpose as u8 | flags | self.body_kind.code() << BODY_KIND_SHIFT);
         for field in [session, number as u32, self.stamp] {
             out.extend_from_slice(&field.to_le_bytes());
         }
-        out.extend(self.token.iter().flatten());
-        out.extend_from_slice(self.ack);
+        self.token.inspect(|token| out.extend_from_slice(token));
+        self.ack.inspect(|ack| ack.write(out));
         self.body_kind.write_fields(out);
     }
 
     /// The length of a datagram with this header and no body.
     pub fn datagram_len(&self) -> usize {
         let resend_offset = match self.body_kind {
-            BodyKind::Bundle { resend_offset: resend_offset @ 1.., .. } => {
-                resend_offset.ilog2() as usize / 7 + 1
-            }
+            BodyKind::Bundle { resend_offset: resend_offset @ 1.., .. } => varint_len(resend_offset),
             _ => 0,
         };
-        DATAGRAM_OVERHEAD + self.token.map_or(0, |token| token.len()) + self.ack.len() + resend_offset
+        DATAGRAM_OVERHEAD
+            + self.token.map_or(0, |token| token.len())
+            + self.ack.map_or(0, |ack| ack.encoded_len())
+            + resend_offset
     }
 
     /// Parses a decrypted datagram into its header and its body.
@@ -280,11 +291,7 @@ impl<'a> SessionHeader<'a> {
         let mut reader = Reader(plain);
         let stamp = u32::from_le_bytes(reader.array()?);
         let token = (first & HAS_TOKEN != 0).then(|| reader.array()).transpose()?;
-        let from_ack = reader.0;
-        if first & HAS_ACK != 0 {
-            Ack::read(&mut reader)?;
-        }
-        let ack = &from_ack[..from_ack.len() - reader.0.len()];
+        let ack = (first & HAS_ACK != 0).then(|| Ack::read(&mut reader)).transpose()?;
         let body_kind = BodyKind::read(first >> BODY_KIND_SHIFT, &mut reader)?;
         let (purpose, ack_now) = (Purpose::of(&[first]), first & ACK_NOW != 0);
         Ok((Self { purpose, ack_now, stamp, token, ack, body_kind }, reader.0))
@@ -324,7 +331,7 @@ pub struct Ack<'a> {
 
 impl<'a> Ack<'a> {
     /// `ack_delay` is in units of 4 µs, so that the usual wait takes two bytes.
-    const ACK_DELAY_UNIT: u64 = 4;
+    pub const ACK_DELAY_UNIT: u64 = 4;
     /// These share a byte with `reordering`, which is in milliseconds.
     const BEHIND: u8 = 1 << 7;
     const DELAYS_ACKS: u8 = 1 << 6;
@@ -348,6 +355,12 @@ impl<'a> Ack<'a> {
         put_varint(out, self.runs.len() as u64 + u64::from(more_flags.is_some()));
         out.extend_from_slice(self.runs);
         out.extend(more_flags);
+    }
+
+    /// How much [`Self::write`] writes.
+    pub fn encoded_len(&self) -> usize {
+        let varints = self.runs.len() + usize::from(self.pressure >= Pressure::Overloaded);
+        7 + varint_len(self.ack_delay.0 / Self::ACK_DELAY_UNIT) + varint_len(varints as u64) + varints
     }
 
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
@@ -408,7 +421,12 @@ impl PayloadHeader {
 
     /// The payload's age when the sender's clock reads `stamp`.
     pub fn age(self, stamp: u32) -> Span {
-        Span((stamp.wrapping_sub(self.at) % (1 << (16 + TICK_BITS))).into())
+        Span((stamp.wrapping_sub(self.at >> TICK_BITS << TICK_BITS) % (1 << (16 + TICK_BITS))).into())
+    }
+
+    /// The payload's send time by our clock. The sender's `stamp` is `sent` by our clock.
+    pub fn sent_at(self, stamp: u32, sent: Timestamp) -> Timestamp {
+        Timestamp { at: sent.at - self.age(stamp), error: sent.error + error_of(self.error.into()) }
     }
 }
 
@@ -426,13 +444,12 @@ fn error_of(root: u64) -> Span {
     ERROR_UNIT * (root * root)
 }
 
-/// The payloads in a bundle, each with its send time by our clock. The sender's `stamp` is `sent` by our clock.
+/// The payloads in a bundle, each with its [send time](PayloadHeader::sent_at).
 pub fn unbundle(bundle: &[u8], stamp: u32, sent: Timestamp) -> impl Iterator<Item = (Timestamp, &[u8])> {
     let mut reader = Reader(bundle);
     std::iter::from_fn(move || {
         let header = PayloadHeader::from_bytes(reader.array().ok()?)?;
-        let (at, error) = (sent.at - header.age(stamp), sent.error + error_of(header.error.into()));
-        Some((Timestamp { at, error }, reader.take(header.len).ok()?))
+        Some((header.sent_at(stamp, sent), reader.take(header.len).ok()?))
     })
 }
 
@@ -463,7 +480,7 @@ mod tests {
             let mut bytes = Vec::new();
             ack.write(&mut bytes);
             let read = Ack::read(&mut Reader(&bytes)).unwrap();
-            assert_eq!((read.pressure, read.runs), (pressure, ack.runs));
+            assert_eq!((read.pressure, read.runs, bytes.len()), (pressure, ack.runs, ack.encoded_len()));
             assert!(Ack { runs: &bytes[9..], ..read }.ranges(200).eq([198..201, 64..68]));
         }
     }

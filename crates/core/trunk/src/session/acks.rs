@@ -145,19 +145,19 @@ impl Receipts {
         self.news && now - self.acked_at >= spacing
     }
 
-    /// Writes an acknowledgement that fits a datagram of `mtu` bytes, using `runs` as scratch.
-    pub fn write_ack(
+    /// The next acknowledgement, which fits a datagram of `mtu` bytes. It is taken to be sent.
+    pub fn take_ack<'a>(
         &mut self,
         now: Instant,
         (pressure, delays_acks): (Pressure, bool),
         mtu: usize,
-        runs: &mut Vec<u8>,
-        out: &mut Vec<u8>,
-    ) {
+        runs: &'a mut Vec<u8>,
+    ) -> Ack<'a> {
         runs.clear();
         self.write_runs(now, mtu - BESIDE_RUNS, runs);
-        let (ack_delay, reordering) = (now - self.newest_at, self.reordering.get(now));
-        Ack {
+        let (ack_delay, reordering) =
+            ((now - self.newest_at) / Ack::ACK_DELAY_UNIT * Ack::ACK_DELAY_UNIT, self.reordering.get(now));
+        let ack = Ack {
             newest: self.newest as u32,
             ack_delay,
             count: self.count as u16,
@@ -165,10 +165,10 @@ impl Receipts {
             pressure,
             delays_acks,
             runs,
-        }
-        .write(out);
+        };
         (self.delays_acks, self.acked, self.is_urgent) = (delays_acks, self.newest, false);
-        (self.news, self.owed, self.acked_at, self.last_ack_len) = (false, None, now, out.len());
+        (self.news, self.owed, self.acked_at, self.last_ack_len) = (false, None, now, ack.encoded_len());
+        ack
     }
 
     /// Whether the last [`ROUTINE_RUN`] datagrams have left nothing to report.

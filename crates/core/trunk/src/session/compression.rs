@@ -1,11 +1,12 @@
 //! Header compression on an access trunk: when a datagram may have a [`ShortHeader`], and how it is expanded.
 //!
 //! The sender compresses only against what the peer has acknowledged, so loss never breaks the shared state. The
-//! receiver rewrites the datagram in the full format, and the rest of the session sees no difference.
+//! receiver expands it to a full header, and the rest of the session sees no difference.
 
-use wire::{Instant, Kind, Malformed, Span};
+use wire::{Instant, Kind, Span};
 
 use super::acks::ROUTINE_RUN;
+use super::receive::Opened;
 use super::{Rejected, Session, Side};
 use crate::cipher::Framing;
 use crate::format::{Ack, BodyKind, PAYLOAD_HEADER, PayloadHeader, Pressure, Reader, SessionHeader};
@@ -40,9 +41,9 @@ impl Session {
         let stamp = Instant(now.0 / TICK.0 * TICK.0);
         let (kind, age) = lone_payload(now, stamp, body)?;
         // The delay must end at the rounded stamp, or the peer's bound on the clock offset would be wrong.
-        let ack = match Ack::read(&mut Reader(header.ack)) {
-            Ok(ack) => Some(Ack { ack_delay: Span(ack.ack_delay.0.checked_sub((now - stamp).0)?), ..ack }),
-            Err(Malformed) => None,
+        let ack = match header.ack {
+            Some(ack) => Some(Ack { ack_delay: Span(ack.ack_delay.0.checked_sub((now - stamp).0)?), ..ack }),
+            None => None,
         };
         let brief_delay = ack.and_then(|ack| self.brief_delay(&ack));
         let form = match (ack, brief_delay) {
@@ -61,40 +62,28 @@ impl Session {
         Some(short.framing())
     }
 
-    /// Decrypts a datagram that has a short header, and writes what a full one would have encrypted to `plain`.
-    /// Returns its first byte, likewise, and its number.
-    pub(super) fn open_short(
-        &mut self,
-        datagram: &mut [u8],
-        plain: &mut Vec<u8>,
-    ) -> Result<(u8, u64), Rejected> {
+    /// Decrypts a datagram that has a short header.
+    pub(super) fn open_short<'a>(&mut self, datagram: &'a mut [u8]) -> Result<Opened<'a>, Rejected> {
         let short = ShortHeader::read(datagram, self.context())?;
         let ShortHeader { kind, number, stamp, ack, .. } = short;
         // A copy that is over half a second old is expanded wrongly, so a failure here does not show a forgery.
         let mut fields = Reader(self.opener.open(short.framing(), datagram).ok_or(Rejected::Replayed)?);
         self.compression.last_heard = self.compression.last_heard.max(Some(number));
 
-        plain.extend_from_slice(&(stamp.0 as u32).to_le_bytes());
-        let before_ack = plain.len();
-        match ack {
-            AckForm::None => {}
-            AckForm::Full => Ack::read(&mut fields)?.write(plain),
+        let ack = match ack {
+            AckForm::None => None,
+            AckForm::Full => Some(Ack::read(&mut fields)?),
             AckForm::Brief(newest) => {
                 let [delay] = fields.array()?;
                 // One that was overtaken may be older than the last, and then `newest` is wrong.
-                if number > self.receipts.newest() {
-                    self.routine_ack(newest, TICK * u64::from(delay)).write(plain);
-                }
+                (number > self.receipts.newest()).then(|| self.routine_ack(newest, TICK * u64::from(delay)))
             }
-        }
-        let has_ack = plain.len() > before_ack;
+        };
         let age = u16::from_le_bytes(fields.array()?);
         let at = (stamp.0 as u32).wrapping_sub(AGE_UNIT.0 as u32 * u32::from(age % (1 << AGE_BITS)));
-        let header = PayloadHeader { len: 1 + fields.0.len(), error: (age >> AGE_BITS) as u8, at };
-        for part in [&header.to_bytes()[..], &[kind as u8], fields.0] {
-            plain.extend_from_slice(part);
-        }
-        Ok((SessionHeader::first_byte_of_bundle(has_ack), number))
+        let lone = PayloadHeader { len: 1 + fields.0.len(), error: (age >> AGE_BITS) as u8, at };
+        let header = SessionHeader::of_bundle(stamp.0 as u32, ack);
+        Ok(Opened { number, header, body: fields.0, lone: Some((lone, kind)) })
     }
 
     pub(super) fn context(&self) -> Context {

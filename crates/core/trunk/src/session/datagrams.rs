@@ -32,18 +32,17 @@ impl<'a> Draft<'a> {
 }
 
 impl Session {
-    /// Sends `load`, with the acknowledgement that is in `shared`. `bare` is the purpose if there is no load.
+    /// Sends `load`. The `header` is what the datagram would have without it, and without a token.
     pub(super) fn seal(
         &mut self,
         now: Instant,
         load: Load,
-        bare: Purpose,
-        ack_now: bool,
+        header: SessionHeader,
         out: &mut Outbox,
         shared: &mut Shared,
     ) {
         let (number, before) = (self.flight.next_number(), self.flight.bytes_sent);
-        let is_split = self.write_to_fit(now, load, bare, ack_now, out, shared);
+        let is_split = self.write_to_fit(now, load, header, out, shared);
         self.charge(now, load, number, self.flight.bytes_sent.wrapping_sub(before) as usize, shared);
         if is_split {
             shared.counters.split += 1;
@@ -61,21 +60,13 @@ impl Session {
         &mut self,
         now: Instant,
         load: Load,
-        bare: Purpose,
-        ack_now: bool,
+        header: SessionHeader,
         out: &mut Outbox,
         shared: &mut Shared,
     ) -> bool {
-        let Shared { ack, scratch, halves, counters, directory, .. } = shared;
+        let Shared { scratch, halves, counters, directory, .. } = shared;
         let token = self.challenge.as_ref().map(|challenge| challenge.token).or(self.echo.take());
-        let header = SessionHeader {
-            purpose: bare,
-            ack_now,
-            stamp: now.0 as u32,
-            token,
-            ack,
-            body_kind: BodyKind::Nothing,
-        };
+        let header = SessionHeader { token, ..header };
         let (mut draft, body_len) = self.draft(load, header, scratch);
         // An acknowledgement may fill a datagram by itself.
         if let Some(notice) =
@@ -98,7 +89,7 @@ impl Session {
         let header = SessionHeader { body_kind: BodyKind::Fragment(first), ack_now: false, ..draft.header };
         self.write(now, Draft { header, bytes: Some(head), padding: 0, ..draft }, out, counters);
         let header =
-            SessionHeader { body_kind: BodyKind::Fragment(second), token: None, ack: &[], ..draft.header };
+            SessionHeader { body_kind: BodyKind::Fragment(second), token: None, ack: None, ..draft.header };
         self.write(now, Draft { header, bundle: None, bytes: Some(tail), padding: 0 }, out, counters);
         true
     }
@@ -188,7 +179,7 @@ impl Session {
         shared: &mut Shared,
     ) {
         let (purpose, stamp, body_kind) = (Purpose::Probe, now.0 as u32, BodyKind::Nothing);
-        let header = SessionHeader { purpose, ack_now: false, stamp, token: None, ack: &[], body_kind };
+        let header = SessionHeader { purpose, ack_now: false, stamp, token: None, ack: None, body_kind };
         let len = header.datagram_len() + bytes.len();
         let padding = size.saturating_sub(len);
         self.write(

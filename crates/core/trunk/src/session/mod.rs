@@ -102,10 +102,9 @@ pub struct Shared {
     pub directory: Option<DirectoryNotice>,
     probe_budget: probe_budget::ProbeBudget,
     sample_budget: probe_budget::SampleBudget,
-    ack: Vec<u8>,
+    runs: Vec<u8>,
     scratch: Vec<u8>,
     halves: Vec<u8>,
-    expanded: Vec<u8>,
 }
 
 impl Shared {
@@ -115,8 +114,7 @@ impl Shared {
 
     pub fn prefetch(&self, pass: Pass) {
         if pass.sends() {
-            pass.fetch_end(&self.ack, 1);
-            pass.fetch_end(&self.scratch, 1);
+            pass.fetch_end(&self.runs, 1);
         }
     }
 }

@@ -1,11 +1,12 @@
 //! A session's receive path: decrypts a datagram, processes its acknowledgement, and delivers its payloads.
 
-use wire::{Instant, Malformed, Span};
+use wire::{Instant, Kind, Malformed, Span};
 
 use super::{HeldDirectory, LAZY_ACK_DELAY, Session, Shared, Side, observed};
 use crate::cipher::Framing;
 use crate::format::{
-    Ack, BodyKind, CLEARTEXT_HEADER, Fragment, Pressure, Reader, SessionHeader, WALL_STEP, unbundle, widen,
+    Ack, BodyKind, CLEARTEXT_HEADER, Fragment, PayloadHeader, Pressure, Reader, SessionHeader, WALL_STEP,
+    unbundle, widen,
 };
 use crate::repair::Decoder;
 use crate::short_header::alias_of;
@@ -30,6 +31,15 @@ impl From<Malformed> for Rejected {
     }
 }
 
+/// An authentic datagram, decrypted and parsed.
+pub(super) struct Opened<'a> {
+    pub number: u64,
+    pub header: SessionHeader<'a>,
+    pub body: &'a [u8],
+    /// After a short header the body is one payload, without this header and first byte.
+    pub lone: Option<(PayloadHeader, Kind)>,
+}
+
 /// What an authentic datagram showed.
 pub struct Arrival {
     /// The edge has seen this caller at a new address, and has sent a challenge.
@@ -51,31 +61,29 @@ impl Session {
         shared: &mut Shared,
     ) -> Result<Arrival, Rejected> {
         let size = datagram.len();
-        if alias_of(datagram).is_some() {
-            let mut plain = std::mem::take(&mut shared.expanded);
-            let (first, number) = self.open_short(datagram, &mut plain)?;
-            let outcome = self.receive_plain(now, (first, number, size), &plain, into, shared);
-            plain.clear();
-            shared.expanded = plain;
-            return outcome;
-        }
+        let opened =
+            if alias_of(datagram).is_some() { self.open_short(datagram) } else { self.open_full(datagram) };
+        self.receive_opened(now, &opened?, size, into, shared)
+    }
+
+    fn open_full<'a>(&mut self, datagram: &'a mut [u8]) -> Result<Opened<'a>, Rejected> {
         let [first, _, _, _, _, low @ ..] = Reader(datagram).array::<CLEARTEXT_HEADER>()?;
         let number = widen(u32::from_le_bytes(low), self.receipts.newest());
         let plain = self.opener.open(Framing::full(number), datagram).ok_or(Rejected::Forged)?;
-        self.receive_plain(now, (first, number, size), plain, into, shared)
+        let (header, body) = SessionHeader::read(first, plain)?;
+        Ok(Opened { number, header, body, lone: None })
     }
 
-    /// Handles the decrypted part of a datagram, given its first byte, its number and its size on the wire.
-    fn receive_plain(
+    /// Handles a decrypted datagram, given its `size` on the wire.
+    fn receive_opened(
         &mut self,
         now: Instant,
-        (first, number, size): (u8, u64, usize),
-        plain: &[u8],
+        &Opened { number, ref header, body, lone }: &Opened,
+        size: usize,
         into: &mut Payloads,
         shared: &mut Shared,
     ) -> Result<Arrival, Rejected> {
         let newest = self.receipts.newest();
-        let (header, body) = SessionHeader::read(first, plain)?;
         if !self.receipts.see(now, number) {
             return Err(Rejected::Replayed);
         }
@@ -90,10 +98,10 @@ impl Session {
         self.clock.heard_wall_steps(now, shared.wall_step.unwrap_or(0), peers_step, number);
         self.receipts.note_overtaken(now, if number < newest { overtaken } else { Span::ZERO });
         let is_routine = number == newest + 1 && self.clock.held_up(now, stamp) < NOTABLE_QUEUE;
-        self.note_requests(now, &header, is_routine);
+        self.note_requests(now, header, is_routine);
 
         // Process the acknowledgement first, since it may give the clock offset that these payloads need.
-        let (ack, answered) = (Ack::read(&mut Reader(header.ack)).ok(), self.flight.unanswered().start);
+        let (ack, answered) = (header.ack, self.flight.unanswered().start);
         self.has_missed |= number != newest + 1;
         let feedback = ack.as_ref().and_then(|ack| self.take_ack(now, ack, stamp, shared));
         if self.flight.unanswered().start > answered
@@ -125,8 +133,14 @@ impl Session {
             }
         }
         let sent = self.clock.local(now, stamp);
-        let deliver = |bundle: &[u8]| {
-            unbundle(bundle, header.stamp, sent).for_each(|(sent_at, payload)| into.push(sent_at, payload));
+        let deliver = |bytes: &[u8]| match lone {
+            Some((lone, kind)) => into.write(lone.sent_at(header.stamp, sent), |payload| {
+                payload.push(kind as u8);
+                payload.extend_from_slice(bytes);
+            }),
+            None => {
+                unbundle(bytes, header.stamp, sent).for_each(|(sent_at, payload)| into.push(sent_at, payload))
+            }
         };
         if let BodyKind::Fragment(fragment) = header.body_kind {
             self.take_fragment(number, fragment, body, deliver, shared)?;

@@ -3,7 +3,7 @@
 use wire::{Instant, MAX_DATAGRAM, Outbox, Rate, Span, TrafficClass};
 
 use super::{Challenge, DOWN_AFTER, Outflow, REST_AFTER, Session, Shared, Side, observed};
-use crate::format::{DATAGRAM_OVERHEAD, MAX_BUNDLE};
+use crate::format::{BodyKind, DATAGRAM_OVERHEAD, MAX_BUNDLE, SessionHeader};
 use crate::repair::{Encoder, ParityNeed};
 use crate::{LinkId, Repair};
 
@@ -262,19 +262,19 @@ impl Session {
         // The peer of a new session may need the acknowledgement for its clock offset.
         let must_ack = is_bare || (self.is_new() && !matches!(load, Load::Parity));
 
-        shared.ack.clear();
-        if must_ack || (may_piggyback && self.wants_ack(now)) {
-            self.receipts.write_ack(
+        let mut runs = std::mem::take(&mut shared.runs);
+        let ack = (must_ack || (may_piggyback && self.wants_ack(now))).then(|| {
+            self.receipts.take_ack(
                 now,
                 (self.own_pressure(now, shared.stall), self.is_muted(now) || self.is_thin()),
                 self.mtu.size(),
-                &mut shared.scratch,
-                &mut shared.ack,
-            );
-        }
+                &mut runs,
+            )
+        });
+        let ack_len = ack.map_or(0, |_| self.receipts.last_ack_len());
         let ack_now = may_piggyback && (now >= self.probe_at(now) || self.is_blocked(now));
         if let Some(outflow) = self.outflow.as_mut().filter(|_| ack_now && is_bare) {
-            outflow.budget.spend_on_probe(DATAGRAM_OVERHEAD + shared.ack.len());
+            outflow.budget.spend_on_probe(DATAGRAM_OVERHEAD + ack_len);
         }
         if ack_now && self.is_idle_link(now) {
             self.probe_turn = shared.probe_budget.spend(now);
@@ -282,21 +282,26 @@ impl Session {
                 self.sample_turn = shared.sample_budget.spend(now, shared.stall.patience(now));
             }
         }
+        let header = SessionHeader {
+            purpose,
+            ack_now,
+            stamp: now.0 as u32,
+            token: None,
+            ack,
+            body_kind: BodyKind::Nothing,
+        };
         if let Some(Challenge { credit, .. }) = self.challenge {
-            if CHALLENGE + shared.ack.len() > credit {
-                shared.ack.clear();
-            }
             // A challenge beyond the anti-amplification limit is discarded, as if the network had lost it.
             let out = if CHALLENGE <= credit { out } else { &mut Outbox::default() };
-            return self.seal(now, load, purpose, ack_now, out, shared);
+            let ack = ack.filter(|_| CHALLENGE + ack_len <= credit);
+            self.seal(now, load, SessionHeader { ack, ..header }, out, shared);
+        } else if is_bare || ack_len <= ACK_SPACE {
+            self.seal(now, load, header, out, shared);
+        } else {
+            // A long acknowledgement follows in its own datagram. It can't go first: the bundle already has its number.
+            self.seal(now, load, SessionHeader { ack: None, ..header }, out, shared);
+            self.seal(now, Load::Nothing, SessionHeader { ack_now: false, ..header }, out, shared);
         }
-        if is_bare || shared.ack.len() <= ACK_SPACE {
-            return self.seal(now, load, purpose, ack_now, out, shared);
-        }
-        // A long acknowledgement follows in its own datagram. It can't go first: the bundle already has its number.
-        let ack = std::mem::take(&mut shared.ack);
-        self.seal(now, load, purpose, ack_now, out, shared);
-        shared.ack = ack;
-        self.seal(now, Load::Nothing, purpose, false, out, shared);
+        shared.runs = runs;
     }
 }
