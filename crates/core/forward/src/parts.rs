@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use trunk::{Endpoint, LinkId, Peer};
+use wire::prefetch::Pass;
 use wire::{Directory, Instant, Outbox};
 
 use crate::flow::{Access, Flows};
@@ -97,6 +98,13 @@ impl Parts {
             }
         }
         self.webrtc.transmit(now, endpoint, &mut self.out.counters, out);
+    }
+
+    /// Prefetches what a packet needs of the party in `slot`.
+    #[inline]
+    pub fn prefetch(&self, pass: Pass, slot: usize) {
+        self.neighbours.endpoint.prefetch_trunk(pass, slot);
+        self.flows.prefetch(pass, slot);
     }
 
     pub fn control(&mut self) -> Control<'_> {

@@ -2,14 +2,20 @@
 
 use wire::access::Down;
 use wire::embedded::{Batch, Envelope, Item, ToEdge};
-use wire::{Instant, Span};
+use wire::prefetch::{BATCH, Pass, Way};
+use wire::{Instant, Leg, Span};
 
-use crate::{Relay, prefetch};
+use crate::Relay;
 
 impl Relay {
     /// Takes all of a `batch` from embedded parties, whose calls must be in this lane.
     pub fn handle_embedded_batch(&mut self, now: Instant, batch: &mut Batch<ToEdge>) {
-        let prefetch = |relay: &Self, legs| prefetch::prefetch_embedded(&relay.parts, legs);
+        let prefetch = |relay: &Self, legs: [Option<Leg>; BATCH]| {
+            let slots = legs.map(|leg| relay.parts.flows.slot_of(&leg?));
+            for pass in Pass::all(Way::In, 2) {
+                slots.iter().flatten().for_each(|&slot| relay.parts.prefetch(pass, slot));
+            }
+        };
         batch.drain_into(self, prefetch, |relay, item| match item {
             Item::Message(envelope) => relay.handle_embedded(now, envelope),
             Item::Packet(packet, body) => relay.edge.on_embedded_packet(now, &mut relay.parts, packet, body),

@@ -61,6 +61,7 @@ impl Cipher {
         Some(self.key(framing.number).open_in_place(framing.nonce(), Aad::from(header), sealed).ok()?)
     }
 
+    #[inline]
     pub fn prefetch(&self, pass: Pass) {
         self.expanded.iter().for_each(|key| pass.fetch(&**key));
     }

@@ -68,6 +68,7 @@ impl Pass {
     }
 
     /// The same for a queue, and its first item too.
+    #[inline]
     pub fn fetch_ends<T>(self, queue: &VecDeque<T>, more: usize) {
         let (front, back) = queue.as_slices();
         self.lines(front.as_ptr().addr(), size_of::<T>());
@@ -79,10 +80,12 @@ impl Pass {
         self.pointers == 0
     }
 
+    #[inline]
     fn lines(self, start: usize, bytes: usize) {
         if self.is_here() {
-            (start / CACHE_LINE..(start + bytes).div_ceil(CACHE_LINE))
-                .for_each(|line| hint(line * CACHE_LINE));
+            // The count depends only on the size, so that the loop is unrolled or at least predicted.
+            (0..bytes.div_ceil(CACHE_LINE)).for_each(|line| hint(start + line * CACHE_LINE));
+            hint((start + bytes).wrapping_sub(1));
         }
     }
 }
@@ -95,7 +98,35 @@ pub fn in_batches<T>(items: impl IntoIterator<Item = T>, mut work: impl FnMut(&m
     }
 }
 
+/// A software pipeline over a list of items. While one is worked on, each of the next few gets one more pass.
+#[derive(Clone, Copy)]
+pub struct Pipeline {
+    /// The direction of the items' packets.
+    pub way: Way,
+    /// How many passes an item needs.
+    pub depth: u8,
+    /// The items between two passes. The work on so many should take as long as a read from memory.
+    pub stride: usize,
+}
+
+impl Pipeline {
+    /// Makes the passes that are due before the work on `items[index]`.
+    #[inline(always)]
+    pub fn step<T>(self, items: &[impl Copy + Into<Option<T>>], index: usize, fetch: impl Fn(Pass, T)) {
+        for pass in Pass::all(self.way, self.depth) {
+            let ahead = index + usize::from(self.depth - pass.pointers) * self.stride;
+            if index == 0 {
+                items.iter().take(ahead).filter_map(|&item| item.into()).for_each(|item| fetch(pass, item));
+            }
+            if let Some(item) = items.get(ahead).and_then(|&item| item.into()) {
+                fetch(pass, item);
+            }
+        }
+    }
+}
+
 #[cfg(target_arch = "x86_64")]
+#[inline]
 fn hint(address: usize) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 has the instruction, which reads nothing and can't fault, whatever the address.
@@ -103,6 +134,7 @@ fn hint(address: usize) {
 }
 
 #[cfg(target_arch = "aarch64")]
+#[inline]
 fn hint(address: usize) {
     // SAFETY: every arm64 has the instruction, which reads nothing and can't fault, whatever the address.
     unsafe {
@@ -111,4 +143,5 @@ fn hint(address: usize) {
 }
 
 #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+#[inline]
 fn hint(_: usize) {}

@@ -4,7 +4,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::prefetch::Pass;
 use crate::{Instant, Kind, LIFETIME, Span};
 
 /// A stream is usable if it had no gap this long, lost at most 1% or 5 packets, and had at most 1% take `SLOW`.
@@ -167,15 +166,15 @@ impl Sample {
     }
 }
 
-/// Measures one party's audio and video as they pass. It takes no memory until some do.
+/// Measures one party's audio and video as they pass.
 #[derive(Debug, Default)]
-pub struct Meter(Option<Box<[StreamMeter; 2]>>);
+pub struct Meter(Option<[StreamMeter; 2]>);
 
 impl Meter {
     /// A meter that goes on from the totals of an `earlier` one.
     pub fn after(earlier: Reception) -> Self {
         let stream = |tally| StreamMeter { tally, ..StreamMeter::default() };
-        Self((earlier != Reception::default()).then(|| [earlier.audio, earlier.video].map(stream).into()))
+        Self((earlier != Reception::default()).then(|| [earlier.audio, earlier.video].map(stream)))
     }
 
     /// Notes an arrival. Returns whether it counted, which a duplicate or a late packet does not.
@@ -195,7 +194,7 @@ impl Meter {
 
     /// For how long nothing has counted, if anything has.
     pub fn idle(&self, now: Instant) -> Option<Span> {
-        self.0.as_deref()?.iter().map(|it| now - it.last_arrival).min()
+        self.0.as_ref()?.iter().map(|it| now - it.last_arrival).min()
     }
 
     /// The totals so far.
@@ -205,12 +204,7 @@ impl Meter {
             totals.note_silence(audio.final_silence);
             totals
         };
-        self.0.as_deref().map(totals).unwrap_or_default()
-    }
-
-    /// Prefetches what [`Self::note`] will need.
-    pub fn prefetch(&self, pass: Pass) {
-        self.0.as_deref().into_iter().for_each(|streams| pass.fetch(streams));
+        self.0.as_ref().map(totals).unwrap_or_default()
     }
 
     fn stream(&mut self, kind: Kind) -> &mut StreamMeter {

@@ -87,6 +87,11 @@ impl Flow {
         ice::Handle { leg: self.leg, slot: self.handle }
     }
 
+    /// The other party's edge, if this one is attached and has found it.
+    pub fn far_edge(&self) -> Option<wire::RelayId> {
+        Some(self.uplink.as_ref()?.plan.as_ref()?.peer.edge)
+    }
+
     /// Counts a packet for the party. Returns its class on the last hop, or `None` if it is a duplicate.
     pub(crate) fn admit_down(&mut self, now: Instant, packet: &Packet) -> Option<TrafficClass> {
         let Packet { header, sent_at, body, .. } = packet;
@@ -118,7 +123,7 @@ impl Flow {
 #[derive(Default)]
 pub struct Flows {
     /// Indexed by the session's [slot](AccessId::slot).
-    slots: Vec<Option<Flow>>,
+    slots: Vec<Option<Box<Flow>>>,
     /// The slot of the session that gets each leg's packets.
     receivers: FxHashMap<Leg, u32>,
     /// From when the relay had caught up with its last stall, until its next tick would be so late as to show another.
@@ -129,7 +134,7 @@ pub struct Flows {
 impl Flows {
     /// Adds the flow of a new session. It gets no packets until it is [opened](Self::open).
     pub fn insert(&mut self, id: AccessId, leg: Leg, access: Access) {
-        *id.place_in(&mut self.slots) = Some(Flow {
+        *id.place_in(&mut self.slots) = Some(Box::new(Flow {
             id,
             leg,
             access,
@@ -142,7 +147,7 @@ impl Flows {
             repeats: None,
             is_thinned: false,
             is_surplus: false,
-        });
+        }));
     }
 
     /// Directs its leg's packets to a session, and returns the session that had them before.
@@ -167,7 +172,7 @@ impl Flows {
 
     pub fn remove(&mut self, id: AccessId) -> Option<Flow> {
         self.close(id);
-        self.slots.get_mut(id.slot())?.take_if(|flow| flow.id == id)
+        self.slots.get_mut(id.slot())?.take_if(|flow| flow.id == id).map(|flow| *flow)
     }
 
     /// The flow of a session.
@@ -176,11 +181,11 @@ impl Flows {
     }
 
     pub fn at_mut(&mut self, id: AccessId) -> Option<&mut Flow> {
-        self.slots.get_mut(id.slot())?.as_mut().filter(|flow| flow.id == id)
+        self.slots.get_mut(id.slot())?.as_deref_mut().filter(|flow| flow.id == id)
     }
 
     pub fn in_slot(&self, slot: usize) -> Option<&Flow> {
-        self.slots.get(slot)?.as_ref()
+        self.slots.get(slot)?.as_deref()
     }
 
     /// Whether a session's party is reached in this way.
@@ -195,7 +200,7 @@ impl Flows {
 
     pub fn get_mut(&mut self, leg: &Leg) -> Option<&mut Flow> {
         let slot = self.slot_of(leg)?;
-        self.slots[slot].as_mut()
+        self.slots[slot].as_deref_mut()
     }
 
     /// The session that gets the packets for `leg`.
@@ -213,11 +218,11 @@ impl Flows {
         self.receivers.is_empty()
     }
 
+    #[inline]
     pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
         let entry = self.slots.get(slot)?;
-        let (pass, flow) = (pass.follow(entry)?, entry.as_ref()?);
-        let meter = if pass.receives() { &flow.uplink.as_ref()?.meter } else { &flow.meter.as_ref()?.meter };
-        meter.prefetch(pass);
+        let (pass, flow) = (pass.follow(entry)?, entry.as_deref()?);
+        pass.follow(flow).filter(|pass| pass.sends())?.fetch(flow.repeats.as_deref()?);
         Some(())
     }
 }

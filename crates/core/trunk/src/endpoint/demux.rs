@@ -22,15 +22,19 @@ impl Endpoint {
     ) -> Option<Peer> {
         self.tick(now);
         if let Some(alias) = alias_of(datagram).filter(|_| datagram.len() <= MAX_DATAGRAM) {
-            let trunk = self.aliases.get(&alias.into()).map(|&slot| &self.trunks[slot]);
+            let slot = self.aliases.get(&alias.into()).copied();
+            let trunk = slot.map(|slot| &self.trunks[slot]);
             let id = trunk.filter(|it| !it.closing).and_then(|it| Some(it.session.as_ref()?.id));
             self.shared.counters.strangers += u64::from(id.is_none());
-            return self.handle_sealed(now, from, id?, datagram, into);
+            return self.handle_sealed(now, from, (id?, slot), datagram, into);
         }
         let is_opening = Purpose::of(datagram) == Purpose::Handshake;
         let shortest = if is_opening { 0 } else { DATAGRAM_OVERHEAD };
         match session_of(datagram).filter(|_| (shortest..=MAX_DATAGRAM).contains(&datagram.len())) {
-            Some(id) if !is_opening => return self.handle_sealed(now, from, id, datagram, into),
+            Some(id) if !is_opening => {
+                let slot = self.sessions.get(&id).copied();
+                return self.handle_sealed(now, from, (id, slot), datagram, into);
+            }
             Some(id) => match Unsealed::read(datagram) {
                 Ok((Unsealed::Hello(relay), message)) => self.handle_hello((from, None), id, relay, message),
                 Ok((Unsealed::Cookie(cookie), _)) => self.handle_cookie(now, id, cookie),
@@ -56,11 +60,10 @@ impl Endpoint {
         &mut self,
         now: Instant,
         from: SocketAddr,
-        id: u32,
+        (id, slot): (u32, Option<u32>),
         datagram: &mut [u8],
         into: &mut Payloads,
     ) -> Option<Peer> {
-        let slot = self.sessions.get(&id).copied();
         let session = match slot {
             Some(slot) => self.trunks[slot].session.as_mut().filter(|session| session.id == id),
             None if self.offer_stands(id) => {

@@ -1,6 +1,6 @@
 //! The endpoint's event loop: runs the trunks that are ready or whose timers have expired.
 
-use wire::prefetch::{BATCH, Pass, Way};
+use wire::prefetch::{Pipeline, Way};
 use wire::{Instant, Outbox, Span};
 
 use super::Endpoint;
@@ -9,7 +9,14 @@ use crate::{Event, Peer};
 /// The most ready trunks that stay in a core's own cache from getting a payload until they run. More are fetched again.
 const STILL_CACHED: usize = 48;
 
+const RUNNING: Pipeline = Pipeline { way: Way::Out, depth: Endpoint::PREFETCH_DEPTH, stride: 1 };
+
 impl Endpoint {
+    /// Whether [`Self::poll_event`] may have one.
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
     /// Runs expired timers, and writes the datagrams that are ready to `out`.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
         self.answer_hellos(now);
@@ -53,16 +60,12 @@ impl Endpoint {
 
     fn run_ready(&mut self, now: Instant, out: &mut Outbox) {
         let mut ready = std::mem::take(&mut self.ready);
-        for batch in ready.chunks(BATCH) {
+        for (index, &slot) in ready.iter().enumerate() {
             if ready.len() > STILL_CACHED {
-                for pass in Pass::all(Way::Out, Self::PREFETCH_DEPTH) {
-                    batch.iter().for_each(|&slot| self.prefetch_trunk(pass, slot as usize));
-                }
+                RUNNING.step(&ready, index, |pass, slot: u32| self.prefetch_trunk(pass, slot as usize));
             }
-            for &slot in batch {
-                if self.trunks.get(slot).is_some_and(|trunk| trunk.ready) {
-                    self.run_trunk(now, slot, out);
-                }
+            if self.trunks.get(slot).is_some_and(|trunk| trunk.ready) {
+                self.run_trunk(now, slot, out);
             }
         }
         ready.clear();

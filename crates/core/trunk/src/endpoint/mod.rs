@@ -235,7 +235,6 @@ impl Endpoint {
 
     /// Prefetches the state that every packet needs. Useful when one thread runs thousands of endpoints.
     pub fn prefetch(&self, pass: Pass) {
-        self.timers.prefetch(pass);
         self.shared.prefetch(pass);
         if pass.receives() && pass.is_here() {
             // A map does not expose its address, so read an entry. The CPU does not stall for an unused load.
@@ -247,7 +246,9 @@ impl Endpoint {
     }
 
     /// Prefetches the state for the next packet on the trunk in `slot`, which is up to four pointers away.
+    #[inline]
     pub fn prefetch_trunk(&self, pass: Pass, slot: usize) {
+        self.timers.prefetch(pass, slot);
         self.trunks.prefetch(pass, slot);
     }
 

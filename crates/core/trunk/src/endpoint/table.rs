@@ -59,6 +59,7 @@ impl Table {
         self.slots.get(slot as usize)?.as_deref()
     }
 
+    #[inline]
     pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
         let entry = self.slots.get(slot)?;
         let (pass, trunk) = (pass.follow(entry)?, entry.as_deref()?);

@@ -53,12 +53,8 @@ impl Timers {
         Some((group - 1 - self.first_leaf) as u32)
     }
 
-    /// Prefetches the root, which at a caller is all there is.
-    pub fn prefetch(&self, pass: Pass) {
-        pass.fetch(&self.groups[0]);
-    }
-
-    pub fn prefetch_slot(&self, pass: Pass, slot: usize) {
+    #[inline]
+    pub fn prefetch(&self, pass: Pass, slot: usize) {
         self.groups.get((self.first_leaf + slot) / GROUP).into_iter().for_each(|group| pass.fetch(group));
     }
 

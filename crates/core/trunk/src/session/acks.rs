@@ -74,6 +74,7 @@ impl Receipts {
         }
     }
 
+    #[inline]
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch_ends(&self.words, 0);
     }

@@ -83,6 +83,7 @@ impl Flight {
         Self { ack_delay, ..Self::default() }
     }
 
+    #[inline]
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch_ends(&self.sent, 1);
     }

@@ -112,6 +112,7 @@ impl Shared {
         Self { settings, ..Self::default() }
     }
 
+    #[inline]
     pub fn prefetch(&self, pass: Pass) {
         if pass.sends() {
             pass.fetch_end(&self.runs, 1);
@@ -326,6 +327,7 @@ impl Session {
         })
     }
 
+    #[inline]
     pub fn prefetch(&self, pass: Pass) {
         if pass.receives() {
             self.opener.prefetch(pass);
@@ -339,6 +341,7 @@ impl Session {
             && let Some(pass) = pass.follow(outflow)
         {
             outflow.store.prefetch(pass);
+            outflow.last_mile.iter().for_each(|last_mile| pass.fetch(&**last_mile));
         }
     }
 

@@ -133,6 +133,7 @@ impl Store {
         end
     }
 
+    #[inline]
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch_ends(&self.bundles, 1);
         if pass.sends() {
