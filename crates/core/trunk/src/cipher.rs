@@ -35,52 +35,79 @@ impl Framing {
     }
 }
 
-/// AES-256-GCM with the datagram number as nonce. Uses `ring`, because its expanded keys can be prefetched.
-pub struct Cipher {
-    secret: Secret,
-    /// The expanded key and its epoch. Freed when idle, because it is larger than the rest of an idle trunk.
-    expanded: Option<Box<(u64, LessSafeKey)>>,
+/// AES-256-GCM with the datagram number as nonce, for one epoch. Uses `ring`, whose expanded keys can be prefetched.
+#[derive(Clone)]
+pub struct Key {
+    epoch: u64,
+    expanded: LessSafeKey,
 }
 
-impl Cipher {
-    pub fn new(secret: Secret) -> Self {
-        Self { secret, expanded: None }
+impl Key {
+    /// Whether it is the key for datagram `number`.
+    pub fn covers(&self, number: u64) -> bool {
+        self.epoch == number >> EPOCH_BITS
     }
 
     /// Encrypts the datagram that begins at `start` and runs to the end of `out`, and adds its tag.
-    pub fn seal(&mut self, framing: Framing, out: &mut Vec<u8>, start: usize) {
+    #[inline]
+    pub fn seal(&self, framing: Framing, out: &mut Vec<u8>, start: usize) {
         let (header, plain) = out[start..].split_at_mut(framing.cleartext);
-        let tag =
-            self.key(framing.number).seal_in_place_separate_tag(framing.nonce(), Aad::from(header), plain);
+        let tag = self.expanded.seal_in_place_separate_tag(framing.nonce(), Aad::from(header), plain);
         out.extend_from_slice(tag.expect("a datagram is short enough to seal").as_ref());
     }
 
     /// Decrypts the bytes after the header, in place. `None` if authentication fails.
-    pub fn open<'a>(&mut self, framing: Framing, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+    #[inline]
+    pub fn open<'a>(&self, framing: Framing, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
         let (header, sealed) = datagram.split_at_mut_checked(framing.cleartext)?;
-        Some(self.key(framing.number).open_in_place(framing.nonce(), Aad::from(header), sealed).ok()?)
+        Some(self.expanded.open_in_place(framing.nonce(), Aad::from(header), sealed).ok()?)
+    }
+}
+
+/// The keys of one direction.
+pub struct Cipher {
+    secret: Secret,
+    /// The key in use. Freed when idle, because it is larger than the rest of an idle trunk.
+    key: Option<Box<Key>>,
+}
+
+impl Cipher {
+    pub fn new(secret: Secret) -> Self {
+        Self { secret, key: None }
+    }
+
+    /// See [`Key::seal`].
+    pub fn seal(&mut self, framing: Framing, out: &mut Vec<u8>, start: usize) {
+        self.key(framing.number).seal(framing, out, start);
+    }
+
+    /// See [`Key::open`].
+    pub fn open<'a>(&mut self, framing: Framing, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+        self.key(framing.number).open(framing, datagram)
     }
 
     #[inline]
     pub fn prefetch(&self, pass: Pass) {
-        self.expanded.iter().for_each(|key| pass.fetch(&**key));
+        self.key.iter().for_each(|key| pass.fetch(&**key));
     }
 
-    /// Frees the expanded key.
+    /// Frees the key.
     pub fn rest(&mut self) {
-        self.expanded = None;
+        self.key = None;
     }
 
-    fn key(&mut self, number: u64) -> &LessSafeKey {
-        let epoch = number >> EPOCH_BITS;
-        self.expanded.take_if(|expanded| expanded.0 != epoch);
-        let expand = || {
-            let secret = self.secret.derive(&epoch.to_le_bytes());
-            let key = UnboundKey::new(&AES_256_GCM, &secret.0).expect("the key has 32 bytes");
-            Box::new((epoch, LessSafeKey::new(key)))
-        };
-        &self.expanded.get_or_insert_with(expand).1
+    /// The key for datagram `number`.
+    pub fn key(&mut self, number: u64) -> &Key {
+        self.key.take_if(|key| !key.covers(number));
+        self.key.get_or_insert_with(|| expand(&self.secret, number >> EPOCH_BITS))
     }
+}
+
+#[cold]
+fn expand(secret: &Secret, epoch: u64) -> Box<Key> {
+    let key =
+        UnboundKey::new(&AES_256_GCM, &secret.derive(&epoch.to_le_bytes()).0).expect("the key has 32 bytes");
+    Box::new(Key { epoch, expanded: LessSafeKey::new(key) })
 }
 
 #[cfg(test)]

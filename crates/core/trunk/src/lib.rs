@@ -200,6 +200,9 @@ pub struct Counters {
     pub sent: u64,
     /// Authentic datagrams received within sessions.
     pub received: u64,
+    /// Those of them that an access trunk took on its fast path.
+    #[serde(default)]
+    pub fast_path: u64,
     /// Datagrams that could not be parsed.
     pub malformed: u64,
     /// Datagrams that failed authentication.

@@ -2,6 +2,8 @@
 
 use wire::{Batch, Instant, Timestamp, TrafficClass};
 
+use crate::format::{PAYLOAD_HEADER, payload_header};
+
 /// Something to send. `head` and `body` arrive joined, and together are at most [`wire::MAX_PAYLOAD`].
 #[derive(Clone, Copy, Debug)]
 pub struct Payload<'a> {
@@ -21,6 +23,23 @@ pub struct Payload<'a> {
     pub head: &'a [u8],
     /// The rest.
     pub body: &'a [u8],
+}
+
+impl Payload<'_> {
+    /// The bytes that it takes in a bundle.
+    pub(crate) fn bundled_len(&self) -> usize {
+        PAYLOAD_HEADER + self.head.len() + self.body.len()
+    }
+
+    /// Writes those bytes, which must fill `place`.
+    #[inline]
+    pub(crate) fn write_bundled(&self, now: Instant, place: &mut [u8]) {
+        let (header, rest) = place.split_at_mut(PAYLOAD_HEADER);
+        header.copy_from_slice(&payload_header(rest.len(), self.sent_at, now));
+        let (head, body) = rest.split_at_mut(self.head.len());
+        head.copy_from_slice(self.head);
+        body.copy_from_slice(self.body);
+    }
 }
 
 /// Payloads that were received or reclaimed, each with its send time.

@@ -10,7 +10,7 @@
 use wire::{Instant, Kind, Malformed, Purpose, Span};
 
 use crate::cipher::Framing;
-use crate::format::Reader;
+use crate::format::{Ack, Pressure, Reader};
 
 /// The length of the cleartext part.
 pub const SHORT_HEADER: usize = 6;
@@ -65,7 +65,23 @@ pub struct Context {
     pub acked: u64,
 }
 
+impl AckForm {
+    /// The shortest form of `ack`. It can be brief only if the datagrams up to this `newest` leave nothing to report.
+    #[inline]
+    pub fn of(ack: Option<&Ack>, newest: Option<u64>) -> Self {
+        let Some(ack) = ack else { return Self::None };
+        let is_plain = ack.reordering == Span::ZERO && ack.pressure == Pressure::None && !ack.delays_acks;
+        newest.filter(|_| is_plain && ack.ack_delay < TICK * 256).map_or(Self::Full, Self::Brief)
+    }
+}
+
 impl ShortHeader {
+    /// The stamp of one that is written `now`.
+    pub fn stamp_at(now: Instant) -> Instant {
+        Instant(now.0 / TICK.0 * TICK.0)
+    }
+
+    #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
         let (ack, acked) = match self.ack {
             AckForm::None => (0, 0),
@@ -84,6 +100,7 @@ impl ShortHeader {
         Framing { cleartext: SHORT_HEADER, number: self.number, implicit: self.stamp.0 as u32 }
     }
 
+    #[inline]
     pub fn read(datagram: &[u8], known: Context) -> Result<Self, Malformed> {
         let [first, alias @ .., a, b, c] = Reader(datagram).array::<SHORT_HEADER>()?;
         let packed = u64::from(u32::from_le_bytes([a, b, c, 0]));

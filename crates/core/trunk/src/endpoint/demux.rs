@@ -8,7 +8,7 @@ use super::Endpoint;
 use crate::format::{DATAGRAM_OVERHEAD, Unsealed, session_of};
 use crate::session::{Rejected, Session, Side};
 use crate::short_header::alias_of;
-use crate::{Event, Payloads, Peer};
+use crate::{Counters, Event, Payloads, Peer};
 
 impl Endpoint {
     /// Handles a datagram, and appends its payloads to `into`, each at most once. Returns the sender, if the datagram
@@ -23,10 +23,17 @@ impl Endpoint {
         self.tick(now);
         if let Some(alias) = alias_of(datagram).filter(|_| datagram.len() <= MAX_DATAGRAM) {
             let slot = self.aliases.get(&alias.into()).copied();
+            if let Some(outcome) = slot.and_then(|slot| self.receive_fast(now, from, slot, datagram, into)) {
+                return outcome;
+            }
             let trunk = slot.map(|slot| &self.trunks[slot]);
             let id = trunk.filter(|it| !it.closing).and_then(|it| Some(it.session.as_ref()?.id));
             self.shared.counters.strangers += u64::from(id.is_none());
-            return self.handle_sealed(now, from, (id?, slot), datagram, into);
+            let peer = self.handle_sealed(now, from, (id?, slot), datagram, into)?;
+            if let Some(fast_path) = self.trunks.try_fast_path(now, slot?) {
+                self.timers.set(slot?, fast_path.deadline());
+            }
+            return Some(peer);
         }
         let is_opening = Purpose::of(datagram) == Purpose::Handshake;
         let shortest = if is_opening { 0 } else { DATAGRAM_OVERHEAD };
@@ -56,6 +63,23 @@ impl Endpoint {
         None
     }
 
+    /// What [`Self::handle_datagram`] returns, if the trunk is on its fast path and that takes the datagram.
+    #[inline]
+    fn receive_fast(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        slot: u32,
+        datagram: &mut [u8],
+        into: &mut Payloads,
+    ) -> Option<Option<Peer>> {
+        let fast_path = self.trunks.fast_path_mut(slot)?;
+        let outcome = fast_path.receive(now, from, datagram, into, &self.shared)?;
+        self.timers.set(slot, fast_path.deadline());
+        self.shared.counters.fast_path += u64::from(outcome.is_ok());
+        Some(count(outcome, &mut self.shared.counters).map(|()| Peer::Access(fast_path.id())))
+    }
+
     fn handle_sealed(
         &mut self,
         now: Instant,
@@ -80,14 +104,7 @@ impl Endpoint {
             return None;
         };
         let outcome = session.receive(now, datagram, into, &mut self.shared);
-        let counters = &mut self.shared.counters;
-        *match outcome {
-            Ok(_) => &mut counters.received,
-            Err(Rejected::Malformed) => &mut counters.malformed,
-            Err(Rejected::Forged) => &mut counters.forged,
-            Err(Rejected::Replayed) => &mut counters.replayed,
-        } += 1;
-        let arrival = outcome.ok()?;
+        let arrival = count(outcome, &mut self.shared.counters)?;
 
         let slot = slot.or_else(|| self.take_up_offer(now, id))?;
         let trunk = &mut self.trunks[slot];
@@ -162,4 +179,15 @@ impl Endpoint {
         trunk.report_health(now, &mut self.events);
         self.schedule(now, slot);
     }
+}
+
+/// Counts what has become of a datagram.
+fn count<T>(outcome: Result<T, Rejected>, counters: &mut Counters) -> Option<T> {
+    *match outcome {
+        Ok(_) => &mut counters.received,
+        Err(Rejected::Malformed) => &mut counters.malformed,
+        Err(Rejected::Forged) => &mut counters.forged,
+        Err(Rejected::Replayed) => &mut counters.replayed,
+    } += 1;
+    outcome.ok()
 }

@@ -64,7 +64,12 @@ impl Endpoint {
             if ready.len() > STILL_CACHED {
                 RUNNING.step(&ready, index, |pass, slot: u32| self.prefetch_trunk(pass, slot as usize));
             }
-            if self.trunks.get(slot).is_some_and(|trunk| trunk.ready) {
+            if let Some(fast_path) = self.trunks.fast_path_mut(slot) {
+                match fast_path.transmit(now, out, &mut self.shared) {
+                    true => self.timers.set(slot, fast_path.deadline()),
+                    false => self.run_trunk(now, slot, out),
+                }
+            } else if self.trunks.get(slot).is_some_and(|trunk| trunk.ready) {
                 self.run_trunk(now, slot, out);
             }
         }

@@ -167,9 +167,11 @@ impl Endpoint {
 
     /// Measurements of the path to `peer`, once there has been a session.
     pub fn quality(&self, peer: Peer) -> Option<Quality> {
-        let quality =
-            |trunk: &Trunk| Some(trunk.session.as_ref()?.quality(self.now, trunk.health, trunk.since));
-        let members = self.trunks.members(peer).map(|slot| quality(&self.trunks[slot]));
+        let members = self.trunks.members(peer).map(|slot| {
+            let trunk = &self.trunks[slot];
+            let quality = trunk.session.as_ref()?.quality(self.now, trunk.health, trunk.since);
+            Some(self.trunks.fast_path(slot).map_or(quality, |fast_path| fast_path.update(self.now, quality)))
+        });
         members.reduce(|all, one| Some(all?.merge(one?)))?
     }
 
@@ -189,7 +191,10 @@ impl Endpoint {
     pub fn round_trips(&self, peer: Peer) -> Option<(Span, Span)> {
         let mut members = self.trunks.members(peer);
         match (members.next()?, members.next()) {
-            (slot, None) => Some(self.trunks[slot].session.as_ref()?.round_trips()),
+            (slot, None) => match self.trunks.fast_path(slot) {
+                Some(fast_path) => Some(fast_path.round_trips()),
+                None => Some(self.trunks[slot].session.as_ref()?.round_trips()),
+            },
             _ => self.quality(peer).map(|it| (it.rtt, it.last_rtt)),
         }
     }

@@ -18,14 +18,36 @@ const MOST_PADDING: usize = 256;
 impl Endpoint {
     /// Accepts a payload, unless it is too long or there is no session. A silent trunk still sends.
     pub fn send(&mut self, now: Instant, to: Peer, payload: Payload) -> bool {
-        let fits = payload.head.len() + payload.body.len() <= MAX_PAYLOAD;
-        let Some(slot) = self.trunks.pick(to, payload.flow).filter(|_| fits) else { return false };
+        if payload.head.len() + payload.body.len() > MAX_PAYLOAD {
+            return false;
+        } else if let Peer::Access(id) = to
+            && let Some(fast_path) = self.trunks.fast_path_mut(id.slot).filter(|it| it.id() == id)
+        {
+            match self.shared.scheduler.submit(now, LinkId::LOCAL, to, &payload) {
+                true if fast_path.send(now, &payload) => {
+                    self.now = now;
+                    self.ready.push(id.slot);
+                }
+                true => self.pass_to_session(now, id.slot, &payload),
+                false => {}
+            }
+            return true;
+        }
+        let Some(slot) = self.trunks.pick(to, payload.flow) else { return false };
         let Some(session) = self.trunks[slot].open_session(now) else { return false };
-        if self.shared.scheduler.submit(now, session.link, to, &payload) && session.send(now, to, &payload) {
+        if self.shared.scheduler.submit(now, session.link, to, &payload) {
+            self.pass_to_session(now, slot, &payload);
+        }
+        true
+    }
+
+    #[inline]
+    fn pass_to_session(&mut self, now: Instant, slot: u32, payload: &Payload) {
+        let trunk = &mut self.trunks[slot];
+        if trunk.session.as_mut().is_some_and(|session| session.send(now, trunk.peer, payload)) {
             self.now = now;
             self.make_ready(slot);
         }
-        true
     }
 
     /// Schedules a payload that the owner sends itself, to a caller whose `id` was [reserved](Self::reserve). Returns

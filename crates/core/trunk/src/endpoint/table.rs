@@ -3,16 +3,24 @@
 use std::ops::{Index, IndexMut};
 
 use rustc_hash::FxHashMap;
-use wire::prefetch::Pass;
-use wire::{LaneId, RelayId};
+use wire::prefetch::{Pass, Way};
+use wire::{Instant, LaneId, RelayId};
 
 use super::Trunk;
 use super::group::Group;
-use crate::{AccessId, Peer};
+use crate::session::FastPath;
+use crate::{AccessId, Health, Peer};
+
+#[derive(Default)]
+struct Slot {
+    trunk: Option<Box<Trunk>>,
+    /// While there is one, the trunk's session is out of date. It is folded back before anything can change the trunk.
+    fast_path: Option<Box<FastPath>>,
+}
 
 #[derive(Default)]
 pub struct Table {
-    slots: Vec<Option<Box<Trunk>>>,
+    slots: Vec<Slot>,
     free: Vec<u32>,
     relays: FxHashMap<RelayId, Group>,
     generation: u32,
@@ -56,13 +64,35 @@ impl Table {
     }
 
     pub fn get(&self, slot: u32) -> Option<&Trunk> {
-        self.slots.get(slot as usize)?.as_deref()
+        self.slots.get(slot as usize)?.trunk.as_deref()
+    }
+
+    pub fn fast_path(&self, slot: u32) -> Option<&FastPath> {
+        self.slots.get(slot as usize)?.fast_path.as_deref()
+    }
+
+    pub fn fast_path_mut(&mut self, slot: u32) -> Option<&mut FastPath> {
+        self.slots.get_mut(slot as usize)?.fast_path.as_deref_mut()
+    }
+
+    /// Puts a trunk that has just been heard, and has nothing to do, on its fast path if it may take that.
+    pub fn try_fast_path(&mut self, now: Instant, slot: u32) -> Option<&FastPath> {
+        let trunk = &mut self[slot];
+        let (Peer::Access(id), Health::Good, false) = (trunk.peer, trunk.health, trunk.ready) else {
+            return None;
+        };
+        self.slots[slot as usize].fast_path = Some(trunk.session.as_mut()?.take_fast_path(now, id)?);
+        self.fast_path(slot)
     }
 
     #[inline]
     pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
         let entry = self.slots.get(slot)?;
-        let (pass, trunk) = (pass.follow(entry)?, entry.as_deref()?);
+        let (pass, trunk) = (pass.follow(entry)?, entry.trunk.as_deref()?);
+        if let Some(fast_path) = &entry.fast_path {
+            fast_path.prefetch(pass);
+            return None;
+        }
         let pass = pass.follow(trunk)?;
         trunk.session.as_ref()?.prefetch(pass);
         Some(())
@@ -77,7 +107,7 @@ impl Table {
     pub fn insert_relay(&mut self, id: RelayId, trunk: Trunk) {
         let slot = self.vacancy();
         self.relays.entry(id).and_modify(|group| group.push(slot)).or_insert(Group::new(trunk.lane, slot));
-        self.slots[slot as usize] = Some(Box::new(trunk));
+        self.slots[slot as usize].trunk = Some(Box::new(trunk));
     }
 
     pub fn reserve(&mut self) -> AccessId {
@@ -91,13 +121,13 @@ impl Table {
 
     pub fn insert_access(&mut self, trunk: impl FnOnce(Peer) -> Trunk) -> AccessId {
         let id = self.reserve();
-        self.slots[id.slot()] = Some(Box::new(trunk(Peer::Access(id))));
+        self.slots[id.slot()].trunk = Some(Box::new(trunk(Peer::Access(id))));
         id
     }
 
     /// Removes one trunk. If it is in a group, the other members must be removed too.
     pub fn remove(&mut self, slot: u32) -> Box<Trunk> {
-        let trunk = self.slots[slot as usize].take().expect("the slot is in use");
+        let trunk = std::mem::take(&mut self.slots[slot as usize]).trunk.expect("the slot is in use");
         if let Peer::Relay(id) = trunk.peer {
             self.relays.remove(&id);
         }
@@ -107,7 +137,7 @@ impl Table {
 
     fn vacancy(&mut self) -> u32 {
         self.free.pop().unwrap_or_else(|| {
-            self.slots.push(None);
+            self.slots.push(Slot::default());
             self.slots.len() as u32 - 1
         })
     }
@@ -122,6 +152,22 @@ impl Index<u32> for Table {
 
 impl IndexMut<u32> for Table {
     fn index_mut(&mut self, slot: u32) -> &mut Trunk {
-        self.slots[slot as usize].as_deref_mut().expect("the slot is in use")
+        let Slot { trunk, fast_path } = &mut self.slots[slot as usize];
+        let trunk = trunk.as_deref_mut().expect("the slot is in use");
+        if let Some(fast_path) = fast_path.take() {
+            leave_fast_path(trunk, fast_path);
+        }
+        trunk
     }
+}
+
+#[cold]
+fn leave_fast_path(trunk: &mut Trunk, fast_path: Box<FastPath>) {
+    // It has long left the cache.
+    for pass in Pass::all(Way::Both, 3).filter_map(|pass| pass.follow(&*trunk)) {
+        trunk.session.iter().for_each(|session| session.prefetch(pass));
+    }
+    // A trunk whose fast path has a payload is in the list of ready ones.
+    trunk.ready = fast_path.has_unsent();
+    trunk.session.as_mut().expect("a fast path has a session").leave_fast_path(fast_path);
 }

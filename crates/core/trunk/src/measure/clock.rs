@@ -67,6 +67,47 @@ pub struct Clock {
     pub samples: u32,
 }
 
+/// A [`Clock`] that converts timestamps by fixed bounds for a short time, and only collects its samples meanwhile.
+pub struct FrozenClock {
+    /// The peer's latest timestamp, and that time by our clock.
+    newest: i64,
+    sent: Timestamp,
+    /// The lower and the upper bound on the offset.
+    bounds: (i64, i64),
+    window: Window,
+}
+
+impl FrozenClock {
+    pub fn newest_stamp(&self) -> Instant {
+        Instant((self.newest as u32).into())
+    }
+
+    /// As [`Clock::held_up`]. `None` if the `stamp` contradicts the bounds, as after a step of the peer's clock.
+    pub fn held_up(&self, now: Instant, stamp: Instant) -> Option<Span> {
+        let (later, (lower, upper)) = (self.since_newest(stamp), self.bounds);
+        let delay = now.0 as i64 - self.newest - later;
+        (later >= 0 && delay >= lower).then_some(Span((delay - upper).max(0) as u64))
+    }
+
+    /// Records a `stamp` that fits the bounds, and converts it to our clock.
+    pub fn heard(&mut self, now: Instant, stamp: Instant) -> Timestamp {
+        let later = self.since_newest(stamp);
+        (self.newest, self.sent.at) = (self.newest + later, self.sent.at + Span(later as u64));
+        self.window.note_arrival(now, now.0 as i64 - self.newest);
+        // A datagram that was quicker than any before has still been sent by now.
+        Timestamp { at: self.sent.at.min(now), error: self.sent.error - (self.sent.at - now) }
+    }
+
+    /// Records that the newest datagram has acknowledged one that was `sent` then, after an `ack_delay`.
+    pub fn answered(&mut self, sent: Instant, ack_delay: Span) {
+        self.window.note_answer(sent, sent.0 as i64 - (self.newest - ack_delay.0 as i64));
+    }
+
+    fn since_newest(&self, stamp: Instant) -> i64 {
+        (stamp.0 as u32).wrapping_sub(self.newest as u32).cast_signed().into()
+    }
+}
+
 impl Clock {
     pub fn new(hop: Hop) -> Self {
         let (offset, link) = (ClockFilter::default(), BaseRtt::default());
@@ -239,6 +280,21 @@ impl Clock {
         Timestamp { at, error: width - likely / 2 - proven / 2 + self.skews(now)[0] }
     }
 
+    /// The clock as it is `now`, for use `until` then. There is none without both bounds.
+    pub fn freeze(&self, now: Instant, until: Instant) -> Option<FrozenClock> {
+        let (newest, bounds) = (self.newest?, (self.offset.lower(until)?, self.offset.upper(now)?));
+        let (at, earliest) = (self.local(now, newest).at, self.local(until, newest).earliest());
+        let sent = Timestamp { at, error: at - earliest };
+        Some(FrozenClock { newest, sent, bounds, window: self.window? })
+    }
+
+    /// Takes over what a frozen clock has seen, of which the last was heard `now`.
+    pub fn thaw(&mut self, now: Instant, frozen: &FrozenClock) {
+        (self.newest, self.window) = (Some(frozen.newest), Some(frozen.window));
+        frozen.window.offset.upper(now).into_iter().for_each(|bound| self.offset.at_most(now, bound));
+        frozen.window.offset.lower(now).into_iter().for_each(|bound| self.offset.at_least(now, bound));
+    }
+
     /// The offset if both wall clocks were right after such `steps`, unless the bounds show that they were not.
     /// Timestamps have 32 bits.
     fn wall_offset(&self, now: Instant, steps: u32) -> Option<i64> {
@@ -249,6 +305,9 @@ impl Clock {
 
     /// The least and the greatest of those offsets: as the wall clocks are now, and as they were when they first agreed.
     fn wall_offsets(&self, now: Instant) -> Option<(i64, i64)> {
+        if self.hop != Hop::LINK {
+            return None;
+        }
         let offsets = [self.steps(), self.first_steps.unwrap_or(0)].map(|steps| self.wall_offset(now, steps));
         offsets.into_iter().flatten().min().zip(offsets.into_iter().flatten().max())
     }

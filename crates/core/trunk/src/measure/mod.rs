@@ -10,7 +10,7 @@ mod round_trip;
 mod standing_queue;
 
 pub use bursts::Bursts;
-pub use clock::{Clock, Hop};
+pub use clock::{Clock, FrozenClock, Hop};
 pub use clock_filter::ClockFilter;
 pub use deep_queue::{DeepQueue, Overflow};
 pub use longer_route::Rise;
@@ -19,7 +19,7 @@ pub use round_trip::RoundTrip;
 use wire::{Instant, Rate, Span};
 
 /// A rate meter over a sliding window of `MILLIS` milliseconds.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Meter<const MILLIS: u64> {
     window: u64,
     current: u32,

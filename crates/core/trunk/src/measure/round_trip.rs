@@ -14,6 +14,7 @@ const NOTABLE: Span = Span::from_millis(20);
 /// The minimum RTT rises by one part in this many of the elapsed time, since paths change.
 const FORGETTING: u64 = 100;
 
+#[derive(Clone, Copy)]
 pub struct RoundTrip {
     /// The recent minimum.
     pub path: Span,
@@ -31,6 +32,7 @@ pub struct RoundTrip {
 }
 
 /// An unbroken run of samples above `path`.
+#[derive(Clone, Copy)]
 struct Rise {
     first_sent: Instant,
     first_answered: Instant,
@@ -77,6 +79,11 @@ impl RoundTrip {
     /// The minimum of the last several seconds, which no queue has had time to raise.
     pub fn floor(&self) -> Span {
         self.floor.0
+    }
+
+    /// How much longer than `path` it has lately been, at most.
+    pub fn scatter(&self) -> Span {
+        self.usual - self.path + self.spread * 2
     }
 
     pub fn queueing_delay(&self) -> Span {

@@ -29,9 +29,10 @@ pub struct Outcome {
 }
 
 /// A short stretch of time in which the delays of arriving datagrams are watched. It begins with an arrival.
+#[derive(Clone, Copy)]
 pub struct Window {
     /// The bounds that this window's samples alone give. Their width is its least round trip.
-    offset: ClockFilter,
+    pub offset: ClockFilter,
     began: Instant,
     /// The number of its first datagram.
     first: u64,

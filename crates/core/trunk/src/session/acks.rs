@@ -18,7 +18,7 @@ const MAX_REORDERING: Span = Span::from_millis(40);
 /// An acknowledgement is routine once this many datagrams have arrived in sequence, and at a low rate: at most
 /// `ROUTINE_STEP` between acknowledgements. It then need cover only those.
 pub const ROUTINE_RUN: u8 = 16;
-const ROUTINE_STEP: u64 = 4;
+pub const ROUTINE_STEP: u64 = 4;
 
 /// Bitmaps for 64 consecutive datagram numbers.
 struct Word {
@@ -35,7 +35,8 @@ pub struct Receipts {
     first_word: u64,
     most_words: usize,
     newest: u64,
-    newest_at: Instant,
+    /// When that came, and when the newest before it did.
+    arrivals: [Instant; 2],
     count: u64,
     /// The value of `newest` at the last acknowledgement, and at the last gap, reordering or burst.
     acked: u64,
@@ -60,7 +61,7 @@ impl Receipts {
             first_word: 0,
             most_words: capacity / 64,
             newest: 0,
-            newest_at: Instant(0),
+            arrivals: [Instant(0); 2],
             count: 0,
             acked: 0,
             irregular: 0,
@@ -94,7 +95,7 @@ impl Receipts {
             self.irregular = self.newest.max(number);
         }
         if number >= self.newest {
-            (self.newest, self.newest_at) = (number, now);
+            (self.newest, self.arrivals) = (number, [now, self.arrivals[0]]);
         }
         true
     }
@@ -157,7 +158,7 @@ impl Receipts {
         runs.clear();
         self.write_runs(now, mtu - BESIDE_RUNS, runs);
         let (ack_delay, reordering) =
-            ((now - self.newest_at) / Ack::ACK_DELAY_UNIT * Ack::ACK_DELAY_UNIT, self.reordering.get(now));
+            ((now - self.arrivals[0]) / Ack::ACK_DELAY_UNIT * Ack::ACK_DELAY_UNIT, self.reordering.get(now));
         let ack = Ack {
             newest: self.newest as u32,
             ack_delay,
@@ -175,6 +176,39 @@ impl Receipts {
     /// Whether the last [`ROUTINE_RUN`] datagrams have left nothing to report.
     pub fn is_routine(&self) -> bool {
         self.newest >= self.irregular + u64::from(ROUTINE_RUN)
+    }
+
+    /// Whether the next acknowledgement may be a brief one, and may wait as usual.
+    pub fn has_nothing_to_report(&self, now: Instant) -> bool {
+        self.is_routine() && !self.is_urgent && !self.delays_acks && self.reordering.get(now) == Span::ZERO
+    }
+
+    pub fn last_arrivals(&self) -> [Instant; 2] {
+        self.arrivals
+    }
+
+    /// The newest datagram that has been acknowledged.
+    pub fn acked(&self) -> u64 {
+        self.acked
+    }
+
+    /// The low bits of the count of datagrams that never came.
+    pub fn missed(&self) -> u16 {
+        (self.newest + 1).wrapping_sub(self.count) as u16
+    }
+
+    /// Records that all up to `newest` have come in sequence, and that those after `acked` must be acknowledged `by` then.
+    pub fn catch_up(&mut self, newest: u64, arrivals: [Instant; 2], acked: u64, by: Instant) {
+        while self.newest < newest {
+            let (first, last) = (self.newest + 1, newest.min((self.newest + 1) | 63));
+            self.reach(arrivals[0], first / 64);
+            let (word, bits) =
+                (self.word(first).expect("the window has reached it"), (bit(last) - bit(first)) | bit(last));
+            (word.seen, word.filled) = (word.seen | bits, word.filled | bits);
+            (self.count, self.newest) = (self.count + last - self.newest, last);
+        }
+        (self.arrivals, self.acked, self.news) = (arrivals, acked, acked < newest);
+        self.owed = self.news.then_some((by, Purpose::Traffic));
     }
 
     pub fn last_ack_len(&self) -> usize {

@@ -202,6 +202,15 @@ impl Liveness {
         self.run.1 > 0
     }
 
+    /// Whether it has nothing to do unless an acknowledgement is more than so `late`, or nothing is sent for a `pause`.
+    pub fn is_calm(&self, side: Side, late: Span, pause: Span) -> bool {
+        self.silent_since.is_none()
+            && self.suspicion.is_none()
+            && !self.is_running()
+            && self.grace(side) >= late
+            && self.idle_probe >= pause
+    }
+
     pub fn note_sent(&mut self, now: Instant, answer: AckRequest) {
         if answer != AckRequest::Never {
             (self.ack_requested_at, self.idle_since) = (now, now);
@@ -242,13 +251,13 @@ impl Liveness {
         }
     }
 
-    /// Records a timely acknowledgement of `sent`, which ends any silence. The margin is raised to cover `scatter`.
-    pub fn note_answer(&mut self, now: Instant, sent: &Sent, scatter: Span) {
+    /// Records a timely acknowledgement of what was `sent` then, which ends any silence. The margin is raised to cover `scatter`.
+    pub fn note_answer(&mut self, now: Instant, sent: Instant, scatter: Span) {
         (self.silent_since, self.suspicion, self.followed_up, self.answered_at) = (None, None, false, now);
 
         let allowance = self.for_bursts.get(now);
         self.margin = allowance.max(scatter).min(WIDEST_MARGIN).max(self.least_margin);
-        if sent.at >= self.run.0 {
+        if sent >= self.run.0 {
             self.run.1 = 0;
         }
     }

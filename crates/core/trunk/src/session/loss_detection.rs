@@ -205,6 +205,25 @@ impl Flight {
         }
     }
 
+    /// When each unanswered datagram was sent, and its bundle if it has one and is no probe. `None` if any is in doubt.
+    pub fn routine(&self) -> Option<impl Iterator<Item = (Instant, Option<u32>)>> {
+        let answered = self.position(self.answered);
+        let bundle = |sent: &Sent| {
+            sent.bundle.filter(|_| (sent.answer, sent.fate) == (AckRequest::Soon, Fate::Unknown))
+        };
+        let is_routine =
+            self.first <= self.answered && self.sent.range(..answered).all(|it| it.fate == Fate::Arrived);
+        is_routine.then(|| self.sent.range(answered..).map(move |sent| (sent.at, bundle(sent))))
+    }
+
+    /// Starts again with all before `number` acknowledged. The last was sent at `confirmed`, and `answered_at` then.
+    pub fn catch_up(&mut self, number: u64, confirmed: Instant, answered_at: Instant) {
+        self.sent.clear();
+        (self.first, self.answered, self.judged) = (number, number, number);
+        (self.confirmed, self.answered_at, self.awaited) = (confirmed, answered_at, None);
+        (self.acknowledged.datagrams, self.acknowledged.bytes_sent) = ((number - 1) as u32, self.bytes_sent);
+    }
+
     /// Forgets which bundles were carried, and frees what memory it can.
     pub fn rest(&mut self) {
         self.sent.iter_mut().for_each(|sent| sent.bundle = None);

@@ -2,12 +2,13 @@
 //!
 //! `transmit` and `receive` are its two data paths. `liveness` detects a dead peer. `acks` records what has arrived,
 //! `loss_detection` finds what was lost, and `retransmit` sends that again from the `store`. `overload` has what
-//! changes when either end is short of CPU time.
+//! changes when either end is short of CPU time. `fast_path` stands in for all this while a call is untroubled.
 
 mod acks;
 mod compression;
 mod datagrams;
 mod directory;
+mod fast_path;
 mod liveness;
 mod loss_detection;
 mod overload;
@@ -25,6 +26,7 @@ use std::net::SocketAddr;
 use acks::Receipts;
 use compression::Compression;
 pub use directory::{DirectoryNotice, HeldDirectory};
+pub use fast_path::FastPath;
 pub use liveness::{DOWN_AFTER, Stall, WIDEST_MARGIN};
 use liveness::{Liveness, Observed};
 use loss_detection::{AckRequest, Flight};
@@ -70,7 +72,7 @@ pub enum Side {
 impl Side {
     /// The maximum acknowledgement delay. Between relays it adds to the failure detection time. On an access trunk it
     /// is just over audio's 20 ms, so that acknowledgements piggyback on the call's own datagrams.
-    fn ack_delay(self) -> Span {
+    const fn ack_delay(self) -> Span {
         Span::from_millis(if self.is_relay() { 5 } else { 24 })
     }
 
@@ -84,7 +86,7 @@ impl Side {
         if self.is_relay() { 1 << 20 } else { 1 << 12 }
     }
 
-    pub fn is_relay(self) -> bool {
+    pub const fn is_relay(self) -> bool {
         matches!(self, Self::Relay { .. })
     }
 }
@@ -135,6 +137,8 @@ struct Outflow {
     last_mile: Option<Box<LastMile>>,
     /// Audio that waits for a blocked last mile.
     held: VecDeque<Queued>,
+    /// The memory of its last fast path, for the next.
+    spare: Option<Box<FastPath>>,
 }
 
 /// An edge's validation of a caller's new address, like QUIC's path validation (RFC 9000, section 8.2).
@@ -323,6 +327,7 @@ impl Session {
                 sampler: Sampler::default(),
                 last_mile: None,
                 held: VecDeque::new(),
+                spare: None,
             })
         })
     }
@@ -434,7 +439,7 @@ impl Session {
             sent: self.steady_meter.rate(now),
             queueing_delay: self.rtt.queueing_delay(),
             last_rtt: self.rtt.latest,
-            scatter: self.rtt.usual - self.rtt.path + self.rtt.spread * 2,
+            scatter: self.rtt.scatter(),
             in_flight: self.flight.bytes_in_flight(),
             ack_delay: self.flight.ack_delay,
             is_delay_rising: self.deep_queue.as_ref().is_some_and(|it| it.is_rising(now)),

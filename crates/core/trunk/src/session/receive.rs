@@ -1,12 +1,12 @@
 //! A session's receive path: decrypts a datagram, processes its acknowledgement, and delivers its payloads.
 
-use wire::{Instant, Kind, Malformed, Span};
+use wire::{Instant, Malformed, Span};
 
+use super::compression::Lone;
 use super::{HeldDirectory, LAZY_ACK_DELAY, Session, Shared, Side, observed};
 use crate::cipher::Framing;
 use crate::format::{
-    Ack, BodyKind, CLEARTEXT_HEADER, Fragment, PayloadHeader, Pressure, Reader, SessionHeader, WALL_STEP,
-    unbundle, widen,
+    Ack, BodyKind, CLEARTEXT_HEADER, Fragment, Pressure, Reader, SessionHeader, WALL_STEP, unbundle, widen,
 };
 use crate::repair::Decoder;
 use crate::short_header::alias_of;
@@ -16,7 +16,7 @@ use crate::{Feedback, LinkId, Payloads};
 const CLEAN: f32 = 0.005;
 
 /// A longer delay than this is more than jitter, and the sender should hear of it soon.
-const NOTABLE_QUEUE: Span = Span::from_millis(60);
+pub(super) const NOTABLE_QUEUE: Span = Span::from_millis(60);
 
 /// Why a datagram was dropped.
 pub enum Rejected {
@@ -36,8 +36,8 @@ pub(super) struct Opened<'a> {
     pub number: u64,
     pub header: SessionHeader<'a>,
     pub body: &'a [u8],
-    /// After a short header the body is one payload, without this header and first byte.
-    pub lone: Option<(PayloadHeader, Kind)>,
+    /// After a short header the body is one payload, without its header and first byte.
+    pub lone: Option<Lone>,
 }
 
 /// What an authentic datagram showed.
@@ -134,10 +134,7 @@ impl Session {
         }
         let sent = self.clock.local(now, stamp);
         let deliver = |bytes: &[u8]| match lone {
-            Some((lone, kind)) => into.write(lone.sent_at(header.stamp, sent), |payload| {
-                payload.push(kind as u8);
-                payload.extend_from_slice(bytes);
-            }),
+            Some(lone) => lone.deliver(header.stamp, sent, bytes, into),
             None => {
                 unbundle(bytes, header.stamp, sent).for_each(|(sent_at, payload)| into.push(sent_at, payload))
             }
@@ -301,7 +298,7 @@ impl Session {
             shared.counters.port_changes += u64::from(self.ports.confirm(newest));
             // Full queues drop acknowledgements in runs, so the queueing delay is allowed for a second time.
             let scatter = self.rtt.usual - self.rtt.path;
-            self.liveness.note_answer(now, &sent, scatter);
+            self.liveness.note_answer(now, sent.at, scatter);
         } else {
             self.flight.awaited = awaited;
         }

@@ -9,6 +9,9 @@ use super::{Session, Shared};
 use crate::format::DATAGRAM_OVERHEAD;
 use crate::{Counters, Repair};
 
+/// An acknowledgement that is less late than this shows no loss.
+pub(super) const LEAST_LOSS_MARGIN: Span = Span::from_millis(4);
+
 impl Session {
     /// The retransmission timeout: how long an acknowledgement may take before its bundle counts as lost.
     pub(super) fn loss_timeout(&self) -> Span {
@@ -16,7 +19,7 @@ impl Session {
         self.rtt.usual.max(self.rtt.latest)
             + self.flight.ack_delay
             + self.liveness.patience
-            + (self.rtt.spread * 4).max(Span::from_millis(4))
+            + (self.rtt.spread * 4).max(LEAST_LOSS_MARGIN)
     }
 
     /// Queues the bundles that loss detection reports for retransmission.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use wire::prefetch::{Pass, USUAL_PACKET};
 use wire::{Instant, TrafficClass};
 
-use crate::format::{MAX_PAYLOAD_AGE, PAYLOAD_HEADER, payload_header, unbundle};
+use crate::format::{MAX_PAYLOAD_AGE, PAYLOAD_HEADER, unbundle};
 use crate::{Payload, Payloads};
 
 /// A packet of audio with its headers is no longer than this, and few of video are as short.
@@ -79,11 +79,7 @@ impl Store {
             });
         }
         let end = self.make_room(PAYLOAD_HEADER + len);
-        let (header, rest) = self.bytes[end..][..PAYLOAD_HEADER + len].split_at_mut(PAYLOAD_HEADER);
-        let (head, body) = rest.split_at_mut(payload.head.len());
-        header.copy_from_slice(&payload_header(len, payload.sent_at, now));
-        head.copy_from_slice(payload.head);
-        body.copy_from_slice(payload.body);
+        payload.write_bundled(now, &mut self.bytes[end..][..PAYLOAD_HEADER + len]);
 
         let open = self.bundles.back_mut().expect("there is an open bundle");
         open.len += (PAYLOAD_HEADER + len) as u16;
@@ -185,6 +181,12 @@ impl Store {
                 .for_each(|(sent_at, payload)| into.push(sent_at, payload));
         }
         self.bundles.iter_mut().for_each(|bundle| bundle.settled |= bundle.begun >= since);
+    }
+
+    /// Forgets all bundles, and keeps its memory.
+    pub fn clear(&mut self) {
+        (self.first, self.unsent) = (self.first.wrapping_add(self.bundles.len() as u32), 0);
+        self.bundles.clear();
     }
 
     /// Gives back its memory, if it holds nothing.

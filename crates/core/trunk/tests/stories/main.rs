@@ -4,6 +4,7 @@ mod attacks;
 mod clocks;
 mod compression;
 mod congestion;
+mod fast_path;
 mod floods;
 mod handshakes;
 mod overload;
