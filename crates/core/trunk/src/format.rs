@@ -433,8 +433,9 @@ impl PayloadHeader {
 /// Encodes a payload's header.
 ///
 /// Rounding the error bound moves the estimate but not the earliest time, which decides whether a packet is late.
+#[inline]
 pub fn payload_header(len: usize, sent_at: Timestamp, now: Instant) -> [u8; PAYLOAD_HEADER] {
-    let below = (sent_at.error.0 / ERROR_UNIT.0).isqrt().min(30);
+    let below = u64::from(((sent_at.error.0 / ERROR_UNIT.0).min(30 * 30) as u16).isqrt());
     let root = below + u64::from(sent_at.error - error_of(below) > error_of(below + 1) - sent_at.error);
     let at = (sent_at.earliest() + error_of(root)).clamp(now - MAX_PAYLOAD_AGE, now);
     PayloadHeader { len, error: root as u8, at: at.0 as u32 }.to_bytes()

@@ -100,6 +100,7 @@ impl Header {
     }
 
     /// Writes the header at the start of `buffer`, and returns that part of it.
+    #[inline]
     pub fn encode<'a>(&self, buffer: &'a mut [u8; MAX_HEADER]) -> &'a [u8] {
         let backup = self.backup.unwrap_or_default();
         let (path, backup) = (self.path.sites(), backup.sites());
@@ -132,6 +133,7 @@ impl Header {
     }
 
     /// The caller that a packet is for, if it has at most one more link to cross. Nothing else of it is checked.
+    #[inline]
     pub fn peek_caller(packet: &[u8]) -> Option<Leg> {
         let (&[flags, lengths], rest) =
             packet.split_first_chunk().filter(|([_, lengths], _)| lengths & 7 <= 2)?;
@@ -141,6 +143,7 @@ impl Header {
     }
 
     /// Splits a packet into its header and its body.
+    #[inline]
     pub fn decode(packet: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         let mut rest = packet;
         let [flags, lengths] = take(&mut rest)?;
@@ -178,9 +181,10 @@ fn take_relay(rest: &mut &[u8]) -> Result<RelayId, Malformed> {
     take(rest).map(|[site, index]| RelayId { site: SiteId(site), index })
 }
 
+#[inline]
 fn take_path(rest: &mut &[u8], len: u8) -> Result<Option<Path>, Malformed> {
     let sites = rest.split_off(..usize::from(len)).ok_or(Malformed)?;
-    let path = Path::new(sites.iter().copied().map(SiteId)).ok_or(Malformed)?;
+    let path = Path::from_bytes(sites).ok_or(Malformed)?;
     Ok((len > 0).then_some(path))
 }
 

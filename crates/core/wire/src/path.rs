@@ -28,6 +28,15 @@ impl Path {
         Some(path)
     }
 
+    /// The same from their numbers. It is put together in a register, since a load that follows narrower stores stalls.
+    #[inline]
+    pub(crate) fn from_bytes(sites: &[u8]) -> Option<Self> {
+        let packed =
+            sites.iter().rfold(0, |packed, &site| (packed | u64::from(site)) << 8) | sites.len() as u64;
+        let [len, numbers @ ..] = packed.to_le_bytes();
+        (sites.len() <= Self::MAX_SITES).then_some(Self { len, sites: numbers.map(SiteId) })
+    }
+
     /// The path that starts and ends at `site`.
     pub fn at(site: SiteId) -> Self {
         Self::new([site]).expect("one site fits")

@@ -53,12 +53,22 @@ impl Pass {
     /// Prefetches `value` if this pass ends here. Otherwise returns the pass for what `value` points to.
     pub fn follow<T: ?Sized>(self, value: &T) -> Option<Self> {
         self.fetch(value);
+        self.deeper()
+    }
+
+    /// The pass for what lies one pointer further, unless this one ends here.
+    pub fn deeper(self) -> Option<Self> {
         Some(Self { pointers: self.pointers.checked_sub(1)?, ..self })
     }
 
     /// Prefetches a `value` whose pointers are not followed.
     pub fn fetch<T: ?Sized>(self, value: &T) {
         self.lines(std::ptr::from_ref(value).addr(), size_of_val(value));
+    }
+
+    /// Prefetches only these `bytes` of it.
+    pub fn fetch_part<T>(self, value: &T, bytes: std::ops::Range<usize>) {
+        self.lines(std::ptr::from_ref(value).addr() + bytes.start, bytes.len());
     }
 
     /// Prefetches the last of `items`, and the space for so many `more`.

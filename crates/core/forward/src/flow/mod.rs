@@ -13,6 +13,7 @@ mod plan;
 mod policer;
 mod uplink;
 
+use std::mem::offset_of;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
@@ -50,16 +51,17 @@ impl Access {
     }
 }
 
-/// One session of a party.
+/// One session of a party. The fields that only one direction needs lie at either end, and those of both between them.
+#[repr(C, align(64))]
 pub struct Flow {
-    pub id: AccessId,
+    /// There is none until the party attaches, and none at its standby.
+    pub uplink: Option<Uplink>,
+    pub policer: Policer,
     pub leg: Leg,
+    pub id: AccessId,
     pub access: Access,
     /// Where the party is found without a lookup: its slot in the ICE agent, or the TURN server's worker.
     pub handle: u32,
-    pub policer: Policer,
-    /// There is none until the party attaches, and none at its standby.
-    pub uplink: Option<Uplink>,
     /// When the last packet for the party came, and how many have.
     pub last_packet: Instant,
     pub packets: u64,
@@ -222,7 +224,12 @@ impl Flows {
     pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
         let entry = self.slots.get(slot)?;
         let (pass, flow) = (pass.follow(entry)?, entry.as_deref()?);
-        pass.follow(flow).filter(|pass| pass.sends())?.fetch(flow.repeats.as_deref()?);
+        if pass.receives() {
+            pass.fetch_part(flow, 0..offset_of!(Flow, last_packet));
+            return None;
+        }
+        pass.fetch_part(flow, offset_of!(Flow, id)..size_of::<Flow>());
+        pass.deeper()?.fetch(flow.repeats.as_deref()?);
         Some(())
     }
 }

@@ -15,6 +15,7 @@ const LONG_QUEUE: Span = Span::from_millis(90);
 impl Switch<'_> {
     /// Sends a packet round the link to `next`: on its own backup, where bandwidth is reserved for it, or else in a
     /// protection class on one of the quickest other paths.
+    #[cold]
     pub(super) fn detour(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         if packet.header.kind.is_media() && !self.view.policy.makes_detours() {
             return Fate::Stranded;
@@ -57,6 +58,7 @@ impl Switch<'_> {
     }
 
     /// Sends a packet round a link that is only congested, if that is sure to be better than crossing it.
+    #[cold]
     pub(super) fn relieve(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         // Video that stays gets only the bandwidth that others leave. Audio keeps its priority, which is no help if all
         // calls are being shed, or if there is too much audio.
@@ -134,6 +136,7 @@ impl Switch<'_> {
     }
 
     /// Sends a packet to its caller's standby instead of its edge. A pinned one only goes that way to its edge.
+    #[cold]
     pub(super) fn turn(&mut self, now: Instant, packet: Packet) -> Fate {
         let (Address::Caller(leg, location), Some(packet)) = (packet.header.to, packet.diverted()) else {
             return Fate::Stranded;

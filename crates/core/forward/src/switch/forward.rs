@@ -132,7 +132,8 @@ impl Switch<'_> {
         }
     }
 
-    fn cross(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
+    #[inline(always)]
+    fn cross(&mut self, now: Instant, mut packet: Packet, next: SiteId) -> Fate {
         let Some(link) = self.links.get_mut(next).filter(|link| !link.far.ranked.is_empty()) else {
             return self.detour(now, packet, next);
         };
@@ -164,19 +165,18 @@ impl Switch<'_> {
         {
             self.links.review(now, next, self.view, self.neighbours, self.out);
         }
-        if !is_shed {
-            self.across_or_round(now, packet, next)
-        } else if self.relieve(now, packet, next).is_sent() {
-            Fate::Sent
-        } else if class == TrafficClass::Video {
-            self.across_or_round(now, packet.demoted(), next)
-        } else {
+        if is_shed && self.relieve(now, packet, next).is_sent() {
+            return Fate::Sent;
+        } else if is_shed && class == TrafficClass::Video {
+            packet = packet.demoted();
+        } else if is_shed {
             self.links[next].bandwidth.iter_mut().for_each(|it| it.note_stuck(now, bytes));
-            self.across_or_round(now, packet, next)
         }
+        self.across_or_round(now, packet, next)
     }
 
     /// A gateway's choice between its link and a detour, or both.
+    #[inline(always)]
     fn across_or_round(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         match self.links[next].trust(now, self.neighbours) {
             Trust::Clear => self.send_across(now, packet, next),
@@ -189,6 +189,7 @@ impl Switch<'_> {
         }
     }
 
+    #[cold]
     fn across_and_round(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         match self.detour(now, packet, next) {
             Fate::Sent if packet.header.class > TrafficClass::Video => Fate::Sent,
@@ -198,10 +199,12 @@ impl Switch<'_> {
         }
     }
 
+    #[inline(always)]
     fn send_across(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         self.send_across_until(now, packet, next, packet.deadline(now, &self.view.table, 1))
     }
 
+    #[inline(always)]
     fn send_across_until(
         &mut self,
         now: Instant,
@@ -272,6 +275,7 @@ impl Switch<'_> {
         Fate::Sent
     }
 
+    #[inline(always)]
     fn reach_caller(&mut self, now: Instant, packet: Packet, leg: Leg, location: Location) -> Fate {
         let Location { edge, standby } = location;
         if edge == self.view.me {
@@ -301,6 +305,7 @@ impl Switch<'_> {
         round.or_else(|| self.pass(now, sibling, packet, packet.deadline(now, &self.view.table, 0)))
     }
 
+    #[inline(always)]
     fn deliver(&mut self, now: Instant, packet: Packet, leg: Leg) -> Fate {
         let Packet { header, sent_at, body, .. } = packet;
         let Some(flow) = self.flows.get_mut(&leg).filter(|_| header.kind != Kind::Signal) else {
@@ -334,6 +339,7 @@ impl Switch<'_> {
         Fate::of(is_sent)
     }
 
+    #[cold]
     fn reach_relay(&mut self, now: Instant, packet: Packet, relay: RelayId) -> Fate {
         if relay != self.view.me {
             return self.pass_to_sibling(now, relay, packet);

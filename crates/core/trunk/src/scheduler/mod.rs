@@ -147,8 +147,9 @@ impl Scheduler {
     }
 
     /// Returns whether `payload` may go to its trunk at once. If not, it is queued for [`Self::serve`].
+    #[inline]
     pub fn submit(&mut self, now: Instant, id: LinkId, to: Peer, payload: &Payload) -> bool {
-        let size = PAYLOAD_HEADER + payload.head.len() + payload.body.len();
+        let size = payload.bundled_len();
         let class = self.existing(id).map_or(payload.class, |link| link.offer(now, payload.class, size));
         // A caller has a window of its own, and may have come here because the link's gateways are dead.
         let passes =
@@ -158,6 +159,12 @@ impl Scheduler {
             self.charge_payload(now, id, size);
             return true;
         }
+        self.enqueue(now, id, to, payload, class);
+        false
+    }
+
+    #[cold]
+    fn enqueue(&mut self, now: Instant, id: LinkId, to: Peer, payload: &Payload, class: TrafficClass) {
         let expires = if class == TrafficClass::Audio {
             now + AUDIO_WAIT
         } else {
@@ -172,7 +179,6 @@ impl Scheduler {
         if !self.machine.is_within(now, allowance(class)) {
             self.blocked = Some(self.blocked.map_or(class, |blocked| blocked.min(class)));
         }
-        false
     }
 
     /// Passes to `send` the packets whose turn has come, and drops those that have expired.
@@ -252,6 +258,7 @@ impl Scheduler {
     }
 
     /// Charges for a datagram's own headers and acknowledgement.
+    #[inline]
     pub fn charge_overhead(&mut self, now: Instant, id: LinkId, bytes: usize) {
         if let Some(link) = self.spend(now, id, bytes) {
             link.note_offered(now, TrafficClass::Control, bytes);
@@ -312,6 +319,7 @@ impl Scheduler {
     }
 
     /// Whether both shapers are within so many `bursts`, and no waiting class `is_ahead`.
+    #[inline]
     fn has_capacity(
         &mut self,
         now: Instant,
@@ -329,12 +337,14 @@ impl Scheduler {
             })
     }
 
+    #[inline]
     fn charge_payload(&mut self, now: Instant, id: LinkId, bytes: usize) {
         if let Some(link) = self.spend(now, id, bytes) {
             link.payload.add(now, bytes);
         }
     }
 
+    #[inline]
     fn spend(&mut self, now: Instant, id: LinkId, bytes: usize) -> Option<&mut Link> {
         self.bytes_sent += bytes as u64;
         self.machine.charge(now, bytes);
@@ -351,6 +361,7 @@ impl Scheduler {
         }
     }
 
+    #[inline]
     fn existing(&mut self, id: LinkId) -> Option<&mut Link> {
         self.links.get_mut(id.0 as usize)?.as_deref_mut()
     }
