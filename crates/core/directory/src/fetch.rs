@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use wire::{Instant, RelayId, Span};
 
 use crate::pieces::hash;
-use crate::signed::{Pieces, join};
+use crate::signed::Pieces;
 use crate::{Hash, Head, Signed};
 
 /// How many pieces one request names, so that it fits a datagram.
@@ -36,6 +36,10 @@ impl Fetch {
     /// Starts to fetch `head`, keeping what an `earlier` download had got.
     pub fn new(head: Head, held: &Signed, earlier: Option<Self>) -> Self {
         let spares = earlier.into_iter().flat_map(|it| it.spares.into_iter().chain(it.pieces)).collect();
+        Self::with_spares(head, held, spares)
+    }
+
+    pub fn with_spares(head: Head, held: &Signed, spares: Pieces) -> Self {
         let (level, below) = (vec![head.root], head.depth);
         let (pieces, unasked, asked) = Default::default();
         let mut this = Self { head, pieces, spares, level, below, unasked, asked };
@@ -56,10 +60,15 @@ impl Fetch {
     /// Goes down the tree as far as it can, and returns the directory once it is whole.
     pub fn descend(&mut self, held: &Signed) -> Option<Signed> {
         while self.asked.is_empty() && self.unasked.is_empty() {
+            let leaves = Vec::from_iter(self.level.iter().map(|name| self.pieces[name].clone()));
             let Some(below) = self.below.checked_sub(1) else {
-                return Some(Signed { head: self.head.clone(), pieces: std::mem::take(&mut self.pieces) });
+                return Some(Signed {
+                    head: self.head.clone(),
+                    pieces: std::mem::take(&mut self.pieces),
+                    leaves,
+                });
             };
-            (self.level, self.below) = (join(&self.level, &self.pieces).as_chunks().0.to_vec(), below);
+            (self.level, self.below) = (leaves.concat().as_chunks().0.to_vec(), below);
             self.find_missing(held);
         }
         None

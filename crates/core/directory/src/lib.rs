@@ -8,23 +8,28 @@
 //! - `signed`, `pieces`: the hash tree, and the file
 //! - `replica`, `peer`, `message`: announcements, and catching up after a start
 //! - `fetch`: one download, from several neighbours at once
-//! - `vote`: how a change is confirmed
+//! - `lease`: how a relay knows that it lacks no confirmed change
+//! - `vote`, `proposer`: how a change is confirmed
 //! - `voters`: whose answers count
 
 mod fetch;
 mod head;
+mod lease;
 mod message;
 mod peer;
 mod pieces;
+mod proposer;
 mod replica;
 mod signed;
 mod vote;
 mod voters;
 
 pub use head::{Head, Refusal, Version};
+pub use lease::{Grant, LEASE, Poll, Standing, Subscription};
 pub use message::{Message, Stage, Status};
 pub use pieces::Hash;
-pub use replica::{Counters, Event, PAUSE, Replica, time_to_announce};
+pub use proposer::{Basis, Failure, LEASES_END, Proposal, Proposer, Step};
+pub use replica::{Counters, Event, LOOK_EVERY, Replica};
 pub use signed::Signed;
-pub use vote::{Ballot, Fingerprints, Vote};
-pub use voters::{Missing, Voters};
+pub use vote::{Ballot, Fingerprints, Vote, Votes};
+pub use voters::{Candidate, Claim, MOST_VOTERS, Voters};

@@ -1,9 +1,11 @@
-//! What neighbours say to each other about the directory. Any message may be lost, duplicated or reordered.
+//! What relays say to each other about the directory. Any message may be lost, duplicated or reordered.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wire::Instant;
+use wire::{Channel, Instant, SiteId};
 
-use crate::{Ballot, Hash, Head, Missing, Vote};
+use crate::{Ballot, Grant, Hash, Head, Poll, Standing, Subscription, Vote};
 
 /// A message between two replicas.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +22,25 @@ pub enum Message {
     Ballot(u64, Ballot),
     /// The answer to that.
     Vote(u64, Vote),
+    /// A request to a neighbour for renewals of the lease.
+    Subscribe(Subscription),
+    /// One of them.
+    Grant(Grant),
+    /// A question from one voter to another.
+    Poll(Poll),
+    /// The answer to that.
+    Standing(Poll, Standing),
+}
+
+impl Message {
+    /// How it usually travels.
+    pub fn channel(&self) -> Channel {
+        match self {
+            Self::Subscribe(_) | Self::Grant(_) => Channel::Lease,
+            Self::Poll(_) | Self::Standing(..) => Channel::Voters,
+            _ => Channel::Spread,
+        }
+    }
 }
 
 /// Where a replica stands.
@@ -32,18 +53,21 @@ pub struct Status {
     /// The newest ballot that it has seen, if that is newer than its directory.
     #[serde(default)]
     pub promised: Option<Ballot>,
-    /// The voters that it has yet to hear of, if it is waiting for a quorum.
+    /// Unused. Fields are known by their place, and `61ee3f41` counts voters here.
     #[serde(default)]
-    pub missing: Missing,
-    /// In an announcement, when its sender began to doubt its directory. A reply repeats that, and so shows that it is later.
+    unused: BTreeMap<SiteId, (u8, u8)>,
+    /// In an announcement, a time by the sender's clock that has passed. A reply repeats it, and so shows that it is later.
     #[serde(default)]
     pub asked: Option<Instant>,
+    /// Whether it answers subscriptions and polls. A relay of `61ee3f41` does not.
+    #[serde(default)]
+    pub grants_leases: bool,
 }
 
 impl Status {
-    /// One with no promise, and no word of other voters.
+    /// One with no promise.
     pub fn new(head: Head, stage: Stage) -> Self {
-        Self { head, stage, promised: None, missing: Missing::default(), asked: None }
+        Self { head, stage, promised: None, unused: BTreeMap::new(), asked: None, grants_leases: true }
     }
 }
 
@@ -56,6 +80,6 @@ pub enum Stage {
     Behind,
     /// It has caught up.
     Serving,
-    /// It has caught up and has forgotten nothing since, but may have missed a change, in a pause or a cut.
+    /// It has caught up and has forgotten nothing since, but has no lease.
     Doubting,
 }

@@ -12,6 +12,10 @@ const LAST_RETRY: Span = Span::from_secs(3);
 pub(crate) struct Peer {
     /// Whether this relay keeps a trunk to it. Others are answered, and are sent no announcements.
     pub is_neighbour: bool,
+    /// Whether that trunk has stopped working.
+    pub is_silent: bool,
+    /// Whether it gets announcements until it serves with the directory that is held here.
+    pub is_to_be_told: bool,
     /// What it last said. The head has been verified if it is newer than the one held here.
     pub status: Option<Status>,
     /// How often it has left a request unanswered.
@@ -19,10 +23,8 @@ pub(crate) struct Peer {
     /// Limits the work that it can cause.
     pub allowance: Bucket,
     pub has_forged: bool,
-    /// The version that it last announced, if the signature could not be checked.
-    pub unverified: Version,
     pub next_announcement: Instant,
-    retry: Span,
+    pub retry: Span,
 }
 
 impl Peer {
@@ -41,17 +43,17 @@ impl Peer {
         self.status.as_ref().is_some_and(|it| it.stage == Stage::Serving && it.head.version >= version)
     }
 
-    /// `None` if it has not answered. Otherwise whether it has caught up, and has nothing newer than `held`.
-    pub fn answer(&self, held: Version) -> Option<bool> {
-        let is_sure =
-            |it: &Status| matches!(it.stage, Stage::Serving | Stage::Doubting) && it.head.version <= held;
-        self.status.as_ref().map(is_sure)
+    /// Whether it runs `61ee3f41`.
+    pub fn is_of_first_release(&self) -> bool {
+        self.status.as_ref().is_some_and(|it| !it.grants_leases)
     }
 
-    /// Whether it has promised `version` or a newer one, or holds one.
-    pub fn knows_of(&self, version: Version) -> bool {
-        let promised = |it: &Status| it.promised.as_ref().map(|it| it.version).unwrap_or_default();
-        self.status.as_ref().is_some_and(|it| promised(it).max(it.head.version) >= version)
+    /// Notes the version that a message about a lease has `named`. If that is not the one `held` here, the two must talk.
+    pub fn note_version(&mut self, named: Version, held: Version) {
+        if named != held {
+            self.is_to_be_told = true;
+            self.status.take_if(|it| it.head.version != named && it.head.version <= held);
+        }
     }
 
     pub fn note_announcement(&mut self, now: Instant) {

@@ -1,5 +1,7 @@
 //! Content-defined chunking, as in LBFS: an edit changes only the pieces around it, even if it shifts all that follows.
 
+use std::sync::LazyLock;
+
 use aws_lc_rs::digest::{SHA256, digest};
 
 /// A SHA-256 hash, which names a piece.
@@ -30,9 +32,14 @@ pub(crate) fn split(mut bytes: &[u8]) -> Vec<&[u8]> {
 
 /// The length, of those allowed, at which a rolling hash (Gear, as in FastCDC) is lowest.
 fn cut(bytes: &[u8]) -> usize {
-    let rolling = (MIN_PIECE - WINDOW..MAX_PIECE).scan(0_u64, |hash, at| {
-        *hash = (*hash << 1).wrapping_add(wire::mix(0, bytes[at].into()));
-        Some((*hash, at + 1))
-    });
-    rolling.skip(WINDOW).min().expect("the range is not empty").1
+    static GEAR: LazyLock<[u64; 256]> =
+        LazyLock::new(|| std::array::from_fn(|byte| wire::mix(0, byte as u64)));
+    let (gear, mut hash, mut lowest) = (&*GEAR, 0_u64, (u64::MAX, MIN_PIECE + 1));
+    for (at, &byte) in bytes[..MAX_PIECE].iter().enumerate().skip(MIN_PIECE - WINDOW) {
+        hash = (hash << 1).wrapping_add(gear[usize::from(byte)]);
+        if hash < lowest.0 && at >= MIN_PIECE {
+            lowest = (hash, at + 1);
+        }
+    }
+    lowest.1
 }

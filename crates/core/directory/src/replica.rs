@@ -1,20 +1,21 @@
 //! One relay's copy of the directory, as a state machine: epidemic dissemination by announcement and request, as in
 //! Deluge (Hui and Culler, 2004).
 //!
-//! A replica announces its head to each neighbour until that neighbour is known to serve with it. So nothing is sent
-//! while all agree, and whoever missed a change is told when it can be reached again.
+//! A replica that starts announces its head to each neighbour, until that neighbour is known to serve with it. It announces
+//! a change to a few. The messages that renew leases name versions too, so whoever has missed a change is soon found.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wire::{Advertised, Bucket, Instant, PublicKey, Rate, RelayId, Span};
+use wire::{Bucket, Channel, Instant, PublicKey, Rate, RelayId, Secret, Span};
 
 use crate::fetch::Fetch;
+use crate::lease::Lease;
 use crate::peer::Peer;
 use crate::pieces::MAX_PIECE;
-use crate::{Ballot, Fingerprints, Message, Missing, Signed, Stage, Status, Version, Vote, Voters};
+use crate::{Ballot, Fingerprints, Message, Signed, Stage, Standing, Status, Version, Vote, Voters};
 
 /// The rate at which a replica asks for pieces, and its burst. The largest directories take under a second.
 const FETCH_RATE: Rate = Rate::from_kbps(32_000);
@@ -31,23 +32,18 @@ const STATUS_COST: usize = 16 * MAX_PIECE;
 /// and is not fetched by a whole site from one relay at once.
 const SPREAD_RATE: Rate = Rate::from_kbps(100_000);
 
-/// After a burst, announcements are this far apart. Every relay has news for every neighbour after a start, a pause or a
-/// new directory, and hosts that are late with their answers would otherwise be asked again and again.
+/// After a burst, announcements are this far apart. Every relay has news for every neighbour after a start,
+/// and hosts that are late with their answers would otherwise be asked again and again.
 const ANNOUNCEMENT_SPACING: Span = Span::from_millis(40);
 const ANNOUNCEMENTS_IN_A_BURST: u64 = 24;
 
-/// How long that makes the last of so many `neighbours` wait for news.
-pub fn time_to_announce(neighbours: usize) -> Span {
-    ANNOUNCEMENT_SPACING * (neighbours as u64).saturating_sub(ANNOUNCEMENTS_IN_A_BURST)
-}
-
-/// A gap this long between two calls of [`Replica::set_reach`] was a pause.
-pub const PAUSE: Span = Span::from_millis(1_250);
+/// How many siblings are told of a change, and how many relays at other sites.
+const FAN_OUT: usize = 3;
 
 /// How many serving neighbours must have nothing newer. One might be stolen.
 const WITNESSES: usize = 2;
 
-/// How long a relay that has started waits for them, before a quorum of answers will do. A fleet that restarts has no
+/// How long a relay that has started waits for them, before a lease alone will do. A fleet that restarts has no
 /// witnesses. It covers a handshake and two announcements on the longest link, and ends before a relay could be ready.
 const WAIT_FOR_WITNESSES: Span = Span::from_secs(2);
 
@@ -55,14 +51,14 @@ const WAIT_FOR_WITNESSES: Span = Span::from_secs(2);
 /// died, or may withhold it.
 const WAIT_FOR_DIRECTORY: Span = Span::from_secs(10);
 
-/// A relay that waits for a quorum tells its neighbours this soon that more voters have answered.
-const PASS_ON_ANSWERS: Span = Span::from_millis(250);
+/// How often the shell should call [`Replica::set_neighbours`].
+pub const LOOK_EVERY: Span = Span::from_millis(250);
 
 /// Something for the shell to act on.
 #[derive(Debug)]
 pub enum Event {
-    /// A message to send on the trunk to this relay, as best effort.
-    Send(RelayId, Vec<u8>),
+    /// A message to send to this relay.
+    Send(RelayId, Channel, Vec<u8>),
     /// A newer directory has arrived. Its text may yet prove invalid; it is passed on all the same, since a newer
     /// program may understand it.
     Fetched(Arc<Signed>),
@@ -70,7 +66,7 @@ pub enum Event {
     CaughtUp,
     /// This relay announced a directory that no publisher signed. It is said once for each.
     Forged(RelayId),
-    /// A neighbour's answer to [`Replica::pass_on`], with the number of that request.
+    /// An answer to [`Replica::pass_on`], with the number of that request.
     Voted(u64, Box<Vote>),
 }
 
@@ -99,19 +95,11 @@ pub struct Replica {
     status: Status,
     started: Instant,
     peers: BTreeMap<RelayId, Peer>,
-    /// The relays whose disks count. Until they are set, this one and its neighbours.
-    voters: Option<Voters>,
-    /// Those that it has yet to hear of, while it waits for a quorum.
-    missing: Missing,
-    /// When it began to doubt that its directory is current, if a quorum has yet to answer.
-    doubted: Option<Instant>,
-    /// When it last took note of its reach.
-    looked: Option<Instant>,
-    advertised: Advertised,
-    is_cut_off: bool,
-    is_behind: bool,
-    /// The directory that named the voters and the neighbours.
-    in_force: Version,
+    lease: Lease,
+    /// The end of the last lease that the relay may use.
+    current_until: Instant,
+    /// Limits the work that routed ballots can cause, whose senders are not known.
+    routed_allowance: Bucket,
     kept: Version,
     promised: Ballot,
     stored_promise: Version,
@@ -128,8 +116,15 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// The replica of a relay that has just started with the directory `held`. [`Self::set_neighbours`] must follow.
-    pub fn new(now: Instant, me: RelayId, held: Arc<Signed>, publishers: Vec<PublicKey>) -> Self {
+    /// The replica of a relay that has just started with the directory `held`, and a fresh random `seed`.
+    /// [`Self::set_in_force`] and [`Self::set_neighbours`] must follow.
+    pub fn new(
+        now: Instant,
+        me: RelayId,
+        held: Arc<Signed>,
+        publishers: Vec<PublicKey>,
+        seed: Secret,
+    ) -> Self {
         let status = Status::new(held.head.clone(), Stage::Starting);
         let (peers, fetch, fetch_pace, change, announcement_pace, events, counters) = Default::default();
         let started = now;
@@ -140,14 +135,9 @@ impl Replica {
             status,
             started,
             peers,
-            voters: None,
-            missing: Missing::default(),
-            doubted: None,
-            looked: None,
-            advertised: Advertised::default(),
-            is_cut_off: false,
-            is_behind: false,
-            in_force: Version::default(),
+            lease: Lease::new(now, me, seed),
+            current_until: Instant::default(),
+            routed_allowance: Bucket::default(),
             kept: Version::default(),
             stored_promise: Version::default(),
             secrets: Fingerprints::new(),
@@ -174,72 +164,39 @@ impl Replica {
 
     /// Notes the directory that is in force, and the `voters` that it names.
     pub fn set_in_force(&mut self, version: Version, voters: Voters) {
-        (self.in_force, self.voters) = (version, Some(voters));
+        self.lease.set_in_force(version, voters);
     }
 
-    /// Forgets what its neighbours have said, and asks them again. The relay has been paused or cut off.
-    pub fn doubt(&mut self, now: Instant) {
-        self.doubted = Some(now);
-        for peer in self.peers.values_mut() {
-            peer.status = None;
-            peer.reset_backoff();
+    /// The directory in force.
+    pub fn in_force(&self) -> Version {
+        self.lease.in_force
+    }
+
+    /// Its voters.
+    pub fn voters(&self) -> &Voters {
+        &self.lease.voters
+    }
+
+    /// Until when the relay may start calls.
+    pub fn current_until(&self) -> Instant {
+        self.current_until
+    }
+
+    fn standing(&self) -> Standing {
+        Standing {
+            held: self.held.version(),
+            has_caught_up: self.status.stage == Stage::Serving,
+            promised: (self.promised.version > self.lease.in_force).then(|| self.promised.clone()),
         }
     }
 
-    /// Whether it has not been answered since then, and the other voters are enough to have confirmed a change.
-    pub fn is_in_doubt(&self) -> bool {
-        self.doubted.is_some() && self.voters.as_ref().is_none_or(|it| !it.half(|id| id == self.me))
-    }
-
-    /// Notes the directories that probes and link state name. [`Self::set_reach`] must follow.
-    pub fn set_advertised(&mut self, advertised: Advertised) {
-        self.advertised = advertised;
-    }
-
-    /// Takes note of which relays are within reach. Once a cut has healed, it doubts what it had heard.
-    pub fn set_reach(&mut self, now: Instant, is_reached: impl Fn(RelayId) -> bool) {
-        self.looked = Some(now);
-        let held = self.held.version();
-        let is_ahead = |id: RelayId| {
-            is_reached(id)
-                && self.peers.get(&id).is_some_and(|it| it.offer(held).is_some() || it.unverified > held)
-        };
-        let has_half = |counts: &dyn Fn(RelayId) -> bool| {
-            self.voters.as_ref().is_none_or(|voters| voters.half(|id| id == self.me || counts(id)))
-        };
-        // Announcements yield to media, so a voter may be within reach and unheard.
-        let may_be_ahead = |id: RelayId| self.advertised.of(id) > held.short();
-        let is_cut_off = !has_half(&is_reached);
-        self.is_behind = self.peers.keys().filter(|&&id| is_ahead(id)).count() >= WITNESSES
-            || !has_half(&|id| is_reached(id) && !is_ahead(id) && !may_be_ahead(id));
-        if std::mem::replace(&mut self.is_cut_off, is_cut_off) && !is_cut_off {
-            self.doubt(now);
+    fn told_status(&self, now: Instant, asked: Option<Instant>) -> Status {
+        let mut status = self.status.clone();
+        if status.stage == Stage::Serving && now >= self.current_until {
+            status.stage = Stage::Doubting;
         }
-    }
-
-    /// Whether it has reason to think that its directory is current: no change can be confirmed by voters that it does
-    /// not reach, and it is not known to lack one. Otherwise it is no witness, and its relay should start no calls.
-    pub fn is_current(&self) -> bool {
-        self.status.stage == Stage::Serving && !self.is_cut_off && !self.is_behind && !self.is_in_doubt()
-    }
-
-    fn told_status(&self, now: Instant) -> Status {
-        let Status { head, stage, .. } = self.status.clone();
-        // A relay that wakes may be asked before it has noticed its pause.
-        let has_slept = self.looked.is_some_and(|looked| now >= looked + PAUSE);
-        let is_current = self.is_current() && !has_slept;
-        Status {
-            head,
-            stage: if stage == Stage::Serving && !is_current { Stage::Doubting } else { stage },
-            promised: Some(self.promised.clone()).filter(|it| it.version > self.held.version()),
-            // What it heard before a cut, or of an older directory, may be out of date.
-            missing: if self.is_cut_off || has_slept || self.in_force != self.held.version() {
-                Missing::default()
-            } else {
-                self.missing.clone()
-            },
-            asked: Some(self.doubted.unwrap_or_default()),
-        }
+        (status.promised, status.asked) = (self.standing().promised, asked);
+        status
     }
 
     /// Notes the newest promise that is on disk.
@@ -262,6 +219,11 @@ impl Replica {
         &self.promised
     }
 
+    /// Whether the directory in force makes it a voter. No other relay's promise counts.
+    pub fn is_voter(&self) -> bool {
+        self.voters().contains(self.me)
+    }
+
     /// Answers a ballot, unless that is forged.
     pub fn vote(&mut self, ballot: &Ballot) -> Option<Vote> {
         if !ballot.is_signed_by(&self.publishers) {
@@ -269,7 +231,6 @@ impl Replica {
         }
         if ballot.version > self.promised.version {
             self.promised = ballot.clone();
-            self.peers.values_mut().for_each(Peer::reset_backoff);
         }
         Some(Vote {
             relay: self.me,
@@ -278,26 +239,42 @@ impl Replica {
             kept: self.kept,
             promised: self.promised.clone(),
             stored_promise: self.stored_promise.max(self.kept),
-            in_force: self.in_force,
+            in_force: self.lease.in_force,
             secrets: self.secrets.clone(),
+            incarnation: self.lease.incarnation,
         })
     }
 
-    /// Sends a ballot to each neighbour that has not `voted`, and returns how many those are.
+    /// Sends a ballot to each voter and each neighbour that has not `voted`, and returns how many those are.
     pub fn pass_on(&mut self, number: u64, ballot: &Ballot, voted: impl Fn(RelayId) -> bool) -> usize {
-        let awaited = self.peers.iter().filter(|&(&id, peer)| peer.is_neighbour && !voted(id));
-        let awaited: Vec<_> = awaited.map(|(&id, _)| id).collect();
-        awaited.iter().for_each(|&id| self.send(id, &Message::Ballot(number, ballot.clone())));
+        let voters =
+            self.voters().all().into_iter().map(|id| (id, (Channel::Voters, number ^ self.lease.tag(id))));
+        let mut awaited = BTreeMap::from_iter(voters);
+        awaited.extend(self.neighbours().map(|id| (id, (Channel::Spread, number))));
+        awaited.retain(|&id, _| id != self.me && !voted(id));
+        for (&id, &(channel, number)) in &awaited {
+            self.send_by(id, channel, &Message::Ballot(number, ballot.clone()));
+        }
         awaited.len()
     }
 
-    /// Sets the relays to which this one keeps trunks.
-    pub fn set_neighbours(&mut self, neighbours: impl IntoIterator<Item = RelayId>) {
+    /// Sets the relays to which this one keeps trunks, each with whether its trunk works.
+    pub fn set_neighbours(&mut self, neighbours: &[(RelayId, bool)]) {
         let mut before = std::mem::take(&mut self.peers);
-        for id in neighbours {
-            self.peers.entry(id).or_insert_with(|| before.remove(&id).unwrap_or_default()).is_neighbour =
-                true;
+        for &(id, works) in neighbours {
+            let new = || Peer { is_to_be_told: true, ..Peer::default() };
+            let peer = self.peers.entry(id).or_insert_with(|| before.remove(&id).unwrap_or_else(new));
+            if works && peer.is_silent {
+                peer.reset_backoff();
+                peer.is_to_be_told = true;
+            }
+            (peer.is_neighbour, peer.is_silent) = (true, !works);
         }
+        // Only a newer directory may make a neighbour of the relay that offers it.
+        for (id, peer) in before.into_iter().filter(|(_, it)| it.offer(self.held.version()).is_some()) {
+            self.peers.extend((!peer.is_neighbour).then_some((id, peer)));
+        }
+        self.lease.set_sources(neighbours.iter().filter(|it| it.1).map(|it| it.0).collect());
     }
 
     /// Sets the keys whose signatures are believed from now on.
@@ -313,20 +290,23 @@ impl Replica {
         if signed.version() > self.held.version() {
             (self.change, self.fetch) = (signed.pieces_beyond(&self.held).map(<[u8]>::len).sum(), None);
             self.peers.values_mut().for_each(|peer| peer.strikes = 0);
-            self.missing = Missing::default();
+            self.choose_whom_to_tell(signed.version());
         }
         if signed.version() >= self.held.version() {
             self.held = signed;
         }
     }
 
-    /// Takes a message that came on the trunk `from` a relay. [`Self::advance`] must follow.
-    pub fn handle_message(&mut self, now: Instant, from: RelayId, bytes: &[u8]) {
+    /// Takes a message `from` a relay. [`Self::advance`] must follow.
+    pub fn handle_message(&mut self, now: Instant, from: RelayId, channel: Channel, bytes: &[u8]) {
         let Ok(message) = wire::decode(bytes) else { return self.counters.unwanted += 1 };
+        if channel == Channel::Voters {
+            return self.handle_routed(now, from, message);
+        }
         let cost = match &message {
-            Message::Announce(_) | Message::Reply(_) | Message::Ballot(..) | Message::Vote(..) => STATUS_COST,
             Message::Want(names) => names.len() * MAX_PIECE,
             Message::Piece(_) => 0,
+            _ => STATUS_COST,
         };
         if !self.peers.entry(from).or_default().allowance.take(now, cost, SERVE_RATE, SERVE_BURST) {
             return self.counters.policed += 1;
@@ -334,12 +314,14 @@ impl Replica {
         match message {
             Message::Announce(status) => {
                 let asked = status.asked;
-                self.handle_status(from, status, false);
-                self.send(from, &Message::Reply(Status { asked, ..self.told_status(now) }));
+                self.handle_status(from, status);
+                self.send(from, &Message::Reply(self.told_status(now, asked)));
             }
             Message::Reply(status) => {
-                let is_fresh = status.asked == self.doubted;
-                self.handle_status(from, status, is_fresh)
+                if !status.grants_leases {
+                    self.handle_reply_of_first_release(now, from, &status);
+                }
+                self.handle_status(from, status)
             }
             Message::Want(names) => {
                 let held = self.held.clone();
@@ -358,12 +340,29 @@ impl Replica {
             Message::Vote(number, vote) => {
                 self.events.push_back(Event::Voted(number, Vote { relay: from, ..vote }.into()))
             }
+            Message::Subscribe(subscription) => {
+                self.peers.entry(from).or_default().note_version(subscription.held, self.held.version());
+                self.lease.handle_subscription(now, from, subscription);
+            }
+            Message::Grant(grant) if grant.incarnation == self.lease.incarnation => {
+                self.peers.entry(from).or_default().note_version(grant.version, self.held.version());
+                self.learn_promise(grant.promised.as_ref());
+                self.lease.handle_grant(now, from, grant.as_of, grant.version);
+            }
+            // It was meant for this relay's last process.
+            Message::Grant(_) => {}
+            Message::Poll(_) | Message::Standing(..) => self.counters.unwanted += 1,
         }
     }
 
     /// Does what is due, and says when it next needs to.
     pub fn advance(&mut self, now: Instant) -> Instant {
-        self.download(now).min(self.review_status(now)).min(self.announce(now))
+        let next = self.download(now).min(self.keep_lease(now)).min(self.review_status(now));
+        // A directory that is held and not in force may deny anybody.
+        if self.status.stage == Stage::Serving && self.lease.in_force == self.held.version() {
+            self.current_until = self.lease.until().unwrap_or_default();
+        }
+        next.min(self.announce(now))
     }
 
     /// The next thing for the shell to act on.
@@ -371,23 +370,86 @@ impl Replica {
         self.events.pop_front()
     }
 
-    /// A status `is_fresh` if it was sent after this relay began to doubt. Any other may have waited through its pause.
-    fn handle_status(&mut self, from: RelayId, status: Status, is_fresh: bool) {
+    /// Any relay may have written such a message in the name of another, so an answer counts only with its tag.
+    fn handle_routed(&mut self, now: Instant, from: RelayId, message: Message) {
+        match message {
+            Message::Poll(poll) => self.send(from, &Message::Standing(poll, self.standing())),
+            Message::Standing(poll, standing) if poll.tag == self.lease.tag(from) => {
+                self.learn_promise(standing.promised.as_ref());
+                self.lease.handle_answer(now, from, poll.sent, standing);
+            }
+            _ if !self.routed_allowance.take(now, STATUS_COST, SERVE_RATE, SERVE_BURST) => {
+                self.counters.policed += 1
+            }
+            Message::Ballot(number, ballot) => match self.vote(&ballot) {
+                Some(vote) => self.send_by(from, Channel::Voters, &Message::Vote(number, vote)),
+                None => self.counters.unwanted += 1,
+            },
+            Message::Vote(number, vote) => self
+                .events
+                .push_back(Event::Voted(number ^ self.lease.tag(from), Vote { relay: from, ..vote }.into())),
+            _ => self.counters.unwanted += 1,
+        }
+    }
+
+    /// A relay of `61ee3f41` answers only announcements, so during an upgrade its reply stands for the answer to a poll. It
+    /// also stands for a grant, if it holds a lease by its own rules. Those count this relay's vote even before it has
+    /// caught up, so a voter does not catch up by them if it can ask every voter itself.
+    fn handle_reply_of_first_release(&mut self, now: Instant, from: RelayId, status: &Status) {
+        let (held, asked) = (status.head.version, status.asked.unwrap_or_default());
+        let has_caught_up = matches!(status.stage, Stage::Serving | Stage::Doubting);
+        self.lease.handle_answer(now, from, asked, Standing { held, has_caught_up, promised: None });
+        let is_near = |id: &RelayId| *id == self.me || self.peers.get(id).is_some_and(|it| it.is_neighbour);
+        let asks_all = self.is_voter() && self.voters().sets().flatten().all(is_near);
+        if status.stage == Stage::Serving && (self.status.stage == Stage::Serving || !asks_all) {
+            self.lease.handle_grant(now, from, asked, held);
+        }
+    }
+
+    fn keep_lease(&mut self, now: Instant) -> Instant {
+        let mut messages = Vec::new();
+        let next = self.lease.advance(now, &self.standing(), &mut messages);
+        for (to, message) in messages {
+            match self.peers.get(&to).is_some_and(Peer::is_of_first_release) {
+                true => self.send(to, &Message::Announce(self.told_status(now, Some(now)))),
+                false => self.send(to, &message),
+            }
+        }
+        next
+    }
+
+    fn learn_promise(&mut self, ballot: Option<&Ballot>) {
+        if let Some(ballot) = ballot.filter(|it| it.version > self.promised.version) {
+            self.vote(ballot);
+        }
+    }
+
+    /// A few neighbours at random spread a change quickly. The partners of the lease form a tree, which misses nobody.
+    fn choose_whom_to_tell(&mut self, version: Version) {
+        let mut lacking =
+            Vec::from_iter(self.peers.iter_mut().filter(|(_, it)| !it.is_silent && !it.serves(version)));
+        lacking.sort_by_key(|(id, _)| id.weight(self.me.weight(version.serial)));
+        let mut chosen = [0; 2];
+        for (id, peer) in lacking {
+            let count = &mut chosen[usize::from(id.site == self.me.site)];
+            *count += 1;
+            peer.is_to_be_told |=
+                *count <= FAN_OUT || self.lease.voters.contains(*id) || peer.is_of_first_release();
+        }
+        for id in self.lease.partners() {
+            self.peers.entry(id).and_modify(|peer| peer.is_to_be_told = true);
+        }
+    }
+
+    fn handle_status(&mut self, from: RelayId, status: Status) {
         let held = self.held.version();
         let is_genuine = status.head.version <= held
             || self.peers.values().any(|peer| peer.newer_than(held) == Some(&status.head))
             || status.head.is_signed_by(&self.publishers);
-        if let Some(ballot) = status.promised.as_ref().filter(|it| it.version > self.promised.version) {
-            self.vote(ballot);
-        }
+        self.learn_promise(status.promised.as_ref());
         let peer = self.peers.entry(from).or_default();
-        peer.unverified = if is_genuine { Version::default() } else { status.head.version };
         if is_genuine {
-            // Only neighbours are asked, so what another offers is taken as it comes.
-            let is_offer = !peer.is_neighbour && status.head.version > held;
-            if self.doubted.is_none() || is_fresh || peer.status.is_some() || is_offer {
-                peer.status = Some(status);
-            }
+            peer.status = Some(status);
         } else {
             self.counters.forged += 1;
             if !std::mem::replace(&mut peer.has_forged, true) {
@@ -430,7 +492,12 @@ impl Replica {
 
     /// Works out what to announce, and whether the relay has caught up.
     fn review_status(&mut self, now: Instant) -> Instant {
-        let has_quorum = self.count_answers(now);
+        // A lone voter's neighbours may have become voters since.
+        let is_heard =
+            self.neighbours().next().is_none() || self.peers.values().any(|peer| peer.status.is_some());
+        // A newer directory may name other voters.
+        let has_quorum =
+            is_heard && self.lease.until().is_some() && self.lease.in_force == self.held.version();
         let held = &self.held.head;
         let newer =
             self.peers.values().filter_map(|it| it.newer_than(held.version)).max_by_key(|it| it.version);
@@ -445,17 +512,14 @@ impl Replica {
             None if has_quorum && (self.is_witnessed() || now >= limit) => (held, Stage::Serving),
             None => (held, Stage::Starting),
         };
-        let may_do_without =
-            |since| now >= since + WAIT_FOR_DIRECTORY && (self.is_witnessed() || self.is_newer_lost());
-        let is_answered =
-            has_quorum && self.doubted.is_some_and(|since| newer.is_none() || may_do_without(since));
-        if is_answered || (head, stage) != (&self.status.head, self.status.stage) {
-            self.doubted = self.doubted.filter(|_| !is_answered);
+        if (head, stage) != (&self.status.head, self.status.stage) {
             self.status = Status::new(head.clone(), stage);
             self.peers.values_mut().for_each(Peer::reset_backoff);
         }
         if stage == Stage::Serving && !was_serving {
             self.events.push_back(Event::CaughtUp);
+            // Its subscribers are waiting.
+            return now;
         }
         if stage == Stage::Serving || now >= limit { Instant::NEVER } else { limit }
     }
@@ -474,65 +538,21 @@ impl Replica {
         self.peers.iter().filter(|(_, peer)| peer.is_neighbour).map(|(&id, _)| id)
     }
 
-    /// The relays whose disks count.
-    pub fn voters(&self) -> Voters {
-        let near = || Voters { present: self.neighbours().chain([self.me]).collect(), ..Voters::default() };
-        self.voters.clone().unwrap_or_else(near)
-    }
-
-    /// `None` if the relay has not answered, and otherwise whether it has caught up.
-    fn answer(&self, id: RelayId) -> Option<bool> {
-        let own = (id == self.me).then_some(self.status.stage == Stage::Serving);
-        own.or_else(|| self.peers.get(&id)?.answer(self.held.version()))
-    }
-
-    /// Whether it waits for a quorum, and has one. Silence is never an answer.
-    ///
-    /// In a large fleet a relay hears only some voters. It goes by witnesses, who hold leases, or else by what the relays
-    /// that wait have heard between them.
-    fn count_answers(&mut self, now: Instant) -> bool {
-        let (held, before) = (self.held.version(), std::mem::take(&mut self.missing));
-        // A newer directory may name other voters.
-        let knows_voters = self.voters.is_none() || self.in_force == held;
-        if self.status.stage == Stage::Serving && self.doubted.is_none() || !knows_voters {
-            return false;
-        }
-        let voters = self.voters();
-        let is_near = |id: &RelayId| *id == self.me || self.peers.get(id).is_some_and(|it| it.is_neighbour);
-        let (near, far): (Vec<_>, Vec<_>) = voters.all().into_iter().partition(is_near);
-        let mut missing = voters.missing(|id| self.answer(id));
-        let statuses = self.peers.values().filter_map(|peer| peer.status.as_ref());
-        statuses
-            .filter(|it| !far.is_empty() && it.head.version == held)
-            .for_each(|it| missing.merge(&it.missing));
-        let answers = near.iter().filter(|&&id| self.answer(id).is_some()).count();
-        let is_witnessed = self.is_witnessed() || self.witnesses() > 0 && answers * 2 >= near.len();
-        // A lone voter's neighbours may have become voters since.
-        let is_heard =
-            self.neighbours().next().is_none() || self.peers.values().any(|peer| peer.status.is_some());
-        let has_quorum = is_heard && voters.can_do_without(&missing) || !far.is_empty() && is_witnessed;
-        if missing != before {
-            let soon = now + PASS_ON_ANSWERS;
-            self.peers.values_mut().for_each(|it| it.next_announcement = it.next_announcement.min(soon));
-        }
-        self.missing = missing;
-        has_quorum
-    }
-
-    /// Whether every voter has answered, and none has the newer directory. It died with the only relay that had it.
+    /// Whether nobody offers the newer directory. It died with the only relay that had it.
     fn is_newer_lost(&self) -> bool {
-        self.voters().all().into_iter().all(|id| self.answer(id).is_some())
-            && self.peers.values().all(|peer| peer.offer(self.held.version()).is_none())
+        self.peers.values().all(|peer| peer.offer(self.held.version()).is_none() || peer.is_silent)
     }
 
     /// Sends the announcements that are due. Each replica takes its neighbours in an order of its own.
     fn announce(&mut self, now: Instant) -> Instant {
         let Status { head, stage, .. } = self.status.clone();
-        // A promise spreads too, so that any witness can remind a relay that has lost its own.
-        let is_told = |peer: &Peer, promised| peer.serves(head.version) && peer.knows_of(promised);
-        let promised = self.promised.version;
+        self.peers.values_mut().for_each(|peer| peer.is_to_be_told &= !peer.serves(head.version));
+        // Until it serves, it needs witnesses for each new head.
+        let is_due =
+            |peer: &Peer| peer.is_to_be_told || stage != Stage::Serving && !peer.serves(head.version);
         loop {
-            let waiting = self.peers.iter_mut().filter(|(_, it)| it.is_neighbour && !is_told(it, promised));
+            let waiting =
+                self.peers.iter_mut().filter(|(_, it)| it.is_neighbour && !it.is_silent && is_due(it));
             let turn = |id: &RelayId| id.weight(self.me.weight(head.version.serial));
             let Some((&id, peer)) = waiting.min_by_key(|(id, it)| (it.next_announcement, turn(id))) else {
                 return Instant::NEVER;
@@ -546,13 +566,17 @@ impl Replica {
             peer.note_announcement(now);
             self.burst_at = self.burst_at.max(now) + ANNOUNCEMENT_SPACING;
             self.announcement_pace.charge(now, cost, SPREAD_RATE, Span(u64::MAX));
-            self.send(id, &Message::Announce(self.told_status(now)));
+            self.send(id, &Message::Announce(self.told_status(now, Some(now))));
         }
     }
 
     fn send(&mut self, to: RelayId, message: &Message) {
+        self.send_by(to, message.channel(), message);
+    }
+
+    fn send_by(&mut self, to: RelayId, channel: Channel, message: &Message) {
         let bytes = wire::encode(message);
         self.counters.sent_bytes += bytes.len() as u64;
-        self.events.push_back(Event::Send(to, bytes));
+        self.events.push_back(Event::Send(to, channel, bytes));
     }
 }

@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use wire::{Identity, PublicKey};
 
+use crate::fetch::Fetch;
 use crate::pieces::{hash, split};
 use crate::{Hash, Head, Refusal, Version};
 
@@ -20,6 +22,15 @@ pub(crate) type Pieces = BTreeMap<Hash, Arc<[u8]>>;
 pub struct Signed {
     pub(crate) head: Head,
     pub(crate) pieces: Pieces,
+    /// The pieces of the text, in order.
+    pub(crate) leaves: Vec<Arc<[u8]>>,
+}
+
+/// A directory, as its differences from another.
+#[derive(Serialize, Deserialize)]
+struct Patch {
+    head: Head,
+    pieces: Vec<Vec<u8>>,
 }
 
 impl Signed {
@@ -55,14 +66,59 @@ impl Signed {
 
     /// The file: the head on one line, and then the text.
     pub fn file(&self) -> String {
-        let join = |names: Vec<u8>| join(names.as_chunks().0, &self.pieces);
-        let text = (0..=self.head.depth).fold(self.head.root.to_vec(), |level, _| join(level));
-        format!("{}\n{}", self.head, String::from_utf8_lossy(&text))
+        self.start_of_file(self.text_len())
+    }
+
+    /// The length of its text, in bytes.
+    pub fn text_len(&self) -> usize {
+        self.leaves.iter().map(|it| it.len()).sum()
+    }
+
+    /// The head's line, and the first `len` bytes of the text.
+    pub fn start_of_file(&self, len: usize) -> String {
+        let mut file = format!("{}\n", self.head).into_bytes();
+        let end = file.len() + len;
+        file.reserve_exact(len);
+        for leaf in &self.leaves {
+            file.extend_from_slice(&leaf[..leaf.len().min(end - file.len())]);
+        }
+        String::from_utf8(file).unwrap_or_else(|it| String::from_utf8_lossy(it.as_bytes()).into())
+    }
+
+    /// How many bytes at the end of its text are the same in `other`. Pieces that the two share are not read.
+    pub fn common_end(&self, other: &Self) -> usize {
+        let pairs = self.leaves.iter().rev().zip(other.leaves.iter().rev());
+        let shared = pairs.take_while(|(ours, theirs)| Arc::ptr_eq(ours, theirs) || ours == theirs);
+        let (count, len) = shared.fold((0, 0), |(count, len), (leaf, _)| (count + 1, len + leaf.len()));
+        let [ours, theirs] =
+            [self, other].map(|it| it.leaves.iter().rev().skip(count).flat_map(|it| it.iter().rev()));
+        len + ours.zip(theirs).take_while(|(ours, theirs)| ours == theirs).count()
     }
 
     /// Its pieces that `other` lacks, which is all that a holder of `other` has to fetch.
     pub fn pieces_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a [u8]> {
-        self.pieces.iter().filter(|(name, _)| !other.pieces.contains_key(*name)).map(|(_, piece)| &**piece)
+        let mut theirs = other.pieces.keys().peekable();
+        let is_new = move |(name, _): &(&Hash, _)| {
+            while theirs.next_if(|it| it < name).is_some() {}
+            theirs.next_if_eq(name).is_none()
+        };
+        self.pieces.iter().filter(is_new).map(|(_, piece)| &**piece)
+    }
+
+    /// Its head and those pieces, to be stored beside the file of `base`.
+    pub fn patch_for(&self, base: &Self) -> Vec<u8> {
+        wire::encode(&Patch {
+            head: self.head.clone(),
+            pieces: self.pieces_beyond(base).map(Vec::from).collect(),
+        })
+    }
+
+    /// The directory that such a `patch` makes of this one, if it fits and one of `publishers` signed it.
+    pub fn patched(&self, patch: &[u8], publishers: &[PublicKey]) -> Option<Self> {
+        let Patch { head, pieces } =
+            wire::decode(patch).ok().filter(|it: &Patch| it.head.is_signed_by(publishers))?;
+        Fetch::with_spares(head, self, pieces.into_iter().map(|it| (hash(&it), it.into())).collect())
+            .descend(self)
     }
 
     fn unsigned(text: &str, serial: u64) -> Self {
@@ -74,11 +130,13 @@ impl Signed {
             names
         };
         let (mut level, mut depth) = (add_level(text.as_bytes()), 0);
+        let leaves = level.clone();
         while level.len() > 1 {
             (level, depth) = (add_level(level.as_flattened()), depth + 1);
         }
         let version = Version { serial, digest: hash(text.as_bytes()) };
-        Self { head: Head { version, root: level[0], depth, signature: Vec::new() }, pieces }
+        let leaves = leaves.iter().map(|name| pieces[name].clone()).collect();
+        Self { head: Head { version, root: level[0], depth, signature: Vec::new() }, pieces, leaves }
     }
 }
 
@@ -86,11 +144,6 @@ impl fmt::Debug for Signed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "directory {}", self.version())
     }
-}
-
-/// The level of a tree that `names` lists.
-pub(crate) fn join(names: &[Hash], pieces: &Pieces) -> Vec<u8> {
-    names.iter().map(|name| &*pieces[name]).collect::<Vec<_>>().concat()
 }
 
 #[cfg(test)]

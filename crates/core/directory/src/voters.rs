@@ -1,13 +1,14 @@
-//! The relays whose disks count, and when enough of them have answered a relay that may have missed a change.
-//!
-//! A relay that has just started may have an old disk, so its answer shows nothing by itself. As in Viewstamped
-//! Replication (Liskov and Cowling, 2012), only the answers of relays that have caught up make a quorum. If those are
-//! too few, every voter must answer.
+//! The few relays whose disks count, and how they are chosen. All the others follow.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use wire::{RelayId, SiteId};
+
+/// The most voters that are chosen.
+pub const MOST_VOTERS: usize = 7;
+
+/// The fewest voters that can lose one and still confirm a change.
+const FEWEST_VOTERS: usize = 3;
 
 /// The sets of voters that a directory names. There are several while one replaces another, and each then needs its own
 /// quorum (joint consensus: Ongaro and Ousterhout, 2014).
@@ -19,12 +20,79 @@ pub struct Voters {
     pub former: BTreeSet<BTreeSet<RelayId>>,
 }
 
-/// For each site: how many of its voters have not answered, and how many have not answered as relays that have caught up.
-/// Relays that wait pass it on, since in a large fleet none of them hears every voter.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Missing(BTreeMap<SiteId, (u8, u8)>);
+/// A relay that may be given a vote.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    /// Which it is.
+    pub id: RelayId,
+    /// Why it may.
+    pub claim: Claim,
+    /// Whether its host may be taken away at any time, together with many others.
+    pub is_ephemeral: bool,
+}
+
+/// Why a relay may be given a vote, from the best reason to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Claim {
+    /// It has one, and answers.
+    Voter,
+    /// It has none, and has caught up.
+    Follower,
+    /// It has one, and does not answer.
+    SilentVoter,
+}
 
 impl Voters {
+    /// One set, chosen from the `candidates`.
+    ///
+    /// They are spread evenly over the sites, so that the loss of a site leaves a quorum. Within that, a voter that
+    /// answers stays, and a silent one is replaced. Ephemeral relays vote only where the others are too few.
+    pub fn choose(candidates: impl IntoIterator<Item = Candidate>) -> Self {
+        let mut candidates = Vec::from_iter(candidates);
+        let lasting = Vec::from_iter(candidates.iter().copied().filter(|it| !it.is_ephemeral));
+        let has_enough_lasting = lasting.len() >= FEWEST_VOTERS
+            && count_sites(&lasting) >= count_sites(&candidates).min(FEWEST_VOTERS);
+        let pool = if has_enough_lasting { &lasting } else { &candidates };
+        let sites = count_sites(pool).max(1);
+        let seats = seats(sites).min(pool.len());
+        let (share, has_choice) = (seats.div_ceil(sites), pool.len() > seats);
+
+        let (mut present, mut at_site) = (BTreeSet::new(), BTreeMap::<SiteId, usize>::new());
+        while present.len() < seats {
+            let rank = |it: &Candidate| {
+                let siblings = at_site.get(&it.id.site).copied().unwrap_or(0);
+                let is_last_resort = (it.claim == Claim::SilentVoter, it.is_ephemeral && has_enough_lasting);
+                (siblings >= share, is_last_resort, siblings, it.is_ephemeral, it.claim, it.id.weight(0))
+            };
+            let best =
+                (0..candidates.len()).min_by_key(|&at| rank(&candidates[at])).expect("there are enough");
+            let id = candidates.swap_remove(best).id;
+            let count = at_site.entry(id.site).or_default();
+            *count += 1;
+            // A seat stays empty if it would give one site a majority.
+            if has_choice && present.len() > FEWEST_VOTERS && *count > share && *count * 2 > present.len() + 1
+            {
+                break;
+            }
+            present.insert(id);
+        }
+        Self { present, former: BTreeSet::new() }
+    }
+
+    /// Those of a new fleet of these `relays`.
+    pub fn first(relays: impl IntoIterator<Item = RelayId>) -> Self {
+        Self::choose(relays.into_iter().map(|id| Candidate {
+            id,
+            claim: Claim::Follower,
+            is_ephemeral: false,
+        }))
+    }
+
+    /// These, together with each set of the `old` ones that they replace.
+    pub fn succeeding(self, old: &Self) -> Self {
+        Self { former: old.sets().filter(|&it| *it != self.present).cloned().collect(), ..self }
+    }
+
     /// Every set.
     pub fn sets(&self) -> impl Iterator<Item = &BTreeSet<RelayId>> {
         self.former.iter().chain([&self.present])
@@ -35,42 +103,78 @@ impl Voters {
         self.sets().flatten().copied().collect()
     }
 
-    /// Whether every majority of each set includes a relay that `counts`.
-    pub(crate) fn half(&self, counts: impl Fn(RelayId) -> bool) -> bool {
-        self.sets().all(|set| set.iter().filter(|&&id| counts(id)).count() * 2 >= set.len())
-    }
-
-    /// Who is missing, given whether each relay has answered, and if so whether it has caught up.
-    pub(crate) fn missing(&self, answer: impl Fn(RelayId) -> Option<bool>) -> Missing {
-        let mut sites = BTreeMap::<_, (u8, u8)>::new();
-        for id in self.all() {
-            let ((silent, unsure), answer) = (sites.entry(id.site).or_default(), answer(id));
-            *silent = silent.saturating_add(answer.is_none().into());
-            *unsure = unsure.saturating_add((answer != Some(true)).into());
-        }
-        Missing(sites)
-    }
-
-    /// Whether a confirmed change that is still on any disk must be known to one of the relays that have answered.
-    pub(crate) fn can_do_without(&self, missing: &Missing) -> bool {
-        let has_half = |set: &BTreeSet<RelayId>| {
-            let unsure = |(&site, &(_, unsure)): (&SiteId, &(u8, u8))| {
-                let here = set.range(RelayId { site, index: 0 }..=RelayId { site, index: u8::MAX });
-                here.count().min(unsure.into())
-            };
-            missing.0.iter().map(unsure).sum::<usize>() * 2 <= set.len()
-        };
-        missing.0.values().all(|&(silent, _)| silent == 0) || self.sets().all(has_half)
+    /// Whether `relay` is one of those.
+    pub fn contains(&self, relay: RelayId) -> bool {
+        self.sets().any(|set| set.contains(&relay))
     }
 }
 
-impl Missing {
-    /// Adds what a neighbour with the same directory has heard.
-    pub(crate) fn merge(&mut self, other: &Self) {
-        for (site, (silent, unsure)) in &mut self.0 {
-            if let Some(theirs) = other.0.get(site) {
-                (*silent, *unsure) = (theirs.0.min(*silent), theirs.1.min(*unsure));
-            }
-        }
+/// Two sites get an even number, so that each has the half that a lease needs.
+fn seats(sites: usize) -> usize {
+    match sites {
+        2 => 6,
+        MOST_VOTERS.. => MOST_VOTERS,
+        _ => 5,
+    }
+}
+
+fn count_sites(candidates: &[Candidate]) -> usize {
+    BTreeSet::from_iter(candidates.iter().map(|it| it.id.site)).len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each word is a site, and each letter a relay: a `v`oter, a `f`ollower, a `s`ilent voter or an `e`phemeral follower.
+    /// Returns the letters of those that are chosen.
+    fn chosen(fleet: &str) -> String {
+        let id = |site: usize, index: usize| RelayId { site: SiteId(site as u8), index: index as u8 };
+        let candidate = |id, letter| {
+            let claim = match letter {
+                'v' => Claim::Voter,
+                's' => Claim::SilentVoter,
+                _ => Claim::Follower,
+            };
+            Candidate { id, claim, is_ephemeral: letter == 'e' }
+        };
+        let sites = fleet.split(' ').enumerate();
+        let all = sites
+            .clone()
+            .flat_map(|(site, it)| it.char_indices().map(move |(at, it)| candidate(id(site, at), it)));
+        let voters = Voters::choose(all);
+        let word = |(site, it): (usize, &str)| {
+            String::from_iter(it.char_indices().filter(|it| voters.contains(id(site, it.0))).map(|it| it.1))
+        };
+        Vec::from_iter(sites.map(word)).join(" ")
+    }
+
+    #[test]
+    fn a_fleet_that_grows_keeps_its_voters() {
+        assert_eq!(chosen("vvffff vvffff vffff"), "vv vv v");
+        assert_eq!(chosen("veeee veeee veeee"), "v v v");
+    }
+
+    #[test]
+    fn no_site_gets_a_majority_if_that_can_be_helped() {
+        assert_eq!(chosen("ffffffff ffffffff"), "fff fff");
+        assert_eq!(chosen("ffffffff ff"), "ff ff");
+        assert_eq!(chosen("vvvvv f f"), "vv f f");
+        assert_eq!(chosen("vvv e e e"), "vv e e e");
+    }
+
+    #[test]
+    fn a_silent_voter_is_replaced_but_a_dark_site_gives_no_other_a_majority() {
+        assert_eq!(chosen("vsf vv v"), "vf vv v");
+        assert_eq!(chosen("se v v"), "e v v");
+        assert_eq!(chosen("ss vvff vfff"), "s vv vf");
+        assert_eq!(chosen("s v v"), "s v v");
+    }
+
+    #[test]
+    fn a_large_fleet_has_seven_at_seven_sites() {
+        let all = (0..140).flat_map(|site| (0..60).map(move |index| RelayId { site: SiteId(site), index }));
+        let voters = Voters::first(all).present;
+        assert_eq!((voters.len(), BTreeSet::from_iter(voters.iter().map(|it| it.site)).len()), (7, 7));
     }
 }

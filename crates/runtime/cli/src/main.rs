@@ -11,6 +11,7 @@ mod dashboard;
 #[cfg(feature = "test-rigs")]
 mod demo;
 mod deny;
+mod drain;
 mod enrol;
 mod fleet;
 #[cfg(feature = "test-rigs")]
@@ -73,6 +74,8 @@ enum Command {
     Publish(publish::Command),
     /// End calls and shut users out, by publishing a directory that lists them
     Deny(deny::Args),
+    /// Take relays, links or sites out of use while they keep running
+    Drain(drain::Args),
     /// Have a mailbox cell that may have lost mail acknowledge new calls again, by publishing another number for it
     Renew(renew::Args),
     /// Write the two parties' credentials for a new call
@@ -138,6 +141,7 @@ fn main() -> ExitCode {
         Command::Join(args) => args.run(),
         Command::Publish(args) => args.run(),
         Command::Deny(args) => args.run(),
+        Command::Drain(args) => args.run(),
         Command::Renew(args) => args.run(),
         Command::Mint(args) => args.run(),
         Command::Connect(args) => args.run(),

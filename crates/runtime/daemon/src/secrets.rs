@@ -64,5 +64,9 @@ pub fn write_private(path: &Path, text: &str) -> Result<(), Problem> {
 
 /// The same, for a file that could not be made again. It is written whole, and synced.
 pub(crate) fn write_durably(path: &Path, text: &str) -> Result<(), Problem> {
-    document::replace(path, &format!("{text}\n"), 0o600).map_err(|error| Problem::io("write", path, &error))
+    document::replace(path, format!("{text}\n"), 0o600).map_err(|error| Problem::io("write", path, &error))
+}
+
+pub(crate) fn random_number() -> u64 {
+    u64::from_le_bytes(*random().0.first_chunk().expect("32 bytes"))
 }

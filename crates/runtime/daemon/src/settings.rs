@@ -6,12 +6,11 @@ use std::net::{Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use axum::body::Bytes;
 use directory::Signed;
 use wire::{Directory, Identity, RelayId, Secret};
 
 use crate::document::Document;
-use crate::spread::disk;
+use crate::spread::{Published, disk};
 use crate::tcp::Tls;
 use crate::turn::Keys;
 use crate::{Config, Listing, Problem, Proxy, TurnConfig, secrets};
@@ -22,9 +21,9 @@ pub struct Settings {
     /// The configuration, with its relative paths resolved.
     pub config: Config,
     /// The directory in force, as it was signed.
-    pub signed: Arc<Signed>,
-    /// Its file, which all who fetch it over HTTP share.
-    pub(crate) file: Bytes,
+    pub signed: Arc<Published>,
+    /// Whether `listing` says just what that does, and has nothing of a later directory that could be used only in part.
+    pub(crate) is_whole: bool,
     /// Whether the directory that the relay started with was on its disk, and did not come from a seed.
     pub(crate) is_from_disk: bool,
     /// What it says.
@@ -58,8 +57,8 @@ impl Settings {
         let config = Config::parse(&document)?.anchored(path);
         let is_from_disk = fetched.is_none();
         let signed = fetched.map_or_else(|| disk::read(&document, &config), Ok)?;
-        let listing = Listing::published(&config.directory, signed.file())?;
-        Ok(Self { is_from_disk, ..Self::assemble(document, config, Arc::new(signed), Arc::new(listing))? })
+        let (signed, listing) = Published::parse(&config.directory, signed.into())?;
+        Ok(Self { is_from_disk, ..Self::assemble(document, config, signed, Arc::new(listing))? })
     }
 
     /// The same for a relay whose new key is yet to be published, with the copy that it keeps, which may be the only one.
@@ -82,7 +81,7 @@ impl Settings {
     pub(crate) fn with_directory_of(self, other: &Self) -> Self {
         Self {
             signed: other.signed.clone(),
-            file: other.file.clone(),
+            is_whole: other.is_whole,
             listing: other.listing.clone(),
             ..self
         }
@@ -101,7 +100,7 @@ impl Settings {
             next.directory =
                 Directory { denied, issuers, former_issuers, audience, signed_ufrags, ..next.directory };
         }
-        Self { listing: Arc::new(next), ..self.clone() }
+        Self { listing: Arc::new(next), is_whole: false, ..self.clone() }
     }
 
     /// What the directory expects of this relay that its configuration does not provide. The relay runs all the same.
@@ -122,15 +121,15 @@ impl Settings {
     }
 
     /// These settings with another directory.
-    pub(crate) fn with_directory(&self, signed: Arc<Signed>, listing: Listing) -> Result<Self, Problem> {
+    pub(crate) fn with_directory(&self, signed: Arc<Published>, listing: Listing) -> Result<Self, Problem> {
         let id = find(&self.document, &self.config, &listing)?;
-        Self { file: signed.file().into(), signed, listing: Arc::new(listing), id, ..self.clone() }.checked()
+        Self { is_whole: true, signed, listing: Arc::new(listing), id, ..self.clone() }.checked()
     }
 
     fn assemble(
         document: Document,
         config: Config,
-        signed: Arc<Signed>,
+        signed: Arc<Published>,
         listing: Arc<Listing>,
     ) -> Result<Self, Problem> {
         let secret = |key: &str, path: &PathBuf| {
@@ -149,7 +148,7 @@ impl Settings {
             tls: config.tcp.as_ref().map(|tcp| tcp.load(&document)).transpose()?,
             turn_keys: config.turn.as_ref().map(|turn| turn.load(&document)).transpose()?,
             id: find(&document, &config, &listing)?,
-            file: signed.file().into(),
+            is_whole: true,
             is_from_disk: true,
             signed,
             listing,

@@ -16,7 +16,7 @@ mod world;
 pub use browser::Browser;
 pub use fleet::*;
 pub use phone::Phone;
-pub use replicas::{Replicas, publisher, signed};
+pub use replicas::{Replicas, publisher, replica, signed};
 pub use rogue::Rogue;
 pub use targets::{TARGETS, Target};
 pub use world::{Handle, World};

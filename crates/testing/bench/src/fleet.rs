@@ -55,7 +55,7 @@ impl Fleet {
         let (sites, issuers) = (ids().map(site).collect(), vec![issuer.public_key()]);
         let directory = Directory { issuers, ..Directory::new(sites, CAPACITY) };
         let folder = tempfile::tempdir()?;
-        Listing { directory: directory.clone(), admin: [].into() }
+        Listing { directory: directory.clone(), admin: Default::default() }
             .write(&folder.path().join("directory.toml"))?;
         secrets::write(&folder.path().join(publish::KEY_FILE), &root.derive(b"publisher"))?;
         publish::sign(&folder.path().join("directory.toml"), None)?;

@@ -1,20 +1,19 @@
 //! A run in which a new directory is published, and spreads while calls go on.
 //!
-//! The change is the one that most disturbs a fleet: a relay is removed, which gives its site other gateways. Only such
-//! a run has replicas, since they send nothing while all relays agree.
+//! The change is the one that most disturbs a fleet: a relay is removed, which gives its site other gateways.
 
 use std::sync::Arc;
 
 use check::{Recording, Run};
-use directory::Signed;
 use emulation::{Act, Action};
 use relay::Policy;
 use scenario::Scenario;
 use serde::Serialize;
-use wire::{Directory, Identity, RelayId, Secret, Span};
+use wire::{Directory, RelayId, Span};
 
-use crate::machine::{Catalogue, Costs, Disk};
+use crate::machine::{Costs, Disk};
 use crate::simulation::Simulation;
+use crate::world::World;
 use crate::{Sample, Watcher};
 
 /// What to publish, and when.
@@ -52,27 +51,22 @@ pub fn run(
     (policy, threads): (Policy, usize),
     watcher: &mut dyn Watcher,
 ) -> (Run, Vec<Recording>, Spreading) {
-    let mut simulation = Simulation::start(scenario, sample, Costs::MEASURED, policy, threads, watcher);
-    let old = simulation.world.machines().next().expect("a world has relays").directory();
+    let mut world = World::new(scenario, &sample, Costs::MEASURED, policy, threads);
+    let old = world.machines().next().expect("a world has relays").directory();
     let (new, removed) = changed(&old, publication.is_rewrite);
-    let (publisher, texts) = (Identity::new(&Secret([0; 32])), [&*old, &new].map(publication.text));
-    let signed = [0, 1].map(|version| Arc::new(Signed::new(&texts[version], version as u64, &publisher)));
-    let mut spreading =
-        Spreading { bytes: texts[1].len(), relays: new.relays().count(), ..Default::default() };
-    let first = new.relays().next().expect("a world has relays");
-    let versions = signed.iter().cloned().zip([old, new.into()]).collect();
-    let disk =
-        Disk { catalogue: Catalogue { publisher: publisher.signing_key(), versions }.into(), version: 0 };
+    let (first, relays) = (new.relays().next().expect("a world has relays"), new.relays().count());
+    let disk = Disk::new([old, Arc::new(new)].map(|it| ((publication.text)(&it), it)));
+    let signed = disk.catalogue.versions[1].0.clone();
+    let mut spreading = Spreading { bytes: signed.text_len(), relays, ..Default::default() };
+    world.machines().for_each(|machine| machine.insert_disk(disk.clone()));
 
-    let (world, zero) = (&mut simulation.world, simulation.run.zero);
-    let now = world.now();
-    scenario.world.relays().for_each(|relay| world.touch(relay).start_replica(now, disk.clone()));
-    world.act(zero, &Action::Relay(removed, Act::Terminate));
+    let mut simulation = Simulation::start_in(world, scenario, sample, Costs::MEASURED, policy, watcher);
+    simulation.world.act(simulation.run.zero, &Action::Relay(removed, Act::Terminate));
     while simulation.since_zero() < publication.at && simulation.step() {}
 
     let (began, world) = (simulation.since_zero(), &mut simulation.world);
     let (now, before): (_, Vec<_>) = (world.now(), world.machines().map(|it| it.directory_bytes()).collect());
-    world.touch(first).publish(now, signed[1].clone());
+    world.touch(first).publish(now, signed);
     while simulation.step() {
         let seconds = (simulation.since_zero() - began).as_millis_f64() / 1e3;
         let running = simulation.world.machines().filter(|machine| machine.is_serving());

@@ -47,6 +47,9 @@ const MODELLED: [&str; 2] = [
     "Store cells are modelled: elections, quorums, gates and disks around the mailbox's own rules.",
 ];
 
+/// From this many relays, each keeps a lease as the daemon does. In a smaller world its lease never ends.
+const LARGE_WORLD: usize = 200;
+
 /// Something that a person debugging a run would want to see.
 #[derive(Debug)]
 pub enum Happening<'a> {
@@ -90,6 +93,23 @@ impl<'a> Simulation<'a> {
         watcher: &'a mut dyn Watcher,
     ) -> Self {
         let mut world = World::new(scenario, &sample, costs, policy, threads);
+        if scenario.world.relays().count() >= LARGE_WORLD {
+            let directory = world.machines().next().expect("a world has relays").directory();
+            let disk = crate::machine::Disk::new([(String::new(), directory)]);
+            world.machines().for_each(|machine| machine.insert_disk(disk.clone()));
+        }
+        Self::start_in(world, scenario, sample, costs, policy, watcher)
+    }
+
+    /// The same, for a `world` that has been made for that scenario.
+    pub fn start_in(
+        mut world: World,
+        scenario: &Scenario,
+        sample: Sample,
+        costs: Costs,
+        policy: Policy,
+        watcher: &'a mut dyn Watcher,
+    ) -> Self {
         let mut unready = None;
         while world.now() == Instant(0) || (unready.is_some() && world.now() < Instant(0) + LONGEST_START) {
             world.run_until(world.now() + STRETCH);

@@ -1,9 +1,7 @@
 //! The lies of a stolen relay. Its siblings believe it more than other sites do, and none of that may outlive its removal.
 
-use std::collections::BTreeSet;
-
 use attack::{Handle, World, address, directory, identity, relay};
-use routing::{LinkMetrics, LinkStatus, Lsa};
+use routing::{LinkMetrics, LinkStatus};
 use serde::Serialize;
 use wire::{
     Address, Credential, Directory, Header, IceClaims, IceKey, Invitation, Issuer, Kind, Path, Rate, RelayId,
@@ -17,7 +15,6 @@ use crate::webrtc::lost;
 /// Their places among the signals, and among those that stay inside a site.
 const LOCAL: u8 = 1;
 const DELTAS: u8 = 2;
-const LSA: u8 = 4;
 const BANDWIDTH: u8 = 6;
 
 const THIEF: RelayId = relay(0, 2);
@@ -76,30 +73,6 @@ fn link_state_that_a_sibling_falsified_is_put_right() {
         remove_the_thief(&mut world);
         assert_eq!(world.relay(victim).link(paris, madrid).link_status, LinkStatus::Up);
     }
-}
-
-/// The next leader goes on from the site's last LSA, and no relay measures the entry that counts the missing voters. Madrid
-/// has no link to London, so it goes by that.
-#[test]
-fn a_false_count_of_missing_voters_is_put_right() {
-    let mut fleet = directory(&[3, 2, 2], 100.0);
-    fleet.links.insert((SiteId(0), SiteId(2)), Rate::ZERO);
-    let (mut world, mut own) = (World::new(fleet), LinkMetrics::of_own_site(3));
-    own.link_status = LinkStatus::Down;
-    let lsa = Lsa {
-        site: THIEF.site,
-        seq: 1 << 30,
-        links: vec![own, LinkMetrics::up(ms(10), 0.0, 0.0)],
-        ..Lsa::default()
-    };
-    tell(&mut world, &SIBLINGS, &[(LSA, lsa)]);
-    let leader = SIBLINGS.into_iter().find(|&it| world.status(it).leader).unwrap();
-    world.kill(address(leader));
-    world.run(Span::from_secs(3));
-    world.start(leader);
-    remove_the_thief(&mut world);
-    let voters = world.directory.relays().collect();
-    assert_eq!(world.relay(relay(2, 0)).voters_out_of_reach(&voters), BTreeSet::new());
 }
 
 /// Paris's only relay lies between London and Madrid. Only hops can measure a packet's age, so it can hide a second of that.

@@ -60,7 +60,8 @@ impl Args {
         let (run, recordings) = match self.publish_at {
             None => sim::run_sampled(&scenario, sample, policy, threads, &mut screen),
             Some(seconds) => {
-                let text = |it: &Directory| Listing { directory: it.clone(), admin: [].into() }.text();
+                let text =
+                    |it: &Directory| Listing { directory: it.clone(), admin: Default::default() }.text();
                 let plan =
                     Publication { at: Span::from_millis_f64(seconds * 1e3), is_rewrite: self.rewrite, text };
                 let (run, recordings, spreading) =

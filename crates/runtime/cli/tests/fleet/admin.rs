@@ -15,7 +15,7 @@ use crate::conversation::Conversation;
 use crate::deployment::{Deployment, eventually, ipv4, repository, succeed};
 
 fn url(fleet: &Deployment) -> String {
-    fleet.listing().admin.into_values().next().unwrap()
+    fleet.listing().admin.into_inner().into_values().next().unwrap()
 }
 
 pub fn fetch(method: &str, url: &str) -> String {

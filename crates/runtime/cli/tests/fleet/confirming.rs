@@ -353,7 +353,7 @@ fn a_denial_reaches_relays_that_the_operators_file_has_yet_to_move() {
 fn one_tunnel_is_enough_to_hear_from_the_other_disks() {
     let mut fleet = start(&["london", "paris", "rome"]);
     let (mut listing, rome) = (fleet.listing(), fleet.file("rome/0", "directory.toml"));
-    let tunnel = std::mem::take(&mut listing.admin).into_values().next().unwrap();
+    let tunnel = std::mem::take(&mut listing.admin).into_inner().into_values().next().unwrap();
     listing.write(&fleet.shared("directory.toml")).unwrap();
     fleet.run(&format!("publish --to {tunnel}"));
     fleet.stop("paris/0", SIGKILL);
@@ -386,16 +386,15 @@ fn relays_that_have_never_run_hold_up_neither_a_change_nor_a_restart_of_the_flee
 
 /// Its sixty siblings do not answer, and for all that the command knows they are running.
 #[test]
-fn a_denial_waits_for_a_whole_round_of_announcements() {
+fn a_denial_waits_until_the_leases_of_silent_relays_have_ended() {
     let fleet = start(&["london"]);
     let siblings: String = (0..60).map(|_| format!("{} london\n", ipv4())).collect();
     edit_hosts(&fleet, |hosts| hosts + &siblings);
     fleet.run("fleet hosts");
     fleet.run("publish");
-    let least = directory::time_to_announce(60) + relay::time_to_notice_a_cut(&fleet.listing().directory);
     let began = Instant::now();
     fleet.run("deny --user eve");
-    assert!(began.elapsed() >= Duration::from(least) + Duration::from_secs(2), "{:?}", began.elapsed());
+    assert!(began.elapsed() >= Duration::from(directory::LEASES_END), "{:?}", began.elapsed());
 }
 
 #[test]

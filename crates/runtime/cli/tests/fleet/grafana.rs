@@ -16,7 +16,7 @@ struct Prometheus {
 impl Prometheus {
     fn scraping(fleet: &Deployment) -> Self {
         let targets: Vec<_> =
-            fleet.listing().admin.into_values().map(|url| url.replace("http://", "")).collect();
+            fleet.listing().admin.into_inner().into_values().map(|url| url.replace("http://", "")).collect();
         let settings = json!({
             "global": { "scrape_interval": "200ms", "evaluation_interval": "200ms" },
             "rule_files": [repository("deploy/alerts.yml")],

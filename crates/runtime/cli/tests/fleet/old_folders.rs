@@ -54,7 +54,7 @@ fn no_host_is_given_a_secret_that_has_been_rotated() {
 fn a_rotation_is_learnt_from_the_votes() {
     let fleet = start(&["london", "paris", "rome"]);
     let mut listing = fleet.listing();
-    let tunnel = std::mem::take(&mut listing.admin).into_values().next().unwrap();
+    let tunnel = std::mem::take(&mut listing.admin).into_inner().into_values().next().unwrap();
     listing.write(&fleet.shared("directory.toml")).unwrap();
     fleet.run(&format!("publish --to {tunnel}"));
     copy_the_folder(&fleet, "old");

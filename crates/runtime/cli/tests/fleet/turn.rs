@@ -55,7 +55,7 @@ impl Site {
     }
 
     fn metric(&self, name: &str) -> u64 {
-        let url = self.fleet.listing().admin.into_values().next().unwrap();
+        let url = self.fleet.listing().admin.into_inner().into_values().next().unwrap();
         let page = crate::admin::fetch("GET", &format!("{url}/metrics"));
         page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
     }

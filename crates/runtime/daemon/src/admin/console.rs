@@ -147,7 +147,7 @@ impl Console {
 
     /// A client of `relay`, if its API is listed.
     pub fn client(&self, relay: RelayId) -> Option<Client> {
-        let name = self.listing.directory.relay_name(relay);
+        let name = self.listing.directory.unique_name(relay);
         let token = self.secret.map(|secret| String::from(token_of(&secret, &name)));
         self.listing.admin.get(&relay).map(|url| Client::new(url, token.as_deref()))
     }
@@ -200,7 +200,7 @@ fn moved(path: &Path, own: &Edition, newer: &Edition) -> BTreeSet<RelayId> {
     let (old, new) = (&own.listing, &newer.listing);
     let is_edited = Signed::open(&own.file, publish::public_key(path).as_slice()).is_err();
     let has_moved = |id: RelayId| {
-        let known = old.directory.relay_named(&new.directory.relay_name(id))?;
+        let known = old.counterpart(&new.directory, id)?;
         let url = old.admin.get(&known).filter(|&url| new.admin.get(&id) != Some(url))?;
         let (was, host) = (old.directory.member(known)?, url.parse::<Uri>().ok());
         let ip = host.and_then(|it| it.host()?.trim_matches(['[', ']']).parse::<IpAddr>().ok());

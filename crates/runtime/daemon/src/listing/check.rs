@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use wire::{CallId, Cell, Denied, Directory, Member, PublicKey, Rate, RelayId, Site, SiteId, UserId};
+use wire::{Cell, Directory, Member, PublicKey, Rate, RelayId, Site, SiteId};
 
 use super::{Listing, format, some_sites};
 use crate::Problem;
@@ -23,10 +23,6 @@ pub fn listing(document: &Document) -> Result<Listing, Problem> {
         issuers: file.issuers.clone(),
         audience: file.audience.clone(),
         signed_ufrags: file.signed_ufrags,
-        denied: Denied {
-            calls: hashes(document, "denied_calls", &file.denied_calls)?.into_iter().map(CallId).collect(),
-            users: hashes(document, "denied_users", &file.denied_users)?.into_iter().map(UserId).collect(),
-        },
         ..Directory::new(BTreeMap::new(), link_rate(document, "link_mbps", file.link_mbps)?)
     };
     let (admin, ports, keys, links) = Default::default();
@@ -35,25 +31,16 @@ pub fn listing(document: &Document) -> Result<Listing, Problem> {
     each("site", &file.site, |key, site| reader.add_neighbours(key, site))?;
     each("link", &file.link, |key, link| reader.add_link(key, link))?;
     each("cell", &file.cell, |key, cell| reader.add_cell(key, cell))?;
-    Ok(Listing { directory: reader.directory, admin: reader.admin })
+    Listing { directory: reader.directory, admin: reader.admin.into() }.with_list(document, &file)
 }
 
 /// Reads each item of the array at `key`, telling `read` the item's own key.
-fn each<T, U>(
+pub(super) fn each<T, U>(
     key: &str,
     items: &[T],
     mut read: impl FnMut(&str, &T) -> Result<U, Problem>,
 ) -> Result<Vec<U>, Problem> {
     items.iter().enumerate().map(|(n, item)| read(&format!("{key}.{n}"), item)).collect()
-}
-
-fn hashes(document: &Document, key: &str, texts: &[String]) -> Result<Vec<u64>, Problem> {
-    each(key, texts, |key, text| {
-        let hash = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
-        hash.ok_or_else(|| {
-            document.problem(key, "this is not the hash of a name", "let `meshline deny` write it")
-        })
-    })
 }
 
 /// As [`rate`], but also accepts 0, which means that there is no link.

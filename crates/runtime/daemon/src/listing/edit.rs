@@ -16,12 +16,24 @@ impl Listing {
             return file.into();
         }
         let (start, body) = preamble::split(file);
+        if let Some(body) = self.has_tables_of(old).then(|| self.with_edited_top(body, old)).flatten() {
+            return format!("{start}{body}");
+        }
         let edited = body.parse::<DocumentMut>().ok().map(|mut document| {
             edit(document.as_table_mut(), &old.table(), &self.table());
             document.to_string()
         });
         let is_right = |text: &String| Self::parse("directory", text.clone()).is_ok_and(|it| it == *self);
         format!("{start}{}", edited.filter(is_right).unwrap_or_else(|| self.text()))
+    }
+
+    fn with_edited_top(&self, body: &str, old: &Self) -> Option<String> {
+        let (top, tables) = super::split(body);
+        let [before, after] = [old, self].map(|it| Table::try_from(format::File::top(&it.directory)).ok());
+        let mut document = top.parse::<DocumentMut>().ok()?;
+        edit(document.as_table_mut(), &before?, &after?);
+        let edited = document.to_string();
+        (old.with_top(top, &edited)? == *self).then(|| edited + tables)
     }
 
     /// One line for each thing in which this differs from `old`.

@@ -24,6 +24,12 @@ pub struct File {
     pub denied_calls: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub denied_users: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drained_relays: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drained_links: Vec<[String; 2]>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drained_sites: Vec<String>,
     pub link_mbps: f64,
     pub site: Vec<Site>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -140,16 +146,27 @@ impl From<&Listing> for File {
             retiring: directory.retiring.contains(&id),
             one_file: directory.one_file.contains(&id),
         });
+        Self { site: sites.collect(), link: links.collect(), cell: cells.collect(), ..Self::top(directory) }
+    }
+}
+
+impl File {
+    /// All but its tables.
+    pub fn top(directory: &wire::Directory) -> Self {
+        let (drained, name) = (&directory.drained, |site| directory.site_name(site).to_owned());
         Self {
             issuers: directory.issuers.clone(),
             audience: directory.audience.clone(),
             signed_ufrags: directory.signed_ufrags,
             denied_calls: directory.denied.calls.iter().map(|call| format!("{:016x}", call.0)).collect(),
             denied_users: directory.denied.users.iter().map(|user| format!("{:016x}", user.0)).collect(),
+            drained_relays: drained.relays.iter().map(|&id| directory.relay_name(id)).collect(),
+            drained_links: drained.links.iter().map(|&(a, b)| [a, b].map(name)).collect(),
+            drained_sites: drained.sites.iter().copied().map(name).collect(),
             link_mbps: directory.link_rate.as_mbps(),
-            site: sites.collect(),
-            link: links.collect(),
-            cell: cells.collect(),
+            site: Vec::new(),
+            link: Vec::new(),
+            cell: Vec::new(),
         }
     }
 }

@@ -6,13 +6,15 @@ mod format;
 mod portable;
 #[cfg(test)]
 mod tests;
+mod top;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use directory::Head;
-use wire::{Directory, RelayId, SiteId};
+use wire::{Directory, RelayId, Shared, SiteId};
 
+pub(crate) use self::top::split;
 use crate::Problem;
 use crate::document::{self, Document};
 
@@ -22,7 +24,7 @@ pub struct Listing {
     /// The part that relays use.
     pub directory: Directory,
     /// The base URL of each relay's admin API, where one is given.
-    pub admin: BTreeMap<RelayId, String>,
+    pub admin: Shared<BTreeMap<RelayId, String>>,
 }
 
 impl Listing {
@@ -30,12 +32,24 @@ impl Listing {
     /// of the publisher's key may have published others. A relay's token goes by its name, so this does too.
     pub fn with_urls_of(mut self, own: &Self) -> Self {
         for id in self.directory.relays() {
-            if let Some(known) = own.directory.relay_named(&self.directory.relay_name(id)) {
+            if let Some(known) = own.counterpart(&self.directory, id) {
                 self.admin.remove(&id);
                 self.admin.extend(own.admin.get(&known).map(|url| (id, url.clone())));
             }
         }
         self
+    }
+
+    /// Its id for the relay that is `id` in the `other` directory. A later relay with the same name is not the same.
+    pub(crate) fn counterpart(&self, other: &Directory, id: RelayId) -> Option<RelayId> {
+        let named = self.directory.relay_named(&other.relay_name(id));
+        named.filter(|&it| self.directory.unique_name(it) == other.unique_name(id))
+    }
+
+    /// Whether it has any key that a relay of `61ee3f41` would refuse it for.
+    pub(crate) fn needs_upgraded_relays(&self) -> bool {
+        let mut members = self.directory.sites.values().flat_map(|site| site.relays.values());
+        self.directory.drained != Default::default() || members.any(|it| it.is_ephemeral || it.generation > 0)
     }
 
     /// Reads and checks a directory file, but not its signature.
@@ -46,13 +60,6 @@ impl Listing {
     /// Checks the contents of a directory file. Errors call it `name`.
     pub fn parse(name: impl Into<PathBuf>, file: String) -> Result<Self, Problem> {
         check::listing(&Document { path: name.into(), text: file })
-    }
-
-    /// The same for a signed file that a relay will use, with what its publisher has noted in it.
-    pub(crate) fn published(name: impl Into<PathBuf>, file: String) -> Result<Self, Problem> {
-        let former_issuers = crate::publish::preamble::former_issuers(&file);
-        let Self { directory, admin } = Self::parse(name, file)?;
-        Ok(Self { directory: Directory { former_issuers, ..directory }, admin })
     }
 
     /// Writes a directory file, which is yet to be [signed](crate::publish::sign). It keeps any old head, whose serial
@@ -70,6 +77,25 @@ impl Listing {
     /// Validates it as a relay would.
     pub(crate) fn check(&self) -> Result<(), Problem> {
         Self::parse("the new directory", self.text()).map(drop)
+    }
+
+    /// Looks up a relay by name.
+    pub fn relay(&self, name: &str) -> Result<RelayId, Problem> {
+        let unknown = || {
+            Problem::new(
+                format!("there is no relay called `{name}`"),
+                "name it as SITE/NUMBER, as `meshline status` does",
+            )
+        };
+        self.directory.relay_named(name).ok_or_else(unknown)
+    }
+
+    /// Looks up a link by the names of its ends, and gives the lower site first.
+    pub fn link(&self, [a, b]: [&str; 2]) -> Result<(SiteId, SiteId), Problem> {
+        match (self.site(a)?, self.site(b)?) {
+            (a, b) if a == b => Err(Problem::new("a link has two ends", "name two different sites")),
+            (a, b) => Ok((a.min(b), a.max(b))),
+        }
     }
 
     /// Looks up a site by name.

@@ -20,12 +20,25 @@ pub struct Edition {
 
 impl Edition {
     pub(crate) fn parse(path: &Path, file: String) -> Result<Self, Problem> {
-        let version = Head::split(&file).0.map(|head| head.version).unwrap_or_default();
-        Ok(Self { version, listing: Listing::parse(path, file.clone())?, file })
+        Ok(Self { version: version_of(&file), listing: Listing::parse(path, file.clone())?, file })
     }
 
-    pub(super) fn voters(&self) -> Voters {
+    /// The same, but quicker if `file` has the tables of this edition.
+    pub(super) fn parse_similar(&self, path: &Path, file: String) -> Result<Self, Problem> {
+        let [(old, tables), (new, new_tables)] = [&self.file, &file].map(|it| crate::listing::split(it));
+        match (tables == new_tables).then(|| self.listing.with_top(old, new)).flatten() {
+            Some(listing) => Ok(Self { version: version_of(&file), listing, file }),
+            None => Self::parse(path, file),
+        }
+    }
+
+    pub(crate) fn voters(&self) -> Voters {
         preamble::voters(&self.file, &self.listing.directory)
+    }
+
+    /// The key of `relay` for handshakes, if it is listed.
+    pub(super) fn key(&self, relay: wire::RelayId) -> Option<wire::PublicKey> {
+        self.listing.directory.member(relay).map(|it| it.exchange_key)
     }
 
     /// This, with the amendment that `change` makes in the `fleet`'s directory. Without one it gets the fleet's denials, which
@@ -59,4 +72,8 @@ impl Edition {
         self.version == earlier.version
             && preamble::unconfirmed(&self.file).starts_with(&preamble::unconfirmed(&earlier.file))
     }
+}
+
+fn version_of(file: &str) -> Version {
+    Head::split(file).0.map(|head| head.version).unwrap_or_default()
 }

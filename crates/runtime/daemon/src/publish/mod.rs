@@ -5,15 +5,18 @@
 //!
 //! - `proposal`: one attempt to replace the fleet's directory
 //! - `edition`: one version of a directory's file
-//! - `voting`: asking the relays
+//! - `survey`, `voting`: asking the relays
+//! - `guards`: changes that are refused
 //! - `rotation`: which secrets the fleet has
 //! - `unconfirmed`: the directories that were sent from the file since
 //! - `preamble`: what a directory says of the one before it, and of who votes
 
 mod edition;
+mod guards;
 pub(crate) mod preamble;
 mod proposal;
 pub(crate) mod rotation;
+mod survey;
 mod unconfirmed;
 mod voting;
 
@@ -34,7 +37,7 @@ use crate::{Listing, Problem, secrets};
 /// The publisher's key, beside the directory.
 pub const KEY_FILE: &str = "publisher.key";
 
-/// How long it goes on trying, and how long it then waits for confirmation.
+/// How long it goes on trying.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// An edit of a listing. It is made in the fleet's directory, which is its first argument, and then in the operator's file.
@@ -51,7 +54,7 @@ pub struct Change<'a> {
     pub to: Vec<String>,
     /// A serial with which to overrule a newer directory, and voters that do not answer.
     pub serial: Option<u64>,
-    /// Whether it is made only to list a relay. Relays that are cut off are then not waited for, unless it does more.
+    /// Whether it is made only for hosts that join or leave. Relays that are cut off are then not waited for, unless it does more.
     pub is_enrolment: bool,
 }
 
@@ -78,10 +81,12 @@ pub struct Confirmed {
 /// How many relays were not seen to have a directory in force.
 #[derive(Clone, Copy, Default)]
 pub struct Unreached {
-    /// Those that start no calls until they have it.
-    pub voters: usize,
-    /// Those that are no voters, or were overruled. They may keep a lease by a directory of their own.
-    pub others: usize,
+    /// Those that were asked.
+    pub silent: usize,
+    /// Those that were not, in a large fleet.
+    pub unasked: usize,
+    /// Whether some were overruled, and may keep leases by a directory of their own. Otherwise none starts a call without it.
+    pub may_keep_leases: bool,
 }
 
 /// Keeps other commands out of the folder of the directory at `path`, until the result is dropped.
@@ -107,8 +112,8 @@ pub fn publish(path: &Path, change: &Change) -> Result<Result<Confirmed, Problem
         match Proposal::new(path, change, began.elapsed(), [confirmed, demoted])?.attempt()? {
             Attempt::Confirmed(it, has_former_voters) => {
                 let confirmed = match joint.take() {
-                    Some(Confirmed { unreached, changes, .. }) => Confirmed { unreached, changes, ..it },
-                    None => it,
+                    Some(Confirmed { unreached, changes, .. }) => Confirmed { unreached, changes, ..*it },
+                    None => *it,
                 };
                 if !has_former_voters {
                     return Ok(Ok(confirmed));
@@ -129,11 +134,20 @@ pub fn publish(path: &Path, change: &Change) -> Result<Result<Confirmed, Problem
     }
 }
 
+/// The newest directory of the fleet whose file is at `path`, with the secrets that its voters have now. If no relay answers,
+/// that file itself.
+pub(crate) fn newest(path: &Path) -> Result<Edition, Problem> {
+    let survey = survey::Office::open(path)?.survey(&[], false, survey::VOTE_TIMEOUT);
+    let secrets = rotation::entries(&survey.newest, &survey.answers.votes, document::folder_of(path));
+    Ok(survey.newest.with_record(secrets))
+}
+
 /// Checks the directory at `path`, and signs it in place without asking any relay, which is safe only while none has
 /// another. It gets this `serial`, or else the next one if it has changed.
 pub fn sign(path: &Path, serial: Option<u64>) -> Result<Signed, Problem> {
     let (file, publisher) = (Document::read(path)?.text, publisher(path)?);
-    Listing::parse(path, file.clone())?;
+    let file =
+        preamble::with_few_voters(&file, &Listing::parse(path, file.clone())?.directory, Voters::default());
     let (head, text) = Head::split(&file);
     let is_changed = Signed::open(&file, &[publisher.signing_key()]).is_err();
     let next = head.map_or(0, |head| head.version.serial).saturating_add(is_changed.into());

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use aws_lc_rs::digest::{SHA256, digest};
-use directory::{Head, Version, Voters};
+use directory::{Head, MOST_VOTERS, Version, Voters};
 use wire::{Directory, PublicKey, RelayId, SiteId};
 
 const REPLACES: &str = "# replaces ";
@@ -26,6 +26,10 @@ pub(super) const SECRET: &str = "secret.";
 
 /// The record's key for the fact that every voter keeps a lease. All do, but the commands of `61ee3f41` look for it.
 const HAVE_LEASES: &str = "voters.have_leases";
+
+/// The record's key for the voters that were overruled, and have not answered since. They may have a quorum by an older
+/// directory of their own.
+const OVERRULED: &str = "voters.overruled";
 
 /// Only the operator's file has such lines. Each names a directory that has an amendment which was also made in the file.
 const UNCONFIRMED: &str = "# unconfirmed ";
@@ -117,9 +121,9 @@ pub(super) fn with_unconfirmed(file: &str, version: Version) -> String {
     format!("{start}{UNCONFIRMED}{}\n{body}", version.in_full())
 }
 
-/// The operator's `file`, under the head and the preamble of one that was `published`, which knows the secrets better.
+/// The operator's `file`, under the head and the preamble of one that was `published`, which knows the fleet better.
 pub(super) fn rebase(file: &str, published: &str) -> String {
-    let own = record(file).into_iter().filter(|(key, _)| !key.starts_with(SECRET));
+    let own = record(file).into_iter().filter(|(key, _)| !key.starts_with(SECRET) && key != OVERRULED);
     with_record(&(split(published).0.to_owned() + &without_record(split(file).1)), own)
 }
 
@@ -147,17 +151,61 @@ fn word(directory: &Directory, id: RelayId) -> String {
     directory.relay_name(id).replace(' ', "%20").replace('\n', "%0A")
 }
 
-/// The relays whose disks count: all that `file` lists, except those that no publisher has yet heard from.
+/// The relays of [`OVERRULED`]. The commands of `61ee3f41` kept no such record, so there any follower may be one.
+pub(super) fn overruled(file: &str, directory: &Directory) -> BTreeSet<RelayId> {
+    let Some(numbers) = record(split(file).0).remove(OVERRULED) else {
+        return &directory.relays().collect() - &voters(file, directory).all();
+    };
+    numbers
+        .trim_matches('"')
+        .split(' ')
+        .filter_map(numbered)
+        .filter(|&id| directory.member(id).is_some())
+        .collect()
+}
+
+/// The `file` with these as those.
+pub(super) fn with_overruled(file: &str, relays: &BTreeSet<RelayId>) -> String {
+    with_record(file, [(OVERRULED.into(), format!("\"{}\"", numbers(relays)))])
+}
+
+fn numbers(relays: &BTreeSet<RelayId>) -> String {
+    Vec::from_iter(relays.iter().map(|id| format!("{}/{}", id.site.0, id.index))).join(" ")
+}
+
+fn numbered(word: &str) -> Option<RelayId> {
+    let (site, index) = word.split_once('/')?;
+    Some(RelayId { site: SiteId(site.parse().ok()?), index: index.parse().ok()? })
+}
+
+/// Whether two files that list the same relays say the same of who votes.
+pub(crate) fn name_the_same_voters(a: &str, b: &str) -> bool {
+    [NON_VOTERS, FORMER_VOTERS].into_iter().all(|name| fields(a, name).eq(fields(b, name)))
+}
+
+/// The `file` of a `directory` that no relay has confirmed, with few voters if it names many. They are the `earlier` ones
+/// that it still lists, if there are any, so that new relays which start with it make no quorum among themselves.
+pub(crate) fn with_few_voters(file: &str, directory: &Directory, mut earlier: Voters) -> String {
+    if voters(file, directory).present.len() <= MOST_VOTERS {
+        return file.into();
+    }
+    let head = &file[..file.len() - Head::split(file).1.len()];
+    earlier.present.retain(|&id| directory.member(id).is_some());
+    let (file, voters) = match earlier.present.is_empty() {
+        true => (with_overruled(file, &BTreeSet::new()), Voters::first(directory.relays())),
+        false => (file.into(), earlier),
+    };
+    let text = rewrite(&file, replaces(&file), directory, &voters, &former_issuers(&file));
+    unconfirmed(&file).into_iter().fold(head.to_owned() + &text, |file, it| with_unconfirmed(&file, it))
+}
+
+/// The relays whose disks count. The file names the others, since that is what `61ee3f41` reads.
 pub(crate) fn voters(file: &str, directory: &Directory) -> Voters {
     let left_out: BTreeSet<_> = fields(file, NON_VOTERS).flat_map(|it| it.split(' ')).collect();
     let present: BTreeSet<_> =
         directory.relays().filter(|&id| !left_out.contains(&*word(directory, id))).collect();
-    let relay = |word: &str| {
-        let (site, index) = word.split_once('/')?;
-        Some(RelayId { site: SiteId(site.parse().ok()?), index: index.parse().ok()? })
-    };
     let former =
-        fields(file, FORMER_VOTERS).map(|line| &present ^ &line.split(' ').filter_map(relay).collect());
+        fields(file, FORMER_VOTERS).map(|line| &present ^ &line.split(' ').filter_map(numbered).collect());
     Voters { former: former.collect(), present }
 }
 
@@ -173,11 +221,8 @@ pub(super) fn rewrite(
     let left_out: Vec<_> = left_out.map(|id| word(directory, id)).collect();
     let replaces = replaces.map(|it| format!("{REPLACES}{}\n", it.in_full()));
     let non_voters = (!left_out.is_empty()).then(|| format!("{NON_VOTERS}{}\n", left_out.join(" ")));
-    let former = voters.former.iter().map(|set| {
-        let relays: Vec<_> =
-            (set ^ &voters.present).iter().map(|id| format!("{}/{}", id.site.0, id.index)).collect();
-        format!("{FORMER_VOTERS}{}\n", relays.join(" "))
-    });
+    let former =
+        voters.former.iter().map(|set| format!("{FORMER_VOTERS}{}\n", numbers(&(set ^ &voters.present))));
     let issuers: Vec<_> = former_issuers.iter().copied().map(String::from).collect();
     let issuers = (!issuers.is_empty()).then(|| format!("{FORMER_ISSUERS}{}\n", issuers.join(" ")));
     let lines: String = replaces.into_iter().chain(non_voters).chain(former).chain(issuers).collect();

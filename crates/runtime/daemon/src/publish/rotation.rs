@@ -6,11 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use directory::Vote;
+use directory::{Vote, Votes};
 
 use super::Edition;
 use super::preamble::{self, SECRET};
-use super::voting::Votes;
 use crate::admin::fingerprints::fingerprint;
 use crate::admin::token_of;
 use crate::{Problem, document, secrets};
@@ -43,7 +42,7 @@ pub(super) fn entries(fleet: &Edition, votes: &Votes, out: &Path) -> BTreeMap<St
     let holders = holders(ADMIN);
     if let Some(secret) = secrets::read(&out.join(ADMIN)).ok().filter(|_| !holders.is_empty()) {
         let opens = |vote: &&&Vote| {
-            let token = token_of(&secret, &fleet.listing.directory.relay_name(vote.relay));
+            let token = token_of(&secret, &fleet.listing.directory.unique_name(vote.relay));
             held(vote, ADMIN).contains(&*fingerprint(&String::from(token)))
         };
         let own = value([&*fingerprint(&String::from(secret))]);
@@ -80,7 +79,7 @@ pub(super) fn check_new_relays(old: &Edition, next: &Edition, out: &Path) -> Res
         check(next, if folder.exists() { &folder } else { out }, COPIED)?;
         if let [Ok(secret), Ok(token)] = [out, &folder].map(|it| secrets::read(&it.join(ADMIN))) {
             check(next, out, [ADMIN])?;
-            if token != token_of(&secret, &directory.relay_name(id)) {
+            if token != token_of(&secret, &directory.unique_name(id)) {
                 return Err(outdated(&folder.join(ADMIN)));
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use directory::{Ballot, Version, Vote, Voters};
+use directory::{Ballot, Version, Votes};
 use wire::RelayId;
 
 use crate::Problem;
@@ -20,14 +20,15 @@ pub(super) struct Urls {
 
 /// The answers to one ballot.
 #[derive(Default)]
-pub(super) struct Votes {
-    /// Each with the URL by which it came.
-    pub cast: BTreeMap<RelayId, (Vote, String)>,
+pub(super) struct Answers {
+    pub votes: Votes,
+    /// The URL by which each came.
+    pub urls: BTreeMap<RelayId, String>,
     /// Why one of the others did not.
     pub problem: Option<Problem>,
 }
 
-/// Asks the relays that have voted, by the same ways, which directory they have in force. That takes no token.
+/// Asks the relays which directory they have in force. That takes no token.
 pub struct Poll {
     pub(super) urls: Urls,
     pub(super) ballot: Ballot,
@@ -37,12 +38,17 @@ pub struct Poll {
 impl Poll {
     /// The answers of those that answer now.
     pub fn in_force(&self) -> BTreeMap<RelayId, Version> {
-        self.urls.ask(&self.ballot, self.timeout).iter().map(|vote| (vote.relay, vote.in_force)).collect()
+        self.urls
+            .ask(&self.ballot, self.timeout)
+            .votes
+            .iter()
+            .map(|vote| (vote.relay, vote.in_force))
+            .collect()
     }
 }
 
 impl Urls {
-    pub fn ask(&self, ballot: &Ballot, timeout: Duration) -> Votes {
+    pub fn ask(&self, ballot: &Ballot, timeout: Duration) -> Answers {
         let unlisted = self.named.iter().filter(|&url| !self.listed.values().any(|it| it == url));
         let listed = self.listed.iter().map(|(&relay, url)| (Some(relay), url));
         let mut answers =
@@ -53,49 +59,33 @@ impl Urls {
             });
         // What a relay says itself comes last, and so replaces what was passed on.
         answers.sort_by_key(|&(relay, ..)| relay);
-        let mut votes = Votes::default();
+        let mut all = Answers::default();
         for (relay, url, answer) in answers {
             match answer {
-                Ok(cast) => {
-                    let own = cast.into_iter().filter(|vote| relay.is_none_or(|it| it == vote.relay));
-                    votes.cast.extend(own.map(|vote| (vote.relay, (vote, url.clone()))));
+                Ok(votes) => {
+                    for vote in votes.into_iter().filter(|vote| relay.is_none_or(|it| it == vote.relay)) {
+                        all.urls.insert(vote.relay, url.clone());
+                        all.votes.insert(vote);
+                    }
                 }
-                Err(problem) => drop(votes.problem.get_or_insert(problem)),
+                Err(problem) => drop(all.problem.get_or_insert(problem)),
             }
         }
-        votes
+        all
     }
 
-    /// Only those that gave these `votes`, so that a dead relay costs one timeout.
-    pub fn of(&self, votes: &Votes) -> Self {
-        let answered: BTreeSet<_> = votes.cast.values().map(|(_, url)| url).collect();
-        let mut urls = self.clone();
-        urls.listed.retain(|_, url| answered.contains(url));
-        urls.named.retain(|url| answered.contains(url));
-        urls
+    /// Those of these `relays`, and those that the operator named.
+    pub fn only(&self, relays: &BTreeSet<RelayId>) -> Self {
+        let listed = self.listed.iter().filter(|(id, url)| relays.contains(id) || self.named.contains(url));
+        Self { listed: listed.map(|(&id, url)| (id, url.clone())).collect(), named: self.named.clone() }
     }
 }
 
-impl Votes {
-    pub fn iter(&self) -> impl Iterator<Item = &Vote> {
-        self.cast.values().map(|(vote, _)| vote)
-    }
-
-    /// How many `voters` gave a vote that `counts`.
-    pub fn count(&self, voters: &BTreeSet<RelayId>, counts: impl Fn(&Vote) -> bool) -> usize {
-        self.iter().filter(|vote| voters.contains(&vote.relay) && counts(vote)).count()
-    }
-
-    /// The first set of `voters` in which too few gave one. A relay that has not caught up may have forgotten what it
-    /// held and promised, so its vote is good only if all the others agree.
-    pub fn short_of_quorum<'a>(
-        &self,
-        voters: &'a Voters,
-        counts: impl Fn(&Vote) -> bool,
-    ) -> Option<&'a BTreeSet<RelayId>> {
-        voters.sets().find(|set| {
-            self.count(set, |vote| vote.has_caught_up && counts(vote)) * 2 <= set.len()
-                && self.count(set, &counts) < set.len()
-        })
+impl Answers {
+    /// Adds `more`.
+    pub fn extend(&mut self, more: Self) {
+        more.votes.iter().for_each(|vote| self.votes.insert(vote.clone()));
+        self.urls.extend(more.urls);
+        self.problem = self.problem.take().or(more.problem);
     }
 }

@@ -1,10 +1,14 @@
 //! The relay's copy of the directory on disk, with which it can find its neighbours when it starts.
+//!
+//! A large directory is not written again for each small change. The pieces that differ from the file are kept beside it.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use directory::{Ballot, Signed};
-use wire::CellId;
+use directory::{Ballot, Head, Signed};
+use wire::{CellId, PublicKey};
 
 use crate::config::DIRECTORY_FILE;
 use crate::document::{self, Document};
@@ -13,7 +17,13 @@ use crate::{Config, Problem};
 /// What `meshline join` leaves beside the configuration if the fleet has yet to confirm the directory that lists the host.
 pub const PROVISIONAL_FILE: &str = "provisional.toml";
 
-/// That file, for a relay whose own copy does not list it as it is now.
+/// A shorter directory is always written whole, which costs no more than the sync.
+const SHORTEST_TO_PATCH: usize = 64 << 10;
+
+/// A patch is at most this fraction of the directory.
+const PATCH_DIVISOR: usize = 8;
+
+/// The provisional directory, for a relay whose own copy does not list it as it is now.
 pub fn read_provisional(path: &Path) -> Option<Signed> {
     let file = fs::read_to_string(path.with_file_name(PROVISIONAL_FILE)).ok()?;
     Signed::open(&file, &Config::read(path).ok()?.publishers).ok()
@@ -25,10 +35,7 @@ pub fn read(document: &Document, config: &Config) -> Result<Signed, Problem> {
         let remedy = "add what `meshline keygen --kind publisher --show fleet/publisher.key` prints";
         return Err(document.problem("publishers", "with no publisher, no directory is believed", remedy));
     }
-    let open = |path: &Path| {
-        let file = document::read_text(path).map_err(|problem| problem.to_string())?;
-        Signed::open(&file, &config.publishers).map_err(|why| format!("{} is refused: {why}", path.display()))
-    };
+    let open = |path: &Path| open(path, &config.publishers);
     match (open(&config.directory), open(&document.path.with_file_name(DIRECTORY_FILE))) {
         (Ok(kept), Ok(first)) => Ok(std::cmp::max_by_key(kept, first, Signed::version)),
         (Ok(signed), _) | (_, Ok(signed)) => Ok(signed),
@@ -40,9 +47,39 @@ pub fn read(document: &Document, config: &Config) -> Result<Signed, Problem> {
     }
 }
 
-/// Replaces the copy that the relay keeps.
-pub fn write(config: &Config, file: &str) -> Result<(), Problem> {
-    document::write_text(&config.directory, file)
+/// The directory at `path`, with its patch if that is newer.
+pub fn open(path: &Path, publishers: &[PublicKey]) -> Result<Signed, String> {
+    let file = document::read_text(path).map_err(|problem| problem.to_string())?;
+    let base =
+        Signed::open(&file, publishers).map_err(|why| format!("{} is refused: {why}", path.display()))?;
+    let patched = fs::read(patch_file(path)).ok().and_then(|patch| base.patched(&patch, publishers));
+    Ok(patched.filter(|it| it.version() > base.version()).unwrap_or(base))
+}
+
+/// Where the patch for the directory at `path` is.
+pub fn patch_file(path: &Path) -> PathBuf {
+    path.with_added_extension("patch")
+}
+
+/// Stores `signed`, given the `base` that the file is known to hold. Returns what the file then holds.
+pub fn write(path: &Path, signed: Arc<Signed>, base: Option<Arc<Signed>>) -> Result<Arc<Signed>, Problem> {
+    if let Some(base) = base.filter(|it| it.text_len() >= SHORTEST_TO_PATCH && begins_with(path, it.head())) {
+        let (patch, file) = (signed.patch_for(&base), patch_file(path));
+        if patch.len() <= base.text_len() / PATCH_DIVISOR {
+            return document::replace(&file, &patch, 0o666)
+                .map(|()| base)
+                .map_err(|it| Problem::io("write", &file, &it));
+        }
+    }
+    document::write_text(path, &signed.file())?;
+    fs::remove_file(patch_file(path)).ok();
+    Ok(signed)
+}
+
+/// An operator may have put another file there.
+fn begins_with(path: &Path, head: &Head) -> bool {
+    let line = fs::File::open(path).ok().and_then(|file| BufReader::new(file).lines().next()?.ok());
+    line == Some(head.to_string())
 }
 
 /// Where a proxy remembers how far its `cell` had come.

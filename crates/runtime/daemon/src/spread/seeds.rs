@@ -10,13 +10,17 @@ use wire::RelayId;
 
 use super::disk;
 use crate::admin::Client;
+use crate::config::DIRECTORY_FILE;
 use crate::document::Document;
 use crate::node::Node;
 use crate::problem::off_thread;
-use crate::{Config, Listing};
+use crate::{Config, Listing, secrets};
 
 /// How long a seed has to send the whole directory.
 const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How many relays of its directory stand in for its seeds.
+const MORE_SEEDS: usize = 4;
 
 /// How often a relay that may be out of date asks its seeds.
 const ASK_EVERY: Duration = Duration::from_secs(2);
@@ -30,7 +34,12 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 pub fn restore(path: &Path) -> Option<Signed> {
     let document = Document::read(path).ok()?;
     let config = Config::parse(&document).ok()?.anchored(path);
-    newest(&config, disk::read(&document, &config).map(|signed| signed.version()).unwrap_or_default())
+    let known = disk::read(&document, &config).map(|signed| signed.version()).unwrap_or_default();
+    // A copy that only a former publisher signed still shows where to ask.
+    let listed = || {
+        Listing::read(&config.directory).or_else(|_| Listing::read(&path.with_file_name(DIRECTORY_FILE))).ok()
+    };
+    newest(&config, &config.seeds, known).or_else(|| newest(&config, &some_urls(&listed()?), known))
 }
 
 /// Asks the seeds until the relay has caught up, and whenever it hears none of its siblings, or no other site.
@@ -48,8 +57,12 @@ pub(crate) async fn consult(node: Arc<Node>) {
                 || Listing::parse("directory", signed.file())
                     .is_ok_and(|it| it.directory.relay_named(name).is_some())
         };
-        let ask =
-            move || Ok(newest(&settings.config, known).filter(|it| is_wanted(it, &settings.config.name)));
+        // Its seeds may have left the fleet, like its neighbours.
+        let others = if heard.contains(&Some(true)) { Vec::new() } else { some_urls(&settings.listing) };
+        let urls = [&settings.config.seeds[..], &others].concat();
+        let ask = move || {
+            Ok(newest(&settings.config, &urls, known).filter(|it| is_wanted(it, &settings.config.name)))
+        };
         if let Ok(Some(signed)) = off_thread(ask).await {
             node.spread.hold(signed);
         }
@@ -84,7 +97,7 @@ async fn offer_to(node: &Node, mut pick: impl FnMut(Vec<RelayId>) -> Option<Rela
                 (Client::new(&url, None).with_timeout(OFFER_TIMEOUT), settings.signed.version());
             let theirs = client.directory(own)?.and_then(|file| Head::split(&file).0);
             match theirs.is_some_and(|it| it.version.serial < own.serial) {
-                true => client.with_timeout(TIMEOUT).publish(&String::from_utf8_lossy(&settings.file))?,
+                true => client.with_timeout(TIMEOUT).publish(&settings.signed.file())?,
                 false => Ok(()),
             }
         };
@@ -94,14 +107,21 @@ async fn offer_to(node: &Node, mut pick: impl FnMut(Vec<RelayId>) -> Option<Rela
     }
 }
 
-/// Asks all the seeds at once, since any may be dead, out of date or stolen.
-fn newest(config: &Config, known: Version) -> Option<Signed> {
+/// The admin URLs of a few relays, drawn at random.
+fn some_urls(listing: &Listing) -> Vec<String> {
+    let (mut all, salt) = (Vec::from_iter(&listing.admin), secrets::random_number());
+    all.sort_by_key(|(relay, _)| relay.weight(salt));
+    all.into_iter().take(MORE_SEEDS).map(|(_, url)| url.clone()).collect()
+}
+
+/// Asks all the `urls` at once, since any may be dead, out of date or stolen.
+fn newest(config: &Config, urls: &[String], known: Version) -> Option<Signed> {
     let ask = |url| {
         let file = Client::new(url, None).with_timeout(TIMEOUT).directory(known).ok()??;
         Signed::open(&file, &config.publishers).ok().filter(|signed| signed.version() > known)
     };
     std::thread::scope(|scope| {
-        let asking: Vec<_> = config.seeds.iter().map(|url| scope.spawn(move || ask(url))).collect();
+        let asking: Vec<_> = urls.iter().map(|url| scope.spawn(move || ask(url))).collect();
         asking.into_iter().filter_map(|thread| thread.join().ok()?).max_by_key(Signed::version)
     })
 }

@@ -20,8 +20,11 @@ const SLOW: Duration = Duration::from_secs(2);
 /// How long after a failure it tries again.
 const RETRY: Duration = Duration::from_millis(500);
 
+/// How often it checks that the directory is still there.
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+
 pub(crate) async fn run(node: Arc<Node>) {
-    let (spread, mut stored_promise) = (&node.spread, Version::default());
+    let (spread, mut base) = (&node.spread, Some(node.settings().signed.tree.clone()));
     let mut place = node.settings().config.directory.clone();
     let mut was_there = false;
     loop {
@@ -32,30 +35,30 @@ pub(crate) async fn run(node: Arc<Node>) {
         };
         if former != place || is_gone {
             // A reload has moved it, or it was deleted, and the next start will read only what is there.
-            stored_promise = Version::default();
             spread.state().forget_disk();
         }
-        let (promised, (version, file), stored) = {
+        let (promised, valid, stored) = {
             let state = spread.state();
-            (state.replica.promised().clone(), state.valid.clone(), state.stored)
+            let promised = state.has_unstored_promise().then(|| state.replica.promised().clone());
+            (promised, state.valid.tree.clone(), state.stored)
         };
-        let outcome = if version != stored {
-            on_disk(&node, move |config| disk::write(config, &String::from_utf8_lossy(&file))).await.map(
-                |()| {
-                    let mut state = spread.state();
-                    (state.stored, was_there) = (version, true);
-                    state.note_kept();
-                },
-            )
-        } else if promised.version > stored && promised.version != stored_promise {
+        let outcome = if valid.version() != stored {
+            let (version, known) = (valid.version(), base.take());
+            on_disk(&node, move |config| disk::write(&config.directory, valid, known)).await.map(|whole| {
+                let mut state = spread.state();
+                (state.stored, was_there, base) = (version, true, Some(whole));
+                state.note_kept();
+            })
+        } else if let Some(promised) = promised {
             let version = promised.version;
             on_disk(&node, move |config| disk::write_promise(config, &promised)).await.map(|()| {
-                stored_promise = version;
-                spread.state().replica.set_stored_promise(version);
+                let mut state = spread.state();
+                state.stored_promise = version;
+                state.replica.set_stored_promise(version);
             })
         } else {
             spread.state().disk_problem = None;
-            spread.has_unstored.notified().await;
+            timeout(CHECK_EVERY, spread.has_unstored.notified()).await.ok();
             continue;
         };
         if let Err(problem) = outcome {

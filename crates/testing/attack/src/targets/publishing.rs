@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use daemon::fleet::joining::{Registrar, seal};
 use daemon::{Listing, fleet};
 use directory::{Event, Head, Message, Replica, Signed, Stage, Status};
-use wire::{Instant, Secret, Span};
+use wire::{Channel, Instant, Secret, Span};
 
 use super::script::{steps, word};
 use crate::{START, identity, publisher, relay, signed};
@@ -30,10 +30,11 @@ static VERSIONS: LazyLock<[Arc<Signed>; 3]> =
 /// Stolen relays say anything to a replica, among it genuine heads and pieces in any order. It must hold only what was
 /// signed, never go back, and still fetch the newest from an honest neighbour.
 pub fn spread(input: &[u8]) {
-    let (me, honest, publishers) = (relay(0, 0), relay(1, 0), vec![publisher().signing_key()]);
-    let replica = |id, version: usize| Replica::new(START, id, VERSIONS[version].clone(), publishers.clone());
+    let (me, honest) = (relay(0, 0), relay(1, 0));
+    let replica = |id, version: usize| crate::replica(START, id, VERSIONS[version].clone());
     let (mut victim, mut sources) = (replica(me, 0), [1, 2].map(|version| replica(honest, version)));
-    victim.set_neighbours([honest, relay(0, 1)]);
+    victim.set_neighbours(&[(honest, true), (relay(0, 1), true)]);
+    victim.set_in_force(VERSIONS[0].version(), directory::Voters::first([me, honest, relay(0, 1)]));
     let words: Vec<_> = VERSIONS.iter().map(|it| word(&wire::encode(it.head()))).collect();
     let (mut now, mut asked, mut held) = (START, Vec::<Vec<u8>>::new(), VERSIONS[0].version());
     for step in steps(input, &words) {
@@ -43,7 +44,7 @@ pub fn spread(input: &[u8]) {
         let mut answers = || {
             let (source, request) =
                 (&mut sources[detail % 2], step.pick(&asked).cloned().unwrap_or_default());
-            source.handle_message(now, me, &request);
+            source.handle_message(now, me, Channel::Spread, &request);
             sent(source, now).into_iter().map(|(_, answer)| answer).collect::<Vec<_>>()
         };
         let messages = match step.verb % 8 {
@@ -55,7 +56,8 @@ pub fn spread(input: &[u8]) {
             _ => vec![[&[1], &step.bytes[..]].concat()],
         };
         now += if step.verb % 8 == 0 { step.wait() } else { Span::from_millis(1) };
-        messages.iter().for_each(|message| victim.handle_message(now, from, message));
+        let channel = if step.verb % 8 == 7 { Channel::Voters } else { Channel::Spread };
+        messages.iter().for_each(|message| victim.handle_message(now, from, channel, message));
         asked.extend(sent(&mut victim, now).into_iter().map(|(_, message)| message));
         assert!(VERSIONS.contains(victim.held()) && victim.held().version() >= held);
         held = victim.held().version();
@@ -65,15 +67,17 @@ pub fn spread(input: &[u8]) {
     for _ in 0..500 {
         now += Span::from_millis(20);
         let for_source = sent(&mut victim, now).into_iter().filter(|(to, _)| *to == honest);
-        for_source.for_each(|(_, message)| source.handle_message(now, me, &message));
-        sent(source, now).iter().for_each(|(_, message)| victim.handle_message(now, honest, message));
+        for_source.for_each(|(_, message)| source.handle_message(now, me, Channel::Spread, &message));
+        sent(source, now)
+            .iter()
+            .for_each(|(_, message)| victim.handle_message(now, honest, Channel::Spread, message));
     }
     assert_eq!(victim.held(), &VERSIONS[2]);
 }
 
 fn sent(replica: &mut Replica, now: Instant) -> Vec<(wire::RelayId, Vec<u8>)> {
     assert!(replica.advance(now) >= now, "a deadline is in the past");
-    let message = |event| if let Event::Send(to, message) = event { Some((to, message)) } else { None };
+    let message = |event| if let Event::Send(to, _, message) = event { Some((to, message)) } else { None };
     std::iter::from_fn(|| replica.poll_event()).filter_map(message).collect()
 }
 

@@ -22,8 +22,8 @@ pub use self::cores::Cores;
 pub use self::costs::Costs;
 use self::plain::PlainHost;
 use self::process::Process;
+pub use self::spread::Disk;
 use self::spread::Spread;
-pub use self::spread::{Catalogue, Disk};
 use self::thread::Thread;
 use crate::engine::{Envelope, TICK};
 use crate::layout::Address;
@@ -161,11 +161,8 @@ impl Machine {
         self.disk.as_ref().map_or(&self.fleet.directory, |it| &it.catalogue.versions[it.version].1).clone()
     }
 
-    /// Has its relay keep a replica of the directory from now on. [`Self::advance`] must follow.
-    pub fn start_replica(&mut self, now: Instant, disk: Disk) {
-        if let Some(Process { spread, clock, threads, .. }) = &mut self.process {
-            *spread = Some(Spread::new(clock.read(now), self.id, &threads[0].relay, disk.clone()).into());
-        }
+    /// Has its relay, which is yet to start, keep a replica of the directory and a lease.
+    pub fn insert_disk(&mut self, disk: Disk) {
         self.disk = Some(disk);
     }
 
@@ -269,7 +266,7 @@ impl Machine {
         let spread = self
             .disk
             .clone()
-            .map(|disk| Spread::new(clock.read(now), self.id, &threads[0].relay, disk).into());
+            .map(|disk| Spread::new(clock.read(now), self.id, disk, wire::Secret(self.dice.seed())).into());
         Process { threads, spread, clock, paused, told_to_drain: false }
     }
 }

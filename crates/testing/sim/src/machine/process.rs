@@ -11,7 +11,7 @@ use super::thread::Thread;
 pub struct Process {
     /// One for each lane.
     pub threads: Vec<Thread>,
-    /// Only in a run that publishes a directory.
+    /// Only in a large world, or a run that publishes a directory.
     pub spread: Option<Box<Spread>>,
     pub clock: Clock,
     pub paused: bool,

@@ -1,10 +1,10 @@
-//! The daemon's part in spreading the directory: it runs the shipped [`Replica`], and applies what that fetches.
+//! The daemon's part in spreading the directory: it runs the shipped [`Replica`], applies what that fetches, and
+//! gives the lanes its lease.
 
 use std::sync::Arc;
 
-use directory::{Event, Replica, Signed};
-use relay::Relay;
-use wire::{Directory, Instant, PublicKey, RelayId, Span};
+use directory::{Event, LOOK_EVERY, Replica, Signed, Voters};
+use wire::{Directory, Identity, Instant, PublicKey, RelayId, Secret, Span};
 
 use super::thread::Thread;
 
@@ -18,6 +18,8 @@ pub struct Catalogue {
     pub publisher: PublicKey,
     /// Each as it was signed, and as it reads.
     pub versions: Vec<(Arc<Signed>, Arc<Directory>)>,
+    /// The voters of them all.
+    pub voters: Voters,
 }
 
 /// What outlives a relay's process.
@@ -28,6 +30,22 @@ pub struct Disk {
     pub version: usize,
 }
 
+impl Disk {
+    /// One with the first of these `versions`, each of which is a text and what that says.
+    pub fn new(versions: impl IntoIterator<Item = (String, Arc<Directory>)>) -> Self {
+        let publisher = Identity::new(&Secret([0; 32]));
+        let sign = |((text, directory), serial): ((String, _), _)| {
+            (Signed::new(&text, serial, &publisher).into(), directory)
+        };
+        let versions: Vec<(_, Arc<Directory>)> = versions.into_iter().zip(1..).map(sign).collect();
+        let voters = Voters::first(versions.last().expect("there is a first").1.relays());
+        Self {
+            catalogue: Catalogue { publisher: publisher.signing_key(), versions, voters }.into(),
+            version: 0,
+        }
+    }
+}
+
 pub struct Spread {
     pub replica: Replica,
     pub disk: Disk,
@@ -35,14 +53,24 @@ pub struct Spread {
     applied_at: Instant,
     has_caught_up: bool,
     deadline: Instant,
+    next_look: Instant,
+    neighbours: Vec<(RelayId, bool)>,
 }
 
 impl Spread {
-    pub fn new(now: Instant, id: RelayId, relay: &Relay, disk: Disk) -> Self {
-        let Catalogue { publisher, versions } = &*disk.catalogue;
-        let mut replica = Replica::new(now, id, versions[disk.version].0.clone(), vec![*publisher]);
-        replica.set_neighbours(relay.neighbours());
-        Self { replica, disk, applied_at: Instant::NEVER, has_caught_up: false, deadline: now }
+    pub fn new(now: Instant, id: RelayId, disk: Disk, seed: Secret) -> Self {
+        let Catalogue { publisher, versions, voters } = &*disk.catalogue;
+        let mut replica = Replica::new(now, id, versions[disk.version].0.clone(), vec![*publisher], seed);
+        replica.set_in_force(replica.held().version(), voters.clone());
+        Self {
+            replica,
+            disk,
+            applied_at: Instant::NEVER,
+            has_caught_up: false,
+            deadline: now,
+            next_look: now,
+            neighbours: Vec::new(),
+        }
     }
 
     pub fn publish(&mut self, now: Instant, signed: Arc<Signed>) {
@@ -54,8 +82,8 @@ impl Spread {
         if now < self.deadline(&threads[0]) {
             return;
         }
-        for (from, _, message) in std::mem::take(&mut threads[0].directory_messages) {
-            self.replica.handle_message(now, from, &message);
+        for (from, channel, message) in std::mem::take(&mut threads[0].directory_messages) {
+            self.replica.handle_message(now, from, channel, &message);
         }
         let versions = &self.disk.catalogue.versions;
         let place = |held: &Signed| versions.iter().position(|(it, _)| it.head() == held.head());
@@ -65,14 +93,21 @@ impl Spread {
                 thread.relay.set_directory(now, versions[self.disk.version].1.clone());
                 thread.wakes = Instant(0);
             }
-            self.replica.set_neighbours(threads[0].relay.neighbours());
-            self.applied_at = Instant::NEVER;
+            self.replica.set_in_force(self.replica.held().version(), self.disk.catalogue.voters.clone());
+            (self.applied_at, self.next_look) = (Instant::NEVER, now);
+        }
+        if now >= self.next_look {
+            let neighbours = threads[0].relay.neighbours();
+            if neighbours != self.neighbours {
+                self.replica.set_neighbours(&neighbours);
+            }
+            (self.neighbours, self.next_look) = (neighbours, now + LOOK_EVERY);
         }
         self.deadline = self.replica.advance(now);
         while let Some(event) = self.replica.poll_event() {
             match event {
-                Event::Send(to, message) => {
-                    threads[0].relay.send_directory_message(now, to, wire::Channel::Spread, message)
+                Event::Send(to, channel, message) => {
+                    threads[0].relay.send_directory_message(now, to, channel, message)
                 }
                 Event::Fetched(signed) => {
                     // Each copy is checked, and then replaced by the shared one to save memory.
@@ -85,12 +120,17 @@ impl Spread {
                 Event::Forged(_) | Event::Voted(..) => unreachable!("nobody forges, or asks for votes"),
             }
         }
+        threads.iter_mut().for_each(|thread| thread.relay.set_current_until(self.replica.current_until()));
         if self.has_caught_up && self.applied_at == Instant::NEVER {
             threads.iter_mut().for_each(|thread| thread.relay.set_catching_up(false));
         }
     }
 
     pub fn deadline(&self, first: &Thread) -> Instant {
-        if first.directory_messages.is_empty() { self.deadline.min(self.applied_at) } else { Instant(0) }
+        if first.directory_messages.is_empty() {
+            self.deadline.min(self.applied_at).min(self.next_look)
+        } else {
+            Instant(0)
+        }
     }
 }

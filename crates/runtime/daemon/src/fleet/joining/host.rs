@@ -11,7 +11,7 @@ use super::message::{Answer, Application, Ephemeral, seal};
 use crate::config::DIRECTORY_FILE;
 use crate::fleet::{hosts, make_folder, with_key};
 use crate::publish::Edition;
-use crate::spread::disk::PROVISIONAL_FILE;
+use crate::spread::disk::{self, PROVISIONAL_FILE};
 use crate::{Config, Problem, document, secrets};
 
 /// The registrar takes one host at a time, so a host may wait for many others.
@@ -92,7 +92,7 @@ fn was_published(out: &Path, key: PublicKey) -> Option<bool> {
 fn write_directory(out: &Path, file: &str, is_published: bool) -> Result<(), Problem> {
     let (path, publishers) = (out.join(DIRECTORY_FILE), Config::read(&out.join("relay.toml"))?.publishers);
     let version = |file: &str| Signed::open(file, &publishers).ok().map(|it| it.version());
-    let is_newer = version(file) > std::fs::read_to_string(&path).ok().and_then(|it| version(&it));
+    let is_newer = version(file) > disk::open(&path, &publishers).ok().map(|it| it.version());
     if !path.exists() || is_published && is_newer {
         write(&path, file)?;
     }

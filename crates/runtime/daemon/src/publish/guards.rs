@@ -1,0 +1,101 @@
+//! Changes that are refused, since the fleet could not carry on with them.
+
+use std::path::Path;
+
+use directory::Votes;
+use wire::Directory;
+
+use super::Edition;
+use crate::Problem;
+use crate::admin::Console;
+
+/// Checks the `next` directory against the `old` one, and the `votes` of the relays. The operator's file is at `path`.
+pub(super) fn check(old: &Edition, next: &Edition, votes: &Votes, path: &Path) -> Result<(), Problem> {
+    keeps_cells(&old.listing.directory, &next.listing.directory)?;
+    keeps_trunks(&old.listing.directory, &next.listing.directory, votes, path)?;
+    keeps_quorum(old, next, votes)?;
+    let outdated = votes.iter().find(|vote| vote.incarnation == 0 && next.key(vote.relay).is_some());
+    match outdated.filter(|_| next.listing.needs_upgraded_relays() && !old.listing.needs_upgraded_relays()) {
+        None => Ok(()),
+        Some(vote) => Err(Problem::new(
+            format!(
+                "nothing was published: {} knows nothing of drains, ephemeral relays or numbers that are used again",
+                next.listing.directory.relay_name(vote.relay)
+            ),
+            "upgrade every relay first",
+        )),
+    }
+}
+
+/// Refuses new addresses for so many running voters that the rest are no quorum. They vote at their old admin URLs, which
+/// shows nothing of whether the new addresses work.
+fn keeps_quorum(old: &Edition, next: &Edition, votes: &Votes) -> Result<(), Problem> {
+    let (voters, before, after) = (old.voters().present, &old.listing, &next.listing);
+    let moves = |id| {
+        let members = before.directory.member(id).zip(after.directory.member(id));
+        members.is_some_and(|(was, is)| was.address != is.address)
+            && before.admin.get(&id) == after.admin.get(&id)
+    };
+    match votes.count(&voters, |vote| vote.has_caught_up && moves(vote.relay)) {
+        moved if moved > 1 && moved * 2 >= voters.len() => Err(Problem::new(
+            format!(
+                "nothing was published: {moved} of {} voters would get addresses that may not work yet",
+                voters.len()
+            ),
+            "move one at a time, or overrule this with --serial",
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// Refuses to drop a cell that backends are still giving calls to, or its renewed number, or to put what may be another store in its place.
+fn keeps_cells(old: &wire::Directory, next: &wire::Directory) -> Result<(), Problem> {
+    let is_replaced = |(id, cell): &(&wire::CellId, &wire::Cell)| {
+        next.cells.get(id).is_some_and(|new| !new.proxies.iter().any(|proxy| cell.proxies.contains(proxy)))
+    };
+    if let Some((cell, _)) = old.cells.iter().find(is_replaced) {
+        let what = format!("cell {} would keep none of its proxies, so it may not be the same store", cell.0);
+        return Err(Problem::new(
+            what,
+            "replace its proxies one at a time, or give a new store another number",
+        ));
+    }
+    let mut still_listed = old.renewals.iter().filter(|(cell, _)| next.cells.contains_key(cell));
+    if let Some((_, lost)) = still_listed.find(|(cell, it)| next.cell_named(it.number).0 != **cell) {
+        return Err(Problem::new(
+            format!(
+                "the file lacks the renewed number {}, whose messages would be out of reach",
+                lost.number.0
+            ),
+            "copy that cell's `id`, `former` and `epoch` from the fleet's directory",
+        ));
+    }
+    match old.cells.keys().find(|id| !next.cells.contains_key(id) && !old.retiring.contains(id)) {
+        None => Ok(()),
+        Some(cell) => Err(Problem::new(
+            format!("cell {} is in use, and its messages would be out of reach", cell.0),
+            "first publish it with `retiring = true`, and wait until its calls have ended, and its tokens and their mail have expired",
+        )),
+    }
+}
+
+/// Refuses new lanes for several running relays. Each has no trunks until it restarts, and can't get ready without the others.
+/// One that runs them already, as it says at its URL in the file at `path`, loses nothing.
+fn keeps_trunks(old: &Directory, next: &Directory, votes: &Votes, path: &Path) -> Result<(), Problem> {
+    let mut changed = Vec::from_iter(crate::fleet::changed_lanes(old, next).filter(|id| votes.has(*id)));
+    if changed.len() > 1
+        && let Ok(console) = Console::open(path, None)
+    {
+        let running = console.ask_each(changed.clone(), |relay| relay.status().ok().map(|it| it.lanes));
+        changed.retain(|&id| running.get(&id).copied().flatten() != next.member(id).map(|it| it.lanes));
+    }
+    match changed.len() {
+        0 | 1 => Ok(()),
+        count => Err(Problem::new(
+            format!(
+                "nothing was published: {count} running relays would get other lanes, and lose all their trunks"
+            ),
+            "set the lanes back, by `meshline fleet` as they were changed, and change one relay at a time as docs/design/lanes.md says; if they run these lanes already, overrule this with --serial",
+        )),
+    }
+}

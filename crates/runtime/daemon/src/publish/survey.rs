@@ -1,0 +1,153 @@
+//! Finds out where a fleet stands, by asking its voters and a sample of the other relays.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use directory::{Ballot, Candidate, Claim, Head, Signed, Version, Voters};
+use wire::{Identity, PublicKey, RelayId};
+
+use super::Edition;
+use super::voting::{Answers, Urls};
+use crate::admin::Client;
+use crate::document::Document;
+use crate::{Problem, secrets};
+
+/// How long a relay has to vote: a connection and a request to the far side of the world.
+pub(super) const VOTE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How long a relay has to take in a directory and check it, or to send one.
+pub(super) const FILE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How many relays are asked besides the voters. With those, they are as many as can be asked at once.
+const SAMPLE: usize = 120;
+
+/// An operator's folder.
+pub(super) struct Office<'a> {
+    pub path: &'a Path,
+    pub publisher: Identity,
+    /// The publisher's key, and the one in `publisher.pub`, which differs while one replaces the other.
+    pub keys: Vec<PublicKey>,
+    /// The operator's file.
+    pub draft: Edition,
+}
+
+/// What the relays have said.
+pub(super) struct Survey {
+    pub urls: Urls,
+    pub asked: BTreeSet<RelayId>,
+    pub answers: Answers,
+    /// The newest directory that one of them has shown, or else the operator's file.
+    pub newest: Edition,
+    pub is_shown: bool,
+}
+
+impl<'a> Office<'a> {
+    /// That of the directory at `path`.
+    pub fn open(path: &'a Path) -> Result<Self, Problem> {
+        let (draft, publisher) = (Edition::parse(path, Document::read(path)?.text)?, super::publisher(path)?);
+        let keys = [publisher.signing_key()].into_iter().chain(super::public_key(path)).collect();
+        Ok(Self { path, publisher, keys, draft })
+    }
+
+    /// Asks the fleet, also at the `named` URLs. Unless the operator's file `is_to_replace` the fleet's directory, a relay that
+    /// it moves is also asked at its old URL.
+    pub fn survey(&self, named: &[String], is_to_replace: bool, timeout: Duration) -> Survey {
+        let ballot = Ballot::new(Version::default(), &self.publisher);
+        let named = named.iter().map(|url| url.trim_end_matches('/').into()).collect();
+        let mut urls = Urls { listed: (*self.draft.listing.admin).clone(), named };
+        let salt = secrets::random_number();
+        let mut asked = sample(&self.draft, salt);
+        let mut answers = urls.only(&asked).ask(&ballot, timeout);
+        if answers.urls.is_empty() && asked.len() < urls.listed.len() {
+            answers = urls.ask(&ballot, timeout);
+        }
+        let mut sources = Vec::from_iter(answers.votes.iter());
+        sources.sort_by_key(|vote| (Reverse(vote.held), vote.relay.index));
+        let shown = sources
+            .into_iter()
+            .find_map(|vote| self.fetch(&answers.urls[&vote.relay]).filter(|it| it.version >= vote.held));
+        let Some(newest) = shown else {
+            return Survey { urls, asked, answers, newest: self.draft.clone(), is_shown: false };
+        };
+        // The fleet may have other voters, and relays that the operator's file lacks or has moved.
+        let mut more = Urls { listed: Default::default(), named: Vec::new() };
+        for id in sample(&newest, salt).into_iter().filter(|&id| !answers.votes.has(id)) {
+            let (drafted, published) = (urls.listed.get(&id), newest.listing.admin.get(&id));
+            let url = if is_to_replace { drafted.or(published) } else { published.or(drafted) };
+            if asked.insert(id) || url != drafted {
+                more.listed.extend(url.map(|url| (id, url.clone())));
+            }
+        }
+        answers.extend(more.ask(&ballot, timeout));
+        more.listed.retain(|&id, _| !urls.listed.contains_key(&id) || answers.votes.has(id));
+        urls.listed.extend(more.listed);
+        Survey { urls, asked, answers, newest, is_shown: true }
+    }
+
+    fn fetch(&self, url: &str) -> Option<Edition> {
+        let file = Client::new(url, None).with_timeout(FILE_TIMEOUT).newest_directory().ok()?;
+        // The operator's own head vouches for a directory whose key has been replaced.
+        let is_own = || {
+            let (head, text) = Head::split(&file);
+            head.is_some_and(|head| head.version == self.draft.version)
+                && Signed::new(text, self.draft.version.serial, &self.publisher).version()
+                    == self.draft.version
+        };
+        (Signed::open(&file, &self.keys).is_ok() || is_own())
+            .then(|| self.draft.parse_similar(self.path, file).ok())?
+    }
+}
+
+impl Survey {
+    /// The relays of the `next` directory that were overruled as voters, now or earlier, and have not caught up since.
+    pub fn overruled(&self, next: &Edition, overrules: bool) -> BTreeSet<RelayId> {
+        let (newest, votes) = (&self.newest, &self.answers.votes);
+        let mut relays = super::preamble::overruled(&newest.file, &newest.listing.directory);
+        votes
+            .iter()
+            .filter(|vote| vote.held >= newest.version)
+            .for_each(|vote| _ = relays.remove(&vote.relay));
+        relays.extend(newest.voters().all().into_iter().filter(|&id| overrules && !votes.has(id)));
+        relays.retain(|&id| next.key(id).is_some());
+        relays
+    }
+
+    /// The voters for the `next` directory, from the `old` ones and the followers that have answered. A silent voter is left
+    /// out if it gets a new key, or if the operator `overrules` it.
+    pub fn choose_voters(&self, old: &Voters, next: &Edition, overrules: bool) -> Voters {
+        let (votes, directory) = (&self.answers.votes, &next.listing.directory);
+        let candidate =
+            |id, claim| Some(Candidate { id, claim, is_ephemeral: directory.member(id)?.is_ephemeral });
+        let claim =
+            |id| match (votes.claim(id, self.newest.version, old)?, self.newest.key(id) == next.key(id)) {
+                (Claim::SilentVoter, _) if overrules => None,
+                (Claim::SilentVoter | Claim::Follower, false) => None,
+                (claim, _) => candidate(id, claim),
+            };
+        let best = Voters::choose((&old.present | &votes.relays()).into_iter().filter_map(claim));
+        let answering =
+            Voters::choose(votes.iter().filter_map(|vote| candidate(vote.relay, Claim::Follower)));
+        let chosen = [best, answering].into_iter().find(|it| !it.present.is_empty());
+        chosen.unwrap_or_else(|| Voters::first(directory.relays()))
+    }
+}
+
+/// The voters of an `edition`, and other relays from as many sites as possible. The voters' own sites come first, since a
+/// replacement is most likely to be wanted there.
+fn sample(edition: &Edition, salt: u64) -> BTreeSet<RelayId> {
+    let (voters, directory) = (edition.voters().all(), &edition.listing.directory);
+    // They are under suspicion until they have answered.
+    let overruled = super::preamble::overruled(&edition.file, directory).into_iter().take(SAMPLE);
+    let mut ranked = Vec::new();
+    for (&site, entry) in &directory.sites {
+        let mut here = Vec::from_iter(directory.relays_at(site).filter(|id| !voters.contains(id)));
+        here.sort_by_key(|id| (entry.relays[&id.index].is_ephemeral, id.weight(salt)));
+        let has_no_voter = voters.iter().all(|it| it.site != site);
+        ranked
+            .extend(here.into_iter().enumerate().map(|(rank, id)| (rank, has_no_voter, id.weight(salt), id)));
+    }
+    ranked.sort();
+    ranked.into_iter().take(SAMPLE).map(|it| it.3).chain(voters).chain(overruled).collect()
+}
