@@ -2,6 +2,7 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use daemon::fleet::joining::Registrar;
 use daemon::{Problem, publish, secrets};
@@ -19,6 +20,9 @@ pub struct Args {
     /// The token that they must have, as `meshline keygen --kind shared` writes it [default: a new one]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Take out an ephemeral relay that has been silent for so long
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    forget_after: u64,
 }
 
 impl Args {
@@ -28,7 +32,7 @@ impl Args {
             TcpListener::bind(self.listen).map_err(|it| Problem::listening("--listen", self.listen, &it))?;
         println!("meshline join http://{} --token={}", listener.local_addr()?, String::from(token));
         eprintln!(
-            "Run that on each new host, with its address and its site at the end. Press Ctrl-C when all have joined."
+            "Run that on each new host, with its address and its site at the end. While this runs, hosts can also leave, and silent voters are replaced."
         );
         let registrar = Registrar {
             options: self.fleet.options(),
@@ -41,7 +45,7 @@ impl Args {
             },
             log: |line| eprintln!("{line}"),
         };
-        registrar.serve(listener)?;
+        registrar.serve(listener, Duration::from_secs(self.forget_after))?;
         Ok(Exit::OK)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use daemon::fleet::joining::join;
+use daemon::fleet::joining::{Wishes, join};
 use wire::Secret;
 
 use crate::{Exit, Outcome};
@@ -29,17 +29,20 @@ pub struct Args {
     /// Take the name and place of the relay that is listed at this address with other keys
     #[arg(long)]
     replace: bool,
+    /// Leave the fleet when the relay stops, or has been silent for long, as the host of an autoscaler should
+    #[arg(long)]
+    ephemeral: bool,
 }
 
 impl Args {
     pub fn run(self) -> Outcome {
         let token =
             self.token.map_or_else(|| daemon::secrets::read(&self.token_file.unwrap_or_default()), Ok)?;
-        if self.out.join("relay.key").exists() {
+        if self.out.join("relay.key").exists() && !self.ephemeral {
             eprintln!("This host keeps the key that is in relay.key. For a new one, delete that file first.");
         }
-        let (name, is_published) =
-            join((&self.url, &token), &self.line, (&self.out, self.state), self.replace)?;
+        let wishes = Wishes { state: self.state, replaces: self.replace, is_ephemeral: self.ephemeral };
+        let (name, is_published) = join((&self.url, &token), &self.line, &self.out, &wishes)?;
         println!("{name}");
         eprintln!("Start it with `meshline relay --config {}`.", self.out.join("relay.toml").display());
         if !is_published {

@@ -20,6 +20,7 @@ mod join;
 mod keygen;
 #[cfg(feature = "test-rigs")]
 mod lab;
+mod leave;
 #[cfg(feature = "test-rigs")]
 mod load;
 mod mint;
@@ -66,10 +67,12 @@ enum Command {
     Forward(forward::Args),
     /// Turn a list of hosts into a directory, and a folder of keys and configuration for each host
     Fleet(fleet::Args),
-    /// Add to the list of hosts, and to the running fleet, each new host that runs `meshline join`
+    /// Run the registrar, which lets hosts join and leave the fleet, and replaces silent voters
     Enrol(enrol::Args),
     /// On a new host: make its key, join the fleet, and write its configuration
     Join(join::Args),
+    /// On a host: take its relay out of the fleet for good
+    Leave(leave::Args),
     /// Sign the directory and give it to one relay, from which it spreads to all
     Publish(publish::Command),
     /// End calls and shut users out, by publishing a directory that lists them
@@ -139,6 +142,7 @@ fn main() -> ExitCode {
         Command::Fleet(args) => args.run(),
         Command::Enrol(args) => args.run(),
         Command::Join(args) => args.run(),
+        Command::Leave(args) => args.run(),
         Command::Publish(args) => args.run(),
         Command::Deny(args) => args.run(),
         Command::Drain(args) => args.run(),

@@ -228,3 +228,15 @@ fn a_wait_through_a_tunnel_goes_by_the_votes() {
     listing.write(&fleet.shared("directory.toml")).unwrap();
     assert!(fleet.run(&format!("publish --wait --to {tunnel}")).contains("in force at 3 of 3"));
 }
+
+#[test]
+fn an_old_folder_writes_no_former_secret_for_a_new_host() {
+    let mut fleet = Deployment::plan(&["london"], ipv4, "");
+    let former = fs::read(fleet.shared("fleet.key")).unwrap();
+    rotate(&fleet, "fleet.key", &["london/0"]);
+    fleet.start();
+    fs::write(fleet.shared("fleet.key"), former).unwrap();
+    edit_hosts(&fleet, |hosts| format!("{hosts}{} oslo\n", ipv4()));
+    let said = String::from_utf8(fleet.attempt("fleet hosts").stderr).unwrap();
+    assert!(said.contains("not the secret") && !fleet.shared("oslo-0").exists(), "{said}");
+}

@@ -2,9 +2,11 @@
 //! killed, and so are relays. After each step the directory in force differs by exactly what the step named.
 //!
 //! A second history also has relays that answer nobody during a step, new publishers' keys, and edits of the other settings.
+//! A third has hosts that leave, drains, and sites that have used up their numbers.
 //!
 //! `MESHLINE_OPERATORS=SEED,STEPS` runs other histories.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -14,7 +16,7 @@ use std::time::Duration;
 
 use daemon::Listing;
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
-use wire::{Identity, Issuer, Member, Rate, RelayId, Secret, UserId};
+use wire::{Identity, Issuer, Member, PublicKey, Rate, RelayId, Secret, UserId};
 
 use crate::confirming::{copy_the_folder, in_force, start};
 use crate::deployment::{Deployment, eventually, ipv4, succeed};
@@ -27,8 +29,10 @@ struct World {
     fleet: Deployment,
     /// What the fleet should have.
     model: Listing,
-    /// Every name that has been given out.
+    /// Every name that has been given out, with its generation.
     names: Vec<String>,
+    /// The folder of each host that has joined, by its key.
+    homes: BTreeMap<PublicKey, String>,
     dice: Secret,
     /// The folder of the operator whose turn it is. Its list of hosts is in there too.
     office: &'static str,
@@ -102,8 +106,8 @@ impl World {
             .relays()
             .find(|&id| held.directory.member(id).unwrap().address == address)
             .unwrap();
-        assert!(!self.names.contains(&held.directory.relay_name(id)));
-        self.names.push(held.directory.relay_name(id));
+        assert!(!self.names.contains(&held.directory.unique_name(id)));
+        self.names.push(held.directory.unique_name(id));
         self.model
             .directory
             .sites
@@ -123,20 +127,68 @@ impl World {
     }
 
     /// A new host joins, or the one that is the relay `id` gets a new key.
-    fn join(&mut self, id: Option<RelayId>) {
+    fn join(&mut self, id: Option<RelayId>, options: &str) {
         let registrar = Registrar::at(&self.fleet, &format!("{0}/hosts --out {0}", self.office));
         let site = id.map_or("paris", |id| self.model.directory.site_name(id.site));
         let address = id.map_or(ipv4(), |id| self.model.directory.member(id).unwrap().address);
         let flag = if id.is_some() { "--replace" } else { "" };
-        let join = format!("{} {flag} --out homes/{} {address} {site}", registrar.1, ipv4());
+        let home = format!("homes/{}", ipv4());
+        let join = format!("{} {flag} {options} --out {home} {address} {site}", registrar.1);
         if self.run(&join).is_err() {
             self.fetch();
             self.run(&join).unwrap();
         }
+        let key = daemon::secrets::read(&self.fleet.folder.path().join(&home).join("relay.key")).unwrap();
+        self.homes.insert(Identity::new(&key).exchange_key(), home);
         let Some(id) = id else { return self.expect_relay(address) };
         let (new, old) = (member(&mut self.held(), id).clone(), member(&mut self.model, id));
         assert_ne!(old.exchange_key, new.exchange_key);
         (old.exchange_key, old.signing_key) = (new.exchange_key, new.signing_key);
+    }
+
+    /// A host that has joined leaves, at either operator's registrar. It may have been removed already. Its key stays out.
+    fn leave(&mut self) {
+        let place = self.roll(self.homes.len().max(1));
+        let Some(key) = self.homes.keys().nth(place).copied() else { return };
+        let (home, registrar) = (
+            self.homes.remove(&key).unwrap(),
+            Registrar::at(&self.fleet, &format!("{0}/hosts --out {0}", self.office)),
+        );
+        self.run(&format!("leave {} --config {home}/relay.toml", registrar.1.split(' ').nth(1).unwrap()))
+            .unwrap();
+        assert!(self.run(&format!("{} --out {home} {} paris", registrar.1, ipv4())).is_err());
+        let directory = &self.model.directory;
+        let id = directory.relays().find(|&id| directory.member(id).unwrap().exchange_key == key);
+        id.into_iter().for_each(|id| self.expect_removal(id));
+    }
+
+    fn expect_removal(&mut self, id: RelayId) {
+        self.model.directory.sites.get_mut(&id.site).unwrap().relays.remove(&id.index);
+        self.model.directory.drained.relays.remove(&id);
+        self.model.admin.remove(&id);
+    }
+
+    fn drain(&mut self) {
+        let (id, which, undo) = (self.any_relay(0).unwrap(), self.roll(3), self.roll(2) == 0);
+        let (link, directory) = (self.model.link(["london", "paris"]).unwrap(), &mut self.model.directory);
+        let (relay, site, drained) =
+            (directory.relay_name(id), directory.site_name(id.site).to_owned(), &mut directory.drained);
+        let (what, _) = match which {
+            0 => (
+                format!("--relay {relay}"),
+                if undo { drained.relays.remove(&id) } else { drained.relays.insert(id) },
+            ),
+            1 => (
+                format!("--site {site}"),
+                if undo { drained.sites.remove(&id.site) } else { drained.sites.insert(id.site) },
+            ),
+            _ => (
+                "--link paris london".into(),
+                if undo { drained.links.remove(&link) } else { drained.links.insert(link) },
+            ),
+        };
+        let flag = if undo { "--undo" } else { "" };
+        self.run(&format!("drain {flag} {what} --directory {}/directory.toml", self.office)).unwrap();
     }
 
     fn edit_the_directory(&mut self) {
@@ -182,10 +234,7 @@ impl World {
         match which {
             0 => self.expect_relay(new),
             1 => member(&mut self.model, id).rate = Rate::from_mbps(mbps as f64),
-            _ => {
-                self.model.directory.sites.get_mut(&id.site).unwrap().relays.remove(&id.index);
-                self.model.admin.remove(&id);
-            }
+            _ => self.expect_removal(id),
         }
     }
 
@@ -266,38 +315,53 @@ impl World {
 
 #[test]
 fn each_step_changes_exactly_what_it_names() {
-    play("1,24", false);
+    play("1,24", 11);
 }
 
 #[test]
 fn so_it_does_while_relays_are_cut_off_and_keys_are_replaced() {
-    play("1,12", true);
+    play("1,12", 15);
 }
 
-fn play(usual: &str, is_wide: bool) {
+#[test]
+fn so_it_does_while_hosts_leave_and_numbers_are_used_again() {
+    play("1,24", 21);
+}
+
+/// Each step is one of the first so many `actions`.
+fn play(usual: &str, actions: usize) {
     let chosen = std::env::var("MESHLINE_OPERATORS").unwrap_or(usual.into());
     let (seed, steps) = chosen.split_once(',').unwrap();
     let fleet = start(&["london", "london", "paris"]);
+    if actions > 15 {
+        [("london", 2), ("paris", 1)]
+            .into_iter()
+            .for_each(|(site, first)| crate::churn::use_up_numbers(&fleet, site, first));
+    }
     fs::copy(fleet.folder.path().join("hosts"), fleet.shared("hosts")).unwrap();
     copy_the_folder(&fleet, "other");
     let (model, names, dice) = (fleet.listing(), fleet.names(), Secret([0; 32]).derive(seed.as_bytes()));
-    let mut world = World { fleet, model, names, dice, office: "fleet" };
+    let mut world = World { fleet, model, names, homes: BTreeMap::new(), dice, office: "fleet" };
     for step in 0..steps.parse().unwrap() {
         world.office = ["fleet", "other"][world.roll(2)];
-        let action = world.roll(if is_wide { 15 } else { 11 });
-        let silent = (is_wide && action < 8 && world.roll(3) == 0).then(|| VOTERS[1 + world.roll(2)]);
+        let action = world.roll(actions);
+        let silent = (actions > 11 && !(8..15).contains(&action) && world.roll(3) == 0)
+            .then(|| VOTERS[1 + world.roll(2)]);
         println!("step {step}: action {action} in {}, without {silent:?}", world.office);
         silent.inspect(|relay| world.fleet.signal(relay, SIGSTOP));
         match action {
             0 => world.deny(),
-            1 => world.join(None),
-            2 => world.any_relay(VOTERS.len()).into_iter().for_each(|id| world.join(Some(id))),
+            1 => world.join(None, ""),
+            2 => world.any_relay(VOTERS.len()).into_iter().for_each(|id| world.join(Some(id), "")),
             3 | 4 => world.edit_the_directory(),
             5..=7 => world.edit_the_list(),
             8 | 9 => world.disturb_the_folder(),
             10 => world.crash_a_relay(),
             11 => world.replace_the_publishers_key(),
-            _ => world.edit_another_setting(),
+            12..15 => world.edit_another_setting(),
+            15 => world.join(None, "--ephemeral"),
+            16..19 => world.leave(),
+            _ => world.drain(),
         }
         if let Some(relay) = silent {
             world.fleet.signal(relay, SIGCONT);

@@ -17,7 +17,8 @@ use crate::{
 /// The default TURN port (RFC 8656, section 5).
 const TURN_PORT: u16 = 3478;
 
-/// How many other relays a new one is told to ask, if it has lost its directory. They are drawn at random.
+/// How many other relays a new one is told to ask, if it has lost its directory. They are drawn at random, and are
+/// ephemeral only if no others are left.
 const SEEDS: usize = 4;
 
 /// Writes the keys and the configuration of the relay `id`, and its private `key` unless the host has made its own.
@@ -39,7 +40,9 @@ fn furnish(
     let state = options.state.clone().unwrap_or_default();
     config.directory = state.join(&config.directory);
     let mut seeds: Vec<_> = admin.iter().filter(|&(&other, _)| other != id).collect();
-    seeds.sort_by_key(|(other, _)| other.weight(id.weight(0)));
+    seeds.sort_by_key(|(other, _)| {
+        (directory.member(**other).is_some_and(|it| it.is_ephemeral), other.weight(id.weight(0)))
+    });
     config.seeds = seeds.into_iter().take(SEEDS).map(|(_, url)| url.clone()).collect();
     make_folder(&folder)?;
     key.iter().try_for_each(|key| secrets::write(&folder.join(&config.key_file), key))?;
@@ -51,7 +54,7 @@ fn furnish(
     }
     config.admin.listen.set_port(admin_port(host));
     if options.open_admin {
-        copy("admin.key".as_ref(), token_of(&shared("admin.key")?, &config.name))?;
+        copy("admin.key".as_ref(), token_of(&shared("admin.key")?, &directory.unique_name(id)))?;
         copy("metrics.key".as_ref(), shared("metrics.key")?)?;
         config.admin.metrics_token_file = Some("metrics.key".into());
         config.admin.token_file = Some("admin.key".into());
@@ -111,6 +114,20 @@ pub(super) fn furnish_or_refit(
     }
     Config { mailbox, ..config }.write(&path)?;
     Ok(Some(format!("{} has CHANGED, since its relay's cells have: copy it again.", folder.display())))
+}
+
+/// Moves aside the folder of an earlier relay with the number of the new relay `id`. A relay may have kept mail there.
+pub(super) fn clear_former_folder(out: &Path, directory: &Directory, id: RelayId) -> Result<(), Problem> {
+    let folder = folder(out, directory, id);
+    let Some(new) = directory.member(id).filter(|it| it.generation > 0 && folder.exists()) else {
+        return Ok(());
+    };
+    let aside = folder.with_added_extension(format!(
+        "before-{}-{:08x}",
+        new.generation,
+        secrets::random_number() as u32
+    ));
+    std::fs::rename(&folder, aside).map_err(|error| Problem::io("rename", &folder, &error))
 }
 
 /// The settings of the relay `id` for a `cell` of which it is a proxy. Its certificates are written into its folder.

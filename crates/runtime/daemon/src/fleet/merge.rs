@@ -59,7 +59,10 @@ impl Merge<'_> {
             }
         }
         let directory = &self.listing.directory;
-        for id in before.relays().filter(|&id| !lined.contains(&id) && directory.member(id).is_some()) {
+        for id in before
+            .relays()
+            .filter(|&id| !lined.contains(&id) && directory.member(id).is_some_and(|it| !it.is_ephemeral))
+        {
             let (name, Host { address, site, .. }) = (before.relay_name(id), Host::of(&before, id));
             let remedy = format!("add the line `{address} {site}`, or take the relay out of directory.toml");
             if !applied.is_whole {
@@ -198,12 +201,13 @@ impl Merge<'_> {
                 keys.try_for_each(|it| self.record.check_key(it[0], directory))
                     .map_err(explained)
                     .map_err(here)?;
-                let id =
+                let (unused, generation) =
                     numbering::unused(&host.site, &[(directory, self.record)], self.out).map_err(here)?;
-                let (id, key) =
-                    line.and_then(|it| self.as_before(&it, host, id)).unwrap_or((id, secrets::random()));
+                let earlier =
+                    line.and_then(|it| self.as_before(&it, host, unused)).map(|(id, key)| (id, 0, key));
+                let (id, generation, key) = earlier.unwrap_or((unused, generation, secrets::random()));
                 self.newcomers.push((id, host.keys.is_none().then_some(key)));
-                add(self.listing, id, host, &key, self.defaults[1]).map_err(here)
+                add(self.listing, (id, generation), host, &key, self.defaults[1]).map_err(here)
             }
         }
     }
@@ -214,7 +218,8 @@ impl Merge<'_> {
         let id = RelayId { index: line.relay.rsplit_once('/')?.1.parse().ok()?, ..unused };
         let file = self.out.join(line.relay.replace('/', "-")).join("relay.key");
         let key = if host.keys.is_some() { secrets::random() } else { secrets::read(&file).ok()? };
-        let is_free = self.listing.directory.member(id).is_none() && !self.record.has_used(&line.relay);
+        let is_free =
+            self.listing.directory.member(id).is_none() && self.record.former_keys(&line.relay) == 0;
         (line.unpublished == Some(Step::Addition) && is_free).then_some((id, key))
     }
 
@@ -254,7 +259,7 @@ impl Options {
 /// Lists `host` as the relay `id`, with this private `key` unless it has its own. Returns its line.
 pub(super) fn add(
     listing: &mut Listing,
-    id: RelayId,
+    (id, generation): (RelayId, u32),
     host: &Host,
     key: &Secret,
     defaults: &Defaults,
@@ -264,7 +269,10 @@ pub(super) fn add(
     let host = Host { rate, lanes: host.lanes.or(defaults.lanes), ..host.clone() };
     let site =
         listing.directory.sites.entry(id.site).or_insert_with(|| Site::new(&host.site, BTreeMap::new()));
-    site.relays.insert(id.index, Member::new(host.address, &Identity::new(key), DEFAULT_RATE));
+    site.relays.insert(
+        id.index,
+        Member { generation, ..Member::new(host.address, &Identity::new(key), DEFAULT_RATE) },
+    );
     host.words().for_each(|(word, _)| host.set(word, site, id.index));
     site.position = position;
     listing.admin.extend(admin_url(&host, defaults).map(|url| (id, url)));
@@ -325,6 +333,7 @@ fn restore(listing: &mut Listing, id: RelayId, old: &Listing) -> Option<()> {
     }
     restore_site(directory, id.site, was);
     directory.sites.get_mut(&id.site)?.relays.insert(id.index, member.clone());
+    directory.drained.relays.extend(was.drained.relays.get(&id));
     listing.admin.extend(old.admin.get(&id).map(|url| (id, url.clone())));
     for cell in cells::served_by(id, was) {
         let place = was.cells[&cell].proxies.iter().position(|&it| it == id)?;
@@ -337,6 +346,7 @@ fn restore(listing: &mut Listing, id: RelayId, old: &Listing) -> Option<()> {
 pub(super) fn restore_site(directory: &mut Directory, id: SiteId, old: &Directory) {
     let Some(site) = old.sites.get(&id).filter(|_| !directory.sites.contains_key(&id)) else { return };
     directory.sites.insert(id, Site { relays: BTreeMap::new(), ..site.clone() });
+    directory.drained.sites.extend(old.drained.sites.get(&id));
     let sites = directory.sites.keys().copied().collect();
     restore_links(directory, id, &sites, old);
 }
@@ -346,6 +356,7 @@ fn restore_links(directory: &mut Directory, id: SiteId, sites: &BTreeSet<SiteId>
     let returns = |&(a, b): &_| (a == id || b == id) && sites.contains(&a) && sites.contains(&b);
     directory.links.extend(old.links.clone().into_iter().filter(|it| returns(&it.0)));
     directory.prices.extend(old.prices.clone().into_iter().filter(|it| returns(&it.0)));
+    directory.drained.links.extend(old.drained.links.iter().copied().filter(returns));
     for (risk, links) in &old.risks {
         for &link in links.iter().filter(|it| returns(it)) {
             let links = directory.risks.entry(risk.clone()).or_default();

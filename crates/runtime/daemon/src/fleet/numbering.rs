@@ -1,4 +1,4 @@
-//! Gives new sites and relays their numbers, which are never used again, and chooses each site's neighbours.
+//! Gives new sites and relays their numbers, and chooses each site's neighbours.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -11,25 +11,31 @@ use crate::Problem;
 /// How far light gets in a millisecond, in a cable 1.5 times as long as the great circle.
 const KM_PER_MS: f64 = 135.5;
 
-/// An id for a new relay at `site`, which none of these `directories` has used. The first has the last word on sites.
-/// Relays that an earlier version removed are known by their folders.
+/// An id for a new relay at `site`, which none of these `directories` lists, and its generation. The first has the last word
+/// on sites.
+///
+/// The number is one that has had the fewest keys, so a site goes through all 256 before it uses one again. Relays that an
+/// earlier version removed are known only by their folders, and their numbers are never used again.
 pub(super) fn unused(
     site: &str,
     directories: &[(&Directory, &Record)],
     out: &Path,
-) -> Result<RelayId, Problem> {
+) -> Result<(RelayId, u32), Problem> {
     let first = directories[0].0;
     let drafted =
         directories.iter().filter_map(|(it, _)| it.site_named(site)).find(|id| !first.sites.contains_key(id));
     let id = first.site_named(site).or(drafted).or_else(|| unused_site(directories, out));
     let id = id.ok_or_else(|| Problem::new("there are over 256 sites", "merge some"))?;
-    let is_used = |relay: &RelayId| {
+    let free = |relay: RelayId| {
         let name = format!("{site}/{}", relay.index);
-        directories.iter().any(|(it, record)| it.member(*relay).is_some() || record.has_used(&name))
-            || out.join(name.replace('/', "-")).exists()
+        let generation = directories.iter().map(|(_, record)| record.former_keys(&name)).max()?;
+        let is_taken = directories.iter().any(|(it, _)| it.member(relay).is_some())
+            || generation == 0 && out.join(name.replace('/', "-")).exists();
+        (!is_taken).then_some((relay, generation))
     };
-    let relay = (0..=u8::MAX).map(|index| RelayId { site: id, index }).find(|it| !is_used(it));
-    relay.ok_or_else(|| Problem::new("this site has used all 256 numbers", "split it in two"))
+    let free = || (0..=u8::MAX).filter_map(|index| free(RelayId { site: id, index }));
+    let best = free().find(|it| it.1 == 0).or_else(|| free().min_by_key(|it| it.1));
+    best.ok_or_else(|| Problem::new("this site has 256 relays already", "split it in two"))
 }
 
 /// Tokens and LSAs may still name a removed site, so its id is reused last.

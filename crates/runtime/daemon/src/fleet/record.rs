@@ -90,9 +90,9 @@ impl Record {
         Self { options: self.options.or(draft.options.clone()), cell, ..self }
     }
 
-    /// Whether a relay has been removed that had this `name`, or has had its key replaced.
-    pub fn has_used(&self, name: &str) -> bool {
-        self.removed.contains_key(name)
+    /// How many keys the relays with this `name` have lost, by being removed or by getting another.
+    pub fn former_keys(&self, name: &str) -> u32 {
+        self.removed.get(name).map_or(0, |keys| keys.len() as u32)
     }
 
     /// The sites of those relays.

@@ -20,13 +20,14 @@ mod survey;
 mod unconfirmed;
 mod voting;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use directory::{Head, Signed, Version, Voters};
-use wire::{Identity, PublicKey};
+use wire::{Identity, PublicKey, RelayId};
 
 pub use self::edition::Edition;
 use self::proposal::{Attempt, Proposal};
@@ -134,12 +135,25 @@ pub fn publish(path: &Path, change: &Change) -> Result<Result<Confirmed, Problem
     }
 }
 
-/// The newest directory of the fleet whose file is at `path`, with the secrets that its voters have now. If no relay answers,
-/// that file itself.
-pub(crate) fn newest(path: &Path) -> Result<Edition, Problem> {
+/// Where a fleet stands.
+pub(crate) struct Newest {
+    /// Its newest directory, with the secrets that its voters have now. If no relay answers, the operator's file.
+    pub edition: Edition,
+    /// The relays that answered. In a large fleet only some are asked.
+    pub answering: BTreeSet<RelayId>,
+    /// Whether a change would now get other voters, and could be confirmed.
+    pub has_better_voters: bool,
+}
+
+/// Asks the fleet whose file is at `path`.
+pub(crate) fn newest(path: &Path) -> Result<Newest, Problem> {
     let survey = survey::Office::open(path)?.survey(&[], false, survey::VOTE_TIMEOUT);
-    let secrets = rotation::entries(&survey.newest, &survey.answers.votes, document::folder_of(path));
-    Ok(survey.newest.with_record(secrets))
+    let (votes, voters) = (&survey.answers.votes, survey.newest.voters());
+    let has_better_voters = votes.short_of_quorum(&voters, |_| survey.is_shown).is_none()
+        && survey.choose_voters(&voters, &survey.newest, false) != voters;
+    let (secrets, answering) =
+        (rotation::entries(&survey.newest, votes, document::folder_of(path)), votes.relays());
+    Ok(Newest { edition: survey.newest.with_record(secrets), answering, has_better_voters })
 }
 
 /// Checks the directory at `path`, and signs it in place without asking any relay, which is safe only while none has

@@ -61,6 +61,11 @@ impl Published {
         (Self { tree, voters, top, bytes: OnceLock::new() }.into(), listing)
     }
 
+    /// Whether its record has this `key`, as that of a relay which was removed.
+    pub(crate) fn has_removed(&self, key: wire::PublicKey) -> bool {
+        self.top.contains(&format!(".{} = ", preamble::fingerprint(key)))
+    }
+
     /// Its file, which all who fetch it share.
     pub(crate) fn bytes(&self) -> Bytes {
         self.bytes.get_or_init(|| self.file().into()).clone()

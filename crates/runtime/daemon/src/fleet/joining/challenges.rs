@@ -1,4 +1,4 @@
-//! Makes a request to join good only once, and only for a minute, so that a recording of it is useless.
+//! Makes a request good only once, and only for a minute, so that a recording of it is useless.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
@@ -15,7 +15,8 @@ pub(super) struct Challenges {
     /// New at each start, since `used` is not kept.
     secret: Secret,
     began: Instant,
-    used: BTreeSet<Vec<u8>>,
+    /// Each with the time of its challenge.
+    used: BTreeSet<(u64, Vec<u8>)>,
 }
 
 impl Challenges {
@@ -27,12 +28,14 @@ impl Challenges {
         self.at(self.began.elapsed().as_secs())
     }
 
-    /// Whether a `request` that was sealed with the token, and holds this `challenge`, is recent and new.
+    /// Whether a `request` that is genuine, and holds this `challenge`, is recent and new.
     pub fn redeem(&mut self, challenge: &[u8], request: &[u8]) -> bool {
         let Some(issued) = challenge.first_chunk().copied().map(u64::from_be_bytes) else { return false };
+        let now = self.began.elapsed().as_secs();
+        self.used.retain(|it| now <= it.0 + LIFETIME_S);
         verify_slices_are_equal(challenge, &self.at(issued)).is_ok()
-            && self.began.elapsed().as_secs() <= issued + LIFETIME_S
-            && self.used.insert(request.to_vec())
+            && now <= issued + LIFETIME_S
+            && self.used.insert((issued, request.to_vec()))
     }
 
     fn at(&self, second: u64) -> Vec<u8> {

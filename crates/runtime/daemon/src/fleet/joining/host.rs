@@ -5,30 +5,96 @@ use std::time::Duration;
 
 use directory::Signed;
 use ureq::Agent;
+use ureq::http::StatusCode;
 use wire::{Identity, PublicKey, Secret};
 
-use super::message::{Answer, Application, Ephemeral, seal};
+use super::message::{Answer, Application, Departure, Ephemeral, seal};
 use crate::config::DIRECTORY_FILE;
+use crate::fleet::record::MAKE_A_NEW_KEY;
 use crate::fleet::{hosts, make_folder, with_key};
 use crate::publish::Edition;
 use crate::spread::disk::{self, PROVISIONAL_FILE};
 use crate::{Config, Problem, document, secrets};
 
-/// The registrar takes one host at a time, so a host may wait for many others.
+/// The file in which a host keeps the URL at which it joined.
+const REGISTRAR_FILE: &str = "registrar.url";
+
+/// A host may wait for several changes that take their full time to fail.
 const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The longest answer, which holds a directory.
 const MOST_BYTES: u64 = 64 << 20;
 
+/// What a host asks for, besides its line.
+#[derive(Clone, Default)]
+pub struct Wishes {
+    /// See [`Application::state`].
+    pub state: Option<PathBuf>,
+    /// See [`Application::replaces`].
+    pub replaces: bool,
+    /// See [`Application::is_ephemeral`].
+    pub is_ephemeral: bool,
+}
+
 /// Joins the fleet of the registrar at `url`, as the host that `line` describes, and writes the relay's files to `out`.
 /// Returns its name, and whether the fleet has confirmed the directory that lists it.
 ///
-/// A key that is in `out` already is kept, so a join that failed can be repeated.
+/// A key that is in `out` already is kept, so a join that failed can be repeated. An ephemeral host whose key has
+/// left the fleet makes another.
 pub fn join(
+    registrar: (&str, &Secret),
+    line: &[String],
+    out: &Path,
+    wishes: &Wishes,
+) -> Result<(String, bool), Problem> {
+    match apply(registrar, line, out, wishes.clone()) {
+        Err(problem) if wishes.is_ephemeral && problem.remedy() == MAKE_A_NEW_KEY => {
+            for path in
+                ["relay.toml", "relay.key"].map(|name| out.join(name)).into_iter().filter(|it| it.exists())
+            {
+                std::fs::remove_file(&path).map_err(|error| Problem::io("delete", &path, &error))?;
+            }
+            apply(registrar, line, out, wishes.clone())
+        }
+        outcome => outcome,
+    }
+}
+
+/// Has the registrar take out the relay whose configuration is at `path`. By default that is the one at which it joined.
+/// It returns once the fleet has confirmed that, and the key is refused from then on.
+pub fn leave(path: &Path, url: Option<String>) -> Result<(), Problem> {
+    let identity = Identity::new(&secrets::read(&Config::read(path)?.anchored(path).key_file)?);
+    let unknown = |_| {
+        Problem::new(
+            "this host did not join at a registrar",
+            "give the URL at which `meshline enrol` listens",
+        )
+    };
+    let url =
+        url.map_or_else(|| document::read_text(&path.with_file_name(REGISTRAR_FILE)).map_err(unknown), Ok)?;
+    let url = url.trim().trim_end_matches('/');
+    let unanswered =
+        |why| Problem::new(format!("{url} did not answer: {why}"), "start `meshline enrol`, or give its URL");
+    let departure = Departure::new(&identity, exchange(&agent(), url, None).map_err(unanswered)?);
+    let request = agent().post(format!("{url}/v1/leave")).config().http_status_as_error(false).build();
+    let mut response =
+        request.send(serde_json::to_vec(&departure).expect("it is plain data")).map_err(unanswered)?;
+    match response.body_mut().read_to_string().map_err(unanswered)?.trim_end().rsplit_once('\n') {
+        _ if response.status() == StatusCode::NO_CONTENT => Ok(()),
+        Some((what, remedy)) => Err(Problem::new(what, remedy)),
+        None => Err(unanswered(ureq::Error::StatusCode(response.status().as_u16()))),
+    }
+}
+
+fn agent() -> Agent {
+    Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).build().into()
+}
+
+fn apply(
     (url, token): (&str, &Secret),
     line: &[String],
-    (out, state): (&Path, Option<PathBuf>),
-    replaces: bool,
+    out: &Path,
+    Wishes { state, replaces, is_ephemeral }: Wishes,
 ) -> Result<(String, bool), Problem> {
     let (address, words) =
         line.split_first().ok_or_else(|| Problem::new("no host is named", hosts::SHAPE))?;
@@ -42,7 +108,7 @@ pub fn join(
             "give the URL and the token that `meshline enrol` printed",
         )
     };
-    let agent: Agent = Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).build().into();
+    let agent = agent();
     let challenge = exchange(&agent, url, None).map_err(|error| unanswered(error.to_string()))?;
     let own = Ephemeral::new();
     let application = Application {
@@ -51,6 +117,7 @@ pub fn join(
         keys,
         state,
         replaces,
+        is_ephemeral,
         was_published: was_published(out, keys[0]).unwrap_or_default(),
         challenge,
         ephemeral: own.public(),
@@ -66,6 +133,7 @@ pub fn join(
             let (directory, others): (Vec<_>, Vec<_>) = files.partition(|(file, _)| *file == DIRECTORY_FILE);
             others.into_iter().try_for_each(|(file, text)| write(&out.join(file), text))?;
             directory.into_iter().try_for_each(|(_, text)| write_directory(out, text, is_published))?;
+            write(&out.join(REGISTRAR_FILE), &format!("{url}\n"))?;
             Ok((name, is_published))
         }
     }

@@ -11,7 +11,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use wire::{PublicKey, Secret};
+use wire::{Identity, PublicKey, Secret};
 
 /// What a host asks for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,9 @@ pub struct Application {
     /// Whether its own files show that a published directory has listed those keys.
     #[serde(default)]
     pub was_published: bool,
+    /// Whether it is to leave when it stops, or has been silent for long.
+    #[serde(default)]
+    pub is_ephemeral: bool,
     /// What the registrar has just given it, to show that this request is no recording.
     #[serde(default)]
     pub challenge: Vec<u8>,
@@ -48,6 +51,33 @@ pub(super) enum Answer {
         what: String,
         remedy: String,
     },
+}
+
+/// A relay's request to be taken out. It holds no secret, and needs no token.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Departure {
+    /// Its key for handshakes.
+    pub key: PublicKey,
+    pub challenge: Vec<u8>,
+    signature: Vec<u8>,
+}
+
+impl Departure {
+    pub fn new(identity: &Identity, challenge: Vec<u8>) -> Self {
+        Self {
+            key: identity.exchange_key(),
+            signature: identity.sign(&Self::statement(&challenge)),
+            challenge,
+        }
+    }
+
+    pub fn is_signed_by(&self, signing_key: PublicKey) -> bool {
+        signing_key.signed(&Self::statement(&self.challenge), &self.signature)
+    }
+
+    fn statement(challenge: &[u8]) -> Vec<u8> {
+        [b"meshline leave", challenge].concat()
+    }
 }
 
 /// A key for one join.
@@ -111,6 +141,7 @@ mod tests {
             keys: [own.public(); 2],
             state: None,
             replaces: false,
+            is_ephemeral: false,
             was_published: false,
             challenge: Vec::new(),
             ephemeral: own.public(),
