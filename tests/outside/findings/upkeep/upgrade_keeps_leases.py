@@ -1,15 +1,19 @@
 """A fleet of $RELEASED is upgraded one relay at a time, under a call. After each, both programs deny a user.
 
 No relay may lose its lease, and each denial must be in force at every relay. With --control no relay is upgraded.
+In the case `large` most relays are not neighbours, and only the new program denies.
+At the end the fleet restarts from its disks, and a denial from before the upgrade must hold.
 """
 
 import json
 import os
 import time
 
-from rig.upkeep import CONTROL, NEW, Fleet, Party, main, until
+from rig.upkeep import CASE, CONTROL, NEW, Fleet, Party, main, until
 
 NAMES = "london/0", "paris/0", "london/1", "rome/0", "paris/1"
+if CASE == "large":
+    NAMES = [f"{site}/{number}" for site in ("london", "paris") for number in range(6)]
 
 
 def lacks_lease(fleet, name):
@@ -24,6 +28,7 @@ def story(folder):
         fleet.add(name)
     fleet.write()
     fleet.up()
+    fleet.run("deny", "--user", "trudy")
     time.sleep(7)
     a, _ = fleet.call("long")
     began = time.time()
@@ -32,15 +37,21 @@ def story(folder):
         fleet.up(name, program=released if CONTROL else NEW)
         if unready := until(lambda: [it for it in NAMES if lacks_lease(fleet, it)], 8):
             wrong.append(f"{unready} had no lease after the upgrade of {name}")
-        for user, program in ((f"eve-{step}", NEW), (f"mallory-{step}", released)):
+        for user, program in ((f"eve-{step}", NEW), (f"mallory-{step}", released))[: 1 if CASE else 2]:
             said = fleet.run("deny", "--user", user, "--wait", program=program).said
             parties = [Party(it) for it in fleet.mint(user, name.split("/")[0], "paris", "--users", user, "bob")]
             until(lambda party=parties[0]: party.saw("admitted", "refused"), 15)
-            if "at 5 of 5" not in said or not parties[0].saw("refused"):
+            if f"at {len(NAMES)} of {len(NAMES)}" not in said or not parties[0].saw("refused"):
                 wrong.append(f"{user} got {parties[0].events} after: {said}")
             for party in parties:
                 party.kill()
-    return wrong or a.gap(began) > 1, f"{wrong}; the call's longest gap was {a.gap(began)} s"
+    gap = a.gap(began)
+    fleet.kill(*NAMES)
+    fleet.up(program=released if CONTROL else NEW)
+    trudy = Party(fleet.mint("last", "london", "paris", "--users", "trudy", "bob")[0])
+    if not until(lambda: "denied" in str(trudy.saw("refused")), 15):
+        wrong.append(f"a user who was denied before the upgrade got {trudy.events}")
+    return wrong or gap > 1, f"{wrong}; the call's longest gap was {gap} s"
 
 
 main(story)

@@ -14,12 +14,16 @@ fn version(serial: u64) -> Arc<Signed> {
     signed(serial, serial, 2_000, &publisher())
 }
 
-/// Every relay holds version 2, and a lease.
-fn leased(directory: Directory) -> Replicas {
+fn started(directory: Directory) -> World {
     let mut world = World::empty(directory);
     Vec::from_iter(world.directory.relays()).into_iter().for_each(|id| world.start(id));
     world.run(Span::from_secs(8));
-    let mut fleet = Replicas::new(world, &version(2), NOBODY);
+    world
+}
+
+/// Every relay holds version 2, and a lease.
+fn leased(directory: Directory) -> Replicas {
+    let mut fleet = Replicas::new(started(directory), &version(2), NOBODY);
     fleet.run(Span::from_secs(2));
     assert_eq!(fleet.unleased(), []);
     fleet
@@ -141,7 +145,7 @@ fn leases_reach_the_end_of_the_longest_chain_of_sites() {
     let mut sites = directory(&[9; 7], 0.0);
     sites.links.extend((0..6).map(|site| ((SiteId(site), SiteId(site + 1)), Rate::from_mbps(100.0))));
     let voters = Voters::first(sites.relays_at(SiteId(0)));
-    let mut fleet = Replicas::with_voters(World::new(sites), voters, &version(2), NOBODY);
+    let mut fleet = Replicas::with_voters(started(sites), voters, &version(2), NOBODY);
     fleet.run(Span::from_secs(5));
     run_leased(&mut fleet, 15, &[]);
 }

@@ -94,10 +94,15 @@ impl Deployment {
     /// The credentials of a new call within `relay`'s site, in which party A is `user` and knows only that edge.
     pub fn mint_at(&self, relay: &str, user: &str) -> [Credential; 2] {
         let site = relay.split_once('/').unwrap().0;
-        self.run(&format!("mint --from {site} --to {site} --users {user} bob a.json b.json"));
-        let mut credentials = self.credentials();
-        credentials[0].edges.retain(|edge| edge.name == relay);
-        credentials
+        // In a large site a credential names only some of the relays.
+        loop {
+            self.run(&format!("mint --from {site} --to {site} --users {user} bob a.json b.json"));
+            let mut credentials = self.credentials();
+            credentials[0].edges.retain(|edge| edge.name == relay);
+            if !credentials[0].edges.is_empty() {
+                return credentials;
+            }
+        }
     }
 
     /// Whether `relay` admits a call of `user`, rather than refusing it as denied.

@@ -40,7 +40,7 @@ fn furnish(
     let state = options.state.clone().unwrap_or_default();
     config.directory = state.join(&config.directory);
     let mut seeds: Vec<_> = admin.iter().filter(|&(&other, _)| other != id).collect();
-    seeds.sort_by_key(|(other, _)| {
+    seeds.sort_by_cached_key(|(other, _)| {
         (directory.member(**other).is_some_and(|it| it.is_ephemeral), other.weight(id.weight(0)))
     });
     config.seeds = seeds.into_iter().take(SEEDS).map(|(_, url)| url.clone()).collect();

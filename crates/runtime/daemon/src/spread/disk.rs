@@ -63,7 +63,10 @@ pub fn patch_file(path: &Path) -> PathBuf {
 
 /// Stores `signed`, given the `base` that the file is known to hold. Returns what the file then holds.
 pub fn write(path: &Path, signed: Arc<Signed>, base: Option<Arc<Signed>>) -> Result<Arc<Signed>, Problem> {
-    if let Some(base) = base.filter(|it| it.text_len() >= SHORTEST_TO_PATCH && begins_with(path, it.head())) {
+    // An operator may have put another file there.
+    if let Some(base) =
+        base.filter(|it| it.text_len() >= SHORTEST_TO_PATCH && head_of(path).as_ref() == Some(it.head()))
+    {
         let (patch, file) = (signed.patch_for(&base), patch_file(path));
         if patch.len() <= base.text_len() / PATCH_DIVISOR {
             return document::replace(&file, &patch, 0o666)
@@ -76,10 +79,10 @@ pub fn write(path: &Path, signed: Arc<Signed>, base: Option<Arc<Signed>>) -> Res
     Ok(signed)
 }
 
-/// An operator may have put another file there.
-fn begins_with(path: &Path, head: &Head) -> bool {
-    let line = fs::File::open(path).ok().and_then(|file| BufReader::new(file).lines().next()?.ok());
-    line == Some(head.to_string())
+/// The head of the file at `path`, which is not verified.
+pub fn head_of(path: &Path) -> Option<Head> {
+    let line = BufReader::new(fs::File::open(path).ok()?).lines().next()?.ok()?;
+    Head::split(&(line + "\n")).0
 }
 
 /// Where a proxy remembers how far its `cell` had come.
