@@ -29,9 +29,10 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of new calls" }
 
+      # Polls for a dead voter are stranded too: up to 12 a second.
       - alert: MeshlineDroppingMedia
         expr: >
-          (rate(meshline_relay_late_total[2m]) + rate(meshline_relay_stranded_total[2m]))
+          (rate(meshline_relay_late_total[2m]) + rate(meshline_relay_stranded_total[2m]) - 12)
             / (rate(meshline_relay_forwarded_total[2m]) + rate(meshline_relay_delivered_total[2m]) + 1) > 0.005
         for: 3m
         labels: { severity: page }

@@ -15,3 +15,4 @@ Status: mended
 **Tests.** `no_host_is_given_a_secret_that_has_been_rotated`, `the_status_shows_a_relay_that_has_missed_a_rotation`, `the_status_shows_a_relay_that_still_takes_an_old_secret` and `known_issue_a_rotation_is_not_noticed_if_no_relay_can_be_asked`; the cases `ops.py old-secrets` and `replace-with-old-secrets`, and `undoing.py missed-last-step`.
 
 **Since `61ee3f41`.** [Votes name the secrets, and the directory lists them](../../decisions/operations/an-old-folder-is-not-trusted.md#secrets): `a_rotation_is_learnt_from_the_votes` and `a_join_gives_out_no_secret_that_was_rotated_after_the_last_command`.
+`meshline fleet` asks the voters too before it writes a new relay's folder: `an_old_folder_writes_no_former_secret_for_a_new_host`. If none answers it goes by its own file, and `publish` refuses that relay later.

@@ -1,6 +1,6 @@
 # A split site loses its leases if most voters are at sites that it has no link to
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Fix.** None has been tried. An LSA could go to every relay that claims to lead the site.
 
-**Tests.** Expected to fail: `upkeep/split_site_in_a_ring.py`.
+**Tests.** `upkeep/split_site_in_a_ring.py`.
 
 **Since `61ee3f41`.** [Only neighbours are excused now](../../decisions/operations/what-renews-a-lease-names-the-directory.md), and not their whole sites. So it also shows where most voters are at linked sites of more than four relays.
+
+**Mended later.** [Leases come from neighbours](../../decisions/operations/a-few-voters-and-leases-by-grant.md), and link state has no part in them.

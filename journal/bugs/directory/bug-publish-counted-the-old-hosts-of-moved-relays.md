@@ -1,6 +1,6 @@
 # `publish` counted the old hosts of relays that it moved
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -10,6 +10,8 @@ Status: partly mended
 
 **Fix.** Only an amendment does that, since it moves no relay.
 
-**What is left.** A tester found that a move is told only by the `admin` URL. If just the `address` of most voters is edited before the new ones work, it is confirmed, and no relay is ready (`undoing.py move-by-address`, expected to fail). `publish` could refuse new addresses for half of the voters, which was not tried.
+**What is left.** A tester found that a move is told only by the `admin` URL. If just the `address` of most voters is edited before the new ones work, it is confirmed, and no relay is ready (`undoing.py move-by-address`). `publish` could refuse new addresses for half of the voters, which was not tried.
 
 **Tests.** `a_denial_reaches_relays_that_the_operators_file_has_yet_to_move`, and `upkeep/publish_moves_most_voters.py`.
+
+**Mended later.** `publish` refuses new addresses for half of the running voters, if they are two or more (`publish/guards.rs`).

@@ -19,6 +19,7 @@ The directory should list them. But they are rotated on the relays, by hand, so 
 
 Votes are collected anyway, pass through one tunnel, and come only from relays that trust this publisher. `join` is checked against them as they are now.
 `meshline fleet` works offline, so it checks the record in its file, and `publish` checks the folder of each relay that it adds. So a folder with a former secret may be written, but its relay is never listed.
+(Later `meshline fleet` began to ask the voters too, so that happens only if none answers.)
 
 Relays have no admin secret, only tokens that are derived from it. So a command tries its own folder's against their fingerprints, and records that one, or that it is wrong.
 

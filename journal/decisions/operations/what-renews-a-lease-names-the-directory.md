@@ -1,6 +1,6 @@
 # Whatever renews a lease names the directory
 
-Code: `trunk/session/directory.rs`, `relay/spread.rs`.
+Replaced by [a few voters, and leases by grant](a-few-voters-and-leases-by-grant.md). The code was `trunk/session/directory.rs` and `relay/spread.rs`, at `6e0b1b14`.
 
 **The problem.** A relay starts calls while half of the voters are within reach. A probe of 40 bytes showed that, and said nothing of the directory.
 So behind a path that passed only tiny datagrams, a relay kept its lease, and admitted a user whose denial was confirmed.

@@ -142,8 +142,8 @@ fn relays_keep_their_leases_though_a_hub_has_lost_as_many_relays_as_a_link_has_g
 /// The lease is passed on thirteen times, and so must not age on its way.
 #[test]
 fn leases_reach_the_end_of_the_longest_chain_of_sites() {
-    let mut sites = directory(&[9; 7], 0.0);
-    sites.links.extend((0..6).map(|site| ((SiteId(site), SiteId(site + 1)), Rate::from_mbps(100.0))));
+    let mut sites = directory(&[9; 7], 100.0);
+    sites.links.extend((0..7).flat_map(|a| (a + 2..7).map(move |b| ((SiteId(a), SiteId(b)), Rate::ZERO))));
     let voters = Voters::first(sites.relays_at(SiteId(0)));
     let mut fleet = Replicas::with_voters(started(sites), voters, &version(2), NOBODY);
     fleet.run(Span::from_secs(5));

@@ -17,5 +17,6 @@ pub use console::Console;
 pub(crate) use console::in_parallel;
 pub use guard::{is_loopback, token_of};
 pub(crate) use listener::{serve, serve_at_most};
+pub(crate) use publication::MOST_BYTES as LONGEST_DIRECTORY;
 pub use report::*;
 pub(crate) use server::{calls_named, router};

@@ -1,15 +1,21 @@
 //! Carries the directory over HTTP, for a relay whose own is missing, or so old that it reaches no neighbour.
 
+use std::future::ready;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
+use axum::extract::DefaultBodyLimit;
+use axum::routing::get;
 use directory::{Head, Signed, Version};
-use tokio::time::sleep;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
 use wire::RelayId;
 
 use super::disk;
-use crate::admin::Client;
+use crate::admin::{self, Client};
 use crate::config::DIRECTORY_FILE;
 use crate::document::Document;
 use crate::node::Node;
@@ -30,6 +36,9 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 const OFFER_EVERY: Duration = Duration::from_millis(500);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How many neighbours may offer a directory at once, to a relay that can't start.
+const MOST_OFFERS: usize = 8;
+
 /// For a relay that can't start: a newer directory from its seeds. It is not stored yet, since the disk may be full.
 pub fn restore(path: &Path) -> Option<Signed> {
     let document = Document::read(path).ok()?;
@@ -40,6 +49,29 @@ pub fn restore(path: &Path) -> Option<Signed> {
         Listing::read(&config.directory).or_else(|_| Listing::read(&path.with_file_name(DIRECTORY_FILE))).ok()
     };
     newest(&config, &config.seeds, known).or_else(|| newest(&config, &some_urls(&listed()?), known))
+}
+
+/// For a relay that has no seeds, and whose only copy a former publisher signed: it opens its admin port for a moment, to
+/// take what a neighbour [offers](offer).
+pub fn await_offer(path: &Path) -> Option<Signed> {
+    let document = Document::read(path).ok()?;
+    let config = Config::parse(&document).ok()?.anchored(path);
+    let head = disk::head_of(&path.with_file_name(DIRECTORY_FILE))
+        .filter(|it| !it.is_signed_by(&config.publishers))?;
+    disk::read(&document, &config).err().filter(|_| config.seeds.is_empty())?;
+    let ((taken, mut offered), publishers) = (mpsc::channel(1), config.publishers);
+    let take =
+        move |file: String| ready(Signed::open(&file, &publishers).map_or((), |it| _ = taken.try_send(it)));
+    let router = Router::new().route("/v1/directory", get(move || ready(format!("{head}\n"))).put(take));
+    tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?.block_on(async {
+        let listener = TcpListener::bind(config.admin.listen).await.ok()?;
+        tokio::spawn(admin::serve_at_most(
+            MOST_OFFERS,
+            listener,
+            router.layer(DefaultBodyLimit::max(admin::LONGEST_DIRECTORY)),
+        ));
+        timeout(TIMEOUT, offered.recv()).await.ok()?
+    })
 }
 
 /// Asks the seeds until the relay has caught up, and whenever it hears none of its siblings, or no other site.

@@ -1,0 +1,32 @@
+# Hosts that come and go
+
+Code: `daemon/fleet/joining`, `daemon/fleet/numbering.rs`.
+
+**The problem.** Twelve joins at once took 64 s, since each was a change of its own. There was no way to leave but an edit beside the publisher's key. And a site was used up after 256 hosts.
+
+## Leaving
+
+| question | choice | why not the other |
+|---|---|---|
+| does SIGTERM mean leaving? | only after `join --ephemeral` | a relay can't tell an autoscaler from `systemctl restart`. A lasting host that stops does no harm now, since it is seldom a voter |
+| what authorises it? | a signature by the relay's own key | the join token would have to stay on every host, and could remove any |
+| drain first, or leave first? | drain, leave, and vote until the answer comes | a voter that exits first takes its vote along. Four of five can leave at once |
+| who says that a host has died? | its neighbours *and* the registrar, for five minutes | the registrar alone would empty a site whose admin network is down |
+| does the last relay take its site along? | no | the prices and capacities of its links would be lost each night |
+| a new host at a dead one's address | takes that one out | clouds reuse addresses sooner than the dead are missed |
+
+## Batches
+
+Whatever waits while one change is confirmed goes into the next, so there is no timer. The directory is checked once for a batch, and once for each host only if that fails.
+A host that is refused holds up no other.
+
+## Numbers
+
+The first guess was that a number needs a quarantine. It does not: `join --replace` has always given a number a new key at once, credentials name the key beside the number,
+and a voter's answer names its directory, so a new relay can't pass for an old voter. Numbers are used again only when all 256 have been, which in practice is a long quarantine anyway.
+
+The real danger was elsewhere. **An admin token is derived from the relay's name,** so a former host, perhaps a stolen one, would have had its successor's. An old folder would also have sent the successor's token to the former's URL.
+So a reused number has a `generation`, which is part of the name that tokens go by.
+
+Removed keys are all remembered, at 50 bytes each. The directory's limit of 32 MB is then reached after about 600,000 hosts. Forgetting the oldest would be safe against accidents, since a host knows that it has left,
+but it would end the plain rule that a removed key never returns. That is left open.
