@@ -37,7 +37,7 @@ def spend(fleet, work):
 
     began, before = time.time(), used()
     work()
-    return time.time() - began, [1e3 * (b - a) for a, b in zip(before, used())]
+    return time.time() - began, [1e3 * (b - a) for a, b in zip(before, used(), strict=True)]
 
 
 def deny(fleet, user):
@@ -45,7 +45,7 @@ def deny(fleet, user):
         return [fleet.log(name).count("new directory") for name in fleet.running]
 
     def until_stored():
-        need(until(lambda: all(b > a for a, b in zip(before, counts())), 60), "the denial did not spread")
+        need(until(lambda: all(b > a for a, b in zip(before, counts(), strict=True)), 60), "the denial did not spread")
         time.sleep(0.3)
 
     before, began = counts(), time.time()
@@ -54,7 +54,7 @@ def deny(fleet, user):
     need(command.wait() == 0, "the denial failed")
     returned = time.time() - began
     _, idle = spend(fleet, lambda: time.sleep(seconds))
-    costs = [a - b for a, b in zip(busy, idle)]
+    costs = [a - b for a, b in zip(busy, idle, strict=True)]
     print(f"in force after {seconds - 0.3:.1f} s, returned after {returned:.1f} s; "
           f"the median relay used {statistics.median(costs):.1f} ms, and the mean {statistics.mean(costs):.1f}", flush=True)
 
