@@ -244,6 +244,9 @@ pub struct Status {
     /// How short of CPU time each lane is, in order.
     #[serde(default)]
     pub lane_loads: Vec<LaneLoad>,
+    /// What it has sent over the link to each site, by name. The empty name is for its own site and callers.
+    #[serde(default)]
+    pub link_bytes: std::collections::BTreeMap<String, trunk::LinkBytes>,
 }
 
 /// How short of CPU time a lane is.

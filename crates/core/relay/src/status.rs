@@ -54,6 +54,7 @@ impl Relay {
         let (expired_audio, expired_video) = (expired(TrafficClass::Audio), expired(TrafficClass::Video));
         let expired_other =
             TrafficClass::ALL.into_iter().filter(|class| !class.is_admitted()).map(expired).sum();
+        let far_site = |link: trunk::LinkId| link.site().map_or("", |site| directory.site_name(site));
         let (callers, standbys) = (self.edge.caller_count(), self.edge.standby_count());
         Status {
             name: directory.relay_name(*me),
@@ -67,6 +68,11 @@ impl Relay {
             trunk_counters: neighbours.endpoint.counters().clone(),
             ice_counters: self.parts.webrtc.agent.counters().clone(),
             trunks: neighbours.siblings.iter().chain(&neighbours.far_gateways).map(trunk).collect(),
+            link_bytes: neighbours
+                .endpoint
+                .bytes_by_link()
+                .map(|(link, bytes)| (far_site(link).to_owned(), bytes))
+                .collect(),
             ledgers: self.leader.ledgers(view),
             lane_loads: vec![self.parts.load.cpu_overload.report(now)],
         }

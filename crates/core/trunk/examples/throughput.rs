@@ -42,7 +42,7 @@ fn transit(name: &str, size: usize, batch: usize, lose_one_in: u64) {
             deadline,
             class: wire::TrafficClass::Audio,
             flow: 0,
-            link_state: false,
+            content: meshline_trunk::Content::Media,
             head: &[1; 24],
             body: &[2; 1_300][..size - 24],
         };
@@ -129,7 +129,7 @@ impl LoadGenerator {
             deadline: now + LIFETIME,
             class: wire::TrafficClass::Audio,
             flow: 0,
-            link_state: false,
+            content: meshline_trunk::Content::Media,
             head: &[],
             body: &[0; 125],
         };

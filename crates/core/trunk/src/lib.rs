@@ -37,8 +37,8 @@ pub use estimator::{Estimator, Feedback, Load, SharedEstimate};
 pub use format::{busy_pong, is_ping, ping_and_pong, session_of};
 pub use measure::Overflow;
 pub use measure::{ClockFilter, Meter};
-pub use payloads::{Payload, Payloads};
-pub use scheduler::{LinkId, LinkLoad, Queued};
+pub use payloads::{Content, Payload, Payloads};
+pub use scheduler::{LinkBytes, LinkId, LinkLoad, Queued};
 pub use session::HeldDirectory;
 pub use short_header::may_hold_media;
 

@@ -1,8 +1,26 @@
 //! What a trunk carries for its owner.
 
-use wire::{Batch, Instant, Timestamp, TrafficClass};
+use wire::{Batch, Instant, Kind, Timestamp, TrafficClass};
 
 use crate::format::{PAYLOAD_HEADER, payload_header};
+
+/// What a payload is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Content {
+    /// Audio or video.
+    Media,
+    /// A signal, or a caller's message.
+    Control,
+    /// A signal that carries link state.
+    LinkState,
+}
+
+impl Content {
+    /// That of a packet of this `kind`, unless it is link state.
+    pub fn of(kind: Kind) -> Self {
+        if kind.is_media() { Self::Media } else { Self::Control }
+    }
+}
 
 /// Something to send. `head` and `body` arrive joined, and together are at most [`wire::MAX_PAYLOAD`].
 #[derive(Clone, Copy, Debug)]
@@ -17,8 +35,8 @@ pub struct Payload<'a> {
     ///
     /// Towards a relay, its upper half is the key that picks the [lane](wire::Lane).
     pub flow: u32,
-    /// Whether it is link state, which matters only to [`wire::Purpose`].
-    pub link_state: bool,
+    /// What it is, which matters to the counts of bytes and to [`wire::Purpose`].
+    pub content: Content,
     /// Its first part.
     pub head: &'a [u8],
     /// The rest.

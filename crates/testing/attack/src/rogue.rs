@@ -51,7 +51,7 @@ impl Rogue {
             deadline: self.now + LIFETIME,
             class: wire::TrafficClass::Audio,
             flow: 0,
-            link_state: false,
+            content: trunk::Content::Media,
             head,
             body,
         };

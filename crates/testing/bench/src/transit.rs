@@ -126,7 +126,7 @@ impl Crew for Neighbours {
                 flow: 0,
                 sent_at: sent_at.into(),
                 deadline: sent_at + LIFETIME,
-                link_state: false,
+                content: trunk::Content::Media,
                 head: &head[..len + SEAL.len()],
                 body,
             };

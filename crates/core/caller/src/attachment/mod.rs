@@ -402,7 +402,7 @@ impl Attachment {
             deadline: sent_at + USEFUL_FOR,
             class: kind.class(),
             flow: 0,
-            link_state: false,
+            content: trunk::Content::of(kind),
             head: &[kind as u8],
             body,
         };

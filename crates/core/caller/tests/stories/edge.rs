@@ -343,7 +343,7 @@ impl Edge {
             deadline: now + LIFETIME / 2,
             class: wire::TrafficClass::Audio,
             flow: 0,
-            link_state: false,
+            content: trunk::Content::Media,
             head: &[],
             body,
         };

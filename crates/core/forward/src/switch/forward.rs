@@ -1,7 +1,7 @@
 //! Forwarding: picks one packet's next hop and deadline, or drops it if it is already too late.
 
 use routing::Table;
-use trunk::{Health, LinkId, Payload, Peer};
+use trunk::{Content, Health, LinkId, Payload, Peer};
 use wire::{
     Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span, Timestamp,
     TrafficClass,
@@ -256,14 +256,13 @@ impl Switch<'_> {
     /// Puts a packet on the trunk to a neighbour.
     pub(super) fn pass(&mut self, now: Instant, to: RelayId, packet: Packet, deadline: Instant) -> Fate {
         let Packet { header, sent_at, body, .. } = packet;
-        let (mut buffer, class, link_state) =
-            ([0; MAX_HEADER], self.class_on_link(&header, to.site), header.link_state);
+        let (mut buffer, class) = ([0; MAX_HEADER], self.class_on_link(&header, to.site));
         let payload = Payload {
             sent_at,
             deadline,
             class,
             flow: packet.stream(),
-            link_state,
+            content: if header.link_state { Content::LinkState } else { Content::of(header.kind) },
             head: header.encode(&mut buffer),
             body,
         };
@@ -318,8 +317,15 @@ impl Switch<'_> {
         };
         let deadline = if header.kind.is_media() { sent_at.at + LIFETIME } else { now + SIGNAL_PATIENCE };
         let (id, head) = (flow.id, &[header.kind as u8]);
-        let payload =
-            Payload { sent_at, deadline, class, flow: packet.stream(), link_state: false, head, body };
+        let payload = Payload {
+            sent_at,
+            deadline,
+            class,
+            flow: packet.stream(),
+            content: Content::of(header.kind),
+            head,
+            body,
+        };
         let is_sent = match flow.access {
             Access::Trunk => self.neighbours.endpoint.send(now, Peer::Access(id), payload),
             Access::Ice => {

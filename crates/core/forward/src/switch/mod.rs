@@ -15,7 +15,7 @@ mod ingress;
 mod packet;
 mod webrtc;
 
-use trunk::{AccessId, Payload, Peer};
+use trunk::{AccessId, Content, Payload, Peer};
 use wire::access::{Down, State};
 use wire::{Address, Header, Instant, Kind, Path, RelayId, SiteId, Span, TrafficClass};
 
@@ -92,7 +92,7 @@ impl Switch<'_> {
             deadline: now + SIGNAL_PATIENCE,
             class,
             flow: id.slot() as u32,
-            link_state: false,
+            content: Content::Control,
             head,
             body,
         };

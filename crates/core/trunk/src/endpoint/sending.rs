@@ -3,7 +3,7 @@
 use wire::{Instant, MAX_PAYLOAD, Outbox, Rate, Span, TrafficClass};
 
 use super::Endpoint;
-use crate::{AccessId, LinkId, LinkLoad, Payload, Payloads, Peer, Queued};
+use crate::{AccessId, LinkBytes, LinkId, LinkLoad, Payload, Payloads, Peer, Queued};
 
 /// How often a link that is being probed is topped up with padding.
 const PADDING_INTERVAL: Span = Span::from_millis(1);
@@ -135,6 +135,11 @@ impl Endpoint {
     /// Every byte that has been sent within sessions, with its headers.
     pub fn bytes_sent(&self) -> u64 {
         self.shared.scheduler.bytes_sent
+    }
+
+    /// The same, by link and purpose.
+    pub fn bytes_by_link(&self) -> impl Iterator<Item = (LinkId, LinkBytes)> {
+        self.shared.scheduler.bytes.iter()
     }
 
     /// How many packets of this class have expired in the scheduler's queues.

@@ -6,6 +6,7 @@
 //!
 //! Packets also expire here: one that has waited too long to be of use is dropped from its queue, and counted.
 
+mod bytes;
 mod fair_queue;
 mod last_mile;
 mod link;
@@ -15,11 +16,12 @@ mod tests;
 
 use wire::{Instant, Rate, SiteId, Span, Timestamp, TrafficClass};
 
+use self::bytes::BytesByLink;
+pub use self::bytes::LinkBytes;
 pub use self::last_mile::LastMile;
 use self::link::Link;
 pub use self::link::LinkLoad;
 use self::shaper::Shaper;
-use crate::format::PAYLOAD_HEADER;
 use crate::{Payload, Payloads, Peer};
 
 /// How often waiting packets are served.
@@ -66,7 +68,7 @@ pub struct Queued {
     pub to: Peer,
     flow: u32,
     class: TrafficClass,
-    link_state: bool,
+    content: crate::Content,
     sent_at: Timestamp,
     deadline: Instant,
     pub(crate) expires: Instant,
@@ -75,23 +77,14 @@ pub struct Queued {
 
 impl Queued {
     pub(crate) fn new(to: Peer, payload: &Payload, expires: Instant) -> Self {
-        let &Payload { sent_at, deadline, class, flow, link_state, head, body } = payload;
-        Self {
-            to,
-            flow,
-            class,
-            link_state,
-            sent_at,
-            deadline,
-            expires,
-            payload: [head, body].concat().into(),
-        }
+        let &Payload { sent_at, deadline, class, flow, content, head, body } = payload;
+        Self { to, flow, class, content, sent_at, deadline, expires, payload: [head, body].concat().into() }
     }
 
     /// The packet, with its head and its body as one.
     pub fn payload(&self) -> Payload<'_> {
-        let Self { sent_at, deadline, class, flow, link_state, .. } = *self;
-        Payload { sent_at, deadline, class, flow, link_state, head: &[], body: &self.payload }
+        let Self { sent_at, deadline, class, flow, content, .. } = *self;
+        Payload { sent_at, deadline, class, flow, content, head: &[], body: &self.payload }
     }
 }
 
@@ -109,6 +102,8 @@ pub struct Scheduler {
     pub expired: [u64; TrafficClass::ALL.len()],
     /// Every byte so far.
     pub bytes_sent: u64,
+    /// The same, by link and purpose.
+    pub bytes: BytesByLink,
 }
 
 impl Scheduler {
@@ -156,7 +151,7 @@ impl Scheduler {
             matches!(to, Peer::Access(_)) && self.existing(id).is_some_and(|it| !it.is_open_to(class));
         let rank = if passes { TrafficClass::AudioProtection } else { class };
         if self.has_capacity(now, id, rank, allowance(class), |waiting| waiting <= rank) {
-            self.charge_payload(now, id, size);
+            self.charge_payload(now, id, payload);
             return true;
         }
         self.enqueue(now, id, to, payload, class);
@@ -224,7 +219,7 @@ impl Scheduler {
             match has_capacity.then(|| link.queue(class).pop(now)).flatten() {
                 Some(packet) if now > packet.expires => self.expired[class as usize] += 1,
                 Some(packet) => {
-                    self.charge_payload(now, id, PAYLOAD_HEADER + packet.payload.len());
+                    self.charge_payload(now, id, &packet.payload());
                     send(packet);
                 }
                 None => {}
@@ -252,6 +247,7 @@ impl Scheduler {
 
     /// Charges for a retransmission or parity.
     pub fn charge(&mut self, now: Instant, id: LinkId, class: TrafficClass, bytes: usize) {
+        self.bytes.of(id).repair += bytes as u64;
         if let Some(link) = self.spend(now, id, bytes) {
             link.note_offered(now, class, bytes);
         }
@@ -260,6 +256,12 @@ impl Scheduler {
     /// Charges for a datagram's own headers and acknowledgement.
     #[inline]
     pub fn charge_overhead(&mut self, now: Instant, id: LinkId, bytes: usize) {
+        self.bytes.of(id).framing += bytes as u64;
+        self.spend_on_overhead(now, id, bytes);
+    }
+
+    #[inline]
+    fn spend_on_overhead(&mut self, now: Instant, id: LinkId, bytes: usize) {
         if let Some(link) = self.spend(now, id, bytes) {
             link.note_offered(now, TrafficClass::Control, bytes);
             link.overhead.add(now, bytes);
@@ -269,11 +271,13 @@ impl Scheduler {
     /// Charges for a datagram that has only an acknowledgement or a probe.
     pub fn charge_bare(&mut self, now: Instant, id: LinkId, bytes: usize) {
         let is_charged = self.existing(id).is_none_or(|link| link.charges_for_bare(now, bytes));
-        self.charge_overhead(now, if is_charged { id } else { LinkId::LOCAL }, bytes);
+        self.bytes.of(id).framing += bytes as u64;
+        self.spend_on_overhead(now, if is_charged { id } else { LinkId::LOCAL }, bytes);
     }
 
     /// Charges for padding, which is no demand on the link.
     pub fn charge_padding(&mut self, now: Instant, id: LinkId, bytes: usize) {
+        self.bytes.of(id).framing += bytes as u64;
         self.spend(now, id, bytes);
     }
 
@@ -338,7 +342,9 @@ impl Scheduler {
     }
 
     #[inline]
-    fn charge_payload(&mut self, now: Instant, id: LinkId, bytes: usize) {
+    fn charge_payload(&mut self, now: Instant, id: LinkId, payload: &Payload) {
+        self.bytes.of(id).count(payload);
+        let bytes = payload.bundled_len();
         if let Some(link) = self.spend(now, id, bytes) {
             link.payload.add(now, bytes);
         }

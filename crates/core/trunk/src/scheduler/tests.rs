@@ -2,6 +2,7 @@ use wire::RelayId;
 use wire::TrafficClass::{Audio, BestEffort, Control, Video, VideoProtection};
 
 use super::*;
+use crate::format::PAYLOAD_HEADER;
 
 const LINK: LinkId = LinkId(1);
 const PEER: Peer = Peer::Relay(RelayId { site: SiteId(0), index: 0 });
@@ -31,8 +32,15 @@ fn run<const N: usize>(scheduler: &mut Scheduler, streams: [Stream; N]) -> [(usi
         };
         for (flow, (link, class, size, packets)) in (0..).zip(streams) {
             let (deadline, body) = (now + Span::from_millis(300), &[0; 1_000][..size - PAYLOAD_HEADER]);
-            let payload =
-                Payload { sent_at: now.into(), deadline, class, flow, link_state: false, head: &[], body };
+            let payload = Payload {
+                sent_at: now.into(),
+                deadline,
+                class,
+                flow,
+                content: crate::Content::Media,
+                head: &[],
+                body,
+            };
             (0..packets)
                 .filter(|_| scheduler.submit(now, link, PEER, &payload))
                 .for_each(|_| count(&payload));
@@ -91,7 +99,7 @@ fn streams_take_turns_even_when_most_of_their_packets_expire() {
             deadline,
             class: Audio,
             flow,
-            link_state: false,
+            content: crate::Content::Media,
             head: &[],
             body: &[0; 130],
         };

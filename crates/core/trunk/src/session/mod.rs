@@ -291,7 +291,10 @@ impl Session {
         } else if payload.class.is_admitted() {
             (self.spoke, self.probe_turn, self.sample_turn) = (now, Instant(0), Instant(0));
         }
-        if !payload.link_state && payload.class != TrafficClass::BestEffort && payload.deadline > now {
+        if payload.content != crate::Content::LinkState
+            && payload.class != TrafficClass::BestEffort
+            && payload.deadline > now
+        {
             (self.needed, self.liveness.patience, self.overload) = (now, self.least_patience(), Span::ZERO);
         }
         !self.submit(now, to, payload) || self.store_payload(now, payload)

@@ -345,7 +345,7 @@ mod tests {
             let mut session = Session::new(now, 0, Side::Relay { leads: true }, ([0; 4], 0).into(), keys, Span(0));
             for (first, number, plain, wait) in datagrams {
                 now += Span(wait);
-                session.store_payload(now, &Payload { sent_at: now.into(), deadline: now + LIFETIME, class: wire::TrafficClass::Audio, flow: 0, link_state: false, head: &[], body: &plain });
+                session.store_payload(now, &Payload { sent_at: now.into(), deadline: now + LIFETIME, class: wire::TrafficClass::Audio, flow: 0, content: crate::Content::Media, head: &[], body: &plain });
                 session.advance(now, false, &mut Outbox::default(), &mut shared);
                 let mut datagram = [&[first, 0, 0, 0, 0], &number.to_le_bytes()[..], &plain].concat();
                 let mut framing = Framing::full(widen(number, session.receipts.newest()));

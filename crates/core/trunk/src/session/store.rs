@@ -88,7 +88,7 @@ impl Store {
             open.last_deadline.max(deadline).min(open.begun + MAX_PAYLOAD_AGE),
         );
         open.class = open.class.min(payload.class);
-        open.only_link_state &= payload.link_state;
+        open.only_link_state &= payload.content == crate::Content::LinkState;
         open.only_speech &= is_speech;
         begins
     }
@@ -233,7 +233,7 @@ mod tests {
             };
             for (number, (len, action)) in (0..).zip(steps) {
                 let (class, body) = (TrafficClass::Audio, &vec![number as u8; len]);
-                let payload = Payload { sent_at: now.into(), deadline: now, class, flow: 0, link_state: false, head: &[], body };
+                let payload = Payload { sent_at: now.into(), deadline: now, class, flow: 0, content: crate::Content::Media, head: &[], body };
                 store.push(now, &payload, false, MAX_BUNDLE);
                 kept.push_back(body.clone());
                 while action > 0 && store.unsent() > 0 {

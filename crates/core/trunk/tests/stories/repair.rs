@@ -136,3 +136,18 @@ fn parity_outlasts_most_bursts_where_a_resend_would_be_too_late() {
     // One long burst decides a seed, so they are taken together.
     assert!(of_audio < of_all * 0.8, "speech fares no better than video: {of_audio} against {of_all}");
 }
+
+#[test]
+fn every_byte_on_the_wire_is_counted_once_by_its_purpose() {
+    let mut rig = Rig::relays(Conditions { loss: 0.05, ..path(40) }, 1);
+    let (peer, before) = (rig.ends[NEAR].peer.unwrap(), rig.ends[NEAR].wire.bytes);
+    rig.ends[NEAR].endpoint.set_link(peer, LINK);
+    rig.start_streams(NEAR, 20, 0);
+    rig.run(ms(5_000));
+    assert_eq!(rig.finish(rig.now - ms(5_000)).lost, 0.0);
+    let (_, bytes) = rig.ends[NEAR].endpoint.bytes_by_link().find(|&(link, _)| link == LINK).unwrap();
+    // Each payload is 140 bytes, behind a header of four.
+    assert_eq!((bytes.first_copy, bytes.second_copy, bytes.control), (rig.packets.len() as u64 * 144, 0, 0));
+    assert_eq!(bytes.first_copy + bytes.repair + bytes.framing, rig.ends[NEAR].wire.bytes - before);
+    assert!((bytes.first_copy / 25..bytes.first_copy / 5).contains(&bytes.repair), "{bytes:?}");
+}

@@ -1,6 +1,6 @@
 //! Prometheus metrics, rendered from a status report at each scrape, so that the packet path shares no counters.
 //!
-//! The only labels are a trunk's health, a lane, a site and a cell: never a call, a caller or a peer.
+//! The only labels are a trunk's health, a lane, a site, a purpose and a cell: never a call, a caller or a peer.
 
 use std::collections::BTreeMap;
 
@@ -68,6 +68,7 @@ pub(super) fn render(
     }
 
     page.links(links, &status.ledgers);
+    page.link_bytes(status);
     TextEncoder::new().encode_to_string(&page.0.gather()).expect(VALID)
 }
 
@@ -135,6 +136,18 @@ impl Page {
         let help =
             "The share of a link that is spoken for, backups included; with no `to`, of this site's relays.";
         self.gauges("reserved_ratio", help, "to", reserved);
+    }
+
+    fn link_bytes(&self, status: &relay::Status) {
+        let help = "Bytes sent over a link; with no `to`, within this site and to its callers.";
+        let family = IntCounterVec::new(Opts::new("meshline_link_bytes_total", help), &["to", "purpose"])
+            .expect(VALID);
+        for (to, bytes) in &status.link_bytes {
+            for (purpose, count) in counts(bytes) {
+                family.with_label_values(&[to, &purpose]).inc_by(count);
+            }
+        }
+        self.0.register(Box::new(family)).expect(VALID);
     }
 
     fn gauge(&self, name: &str, help: &str, value: f64) {

@@ -151,6 +151,9 @@ fn add(mut all: Status, lane: Status) -> Status {
     all.trunk_counters = sum(&all.trunk_counters, &lane.trunk_counters);
     all.ice_counters = sum(&all.ice_counters, &lane.ice_counters);
     all.lane_loads.extend(lane.lane_loads);
+    for (site, bytes) in lane.link_bytes {
+        all.link_bytes.entry(site).and_modify(|known| *known = sum(known, &bytes)).or_insert(bytes);
+    }
     for trunk in lane.trunks {
         match all.trunks.iter_mut().find(|known| known.peer == trunk.peer) {
             Some(known) => {

@@ -136,7 +136,7 @@ pub fn audio_in(bundle: &[u8], at: Instant, deadline: Instant) -> Option<Payload
         deadline,
         class: TrafficClass::Audio,
         flow: 0,
-        link_state: false,
+        content: crate::Content::Media,
         head: &[],
         body,
     };

@@ -69,7 +69,7 @@ impl Rig {
             deadline: sent_at + LIFETIME - ACCESS,
             class,
             flow: 0,
-            link_state: false,
+            content: meshline_trunk::Content::Media,
             head: &head.to_le_bytes(),
             body,
         };
