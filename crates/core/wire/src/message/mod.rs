@@ -4,12 +4,14 @@
 //! be added at the end of any struct or struct variant, however deeply nested: an older reader skips it, and a newer
 //! reader takes its `#[serde(default)]` when it is absent. Tuples and tuple variants can't grow.
 
+mod reader;
 mod writer;
 
 use postbag::cfg::Slim;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::reader::Reader;
 use self::writer::Writer;
 
 /// Leads every message. It changes only if old and new readers can no longer understand each other.
@@ -46,10 +48,9 @@ fn encode_by_postbag<T: Serialize>(message: &T) -> Vec<u8> {
 
 /// The inverse of [`encode`]. Trailing bytes are ignored.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
-    match bytes {
-        [VERSION, body @ ..] => postbag::from_slice(format(), body).map_err(|_| Malformed),
-        _ => Err(Malformed),
-    }
+    let [VERSION, body @ ..] = bytes else { return Err(Malformed) };
+    T::deserialize(&mut Reader::new(body))
+        .or_else(|_| postbag::from_slice(format(), body).map_err(|_| Malformed))
 }
 
 #[cfg(test)]
@@ -107,7 +108,7 @@ mod tests {
 
     type Numbers = ((bool, u8, u16, u32, u64), (i8, i16, i32, i64), (f32, f64));
 
-    #[derive(Serialize)]
+    #[derive(Serialize, Deserialize)]
     enum Shape {
         Unit,
         Newtype(Option<Numbers>),
@@ -115,18 +116,26 @@ mod tests {
         Struct {
             bytes: Vec<u8>,
             inner: Vec<Shape>,
-            #[serde(skip_serializing_if = "Option::is_none")]
+            #[serde(default, skip_serializing_if = "Option::is_none")]
             address: Option<std::net::SocketAddr>,
         },
     }
 
+    /// Whether the quick reader takes these `bytes`. If it does, Postbag must read the same from them.
+    fn is_read_quickly<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
+        let Ok(quick) = T::deserialize(&mut Reader::new(&bytes[1..])) else { return false };
+        assert_eq!(encode(&quick), encode(&postbag::from_slice::<T, false>(format(), &bytes[1..]).unwrap()));
+        true
+    }
+
     /// The lengths cover each size of a length field, the one that is escaped, and the first chunk's end.
     #[test]
-    fn the_quick_writer_agrees_with_postbag_at_every_length() {
+    fn the_quick_writer_and_reader_agree_with_postbag_at_every_length() {
         for length in (0..300).chain(16_370..16_390).chain(65_520..65_540) {
             let inner = vec![Shape::Struct { bytes: vec![200; length], inner: Vec::new(), address: None }];
             let message = (Shape::Struct { bytes: vec![1], inner, address: None }, Old { site: 7 });
             assert_eq!(encode(&message), encode_by_postbag(&message), "{length}");
+            assert!(is_read_quickly::<(Shape, Old)>(&encode(&message)) || length > 65_000, "{length}");
         }
     }
 
@@ -138,17 +147,24 @@ mod tests {
 
     proptest! {
         #[test]
-        fn the_quick_writer_agrees_with_postbag_on_every_shape(numbers: Option<Numbers>, name: String, address: Option<std::net::SocketAddr>) {
+        fn the_quick_writer_and_reader_agree_with_postbag_on_every_shape(damage: u8, numbers: Option<Numbers>, name: String, address: Option<std::net::SocketAddr>) {
             let inner = vec![Shape::Unit, Shape::Newtype(numbers), Shape::Tuple(name, [0, 128, 255], ())];
             let (message, mut writer) = (Shape::Struct { bytes: Vec::new(), inner, address }, Writer(vec![VERSION]));
             prop_assert!(message.serialize(&mut writer).is_ok());
-            prop_assert_eq!(writer.0, encode_by_postbag(&message));
+            prop_assert_eq!(&writer.0, &encode_by_postbag(&message));
+            prop_assert!(is_read_quickly::<Shape>(&writer.0));
+            for (at, byte) in (1..writer.0.len()).flat_map(|at| [0, 1, 125, 128, damage].map(|byte| (at, byte))) {
+                let mut damaged = writer.0.clone();
+                damaged[at] = byte;
+                is_read_quickly::<Shape>(&damaged);
+            }
         }
 
         #[test]
         fn no_input_causes_a_panic(body in prop::collection::vec(prop_oneof![0..9_u8, any::<u8>()], 0..60)) {
             let bytes = [&[VERSION], &body[..]].concat();
             let _ = (decode::<Up>(&bytes), decode::<Down>(&bytes));
+            let _ = (is_read_quickly::<Up>(&bytes), is_read_quickly::<Down>(&bytes));
         }
     }
 }

@@ -6,10 +6,10 @@
 use serde::ser::{self, Impossible, Serialize};
 
 /// A sequence of this length has it written twice, since once means that the length is unknown.
-const ESCAPED_LENGTH: usize = 125;
+pub(super) const ESCAPED_LENGTH: usize = 125;
 
 /// A struct of this many bytes is written in chunks.
-const CHUNK: usize = u16::MAX as usize;
+pub(super) const CHUNK: usize = u16::MAX as usize;
 
 /// A value that is left to Postbag: a map, a character, a sequence of unknown length or a very long struct.
 #[derive(Debug, thiserror::Error)]
@@ -17,6 +17,12 @@ const CHUNK: usize = u16::MAX as usize;
 pub(super) struct Unusual;
 
 impl ser::Error for Unusual {
+    fn custom<T>(_: T) -> Self {
+        Self
+    }
+}
+
+impl serde::de::Error for Unusual {
     fn custom<T>(_: T) -> Self {
         Self
     }
