@@ -217,6 +217,7 @@ impl Envelope {
                 self.lane.keys()
             }
             Signal::Ice(ice::Message::Missed { .. } | ice::Message::Unheard { .. }) => self.lane.keys(),
+            Signal::Ice(ice::Message::Waive { .. } | ice::Message::Waived { .. }) => self.lane.keys(),
             Signal::Ice(ice::Message::Ping(_)) => only(*self.lane.keys().start()),
             Signal::Local(Local::Look(_) | Local::Bandwidth(..) | Local::Crowded)
             | Signal::Local(Local::Incumbent | Local::Unfit)

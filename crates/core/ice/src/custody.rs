@@ -9,9 +9,13 @@
 //! - It takes only packets that would have been younger than the edge's *floor* when that lease ended.
 //! - The edge *lends* the standby each packet that it may take or have taken. The standby hands it back unless it has.
 //!
+//! A backlog at either relay makes the lease lapse, and lending would then triple their work. So the edge asks for a
+//! *waiver*: the standby's promise to take no packet of the next second.
+//!
 //! A site of two relays has no witness, so there the standby takes nothing. Nor does a standby at another site.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use wire::{Directory, Instant, RelayId, Span, Timestamp};
 
@@ -24,8 +28,11 @@ const TAKING: Span = Span::from_millis(100);
 /// A floor is this much below the least age that was seen.
 const SLACK: Span = Span::from_millis(3);
 
-/// The edge repeats its floor at this interval until that is confirmed.
+/// The edge repeats its floor at this interval until that is confirmed, and its request while it needs a waiver.
 const REPEAT: Span = Span::from_millis(200);
+
+/// How long a waiver lasts. A relay that starts honours any that it may have given before.
+const WAIVER: Span = Span::from_secs(1);
 
 /// The sibling after the `edge` that is not its `standby`.
 pub fn witness(directory: &Directory, edge: RelayId, standby: RelayId) -> Option<RelayId> {
@@ -41,6 +48,9 @@ struct Lease {
     clear_since: Instant,
     /// When their trunks were last asked to be probed.
     watched: Instant,
+    /// The standby takes no packet that is sent in this time, and was last asked for that then.
+    waived: Range<Instant>,
+    asked: Instant,
 }
 
 /// What a standby knows of one edge.
@@ -51,16 +61,22 @@ struct Lapse {
     /// When its lease ended, and until when its packets may be taken.
     ended: Instant,
     taking_until: Instant,
+    /// No packet that was sent before then may be taken.
+    waived_until: Instant,
 }
 
 /// All of one lane's leases, and the lapses of its siblings'.
-#[derive(Default)]
 pub struct Custody {
+    started: Instant,
     leases: BTreeMap<RelayId, Lease>,
     lapses: BTreeMap<RelayId, Lapse>,
 }
 
 impl Custody {
+    pub fn new(now: Instant) -> Self {
+        Self { started: now, leases: BTreeMap::new(), lapses: BTreeMap::new() }
+    }
+
     /// Begins a lease, or keeps it. Returns the siblings whose trunks must be probed for it, once a second.
     pub fn keep(
         &mut self,
@@ -74,7 +90,14 @@ impl Custody {
         }
         let before = self.leases.remove(&standby);
         let witness = witness(directory, me, standby)?;
-        let new = Lease { witness, until: now, clear_since: Instant::NEVER, watched: now };
+        let new = Lease {
+            witness,
+            until: now,
+            clear_since: Instant::NEVER,
+            watched: now,
+            waived: now..now,
+            asked: Instant(0),
+        };
         self.leases.insert(standby, Lease { witness, watched: now, ..before.unwrap_or(new) });
         Some([standby, witness])
     }
@@ -89,6 +112,38 @@ impl Custody {
         self.leases
             .get(&standby)
             .is_some_and(|lease| now < lease.until && sent.earliest() >= lease.clear_since)
+    }
+
+    /// The standbys to ask for a waiver now, of those from which one `is_wanted`.
+    pub fn ask_for_waivers(&mut self, now: Instant, is_wanted: impl Fn(RelayId) -> bool) -> Vec<RelayId> {
+        let mut standbys = Vec::new();
+        for (&standby, lease) in &mut self.leases {
+            if is_wanted(standby) && now >= lease.asked + REPEAT {
+                lease.asked = now;
+                standbys.push(standby);
+            }
+        }
+        standbys
+    }
+
+    /// Gives an `edge` a waiver. Returns for how long this standby has already taken none of its packets.
+    pub fn waive(&mut self, now: Instant, edge: RelayId) -> Span {
+        let lapse = self.lapses.entry(edge).or_default();
+        lapse.waived_until = now + WAIVER;
+        now - lapse.taking_until.max(self.started)
+    }
+
+    /// Takes the waiver that was `asked` for then, of a `standby` that had been `idle` for so long.
+    pub fn on_waiver(&mut self, now: Instant, standby: RelayId, asked: Instant, idle: Span) {
+        if let Some(Lease { waived, .. }) = self.leases.get_mut(&standby).filter(|it| asked <= it.asked) {
+            let start = if now < waived.end { waived.start.min(now - idle) } else { now - idle };
+            *waived = start..waived.end.max(asked + WAIVER);
+        }
+    }
+
+    /// Whether the `standby` has promised not to take a packet that was `sent` then.
+    pub fn is_waived(&self, now: Instant, standby: RelayId, sent: Timestamp) -> bool {
+        self.leases.get(&standby).is_some_and(|it| it.waived.start <= sent.earliest() && now < it.waived.end)
     }
 
     /// Takes a reading of the trunk to a `sibling`. Says whether it has been silent for a whole lease.
@@ -115,7 +170,11 @@ impl Custody {
 
     /// Whether this standby may take a packet that names an `edge` with this `floor`.
     pub fn may_take(&self, now: Instant, edge: RelayId, sent: Timestamp, floor: Span) -> bool {
-        self.lapses.get(&edge).is_some_and(|it| now < it.taking_until && sent.earliest() + floor >= it.ended)
+        self.lapses.get(&edge).is_some_and(|it| {
+            now < it.taking_until
+                && sent.earliest() + floor >= it.ended
+                && sent.earliest() >= it.waived_until.max(self.started + WAIVER)
+        })
     }
 }
 

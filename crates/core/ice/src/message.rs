@@ -102,6 +102,20 @@ pub enum Message {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         users: Vec<u64>,
     },
+    /// From an edge to its standby: "Take none of my parties' packets of the next second."
+    Waive {
+        /// The edge's clock.
+        asked: Instant,
+        /// How many lanes it has. Only a standby with as many can answer for all of the asking lane's calls.
+        lanes: u8,
+    },
+    /// The answer.
+    Waived {
+        /// As in the question.
+        asked: Instant,
+        /// For how long it has already taken none.
+        idle: Span,
+    },
 }
 
 /// What an edge knows of where its party is.

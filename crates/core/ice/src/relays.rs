@@ -52,10 +52,22 @@ impl Agent {
                     self.shared.custody.on_testimony(now, edge, asked, silence);
                 }
             }
+            Message::Waive { asked, .. } => {
+                let idle = self.shared.custody.waive(now, from);
+                self.shared.tell(from, Message::Waived { asked, idle });
+            }
+            Message::Waived { asked, idle } => self.shared.custody.on_waiver(now, from, asked, idle),
             // The relay answers it, from its trunk.
             Message::Missed { .. } => {}
             Message::Ping(target) => self.shared.tell(from, Message::Pong(target)),
             Message::Pong(target) => self.shared.liveness.on_pong(now, target),
+        }
+    }
+
+    /// Asks those standbys for a waiver with which a backlog `is_likely`. This relay has so many `lanes`.
+    pub fn expect_backlog(&mut self, now: Instant, lanes: u8, is_likely: impl Fn(RelayId) -> bool) {
+        for standby in self.shared.custody.ask_for_waivers(now, is_likely) {
+            self.shared.tell(standby, Message::Waive { asked: now, lanes });
         }
     }
 

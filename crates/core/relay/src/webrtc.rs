@@ -40,6 +40,7 @@ impl Relay {
                 }
                 return;
             }
+            Message::Waive { lanes, .. } if lanes != parts.view.lane.count() => return,
             Message::Offer { leg, .. } => self.edge.share_page(now, parts, from, leg),
             Message::Pong(_) => self.edge.on_pong(now, from),
             _ => {}
@@ -49,7 +50,10 @@ impl Relay {
 
     /// Tells the agent which siblings have failed, and the callers too if their edge is the one that has `changed`.
     pub(super) fn review_siblings(&mut self, now: Instant, changed: RelayId) {
-        let Parts { neighbours, webrtc, .. } = &mut self.parts;
+        let Parts { neighbours, webrtc, view, load, .. } = &mut self.parts;
+        if load.own.is_busy() && neighbours.siblings.contains(&changed) && neighbours.has_failed(changed) {
+            webrtc.agent.expect_backlog(now, view.lane.count(), |it| it != changed);
+        }
         for &sibling in &neighbours.siblings {
             webrtc.agent.handle_sibling(now, sibling, neighbours.has_failed(sibling));
         }
@@ -99,6 +103,9 @@ impl Relay {
                     |trunk: trunk::Quality| trunk.health < Health::Silent && trunk.confirmed < unless_since;
                 let trunk = parts.neighbours.quality(sibling);
                 trunk.inspect(|it| parts.webrtc.agent.handle_trunk(now, sibling, it.heard, it.confirmed));
+                if parts.load.cpu_overload.is_overloaded(now) || trunk.is_some_and(|it| it.is_overloaded) {
+                    parts.webrtc.agent.expect_backlog(now, parts.view.lane.count(), |it| it == sibling);
+                }
                 if trunk.is_some_and(is_unproven) {
                     parts.neighbours.endpoint.probe(now, Peer::Relay(sibling));
                 }

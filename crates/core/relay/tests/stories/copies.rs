@@ -8,7 +8,7 @@ use ice::{Agent, Delivery, Title};
 use wire::{Lane, LaneId, RelayId, Secret, Span, VideoRate, WallClock};
 
 use crate::webrtc::{call, edge_of};
-use crate::{ms, three_sites};
+use crate::{ms, overload, three_sites};
 
 fn is_rtp(datagram: &[u8]) -> bool {
     datagram[0] >> 6 == 2
@@ -37,7 +37,7 @@ fn hold(world: &mut World, paths: &[[Handle; 2]], span: Span) {
 }
 
 /// Faults overlap, and follow each other within a failover's time. Gives the packets sent, and the copies.
-fn under_random_faults(seed: u64) -> (usize, usize) {
+fn under_random_faults(seed: u64, overloads: bool) -> (usize, usize) {
     let mut dice = Dice::new(seed, Use::Sweep, 0);
     let relays = 2 + dice.below(3) as u8;
     let mut world = World::new(directory(&[relays; 3], dice.pick(&[3.0, 5.0, 100.0]).unwrap()));
@@ -75,6 +75,9 @@ fn under_random_faults(seed: u64) -> (usize, usize) {
             }
             _ => world.broken_paths.clear(),
         }
+        if overloads && !dead.contains(&victim) && dice.chance(0.3) {
+            overload(&mut world, victim);
+        }
         world.run(dice.within(ms(300)));
     }
     sent_to(&mut world, &parties)
@@ -82,8 +85,31 @@ fn under_random_faults(seed: u64) -> (usize, usize) {
 
 #[test]
 fn no_mix_of_faults_gets_a_packet_sent_twice() {
-    let outcomes: Vec<_> = (0..12).map(under_random_faults).collect();
+    let outcomes: Vec<_> = (0..24).map(|seed| under_random_faults(seed, seed >= 12)).collect();
     assert!(outcomes.iter().all(|&(sent, copies)| sent > 100 && copies == 0), "{outcomes:?}");
+}
+
+/// Its siblings' datagrams wait for 80 ms, as they would in its backlog, so no lease holds.
+#[test]
+fn an_overloaded_edge_does_not_pass_its_packets_through_its_standby() {
+    let mut world = World::new(directory(&[3, 3], 100.0));
+    let parties = world.mint_ice(VideoRate::NONE, [0, 0]).map(|it| world.browse(&it));
+    world.run(Span::from_secs(5));
+    let edge = edge_of(&mut world, parties[0]);
+    let paths: Vec<_> = world.directory.relays_at(edge.site).map(|it| [it, edge].map(address)).collect();
+    let [_, forwarded] = [(); 2].map(|()| {
+        let before = world.status(edge).counters.forwarded;
+        world.tap = Some(Vec::new());
+        for _ in 0..25 {
+            overload(&mut world, edge);
+            world.run(ms(1));
+            hold(&mut world, &paths, ms(79));
+        }
+        world.status(edge).counters.forwarded - before
+    });
+    let (sent, copies) = sent_to(&mut world, &parties);
+    // Signals count too. With every packet lent, it forwards more than it sends.
+    assert!(sent >= 195 && copies == 0 && forwarded < 150, "{sent} {copies} {forwarded}");
 }
 
 /// A last mile holds up one packet, or a copy of it, while the later ones go ahead.
