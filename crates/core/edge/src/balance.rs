@@ -15,7 +15,8 @@ use wire::{EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span, VideoRate};
 
 use super::{CallLeg, Context};
 use forward::Steering;
-use forward::load::LOAD_STEP;
+use forward::flow::Access;
+use forward::load::{LOAD_STEP, Work};
 use forward::neighbours::Tier;
 use forward::signal::Signal;
 
@@ -33,7 +34,7 @@ const MOST_WHILE_LOSSY: f64 = 0.5;
 #[derive(Default)]
 pub(super) struct LegLoad {
     reserved: Rate,
-    work: Rate,
+    work: Work,
     /// When `reserved` last rose.
     since: Instant,
     /// The sibling that the caller was last told to move to, and when. `leaving` counts there until
@@ -152,8 +153,9 @@ impl CallLeg {
 
     fn count_load(&mut self, cx: &mut Context) {
         let reserved = self.reserved_at_most(cx, VideoRate::MOST);
+        let has_trunk = cx.flows.has_access(self.id, Access::Trunk);
         let work =
-            self.route_state.map_or(Rate::ZERO, |_| price(cx, self.video()) + price(cx, self.rates.far));
+            self.route_state.map_or(Work::default(), |_| Work::of([self.video(), self.rates.far], has_trunk));
         let (leg, edge) = (&mut self.load, &mut cx.edge_state.load);
         edge.work = edge.work + work - std::mem::replace(&mut leg.work, work);
         let before = std::mem::replace(&mut leg.reserved, reserved);

@@ -144,6 +144,7 @@ impl CallLeg {
                 cx.edge_state.load.arrivals.insert(edge, cx.now);
             }
             cx.out.counters.resumed += 1;
+            cx.load.cpu_overload.guests += u64::from(pass.is_away(cx));
             call_leg.load.has_fled = true;
             call_leg.load.keeps_place = call_leg.is_back_at_once(cx);
             call_leg.phase = Phase::Admitted(route_state.route);

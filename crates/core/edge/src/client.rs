@@ -252,8 +252,8 @@ impl ClientSession {
                 cx.out.counters.bad_tokens += 1;
                 return Stay::No;
             }
-            Up::Attach { ticket: Some(_), hung_up: false, video, .. }
-                if self.call_leg.is_none() && self.is_turned_away(cx, video.video) =>
+            Up::Attach { ticket: Some(ref ticket), hung_up: false, .. }
+                if self.call_leg.is_none() && self.is_turned_away(cx, ticket) =>
             {
                 return Stay::No;
             }

@@ -151,7 +151,7 @@ impl<'a> Context<'a> {
 pub(super) struct EdgeLoad {
     pub(super) reserved: Rate,
     /// The streams from and to all callers. Unlike `reserved` it grows with their CPU time, wherever the other party is.
-    pub(super) work: Rate,
+    pub(super) work: forward::load::Work,
     /// The part of `reserved` that is moving to each sibling.
     pub(super) leaving: BTreeMap<RelayId, Rate>,
     /// The part of `reserved` that is unused because video is limited to the minimum.

@@ -278,9 +278,11 @@ impl Edge {
         });
     }
 
-    /// When each admitted leg came to this edge, with its call and its caller's slot.
-    pub fn arrivals(&self) -> impl Iterator<Item = (Instant, wire::CallId, usize)> {
+    /// When each admitted leg came to this edge, with its call and its caller's slot. If a `rush` began at some
+    /// time, only those that have failed over since.
+    pub fn arrivals(&self, rush: Option<Instant>) -> impl Iterator<Item = (Instant, wire::CallId, usize)> {
         let legs = self.clients.iter().flatten().filter_map(|client| client.call_leg.as_deref());
+        let legs = legs.filter(move |it| rush.is_none_or(|since| it.load.has_fled && it.started >= since));
         legs.filter(|it| it.route_state.is_some()).map(|it| (it.started, it.pass.leg.call, it.id.slot()))
     }
 

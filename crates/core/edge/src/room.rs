@@ -3,16 +3,11 @@
 //! A caller that fails over from a sibling is always taken, since time was kept for it. Any other could cost the edge its
 //! own calls. So a caller asks before it moves by choice, and a *guest*, whose home is another site, is turned away.
 
-use wire::access::Down;
-use wire::{Span, VideoRate};
+use wire::VideoRate;
+use wire::access::{Down, Ticket};
 
-use super::balance::price;
 use super::{ClientSession, Context};
-use forward::load::Motive;
-
-/// A guest that is turned away is the first of many, whose packets must still be read. So for this long the lane says
-/// that it is overloaded, before it falls behind. Its own callers would otherwise take that for its death, and flee too.
-const RUSH: Span = Span::from_millis(500);
+use forward::load::{Motive, Work};
 
 impl ClientSession {
     /// Answers a caller that would like to move here with this `video`. Silence means yes.
@@ -22,41 +17,40 @@ impl ClientSession {
         }
     }
 
-    /// Whether to close the session of a guest that comes with a ticket for this `video`. Nothing less would stop its
+    /// Whether to close the session of a guest that comes with this `ticket`. Nothing less would stop its
     /// packets, and acknowledging them costs nearly as much as carrying them.
-    pub(super) fn is_turned_away(&self, cx: &mut Context, video: VideoRate) -> bool {
+    pub(super) fn is_turned_away(&self, cx: &mut Context, ticket: &Ticket) -> bool {
+        let is_guest = self.has_token() && self.pass.is_away(cx);
+        let admission = is_guest.then(|| cx.edge_state.seal.open(ticket, self.pass.leg)).flatten();
         let is_turned_away =
-            self.has_token() && self.pass.is_away(cx) && !self.claim_room(cx, video, Motive::Flight);
-        if is_turned_away {
-            cx.out.counters.guests_turned_away += 1;
-            cx.neighbours.endpoint.note_overload(cx.now + RUSH);
-        }
+            admission.is_some_and(|it| !self.claim_room(cx, it.route_state.video, Motive::Flight));
+        cx.out.counters.guests_turned_away += u64::from(is_turned_away);
         is_turned_away
     }
 
     /// Whether to leave a guest's hello unanswered, since it would only be turned away.
     pub(super) fn is_unwelcome(&self, cx: &Context) -> bool {
         self.pass.is_away(cx)
-            && !cx.load.processor.is_promised(self.pass.leg)
-            && !cx.load.has_room(cx.now, price(cx, VideoRate::NONE) * 2, Motive::Flight, cx.view)
+            && cx.load.processor.promised_to(self.pass.leg).is_none()
+            && !cx.load.has_room(cx.now, Work::of([VideoRate::NONE; 2], true), Motive::Flight, cx.view)
     }
 
     /// Keeps room for the caller, if there is any. A party with the same home will come too, and one is no use without
     /// the other. So the first claims room for both.
     fn claim_room(&self, cx: &mut Context, video: VideoRate, motive: Motive) -> bool {
         let (leg, [home, far_home]) = (self.pass.leg, self.pass.homes);
-        if cx.load.processor.is_promised(leg) {
+        let work = Work::of([video.min(self.pass.video_limit); 2], true);
+        if cx.load.processor.promised_to(leg).is_some_and(|kept| kept.packets() >= work.packets()) {
             return true;
         }
-        let work = price(cx, video.min(self.pass.video_limit)) * 2;
         // Only the edge of an admitted leg has a meter.
         let is_followed =
             home == far_home && cx.flows.get(&leg.other()).is_some_and(|flow| flow.meter.is_none());
         let parties = &[leg, leg.other()][..1 + usize::from(is_followed)];
-        if !cx.load.has_room(cx.now, work * parties.len() as u64, motive, cx.view) {
+        if !cx.load.has_room(cx.now, work.scaled(parties.len() as f64), motive, cx.view) {
             return false;
         }
-        parties.iter().for_each(|&party| cx.load.processor.promise(cx.now, party, work));
+        parties.iter().for_each(|&party| cx.load.processor.promise(cx.now, party, motive, work));
         true
     }
 }

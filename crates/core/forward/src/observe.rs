@@ -204,6 +204,9 @@ pub struct Counters {
     pub bad_link_state: u64,
     /// Signals from relays that were acted on.
     pub signals: u64,
+    /// Those of them that were about one call, which any lane may have. Most others are for the first.
+    #[serde(skip)]
+    pub call_signals: u64,
     /// Legs admitted here.
     pub admitted: u64,
     /// Legs refused here.

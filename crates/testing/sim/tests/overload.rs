@@ -49,11 +49,18 @@ fn at_twice_the_work_whole_calls_give_way_and_the_rest_stay_usable() {
     }
 }
 
+/// Callers of the library make up for a third more work by bundling their audio, so they are also given half more.
 #[test]
 fn at_a_third_more_work_video_gives_way_and_audio_stays_usable() {
-    for client in CLIENTS {
-        let report = run(WITH_VIDEO, client, 0.25, "kind = 'starve', load_share = 0.769, for_s = 5");
-        assert!(report.all.calls.usable_share < Some(1.0), "{client} had time enough: {report}");
+    for (client, share, must_shed) in
+        [("library", 0.769, false), ("library", 0.667, true), ("webrtc", 0.769, true)]
+    {
+        let report =
+            run(WITH_VIDEO, client, 0.25, &format!("kind = 'starve', load_share = {share}, for_s = 5"));
+        assert!(
+            report.all.calls.usable_share < Some(1.0) || !must_shed,
+            "{client} had time enough: {report}"
+        );
         assert!(report.all.calls.audio_usable_share >= Some(0.95), "{client}: {report}");
         assert_clean_from(&report, 15.0);
     }

@@ -11,6 +11,7 @@ mod cpu_overload;
 mod lane_shares;
 mod processor;
 mod report;
+mod work;
 
 use wire::{Instant, Rate, SiteId};
 
@@ -20,6 +21,7 @@ pub use self::lane_shares::LaneShares;
 pub use self::processor::{BUSY_EVERY, WAKING};
 pub use self::processor::{Motive, Processor};
 pub use self::report::{LoadReport, REPEAT};
+pub use self::work::Work;
 use crate::Notice;
 use crate::links::{Link, Links};
 use crate::neighbours::{Neighbours, Tier};
@@ -49,8 +51,10 @@ pub struct Load {
     pub own: LoadReport,
     pub cpu_overload: CpuOverload,
     pub processor: Processor,
-    /// The bandwidth of all streams from and to its callers, by which their CPU time is estimated.
-    pub work: Rate,
+    /// All streams from and to its callers.
+    pub work: Work,
+    /// The packets that it had passed to other relays by the last reading of CPU use.
+    forwarded: u64,
     pub chores: Chores,
     reported: (LoadReport, Instant),
     /// The bytes sent by the last tick, when that was, and the rate over about the last four.
@@ -61,9 +65,12 @@ pub struct Load {
 }
 
 impl Load {
-    /// Takes the share of its time for which this relay has lately been busy.
-    pub fn note_busy(&mut self, share: f64) {
-        self.processor.note_busy(share, self.work, self.sending);
+    /// Takes the share of its time for which this relay has lately been busy, and the count of all packets `forwarded`.
+    pub fn note_busy(&mut self, share: f64, forwarded: u64) {
+        let before = std::mem::replace(&mut self.forwarded, forwarded);
+        let each_second = (forwarded - before) as f64 * 1e3 / BUSY_EVERY.as_millis_f64();
+        let was_overloaded = self.cpu_overload.note_busy(share);
+        self.processor.note_busy(share, was_overloaded, self.work, each_second);
     }
 
     /// The greater of the shares of this lane's bandwidth that it sends, and that are reserved for its own callers.
@@ -74,9 +81,8 @@ impl Load {
     /// Measures the use of bandwidth and of the processor.
     pub fn measure(&mut self, now: Instant, view: &View, neighbours: &Neighbours, out: &mut Outputs) {
         let working = neighbours.siblings.iter().filter(|&&it| neighbours.tier(now, it).answers());
-        let work_per_reserved = share(self.work, self.own.callers);
-        self.processor
-            .note_siblings(working.map(|&it| neighbours.load_of(now, it).callers.scaled(work_per_reserved)));
+        let times_own = working.map(|&it| neighbours.load_of(now, it).times(self.own));
+        self.processor.note_siblings(times_own.map(|times| self.work.scaled(times)));
         self.processor.expire_promises(now);
         let (bytes, processor) = (neighbours.endpoint.bytes_sent(), self.processor_load(now, view));
         self.cpu_overload.is_standing_in =
@@ -106,10 +112,13 @@ impl Load {
         self.processor_load(now, view) >= 1.0
     }
 
-    /// Whether it has the CPU time for an admitted call of `more` bandwidth that moves here.
-    pub fn has_room(&self, now: Instant, more: Rate, motive: Motive, view: &View) -> bool {
-        !self.cpu_overload.is_recent(now)
-            && self.processor.has_room(self.work, more, motive, view.policy.most_busy)
+    /// Whether it has the CPU time for an admitted call that moves here with `more` work.
+    pub fn has_room(&self, now: Instant, more: Work, motive: Motive, view: &View) -> bool {
+        let is_short = match motive {
+            Motive::Flight => self.cpu_overload.sheds_own_calls(),
+            Motive::Choice => self.cpu_overload.is_recent(now),
+        };
+        !is_short && self.processor.has_room(self.work, more, motive, view.policy.most_busy)
     }
 
     /// Notes what is reserved for this relay's `callers`, and reports its load if the neighbours need to know.
@@ -122,7 +131,12 @@ impl Load {
         links: &Links,
         out: &mut Outputs,
     ) {
-        self.own = LoadReport { load: self.measured.max(share(callers, view.bandwidth_model.each)), callers };
+        let packets = self.processor.is_measured().then_some(self.work.packets() as u64);
+        self.own = LoadReport {
+            load: self.measured.max(share(callers, view.bandwidth_model.each)),
+            callers,
+            packets,
+        };
         let (report, (last, at)) = (self.own, self.reported);
         let level = |it: LoadReport| (it.is_nearly_full(), it.is_full());
         let has_moved =

@@ -1,16 +1,22 @@
 //! Admission by CPU time: what a lane will need for its callers, and for those that a failure would bring.
 //!
-//! The shell measures how busy the lane is. Each reading is scaled to the bandwidth that has been reserved since, so
-//! that a surge is refused at the limit, and not a second later.
+//! The shell measures how busy the lane is, so no cost of a packet is assumed. Each reading is scaled to the [`Work`]
+//! that has been admitted since, so that a surge is refused at the limit, and not a second later.
 
 use rustc_hash::FxHashMap;
-use wire::{Instant, Leg, Rate, Span};
+use wire::{Instant, Leg, Span};
 
-use super::share;
+use super::Work;
 
-/// How often the shell reports CPU use. The least of a second's readings counts, since a replay, or the arrival of a
-/// dead sibling's callers, is over sooner.
+/// How often the shell reports CPU use.
 pub const BUSY_EVERY: Span = Span::from_millis(250);
+
+/// The readings of one second. Their least counts, since a replay, or a takeover, is over sooner.
+const RECENT: usize = 4;
+
+/// The readings of four seconds. Their lower quartile counts if it is more. A core's speed varies by a quarter with what its
+/// neighbours do, and calls that were admitted in its best second would stay for minutes.
+const KEPT: usize = 16;
 
 /// The share of a core that periodic wake-ups cost, however many calls there are.
 pub const WAKING: f64 = 0.05;
@@ -19,153 +25,228 @@ pub const WAKING: f64 = 0.05;
 /// catches up with their replays. See journal/decisions/admission/admitting-against-the-burst.md.
 const BURST: f64 = 1.2;
 
-/// Every lane keeps time for at least this much more work: a large site may lose a sixth of its relays at once, and a
-/// dark neighbour sends its callers.
+/// The share of bundling's saving that is counted on for a sibling's death. It pays for most of the burst, and the
+/// calls still fit without it afterwards.
+const BUNDLING_COUNTED: f64 = 0.25;
+
+/// Every lane keeps time for at least this much more work: a large site may lose a sixth of its relays at once.
 const LEAST_INHERITED: f64 = 0.2;
 
 /// A reading says nothing of a load that has grown by more than this many times itself.
 const MOST_GROWTH: f64 = 2.0;
 
-/// Callers that move here may use the time that is kept for failures, up to this share of `most_busy`.
-const MOST_WITH_GUESTS: f64 = 0.95;
+/// The quartile is of readings that it has outgrown by no more than this. Others overstate it, as some work is fixed.
+const LIKE_LOAD: f64 = 0.25;
+
+/// Callers that move here by choice may use the time that is kept for failures, up to this share of `most_busy`.
+const MOST_BY_CHOICE: f64 = 0.95;
 
 /// How long room is kept for a caller that is about to come.
 const PROMISED_FOR: Span = Span::from_secs(2);
 
-/// One reading of CPU use, with what was then reserved for the lane's callers, and what it sent.
+/// One reading of CPU use, as it would have been without bundling.
 #[derive(Clone, Copy)]
 struct Reading {
     share: f64,
-    callers: Rate,
-    sending: Rate,
+    callers: Work,
+    /// The packets a second that it passed to other relays, which include transit.
+    forwarded: f64,
 }
 
 impl Reading {
-    /// By how much the work has grown with these `callers`. Those that came since cost as much for their bandwidth.
-    fn growth(self, callers: Rate) -> f64 {
-        share(callers - self.callers, self.sending.max(self.callers))
+    /// By how much the work has grown with these `callers`. Those that came since cost as much for each packet.
+    fn growth(self, callers: Work) -> f64 {
+        (callers - self.callers).packets() / self.forwarded.max(self.callers.packets()).max(1.0)
     }
 
-    fn with(self, callers: Rate) -> f64 {
-        self.share + (self.share - WAKING).max(0.0) * self.growth(callers).min(MOST_GROWTH)
+    fn with(self, callers: Work) -> f64 {
+        scaled(self.share, 1.0 + self.growth(callers).min(MOST_GROWTH))
     }
+}
+
+/// How busy a lane is with so many `times` the work that makes it this `busy`.
+fn scaled(busy: f64, times: f64) -> f64 {
+    busy + (busy - WAKING).max(0.0) * (times - 1.0)
 }
 
 /// Why a caller with an admitted call would move here.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Motive {
-    /// Its home site has failed. It has the benefit of any doubt.
+    /// Its home site has failed, and it has shown a ticket. It has the benefit of any doubt.
     Flight,
-    /// Its edge works, but this one is better.
+    /// Its edge works, but this one is better. Anyone with a token can say so.
     Choice,
 }
 
 #[derive(Default)]
 pub struct Processor {
     /// The newest first.
-    readings: [Option<Reading>; 4],
-    /// How many siblings work, and what is reserved for all their callers.
-    siblings: (u32, Rate),
-    /// The bandwidth of each caller for which room is kept, and until when; and their sum.
-    promises: FxHashMap<Leg, (Rate, Instant)>,
-    promised: Rate,
+    readings: [Option<Reading>; KEPT],
+    /// How many siblings work, and the mean work of their callers.
+    siblings: (u32, Work),
+    /// The callers for which room is kept, and until when.
+    promises: FxHashMap<Leg, (Motive, Work, Instant)>,
+    /// Their sum for each motive.
+    promised: [Work; 2],
 }
 
 impl Processor {
-    /// Takes the `share` of its time for which the lane has lately been busy.
-    pub fn note_busy(&mut self, share: f64, callers: Rate, sending: Rate) {
+    /// Takes the `share` of its time for which the lane has lately been busy, and whether its audio `was_bundled`.
+    pub fn note_busy(&mut self, share: f64, was_bundled: bool, callers: Work, forwarded: f64) {
+        let share = if was_bundled { scaled(share, 1.0 / callers.share_if_bundled()) } else { share };
         self.readings.rotate_right(1);
-        self.readings[0] = Some(Reading { share, callers, sending });
+        self.readings[0] = Some(Reading { share, callers, forwarded });
     }
 
-    /// Takes what is reserved for the callers of each sibling that works.
-    pub fn note_siblings(&mut self, siblings: impl Iterator<Item = Rate>) {
-        self.siblings = siblings.fold((0, Rate::ZERO), |(count, sum), it| (count + 1, sum + it));
+    pub fn is_measured(&self) -> bool {
+        self.readings[0].is_some()
+    }
+
+    /// Takes the work of each sibling that answers.
+    pub fn note_siblings(&mut self, siblings: impl Iterator<Item = Work>) {
+        let (count, sum) = siblings.fold((0, Work::default()), |(count, sum), it| (count + 1, sum + it));
+        self.siblings = (count, sum.scaled(1.0 / f64::from(count.max(1))));
     }
 
     /// The share of its time that the lane would need in a failure, with these `callers`. A sibling that dies leaves
     /// each of the others an equal part. It is taken to be as busy as this lane, or busier if siblings have more callers.
-    pub fn needed(&self, callers: Rate) -> f64 {
-        let (callers, (siblings, theirs)) = (callers + self.promised, self.siblings);
-        let busy = self.busy(callers, Motive::Choice);
-        let sibling = busy.max(self.busy(theirs / siblings.max(1).into(), Motive::Flight));
+    pub fn needed(&self, callers: Work) -> f64 {
+        let (busy, (siblings, theirs)) = (self.usual_busy(callers), self.siblings);
+        let sibling = busy.max(self.least_busy(theirs));
         let part = if siblings == 0 { 0.0 } else { (sibling - WAKING) / f64::from(siblings) };
-        busy + part.max((busy - WAKING) * LEAST_INHERITED).max(0.0) * BURST
+        let relief = (1.0 - callers.share_if_bundled()) * BUNDLING_COUNTED;
+        scaled(busy + part.max(0.0) * BURST, 1.0 - relief).max(scaled(busy, 1.0 + LEAST_INHERITED * BURST))
     }
 
-    /// Whether there is time for `more` beside these `callers`, and beside those that are about to come.
-    pub fn has_room(&self, callers: Rate, more: Rate, motive: Motive, most_busy: f64) -> bool {
-        self.busy(callers + self.promised + more, motive) <= most_busy * MOST_WITH_GUESTS
+    /// Whether there is time for `more` beside these `callers`, and beside those that are about to come. A caller in
+    /// flight is taken even if the lane must then bundle its audio, and comes before any that has only asked.
+    pub fn has_room(&self, callers: Work, more: Work, motive: Motive, most_busy: f64) -> bool {
+        let [in_flight, by_choice] = self.promised;
+        let all = callers + in_flight + more;
+        match motive {
+            Motive::Flight => scaled(self.least_busy(all), all.share_if_bundled()) <= most_busy,
+            Motive::Choice => self.usual_busy(all + by_choice) <= most_busy * MOST_BY_CHOICE,
+        }
     }
 
     /// Keeps room for a caller that is about to come.
-    pub fn promise(&mut self, now: Instant, leg: Leg, rate: Rate) {
+    pub fn promise(&mut self, now: Instant, leg: Leg, motive: Motive, work: Work) {
         self.redeem(leg);
-        self.promises.insert(leg, (rate, now + PROMISED_FOR));
-        self.promised += rate;
+        self.promises.insert(leg, (motive, work, now + PROMISED_FOR));
+        self.promised[motive as usize] += work;
     }
 
     /// Stops keeping room for `leg`.
     pub fn redeem(&mut self, leg: Leg) {
-        self.promised -= self.promises.remove(&leg).map_or(Rate::ZERO, |(rate, _)| rate);
+        if let Some((motive, work, _)) = self.promises.remove(&leg) {
+            self.promised[motive as usize] -= work;
+        }
     }
 
-    pub fn is_promised(&self, leg: Leg) -> bool {
-        self.promises.contains_key(&leg)
+    /// The room that is kept for `leg`.
+    pub fn promised_to(&self, leg: Leg) -> Option<Work> {
+        self.promises.get(&leg).map(|&(_, work, _)| work)
     }
 
     pub fn expire_promises(&mut self, now: Instant) {
-        self.promises.retain(|_, &mut (_, until)| now < until);
-        self.promised = self.promises.values().map(|&(rate, _)| rate).sum();
+        self.promises.retain(|_, &mut (motive, work, until)| {
+            if now >= until {
+                self.promised[motive as usize] -= work;
+            }
+            now < until
+        });
     }
 
-    /// How busy the lane will be. If even the newest reading is from a much lighter load, there is no better one.
-    fn busy(&self, callers: Rate, motive: Motive) -> f64 {
-        let [newest, older @ ..] = self.readings;
-        let is_outgrown = |it: Reading| motive == Motive::Choice && it.growth(callers) > MOST_GROWTH;
-        let readings = older.into_iter().filter(|it| !it.is_some_and(is_outgrown)).chain([newest]);
-        readings.map(|it| it.map_or(0.0, |it| it.with(callers))).fold(f64::MAX, f64::min)
+    /// How busy the lane will be at best.
+    fn least_busy(&self, callers: Work) -> f64 {
+        self.readings[..RECENT]
+            .iter()
+            .map(|it| it.map_or(0.0, |it| it.with(callers)))
+            .fold(f64::MAX, f64::min)
+    }
+
+    /// How busy it will usually be. If even the newest reading is from a much lighter load, there is no better one.
+    fn usual_busy(&self, callers: Work) -> f64 {
+        let within = |growth| move |it: &&Option<Reading>| it.is_none_or(|it| it.growth(callers) <= growth);
+        let with_callers = |it: &Option<Reading>| it.map_or(0.0, |it| it.with(callers));
+        let recent = self.readings[1..RECENT].iter().filter(within(MOST_GROWTH));
+        let least = recent.chain(&self.readings[..1]).map(with_callers).fold(f64::MAX, f64::min);
+        let (mut shares, mut count) = ([0.0; KEPT], 0);
+        for reading in self.readings.iter().filter(within(LIKE_LOAD)) {
+            shares[count] = with_callers(reading);
+            count += 1;
+        }
+        if count < RECENT {
+            return least;
+        }
+        least.max(*shares[..count].select_nth_unstable_by(count / 4, f64::total_cmp).1)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use wire::VideoRate;
+
     use super::*;
 
-    const CALLERS: Rate = Rate::from_kbps(1_000);
+    const LEG: Leg = Leg { call: wire::CallId(1), party: wire::Party::A };
 
-    /// The percentage of its time at which a lane stops admitting, beside siblings with these `callers`.
-    fn limit(siblings: &[Rate]) -> Option<u8> {
+    /// So many stock clients with audio.
+    fn callers(count: u32) -> Work {
+        Work::of([VideoRate::NONE; 2], false).scaled(count.into())
+    }
+
+    /// A lane with 100 of them, that has been so `busy`.
+    fn lane(busy: impl IntoIterator<Item = f64>) -> Processor {
+        let mut processor = Processor::default();
+        busy.into_iter().for_each(|share| processor.note_busy(share, false, callers(100), 0.0));
+        processor
+    }
+
+    /// The percentage of its time at which a lane stops admitting, beside siblings with so many callers.
+    fn limit(siblings: &[u32]) -> Option<u8> {
         (0..100).find(|&percent| {
-            let mut processor = Processor::default();
-            (0..4).for_each(|_| processor.note_busy(f64::from(percent) / 100.0, CALLERS, CALLERS));
-            processor.note_siblings(siblings.iter().copied());
-            processor.needed(CALLERS) >= 0.9
+            let mut processor = lane([f64::from(percent) / 100.0; RECENT]);
+            processor.note_siblings(siblings.iter().copied().map(callers));
+            processor.needed(callers(100)) >= 0.9
         })
     }
 
     #[test]
     fn a_lane_keeps_time_for_its_part_of_a_sibling_and_never_less_than_a_fifth() {
-        let limits = [1, 2, 3, 8, 60].map(|relays| limit(&vec![CALLERS; relays - 1]));
+        let limits = [1, 2, 3, 8, 60].map(|relays| limit(&vec![100; relays - 1]));
         assert_eq!(limits, [74, 44, 59, 74, 74].map(Some));
     }
 
     #[test]
     fn a_sibling_with_more_callers_needs_more_time_and_one_that_has_said_nothing_no_less() {
-        assert_eq!([CALLERS * 3, Rate::ZERO].map(|callers| limit(&[callers])), [24, 44].map(Some));
+        assert_eq!([300, 0].map(|callers| limit(&[callers])), [24, 44].map(Some));
+    }
+
+    #[test]
+    fn neither_one_quick_second_nor_a_short_burst_changes_what_is_admitted() {
+        let needed = |last: &[f64]| lane([&[0.7; KEPT], last].concat()).needed(callers(100));
+        assert_eq!([needed(&[0.55; 4]), needed(&[1.0; 3])], [needed(&[]); 2]);
+        assert!(needed(&[1.0; 4]) > 1.0 && needed(&[0.55; 8]) < 0.7);
+    }
+
+    #[test]
+    fn the_time_that_bundling_saves_is_for_callers_in_flight_and_not_for_new_calls() {
+        let (mut processor, own) = (Processor::default(), Work::of([VideoRate::NONE; 2], true).scaled(100.0));
+        (0..KEPT).for_each(|_| processor.note_busy(0.6, true, own, 0.0));
+        let has_room = |motive| processor.has_room(own, own.scaled(0.3), motive, 0.9);
+        assert!(processor.needed(own) > 0.9 && has_room(Motive::Flight) && !has_room(Motive::Choice));
     }
 
     #[test]
     fn room_that_was_promised_counts_until_it_is_taken_or_forgotten() {
-        let (mut processor, now) = (Processor::default(), Instant(0));
-        (0..4).for_each(|_| processor.note_busy(0.5, CALLERS, CALLERS));
-        let leg = Leg { call: wire::CallId(1), party: wire::Party::A };
-        let has_room = |it: &Processor| it.has_room(CALLERS, CALLERS / 2, Motive::Choice, 0.9);
-        processor.promise(now, leg, CALLERS / 2);
+        let (mut processor, now) = (lane([0.5; RECENT]), Instant(0));
+        let has_room = |it: &Processor| it.has_room(callers(100), callers(50), Motive::Choice, 0.9);
+        processor.promise(now, LEG, Motive::Choice, callers(50));
         assert!(!has_room(&processor));
-        processor.redeem(leg);
+        processor.redeem(LEG);
         assert!(has_room(&processor));
-        processor.promise(now, leg, CALLERS / 2);
+        processor.promise(now, LEG, Motive::Choice, callers(50));
         processor.expire_promises(now + PROMISED_FOR);
         assert!(has_room(&processor));
     }

@@ -19,12 +19,22 @@ pub struct LoadReport {
     /// The bandwidth reserved for its own callers. Transit is balanced by this figure, which transit does not change,
     /// so the balance can't oscillate.
     pub callers: Rate,
+    /// Their packets a second, if its CPU time is measured.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) packets: Option<u64>,
 }
 
 impl LoadReport {
     /// The report of lane `from`, in proportion to the size of lane `to`, which compares it with its own.
     pub fn rescaled(self, from: Lane, to: Lane) -> Self {
-        Self { callers: Rate(self.callers.0.saturating_mul(from.count().into())) / to.count().into(), ..self }
+        let rescaled = |it: u64| it.saturating_mul(from.count().into()) / u64::from(to.count());
+        Self { callers: Rate(rescaled(self.callers.0)), packets: self.packets.map(rescaled), ..self }
+    }
+
+    /// How many times the work of `own` callers its callers have. Bandwidth is a poor guide, since it overstates video.
+    pub(super) fn times(self, own: Self) -> f64 {
+        let (theirs, own) = self.packets.zip(own.packets).unwrap_or((self.callers.0, own.callers.0));
+        theirs as f64 / own.max(1) as f64
     }
 
     /// The more loaded of two.

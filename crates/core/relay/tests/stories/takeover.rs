@@ -2,9 +2,10 @@
 
 use attack::{Handle, World, address, directory, relay};
 use meshline_relay::{BUSY_EVERY, WAKING};
+use wire::access::{Epoch, Ticket, Up};
 use wire::{RelayId, Span, VideoRate};
 
-use crate::ms;
+use crate::{attach, ms, overload};
 
 type Call = [Handle; 2];
 
@@ -13,12 +14,19 @@ fn join(world: &mut World, count: usize, site: u8, video: VideoRate) -> Vec<Call
     (0..count).map(|_| world.mint(video, [site; 2]).map(|it| world.join(&it, video))).collect()
 }
 
-/// Lets time pass, in which each caller takes `each` of its edge's core at the `relays`.
+/// Lets time pass, in which each caller takes `each` of its edge's core at the `relays`. If that is too much, they
+/// are overloaded, and bundling saves what it does on a real lane.
 fn work(world: &mut World, relays: &[RelayId], each: f64, span: Span) {
     for _ in 0..span.0 / BUSY_EVERY.0 {
         for &id in relays {
-            let busy = WAKING + each * world.status(id).callers as f64;
-            world.relay(id).note_busy(busy.min(1.0));
+            let mut work = each * world.status(id).callers as f64;
+            if WAKING + work > 1.0 {
+                overload(world, id);
+            }
+            if world.status(id).lane_loads[0].overloaded {
+                work *= 0.55;
+            }
+            world.relay(id).note_busy((WAKING + work).min(1.0));
         }
         world.run(BUSY_EVERY);
     }
@@ -115,17 +123,50 @@ fn dark_neighbour(each: f64) -> (World, Vec<Call>, Vec<Call>) {
     (world, guests, own)
 }
 
+/// At the second price they fit only while their audio is bundled.
 #[test]
 fn an_edge_with_time_to_spare_takes_all_of_a_dark_neighbours_callers() {
-    let (mut world, guests, _) = dark_neighbour(0.01);
-    assert!(guests.iter().all(|&call| is_heard(&mut world, call)));
-    assert_eq!(world.status(relay(0, 0)).counters.guests_turned_away, 0);
+    for each in [0.01, 0.02] {
+        let (mut world, guests, _) = dark_neighbour(each);
+        assert!(guests.iter().all(|&call| is_heard(&mut world, call)));
+        assert_eq!(world.status(relay(0, 0)).counters.guests_turned_away, 0);
+    }
+}
+
+/// Sixty parties have tokens and no call. They `pretend` to London that they are coming from Paris.
+fn harms_nobody(pretend: impl Fn(&mut World, &str)) {
+    let (mut world, london) = (World::new(directory(&[1, 1], 100.0)), [relay(0, 0)]);
+    let [guests, _] = [(5, 1), (20, 0)].map(|(count, site)| join(&mut world, count, site, VideoRate::NONE));
+    work(&mut world, &london, 0.01, Span::from_secs(5));
+    for video in [VideoRate::USUAL, VideoRate::NONE].into_iter().flat_map(|video| [video; 30]) {
+        let [credential, _] = world.mint(video, [1, 0]);
+        pretend(&mut world, &credential.token);
+    }
+    assert!(!world.status(london[0]).lane_loads[0].overloaded);
+    let new = join(&mut world, 1, 0, VideoRate::NONE);
+    world.kill(address(relay(1, 0)));
+    work(&mut world, &london, 0.01, ms(750));
+    assert!(new.iter().chain(&guests).all(|&call| is_heard(&mut world, call)));
+}
+
+#[test]
+fn a_forged_ticket_takes_no_room_and_overloads_no_lane() {
+    harms_nobody(|world, token| _ = attach(world, relay(0, 0), token, Some(Ticket(vec![7; 200]))));
+}
+
+#[test]
+fn asking_for_room_keeps_out_neither_new_calls_nor_callers_in_flight() {
+    harms_nobody(|world, token| {
+        let (rogue, epoch) = (world.intrude(relay(0, 0), token), Epoch { incarnation: 1, moves: 1 });
+        world.rogue(rogue).tell(&Up::StandBy { epoch, wants_room: Some(VideoRate::MOST) });
+        world.run(ms(3));
+    });
 }
 
 /// There is time for 40 callers, of whom 20 are its own.
 #[test]
 fn a_full_edge_turns_guests_away_by_whole_calls_and_takes_them_when_it_has_time() {
-    let (mut world, guests, own) = dark_neighbour(0.02);
+    let (mut world, guests, own) = dark_neighbour(0.038);
     let carried = guests.iter().filter(|&&call| is_heard(&mut world, call)).count();
     assert!((8..=10).contains(&carried), "{carried}");
     assert_eq!(world.status(relay(0, 0)).callers, 20 + 2 * carried as u64);

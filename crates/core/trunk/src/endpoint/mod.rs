@@ -209,6 +209,11 @@ impl Endpoint {
         self.shared.stall.note_overload(until);
     }
 
+    /// Notes how long the owner's input has waited in this turn.
+    pub fn note_wait(&mut self, wait: wire::Span) {
+        self.shared.stall.wait = wait;
+    }
+
     /// [`Quality::is_overloaded`] alone, which takes far less work.
     pub fn is_overloaded(&self, peer: Peer) -> bool {
         let mut sessions = self.trunks.members(peer).filter_map(|slot| self.trunks[slot].session.as_ref());

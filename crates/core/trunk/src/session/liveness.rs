@@ -45,6 +45,8 @@ pub struct Stall {
     pub woke: Instant,
     /// Until then, the owner has said that it is short of CPU time.
     overloaded_until: Instant,
+    /// How long its input waits meanwhile.
+    pub wait: Span,
     lateness: Peak<2>,
 }
 

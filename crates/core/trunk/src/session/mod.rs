@@ -176,6 +176,10 @@ pub struct Session {
     pub suspended_until: Instant,
     /// One end or the other is overloaded. Loss and delay are then no fault of the path, and repair would add to them.
     is_strained: bool,
+    /// What this end's own overload adds to the liveness margin.
+    own_patience: Span,
+    /// When this end first told the peer of its present overload.
+    told_overload: Option<Instant>,
     /// When it was last given a payload that is worth a quick replay: not link state, best effort or a mere notice.
     needed: Instant,
     side: Side,
@@ -253,6 +257,8 @@ impl Session {
             peers_pressure: Pressure::None,
             suspended_until: Instant(0),
             is_strained: false,
+            own_patience: Span::ZERO,
+            told_overload: None,
             needed: Instant(0),
             side,
             sealer: Cipher::new(keys.sending),
@@ -305,7 +311,9 @@ impl Session {
         let most = MAX_BUNDLE - if self.side.is_relay() { 0 } else { MAX_DATAGRAM - self.mtu.size() };
         let outflow = self.open_outflow(now);
         let apart = outflow.encoder.as_ref().is_some_and(|encoder| encoder.favours_speech(now));
-        outflow.store.push(now, payload, apart, most) | self.hurry(now, payload.deadline)
+        outflow.store.push(now, payload, apart, most)
+            | self.hurry(now, payload.deadline)
+            | self.complete_bundle(now, payload.class)
     }
 
     fn is_muted(&self, now: Instant) -> bool {

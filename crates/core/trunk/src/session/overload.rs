@@ -4,18 +4,63 @@
 //! |---|---|
 //! | either end is overloaded | sends no parity and few retransmissions, and waits longer before it probes or goes silent |
 //! | the peer is | also takes no samples of loss, so neither the trunk nor its link is blamed |
+//! | an edge is overloaded | it and its caller put three packets of audio in each datagram |
 //! | an edge has suspended its caller | the caller sends no media, and probes as a muted one does |
 
-use wire::{Instant, Purpose, Span};
+use wire::{Instant, Purpose, Span, TrafficClass};
 
-use super::{Session, Side, Stall};
+use super::{LAZY_ACK_DELAY, Session, Side, Stall};
 use crate::format::Pressure;
 
 /// What is added to the liveness margin while either end is overloaded, which still allows repair well within a second.
 /// The traffic of a false failover would add to the overload.
 const PATIENCE: Span = Span::from_millis(200);
 
+/// While an edge is overloaded, audio leaves with the first packet that comes this long after the last datagram: three
+/// packets of 20 ms, of which the oldest has waited 40. Most of a packet's cost is its datagram's.
+const BUNDLE_AFTER: Span = Span::from_millis(50);
+
+/// It leaves after this long if no such packet comes. Acknowledgements wait as long, so that they travel with it.
+pub(super) const LONGEST_BUNDLE: Span = Span::from_millis(70);
+
 impl Session {
+    /// Whether this is a caller whose edge is overloaded.
+    pub(super) fn wants_bundling(&self) -> bool {
+        self.side == Side::Caller && self.is_peer_overloaded()
+    }
+
+    /// Whether an access trunk bundles its audio. Each end begins once it has told the other to wait for its
+    /// acknowledgements. An edge stops if the caller's answer shows that it will not, being of an earlier version.
+    pub(super) fn is_bundling(&self) -> bool {
+        self.is_strained
+            && match self.side {
+                Side::Caller => self.receipts.delays_acks,
+                Side::Edge => self.told_overload.is_some_and(|told| {
+                    self.flight.confirmed < told || self.flight.ack_delay == LAZY_ACK_DELAY
+                }),
+                Side::Relay { .. } => false,
+            }
+    }
+
+    /// Whether this edge has told its caller of its overload since it sent a probe that `arrived` then. A backlog holds several of each
+    /// caller's probes, and one answer is enough.
+    pub(super) fn has_answered(&self, arrived: Instant) -> bool {
+        self.side == Side::Edge && self.told_overload.is_some_and(|told| arrived < told + self.rtt.path)
+    }
+
+    /// Flushes the open bundle, unless the payload of this `class` that has joined it is audio that may wait. Returns
+    /// whether it did.
+    pub(super) fn complete_bundle(&mut self, now: Instant, class: TrafficClass) -> bool {
+        if !self.is_bundling() {
+            return false;
+        }
+        // With so few datagrams, a run of losses would look like a dead edge.
+        let may_be_lost = self.side == Side::Caller && self.overdue(now) > Some(Span::ZERO);
+        let is_due = |flushed| class != TrafficClass::Audio || may_be_lost || now >= flushed + BUNDLE_AFTER;
+        let outflow = self.outflow.as_mut().filter(|outflow| is_due(outflow.flushed));
+        outflow.map(|outflow| outflow.flushed = Instant(0)).is_some()
+    }
+
     pub fn is_peer_overloaded(&self) -> bool {
         self.peers_pressure >= Pressure::Overloaded
     }
@@ -34,8 +79,9 @@ impl Session {
         self.receipts.owe_at_once(now, Purpose::Probe);
     }
 
-    /// What this end's acknowledgements say.
-    pub(super) fn own_pressure(&self, now: Instant, stall: Stall) -> Pressure {
+    /// What the acknowledgement that is being written must say.
+    pub(super) fn tell_pressure(&mut self, now: Instant, stall: Stall) -> Pressure {
+        self.told_overload = stall.is_overloaded(now).then(|| self.told_overload.unwrap_or(now));
         match stall.is_overloaded(now) {
             true if now < self.suspended_until => Pressure::Suspended,
             true => Pressure::Overloaded,
@@ -47,10 +93,21 @@ impl Session {
     /// Follows whether either end is overloaded.
     pub(super) fn review_strain(&mut self, now: Instant, stall: Stall) {
         self.is_strained = self.is_peer_overloaded() || stall.is_overloaded(now);
+        // A relay knows how late it is itself, and must find a dead sibling while it takes over from that one.
+        self.own_patience = match stall.is_overloaded(now) {
+            true if self.side.is_relay() => (stall.wait * 2).min(PATIENCE),
+            true => PATIENCE,
+            false => Span::ZERO,
+        };
         self.liveness.patience = self.liveness.patience.max(self.least_patience());
     }
 
     pub(super) fn least_patience(&self) -> Span {
-        if self.is_strained { PATIENCE } else { Span::ZERO }
+        match self.is_peer_overloaded() {
+            // The longer wait of its acknowledgements is a part of it.
+            true if self.side == Side::Caller => PATIENCE + self.side.ack_delay() - LONGEST_BUNDLE,
+            true => PATIENCE,
+            false => self.own_patience,
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use wire::{Instant, Outbox, Span, TrafficClass};
 
+use super::overload::LONGEST_BUNDLE;
 use super::stopped::INTERVAL_WHILE_STOPPED;
 use super::{Session, Shared};
 use crate::scheduler::LastMile;
@@ -79,9 +80,10 @@ impl Session {
             || (self.is_window_open(now) && !self.last_mile().is_some_and(LastMile::is_limited))
     }
 
-    /// When the open bundle is sent. Audio never waits on a working last mile.
+    /// When the open bundle is sent. Audio waits on a working last mile only if the edge is overloaded.
     pub(super) fn bundle_closes(&self, now: Instant, flushed: Instant) -> Instant {
-        flushed + if self.is_stopped(now) { INTERVAL_WHILE_STOPPED } else { self.side.bundling() }
+        let usual = if self.is_bundling() { LONGEST_BUNDLE } else { self.side.bundling() };
+        flushed + if self.is_stopped(now) { INTERVAL_WHILE_STOPPED } else { usual }
     }
 
     fn is_window_open(&self, now: Instant) -> bool {

@@ -3,6 +3,7 @@
 use wire::{Instant, Malformed, Span};
 
 use super::compression::Lone;
+use super::overload::LONGEST_BUNDLE;
 use super::{HeldDirectory, LAZY_ACK_DELAY, Session, Shared, Side, observed};
 use crate::cipher::Framing;
 use crate::format::{
@@ -97,8 +98,7 @@ impl Session {
         };
         self.clock.heard_wall_steps(now, shared.wall_step.unwrap_or(0), peers_step, number);
         self.receipts.note_overtaken(now, if number < newest { overtaken } else { Span::ZERO });
-        let is_routine = number == newest + 1 && self.clock.held_up(now, stamp) < NOTABLE_QUEUE;
-        self.note_requests(now, header, is_routine);
+        self.note_requests(now, header, number == newest + 1, self.clock.held_up(now, stamp));
 
         // Process the acknowledgement first, since it may give the clock offset that these payloads need.
         let (ack, answered) = (header.ack, self.flight.unanswered().start);
@@ -153,19 +153,21 @@ impl Session {
         })
     }
 
-    fn note_requests(&mut self, now: Instant, header: &SessionHeader, is_routine: bool) {
+    fn note_requests(&mut self, now: Instant, header: &SessionHeader, is_next: bool, held_up: Span) {
         if self.side == Side::Edge {
             self.challenge.take_if(|challenge| Some(challenge.token) == header.token);
         } else if header.token.is_some() {
             self.echo = header.token;
         }
-        if header.ack_now || self.echo.is_some() {
+        if header.ack_now && !self.has_answered(now - held_up) || self.echo.is_some() {
             self.receipts.owe_at_once(now, header.purpose);
-        } else if header.body_kind != BodyKind::Nothing {
+        } else if header.ack_now || header.body_kind != BodyKind::Nothing {
+            let is_routine = is_next && held_up < NOTABLE_QUEUE;
             let may_wait = is_routine && self.receipts.delays_acks && self.is_muted(now);
             let delay = match self.receipts.delays_acks {
                 _ if may_wait => LAZY_ACK_DELAY,
                 true if self.is_thin() => self.probe_spacing.min(LAZY_ACK_DELAY),
+                _ if self.is_bundling() => LONGEST_BUNDLE,
                 _ => self.side.ack_delay(),
             };
             self.receipts.owe(now + delay, header.purpose);
@@ -256,8 +258,11 @@ impl Session {
         let in_turn = !std::mem::take(&mut self.has_missed);
         self.flight.reordering = ack.reordering;
         self.compression.missed = ((newest + 1) as u16).wrapping_sub(ack.count);
-        self.flight.ack_delay =
-            if ack.delays_acks && self.side != Side::Caller { LAZY_ACK_DELAY } else { self.side.ack_delay() };
+        self.flight.ack_delay = match self.side {
+            Side::Caller if is_overloaded => LONGEST_BUNDLE,
+            Side::Edge | Side::Relay { .. } if ack.delays_acks => LAZY_ACK_DELAY,
+            side => side.ack_delay(),
+        };
         self.disowned.take_if(|number| *number <= newest);
 
         let (rtt, arrived) = (now - sent.at - ack.ack_delay, stamp - ack.ack_delay.0 as i64);

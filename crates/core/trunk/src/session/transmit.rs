@@ -264,9 +264,10 @@ impl Session {
 
         let mut runs = std::mem::take(&mut shared.runs);
         let ack = (must_ack || (may_piggyback && self.wants_ack(now))).then(|| {
+            let pressure = self.tell_pressure(now, shared.stall);
             self.receipts.take_ack(
                 now,
-                (self.own_pressure(now, shared.stall), self.is_muted(now) || self.is_thin()),
+                (pressure, self.is_muted(now) || self.is_thin() || self.wants_bundling()),
                 self.mtu.size(),
                 &mut runs,
             )

@@ -91,6 +91,44 @@ fn an_overloaded_peer_may_be_silent_for_longer_but_its_death_is_still_found() {
 }
 
 #[test]
+fn an_overloaded_edge_and_its_caller_send_a_third_of_the_datagrams_and_lose_nothing() {
+    for seed in seeds() {
+        let mut rig = caller(seed);
+        let (since, (edge, now)) = (rig.now, rig.at(FAR));
+        edge.note_overload(now + ms(3_500));
+        rig.ends[NEAR].events.clear();
+        let each_second = |rig: &mut Rig| {
+            rig.run(ms(500));
+            let before = [NEAR, FAR].map(|end| rig.at(end).0.counters().sent);
+            rig.run(ms(3_000));
+            [NEAR, FAR].map(|end| (rig.at(end).0.counters().sent - before[end]) / 3)
+        };
+        let [during, after] = [(); 2].map(|()| each_second(&mut rig));
+        assert!(
+            during.iter().all(|&it| it <= 18) && after.iter().all(|&it| it >= 49),
+            "{during:?} {after:?}"
+        );
+        assert_eq!([NEAR, FAR].map(|end| rig.at(end).0.counters().resent), [0; 2]);
+        assert!(!rig.ends[NEAR].events.iter().any(|(_, event)| matches!(event, Event::Health(..))));
+        assert_eq!(rig.finish(since).lost, 0.0);
+    }
+}
+
+#[test]
+fn a_relay_that_is_overloaded_itself_finds_a_dead_peer_late_only_by_its_backlog() {
+    for seed in seeds() {
+        let mut rig = gateway(seed);
+        let (near, now) = rig.at(NEAR);
+        near.note_overload(now + ms(1_000));
+        near.note_wait(ms(15));
+        rig.run(ms(200));
+        rig.pause(FAR, ms(5_000));
+        let took = rig.run_until(|rig| rig.health(NEAR) == Health::Silent);
+        assert!((ms(60)..ms(120)).contains(&took), "{took:?}");
+    }
+}
+
+#[test]
 fn a_suspended_caller_sends_no_media_until_its_edge_has_time_again() {
     for seed in seeds() {
         let mut rig = caller(seed);

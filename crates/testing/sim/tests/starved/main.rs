@@ -37,9 +37,10 @@ fn figure(report: &Report, key: &str) -> f64 {
 
 #[test]
 fn a_failure_that_the_survivors_have_just_enough_time_for_goes_unheard() {
-    let report = lose_an_edge(0.08);
-    assert_eq!(figure(&report, "calls.usable_share"), 1.0, "{report}");
-    assert_eq!(figure(&report, "reroutes.total"), 0.0, "{report}");
+    for report in [0.08, 0.068].map(lose_an_edge) {
+        assert_eq!(figure(&report, "calls.usable_share"), 1.0, "{report}");
+        assert_eq!(figure(&report, "reroutes.total"), 0.0, "{report}");
+    }
 }
 
 #[test]
@@ -48,7 +49,13 @@ fn one_that_they_have_not_costs_some_video_and_no_audio() {
 }
 
 fn costs_some_video_and_no_audio(seed: u64) {
-    let report = lose_an_edge_with(0.068, "", seed);
+    // Bundling their audio would save enough, so the relays also lose a fifth of their time.
+    let starve = |relay: String| {
+        format!("[[fault]]\nat_s = 8.1\nkind = 'starve'\ntarget = '{relay}'\ncore_share = 0.8\nfor_s = 2.8\n")
+    };
+    let relays =
+        ["london", "new-york"].into_iter().flat_map(|site| (0..3).map(move |it| format!("{site}/{it}")));
+    let report = lose_an_edge_with(0.068, &relays.map(starve).collect::<String>(), seed);
     assert!(figure(&report, "groups.video.media.lost") > 0.0, "they had time enough: {report}");
     assert!(figure(&report, "gap_ms.max") < 300.0, "{report}");
     assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
@@ -59,7 +66,7 @@ fn costs_some_video_and_no_audio(seed: u64) {
 fn calls_are_refused_as_soon_as_an_admitted_one_goes_without_video() {
     let late =
         "[[calls]]\nname = 'late'\ncount = 8\nfrom = 'london'\nto = 'new-york'\nstart_s = 9.2\nramp_s = 0.2";
-    let report = lose_an_edge_with(0.06, late, 1);
+    let report = lose_an_edge_with(0.054, late, 1);
     assert!(figure(&report, "groups.video.media.lost") > 0.0, "they had time enough: {report}");
     assert!(figure(&report, "groups.late.calls.refused") > 0.0, "{report}");
 }

@@ -7,6 +7,9 @@ use wire::{Instant, Span};
 /// The sampling interval.
 pub const LOOK: Span = Span::from_millis(20);
 
+/// The least wait that counts as a queue.
+const STANDING: Span = Span::from_millis(10);
+
 /// Input that has waited this long could no longer keep a call usable. It is dropped, so no backlog is longer.
 pub const TOO_OLD: Span = Span::from_millis(300);
 
@@ -40,6 +43,8 @@ pub struct Backlog {
     least: Option<Span>,
     /// Input has been left unread since the last sample.
     has_unread: bool,
+    /// A bit for each of the last turns, this one lowest: it left input unread.
+    unfinished: u8,
     /// The input wait at the last sample.
     pub wait: Span,
     last: (Instant, Sample),
@@ -50,13 +55,26 @@ impl Backlog {
         self.turn = self.turn.max(Some(wait));
     }
 
+    /// The wait in this turn, or at the last sample if that is longer.
+    pub fn latest_wait(&self) -> Span {
+        self.turn.unwrap_or_default().max(self.wait)
+    }
+
     pub fn note_unread(&mut self) {
         self.has_unread = true;
+        self.unfinished |= 1;
+    }
+
+    /// Whether this turn and the last have both left input unread. Callers begin to probe at about this backlog, which
+    /// would add to it.
+    pub fn is_standing(&self) -> bool {
+        self.unfinished & 0b11 == 0b11 && self.turn >= Some(STANDING)
     }
 
     /// Ends a turn, and takes a sample if one is due.
     pub fn end_turn(&mut self, now: Instant) -> Option<Sample> {
         self.least = self.least.into_iter().chain(self.turn.take()).min();
+        self.unfinished <<= 1;
         let (at, last) = self.last;
         if now < at + LOOK {
             return None;

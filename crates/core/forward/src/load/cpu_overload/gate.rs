@@ -9,6 +9,7 @@ use wire::{Instant, Span};
 
 use super::CpuOverload;
 use super::backlog::TOO_OLD;
+use super::suspension::{KEEPALIVE, WEBRTC_KEEPALIVE};
 use crate::parts::Parts;
 
 /// A suspended caller is told so for this long after each datagram that is read, which outlasts a delayed acknowledgement.
@@ -19,7 +20,8 @@ impl Parts {
     pub fn turns_away(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &[u8]) -> bool {
         self.load.cpu_overload.backlog.note_wait(now - arrived);
         let is_dropped = self.load.cpu_overload.is_overloaded(now)
-            && (now - arrived >= TOO_OLD || self.is_shed(now, from, datagram));
+            && (now - arrived >= TOO_OLD
+                || self.load.cpu_overload.is_on() && self.is_shed(now, from, datagram));
         self.out.counters.unread += u64::from(is_dropped);
         is_dropped
     }
@@ -29,19 +31,17 @@ impl Parts {
     fn is_shed(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) -> bool {
         let CpuOverload { video, suspension, .. } = &mut self.load.cpu_overload;
         let (agent, endpoint) = (&self.webrtc.agent, &mut self.neighbours.endpoint);
-        if video.level == 0.0 {
-            return false;
-        }
         if let Some(leg) = agent.leg_at(from) {
             let flow = self.flows.get(&leg).filter(|flow| suspension.has_caller(flow.id.slot()));
             return video.drops(leg.call) && agent.is_video(from, datagram)
-                || flow
-                    .is_some_and(|flow| is_rtp(datagram) && !suspension.take_keepalive(now, flow.id.slot()));
+                || flow.is_some_and(|flow| {
+                    is_rtp(datagram) && !suspension.take_keepalive(now, flow.id.slot(), WEBRTC_KEEPALIVE)
+                });
         }
         let Some(slot) = endpoint.slot_of(datagram).filter(|&slot| suspension.has_caller(slot)) else {
             return false;
         };
-        let is_dropped = trunk::may_hold_media(datagram) && !suspension.take_keepalive(now, slot);
+        let is_dropped = trunk::may_hold_media(datagram) && !suspension.take_keepalive(now, slot, KEEPALIVE);
         if !is_dropped {
             endpoint.suspend(slot, now + TOLD_FOR);
         }

@@ -4,32 +4,35 @@
 //!
 //! | the backlog | the lane |
 //! |---|---|
-//! | stands, or the socket overflows | says so in its acknowledgements, so that both ends of each trunk repair less. It drops unread what is too old |
+//! | stands, or the socket overflows | says so in its acknowledgements, so that both ends of each trunk repair less, and callers' audio is bundled. It drops unread what is too old |
 //! | passes 60 ms | defers handshakes |
 //! | passes 90 ms, and grows | drops replayed video, limits calls' video to the minimum, and then drops it |
 //! | passes 130 ms, with all video dropped | suspends whole calls, the newest first, and drops their datagrams unread |
 //!
-//! `backlog` measures, `video` and `suspension` choose what to shed, and `gate` drops datagrams unread.
+//! `backlog` and `rush` measure, `video` and `suspension` choose what to shed, and `gate` drops datagrams unread.
 
 mod backlog;
 mod gate;
+mod rush;
 mod suspension;
 mod video;
 
 use trunk::Endpoint;
 use wire::{Address, CallId, Instant, Kind, RelayId, Span, TrafficClass};
 
-use self::backlog::{Backlog, LOOK};
+use self::backlog::{Backlog, LOOK, Sample, TOO_OLD};
+use self::rush::Rush;
 use self::suspension::Suspension;
-use self::video::VideoShedding;
+use self::video::{SPARED_UNTIL, VideoShedding};
 use crate::LaneLoad;
 use crate::switch::Packet;
 
-/// A lane is overloaded once its backlog has been this long in two samples, or its socket has overflowed.
-const STANDING: Span = Span::from_millis(20);
-
-/// It says so for this long afterwards, so that a sender hears it with every report of what was dropped.
+/// A lane is overloaded while its backlog stands, or its socket overflows. It says so for this long afterwards, so that
+/// a sender hears it with every report of what was dropped.
 const SAID_FOR: Span = Span::from_millis(300);
+
+/// A lane that is less busy than this takes as many callers again without a backlog.
+const BUSY_FOR_A_RUSH: f64 = 0.3;
 
 /// If there is video to drop, that has this long to show whether it is enough, before any call is suspended.
 const VIDEO_TRIAL: Span = Span::from_millis(120);
@@ -41,11 +44,18 @@ pub(super) const HOLD_DOWN: Span = Span::from_secs(2);
 pub struct CpuOverload {
     pub backlog: Backlog,
     pub suspension: Suspension,
+    rush: Rush,
+    /// The count of all callers that have failed over from other sites, and any rush of those.
+    pub guests: u64,
+    guests_rush: Rush,
     /// The share of its time for which the lane has lately been busy.
-    pub busy: f64,
+    busy: f64,
+    /// It has been overloaded since that was measured.
+    was_overloaded: bool,
     /// A sibling has failed or has only just returned, so its callers may be here.
     pub is_standing_in: bool,
     overflows: u64,
+    overflowed_until: Instant,
     overloaded_until: Instant,
     held_down_until: Instant,
     video: VideoShedding,
@@ -70,7 +80,7 @@ impl CpuOverload {
 
     /// Whether this call's video is limited to the minimum for lack of CPU time, given whether it has `lost_its_edge`.
     pub fn sheds(&self, call: CallId, lost_its_edge: bool) -> bool {
-        self.video.limits(call, self.is_standing_in.then_some(lost_its_edge))
+        self.video.limits(call, (self.is_standing_in || self.rush.since.is_some()).then_some(lost_its_edge))
     }
 
     /// Whether load is being shed, or was so recently that the overload may return.
@@ -80,12 +90,28 @@ impl CpuOverload {
 
     /// Whether load is being shed.
     pub fn is_on(&self) -> bool {
-        self.video.level > 0.0
+        self.video.level > 0.0 || self.suspension.percent > 0.0
+    }
+
+    /// Whether that costs more than the callers of a rush.
+    pub fn sheds_own_calls(&self) -> bool {
+        self.is_on() && !self.spares_own_calls()
+    }
+
+    /// Whether a rush of guests bears all the shedding. A sibling's callers keep their audio while any call has video.
+    fn spares_own_calls(&self) -> bool {
+        self.guests_rush.since.is_some() && self.video.level <= SPARED_UNTIL
     }
 
     /// Whether the lane is short of CPU time, as it tells its senders.
     pub fn is_overloaded(&self, now: Instant) -> bool {
         now < self.overloaded_until
+    }
+
+    /// Takes a reading of how busy the lane is, and returns whether it has been overloaded since the last.
+    pub fn note_busy(&mut self, share: f64) -> bool {
+        self.busy = share;
+        std::mem::take(&mut self.was_overloaded)
     }
 
     /// The lane's figures, for operators.
@@ -102,6 +128,16 @@ impl CpuOverload {
     /// Takes the count of all datagrams that have been dropped because the lane's queue was full.
     pub fn note_overflows(&mut self, now: Instant, overflows: u64, endpoint: &mut Endpoint) {
         if std::mem::replace(&mut self.overflows, overflows) != overflows {
+            self.overflowed_until = now + SAID_FOR;
+            self.declare(now, endpoint);
+        }
+    }
+
+    /// Takes the count of all legs that the lane has `resumed`, and that of its `callers`. A busy lane says that it is
+    /// overloaded as soon as a rush begins. Later its own callers would hear that too late, and flee too.
+    pub fn note_arrivals(&mut self, now: Instant, resumed: u64, callers: u64, endpoint: &mut Endpoint) {
+        self.guests_rush.note(now, self.guests, callers);
+        if self.rush.note(now, resumed, callers) && self.busy >= BUSY_FOR_A_RUSH {
             self.declare(now, endpoint);
         }
     }
@@ -109,21 +145,17 @@ impl CpuOverload {
     /// Ends a turn, and samples the backlog if that is due. Returns it if other calls' video is now limited.
     /// `dropped` counts all packets that the switch has [dropped](Self::drops).
     pub fn review(&mut self, now: Instant, dropped: u64, endpoint: &mut Endpoint) -> Option<Span> {
-        let (sample, before) = (self.backlog.end_turn(now)?, self.video.level);
-        let is_dropping = std::mem::replace(&mut self.dropped, dropped) != dropped;
-        if !self.video.is_all_dropped() {
-            self.video_trial_ends = now + VIDEO_TRIAL;
-        } else if self.suspension.percent > 0.0 || !is_dropping || now >= self.video_trial_ends {
-            let suspended = self.suspension.percent;
-            self.suspension.review(now, sample, self.busy);
-            self.suspension.resumed_since(suspended).for_each(|slot| endpoint.resume(now, slot));
-        }
-        if self.suspension.percent == 0.0 {
-            self.video.review(sample);
-        }
-        if sample.backlog.min(sample.before) >= STANDING || self.suspension.percent > 0.0 {
+        if self.backlog.is_standing() || self.suspension.percent > 0.0 {
             self.declare(now, endpoint);
         }
+        // An acknowledgement that the socket has dropped is as late as can be.
+        endpoint.note_wait(if now < self.overflowed_until { TOO_OLD } else { self.backlog.latest_wait() });
+        self.was_overloaded |= self.is_overloaded(now);
+        let (sample, before) = (self.backlog.end_turn(now)?, self.video.level);
+        let is_dropping = std::mem::replace(&mut self.dropped, dropped) != dropped;
+        let suspended = self.suspension.percent;
+        self.shed(now, sample, is_dropping);
+        self.suspension.resumed_since(suspended).for_each(|slot| endpoint.resume(now, slot));
         if self.is_on() {
             self.held_down_until = now + HOLD_DOWN;
         }
@@ -134,8 +166,32 @@ impl CpuOverload {
         (self.video.level.min(100.0) != before.min(100.0)).then_some(sample.backlog)
     }
 
+    /// Moves one step up or down: video first, and then whole calls.
+    fn shed(&mut self, now: Instant, sample: Sample, is_dropping_video: bool) {
+        let (is_video_gone, suspends) = (self.video.is_all_dropped(), self.suspension.percent > 0.0);
+        if !is_video_gone {
+            self.video_trial_ends = now + VIDEO_TRIAL;
+        }
+        let is_audios_turn =
+            is_video_gone && (suspends || !is_dropping_video || now >= self.video_trial_ends);
+        if is_audios_turn && (self.rush.since.is_none() || self.suspension.is_by_age()) {
+            self.suspension.review(now, sample, self.busy);
+        } else {
+            // Time was kept for a sibling's callers, so their backlog has longer to go by itself.
+            let is_pressed = is_audios_turn && sample.backlog >= suspension::PRESSING;
+            let rush = self.rush.since.filter(|_| is_pressed || self.spares_own_calls());
+            self.suspension.review_rush(now, sample, rush);
+        }
+        if is_video_gone && self.suspension.percent > 0.0 {
+            return;
+        }
+        let most = if self.spares_own_calls() { SPARED_UNTIL } else { f64::MAX };
+        self.video.review(sample);
+        self.video.level = self.video.level.min(most);
+    }
+
     fn declare(&mut self, now: Instant, endpoint: &mut Endpoint) {
-        self.overloaded_until = now + SAID_FOR;
+        (self.overloaded_until, self.was_overloaded) = (now + SAID_FOR, true);
         endpoint.note_overload(self.overloaded_until);
     }
 }

@@ -20,6 +20,9 @@ const DRAIN: f64 = 0.05;
 /// The time between two rises. Telling the callers is work too, so at first the backlog goes on growing.
 const SETTLING: Span = Span::from_millis(450);
 
+/// From this backlog on, half of that must do: the calls that are kept would soon be late too.
+pub const PRESSING: Span = Span::from_millis(220);
+
 /// Some calls always stay, since the load may not be the calls'.
 const LEAST_KEPT: f64 = 0.1;
 
@@ -35,12 +38,17 @@ const RANK_EVERY: Span = Span::from_millis(100);
 
 /// One datagram of a suspended caller's media is read this often. Its acknowledgement tells the caller to stop, and
 /// keeps one that can't from failing over: this is less than a trunk's patience with an overloaded peer.
-const KEEPALIVE: Span = Span::from_millis(150);
+pub const KEEPALIVE: Span = Span::from_millis(150);
+
+/// The same for a WebRTC party, which then looks like one that is muted.
+pub const WEBRTC_KEEPALIVE: Span = Span::from_millis(380);
 
 #[derive(Default)]
 pub struct Suspension {
     /// The percentage of calls that are suspended.
     pub percent: f64,
+    /// Only the callers of a rush that began then are among them.
+    rush: Option<Instant>,
     /// The percentage of this edge's legs that are newer than each call.
     ranks: FxHashMap<CallId, f32>,
     /// The same by each caller's slot, with when one of its datagrams was last read.
@@ -56,8 +64,12 @@ pub struct Suspension {
 impl Suspension {
     /// Suspends more calls or fewer, given a sample of the backlog and the share of its time that the lane is `busy`.
     pub fn review(&mut self, now: Instant, sample: Sample, busy: f64) {
+        if self.rush.take().is_some() {
+            self.next_ranking = now;
+        }
         let is_short = sample.growth > -DRAIN && (sample.is_growing || self.percent > 0.0);
-        let is_settled = now >= self.stepped + SETTLING || !self.has_risen;
+        let settling = if sample.backlog >= PRESSING { SETTLING / 2 } else { SETTLING };
+        let is_settled = now >= self.stepped + settling || !self.has_risen;
         let is_news = std::mem::replace(&mut self.busy, busy) != busy || now >= self.stepped + BUSY_EVERY * 2;
         let kept = 1.0 - self.percent / 100.0;
         let kept = if sample.backlog >= FROM && is_short && is_settled {
@@ -69,7 +81,27 @@ impl Suspension {
         } else {
             return;
         };
-        let percent = 100.0 * (1.0 - kept.clamp(LEAST_KEPT, 1.0));
+        self.step_to(now, 100.0 * (1.0 - kept.clamp(LEAST_KEPT, 1.0)));
+    }
+
+    /// Suspends the callers of a `rush` if the backlog is long and grows, and until it is gone.
+    pub fn review_rush(&mut self, now: Instant, sample: Sample, rush: Option<Instant>) {
+        if sample.backlog == Span::ZERO {
+            self.rush = None;
+            self.step_to(now, 0.0);
+        } else if sample.backlog >= FROM && sample.is_growing && self.rush.is_none() && rush.is_some() {
+            // Ranking them finds the true percentage.
+            (self.rush, self.next_ranking) = (rush, now);
+            self.step_to(now, 100.0);
+        }
+    }
+
+    /// Whether calls are suspended, and not only those of a rush.
+    pub fn is_by_age(&self) -> bool {
+        self.percent > 0.0 && self.rush.is_none()
+    }
+
+    fn step_to(&mut self, now: Instant, percent: f64) {
         if percent != self.percent {
             (self.has_risen, self.percent, self.stepped) = (percent > self.percent, percent, now);
         }
@@ -77,8 +109,9 @@ impl Suspension {
 
     /// Whether the media of `call` is dropped. Calls in transit have no age here, and give way by their hash.
     pub fn has_call(&self, call: CallId) -> bool {
+        let in_transit = || self.rush.is_none() && f64::from(call.hash_bucket()) < self.percent;
         self.percent > 0.0
-            && self.ranks.get(&call).map_or(call.hash_bucket().into(), |&rank| f64::from(rank)) < self.percent
+            && self.ranks.get(&call).map_or_else(in_transit, |&rank| f64::from(rank) < self.percent)
     }
 
     /// Whether the caller in `slot` is a party to such a call.
@@ -94,31 +127,37 @@ impl Suspension {
     }
 
     /// Whether to read a datagram with media from the suspended caller in `slot` all the same.
-    pub fn take_keepalive(&mut self, now: Instant, slot: usize) -> bool {
+    pub fn take_keepalive(&mut self, now: Instant, slot: usize, every: Span) -> bool {
         let (_, read) = &mut self.callers[slot];
-        let is_due = now >= *read + KEEPALIVE;
+        let is_due = now >= *read + every;
         if is_due {
             *read = now;
         }
         is_due
     }
 
-    /// Puts the calls in order, if that is due. `legs` gives when each came here, and its caller's slot.
+    /// Puts the calls in order, if that is due. Of its `callers`, `legs` gives those that may be suspended: when each
+    /// came here, its call and its slot.
     pub fn rank<I: Iterator<Item = (Instant, CallId, usize)>>(
         &mut self,
         now: Instant,
-        legs: impl FnOnce() -> I,
+        callers: u64,
+        legs: impl FnOnce(Option<Instant>) -> I,
     ) {
         if self.percent == 0.0 || now < self.next_ranking {
             return;
         }
         self.next_ranking = now + RANK_EVERY;
-        let mut legs: Vec<_> = legs().collect();
+        let mut legs: Vec<_> = legs(self.rush).collect();
+        let all = callers.max(legs.len() as u64).max(1) as f32;
+        if self.rush.is_some() {
+            self.percent = (100.0 * legs.len() as f32 / all).into();
+        }
         legs.sort_unstable();
         self.ranks.clear();
         self.callers.iter_mut().for_each(|(rank, _)| *rank = f32::MAX);
         for (newer, &(_, call, slot)) in legs.iter().rev().enumerate() {
-            let rank = *self.ranks.entry(call).or_insert(100.0 * newer as f32 / legs.len() as f32);
+            let rank = *self.ranks.entry(call).or_insert(100.0 * newer as f32 / all);
             if slot >= self.callers.len() {
                 self.callers.resize(slot + 1, (f32::MAX, Instant::default()));
             }

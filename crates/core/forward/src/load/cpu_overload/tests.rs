@@ -109,14 +109,31 @@ fn calls_are_suspended_in_the_share_that_does_not_fit_and_return_as_idle_time_al
 }
 
 #[test]
+fn the_backlog_of_a_rush_costs_only_its_own_callers_and_only_until_it_is_gone() {
+    let mut lane = Lane::new();
+    [0, 40].into_iter().for_each(|resumed| {
+        lane.overload.guests = resumed;
+        lane.overload.note_arrivals(lane.now, resumed, 100, &mut lane.endpoint)
+    });
+    assert!(lane.is_overloaded());
+    let Lane { now, overload, .. } = lane.turns((0..=200).step_by(18));
+    overload
+        .suspension
+        .rank(*now, 100, |rush| (0..40).map(move |it| (rush.unwrap(), CallId(it), it as usize)));
+    assert!((0..200).all(|call| overload.suspension.has_call(CallId(call)) == (call < 40)));
+    assert!((0..200).all(|call| overload.sheds(CallId(call), true) && !overload.sheds(CallId(call), false)));
+    assert_eq!(lane.turns([120, 60, 0]).overload.suspension.percent, 0.0);
+}
+
+#[test]
 fn the_newest_calls_give_way_with_both_parties_and_each_is_still_heard_now_and_then() {
     let Lane { now, overload: CpuOverload { mut suspension, .. }, .. } = Lane::at_twice_its_work();
     // The first call's second party came last of all.
     let legs = [(1, 1), (2, 2), (3, 2), (4, 3), (5, 3), (6, 4), (7, 4), (8, 5), (9, 5), (10, 1)];
     suspension
-        .rank(now, || legs.into_iter().map(|(came, call)| (Instant(came), CallId(call), came as usize)));
+        .rank(now, 10, |_| legs.into_iter().map(|(came, call)| (Instant(came), CallId(call), came as usize)));
     assert_eq!([1, 2, 4, 5].map(|call| suspension.has_call(CallId(call))), [true, false, true, true]);
     assert_eq!([1, 10, 2, 3, 11].map(|slot| suspension.has_caller(slot)), [true, true, false, false, false]);
-    let read = (0..50).filter(|&nth| suspension.take_keepalive(now + LOOK * nth, 1));
+    let read = (0..50).filter(|&nth| suspension.take_keepalive(now + LOOK * nth, 1, suspension::KEEPALIVE));
     assert_eq!(read.count(), 7);
 }

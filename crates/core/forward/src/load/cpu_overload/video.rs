@@ -25,7 +25,7 @@ const RELEASE: f64 = 0.2;
 const ALL_DROPPED: f64 = 130.0;
 
 /// After a sibling's failure, the first so many percent of shedding fall on its callers alone. They are at most half.
-const SPARED_UNTIL: f64 = 50.0;
+pub const SPARED_UNTIL: f64 = 50.0;
 
 #[derive(Default)]
 pub(super) struct VideoShedding {
