@@ -33,7 +33,7 @@ use crate::stalls::Stalls;
 /// when a quarter of its calls have video.
 const RATE_PER_CORE: Rate = Rate::from_kbps(1_000_000);
 
-/// Control, and the calls that send packets, get one of those cores for each so much, and at least one.
+/// Link state, reservations and the calls that send packets, get one of those cores for each so much, and at least one.
 const RATE_PER_CONTROL_CORE: Rate = Rate::from_kbps(25_000_000);
 
 /// The wall clock when the world is switched on: the first second of 2027.

@@ -214,13 +214,19 @@ impl Thread {
     fn take_in(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
         let reading = self.clock.read(now);
         let Address::Cell(_) = envelope.from.into() else {
-            let relay::Counters { signals, unread, .. } = *self.relay.counters();
+            let relay::Counters { signals, call_signals, unread, .. } = *self.relay.counters();
             let arrived = self.clock.read(envelope.at.time()).min(reading);
             self.relay.handle_waited(reading, arrived, envelope.from.into(), datagram);
             if self.relay.counters().unread > unread {
                 return self.spend(now, self.costs.unread);
             }
-            let signals = self.relay.counters().signals - signals;
+            let mut signals = self.relay.counters().signals - signals;
+            if !self.costs.is_starved {
+                // This thread stands for all of a relay's lanes, and each has the signals of its own calls.
+                let shared = self.relay.counters().call_signals - call_signals;
+                self.cores.add(now, self.costs.signal * shared);
+                signals -= shared;
+            }
             let work = self.cost_of_datagram(envelope.from.into()) + self.newly_counted();
             return self.spend(now, work + self.costs.signal * signals);
         };
