@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use wire::{Directory, Rate, RelayId, SiteId, mix};
+use wire::{Directory, FEWEST_GATEWAYS, MOST_FAR_TRUNKS, Rate, RelayId, SiteId, link_key, mix};
 
 /// A site this small makes every relay a gateway, so that its calls need no hop inside the site.
 const SMALL_SITE: usize = 4;
@@ -18,7 +18,7 @@ const EACH_WAY_IF_SHARED: f64 = 0.1;
 
 /// The size of a crew: a group of gateways that keeps trunks only to one such group at the far end. The number of
 /// trunks then grows linearly with the link's width, and not with its square.
-const CREW: usize = 2;
+const CREW: usize = FEWEST_GATEWAYS;
 
 /// The flow hash that picks a gateway at `site` for packets with this `key`, such as one call's, as in ECMP.
 pub fn flow(key: u64, site: SiteId) -> u64 {
@@ -44,35 +44,36 @@ impl Gateways {
     /// A relay that serves several busy links fills up before its site does, and those links then refuse calls. A site
     /// with enough relays therefore gives each link its own gateways.
     pub fn of(directory: &Directory, site: SiteId, other: SiteId) -> Self {
-        if directory.capacity(site, other) == Rate::ZERO {
+        if !directory.has_link(site, other) {
             return Self::default();
         }
         let relays = directory.sites.get(&site).map_or(0, |site| site.relays.len());
-        let mut taken = Vec::new();
+        let mut links_served = [0; 1 << u8::BITS];
         if relays >= relays_enough(directory) {
             for &earlier in directory.sites.keys().filter(|&&earlier| earlier < other && earlier != site) {
                 if directory.has_link(site, earlier) {
-                    let gateways = Self::avoiding(directory, site, earlier, &taken);
-                    taken.extend(gateways.in_use());
+                    let gateways = Self::avoiding(directory, site, earlier, &links_served);
+                    gateways.in_use().for_each(|relay| links_served[usize::from(relay.index)] += 1);
                 }
             }
         }
-        Self::avoiding(directory, site, other, &taken)
+        Self::avoiding(directory, site, other, &links_served)
     }
 
-    fn avoiding(directory: &Directory, site: SiteId, other: SiteId, taken: &[RelayId]) -> Self {
+    fn avoiding(directory: &Directory, site: SiteId, other: SiteId, links_served: &[u8]) -> Self {
         let key = link_key(site, other);
         let mut ranked: Vec<_> = directory.relays_at(site).collect();
-        let links_served = |relay: &RelayId| taken.iter().filter(|&other| other == relay).count();
-        ranked.sort_by_cached_key(|relay| (links_served(relay), Reverse(relay.weight(key))));
+        ranked
+            .sort_by_cached_key(|relay| (links_served[usize::from(relay.index)], Reverse(relay.weight(key))));
         let relays = ranked.len();
 
         let (needed, crews) = (needed(directory, site, other, EACH_WAY), crews(directory, site, other));
-        ranked.truncate(crews.map_or(needed.saturating_add(1).max(SMALL_SITE), |crews| crews * CREW));
+        ranked.truncate(crews.map_or(with_spares(needed), |crews| crews * CREW));
         ranked.shrink_to_fit();
-        let whole_site = ranked.len() == relays && crews.is_none();
+        let in_crews = crews.is_some_and(|crews| crews > 1);
+        let whole_site = ranked.len() == relays && !in_crews;
         let width = if whole_site || crews.is_some() { ranked.len() } else { needed.max(2) };
-        Self { width, ranked, whole_site, in_crews: crews.is_some() }
+        Self { width, ranked, whole_site, in_crews }
     }
 
     /// The gateways at this end to which the far gateway with this `rank` keeps trunks.
@@ -111,8 +112,15 @@ impl Gateways {
     /// Whether every relay at `site` is a gateway for each of its links.
     pub fn are_whole_site(directory: &Directory, site: SiteId) -> bool {
         let mut others = directory.sites.keys().filter(|&&other| directory.has_link(site, other));
-        directory.relays_at(site).count() <= SMALL_SITE
+        let relays = directory.sites.get(&site).map_or(0, |site| site.relays.len());
+        relays <= CREW
+            || relays <= SMALL_SITE && relays_enough(directory) <= MOST_FAR_TRUNKS
             || others.all(|&other| Self::of(directory, site, other).whole_site)
+    }
+
+    /// Whether they are a single crew, so that one must carry all if the other fails.
+    pub(crate) fn is_one_crew(&self) -> bool {
+        self.ranked.len() == CREW && !self.whole_site
     }
 
     /// The gateways that carry traffic while none has failed.
@@ -121,8 +129,9 @@ impl Gateways {
     }
 }
 
-fn link_key(a: SiteId, b: SiteId) -> u64 {
-    mix(a.0.min(b.0).into(), a.0.max(b.0).into())
+/// How many gateways a link without crews has at an end where so many are `needed`.
+fn with_spares(needed: usize) -> usize {
+    needed.saturating_add(1).max(SMALL_SITE)
 }
 
 /// How many relays a site needs to give each link its own gateways.
@@ -137,15 +146,24 @@ fn needed(directory: &Directory, site: SiteId, other: SiteId, share: f64) -> usi
     directory.capacity(site, other).0.div_ceil(each.0.max(1)) as usize
 }
 
-/// How many crews a link has at each end, if it has crews.
+/// How many crews a link has at each end, if it has crews. It has them if its relays serve many links, or if it would
+/// otherwise take more than its share of the smaller site's trunks.
 fn crews(directory: &Directory, a: SiteId, b: SiteId) -> Option<usize> {
-    let relays = directory.sites.get(&a)?.relays.len().min(directory.sites.get(&b)?.relays.len());
-    if !(LARGE_SITE..relays_enough(directory)).contains(&relays) {
+    let sizes = [directory.sites.get(&a)?.relays.len(), directory.sites.get(&b)?.relays.len()];
+    let (relays, needs) =
+        (sizes[0].min(sizes[1]), |share| [(a, b), (b, a)].map(|(a, b)| needed(directory, a, b, share)));
+    let ([need_a, need_b], [wish_a, wish_b]) = (needs(EACH_WAY), needs(EACH_WAY_IF_SHARED));
+    let (need, wish) = (need_a.max(need_b), wish_a.max(wish_b).min(relays / CREW * CREW));
+    let is_spread = (LARGE_SITE..relays_enough(directory)).contains(&relays) && wish > SMALL_SITE.max(need);
+    let width = if is_spread { wish } else { with_spares(need) };
+
+    let allowance = MOST_FAR_TRUNKS * relays / (directory.sites.len() - 1);
+    if !is_spread && with_spares(need_a).min(sizes[0]) * with_spares(need_b).min(sizes[1]) <= allowance {
         return None;
     }
-    let at_either_end = |share| needed(directory, a, b, share).max(needed(directory, b, a, share));
-    let width = at_either_end(EACH_WAY_IF_SHARED).min(relays / CREW * CREW);
-    (width > SMALL_SITE.max(at_either_end(EACH_WAY))).then_some(width.div_ceil(CREW))
+    // A link that the operator has named gets the gateways for its whole capacity.
+    let affordable = if directory.names_link(a, b) { usize::MAX } else { allowance / (CREW * CREW) };
+    Some(width.div_ceil(CREW).min(affordable).min(relays / CREW).max(1))
 }
 
 #[cfg(test)]
@@ -174,6 +192,32 @@ mod tests {
             let crew = far.clone().facing(rank).ranked;
             let ranks = crew.iter().map(|sibling| far.ranked.iter().position(|it| it == sibling).unwrap());
             assert_eq!(ranks.filter(|&rank| near.clone().facing(rank).ranked.contains(relay)).count(), 2);
+        }
+    }
+
+    #[test]
+    fn trunks_are_bounded_whatever_the_number_and_size_of_the_sites_and_the_width_of_the_links() {
+        for (sites, own, others) in
+            [(128, 2, 2), (140, 7, 7), (140, 3, 60), (140, 60, 60), (255, 4, 4), (255, 9, 9)]
+        {
+            for link_mbps in [1e3, 25e3, 1e7] {
+                let mut directory =
+                    Directory { links: [].into(), link_rate: Rate::from_mbps(link_mbps), ..world(sites) };
+                for (id, site) in directory.sites.iter_mut() {
+                    site.relays.split_off(if id.0 == 0 { &own } else { &others });
+                }
+                let trunks = |far| {
+                    let [near, far] =
+                        [(0, far), (far, 0)].map(|(a, b)| Gateways::of(&directory, SiteId(a), SiteId(b)));
+                    (0..near.ranked.len()).map(|rank| far.clone().facing(rank).ranked.len()).sum::<usize>()
+                };
+                let each = (1..sites).map(trunks).sum::<usize>() / usize::from(own);
+                // The links that a small site keeps are a random draw.
+                assert!(
+                    each <= MOST_FAR_TRUNKS * 5 / 4,
+                    "{each} with {sites} sites, {own} and {others} relays"
+                );
+            }
         }
     }
 

@@ -9,6 +9,8 @@ use wire::{Directory, Path, Rate, SiteId, Span};
 pub struct Topology {
     directory: Arc<Directory>,
     sites: usize,
+    /// A bit for each pair of sites, which is set if they have a link.
+    linked: Vec<u8>,
     /// [`Self::narrowness`] for each pair of sites. It is empty if all links are alike.
     narrowness: Vec<u8>,
 }
@@ -18,12 +20,17 @@ impl Topology {
     pub fn new(directory: Arc<Directory>) -> Self {
         let sites = directory.sites.last_key_value().map_or(0, |(last, _)| last.index() + 1);
         let narrowness = if directory.links.is_empty() { Vec::new() } else { narrowness(&directory, sites) };
-        Self { directory, sites, narrowness }
+        let mut linked = vec![0; (sites * sites).div_ceil(8)];
+        for (a, b) in directory.linked_pairs().map(|(a, b)| (a.index(), b.index())) {
+            [a * sites + b, b * sites + a].into_iter().for_each(|bit| linked[bit / 8] |= 1 << (bit % 8));
+        }
+        Self { directory, sites, linked, narrowness }
     }
 
-    /// Whether there is a link between two sites that both have relays.
+    /// [`Directory::has_link`], quickly enough for a path search.
     pub fn has_link(&self, a: SiteId, b: SiteId) -> bool {
-        self.directory.has_link(a, b)
+        let bit = a.index() * self.sites + b.index();
+        a.index().max(b.index()) < self.sites && self.linked[bit / 8] >> (bit % 8) & 1 == 1
     }
 
     /// How many times the link's capacity fits in its reference bandwidth, less one: 0 for most links.

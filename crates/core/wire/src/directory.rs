@@ -295,12 +295,6 @@ impl Directory {
         (relay.site == home || is_neighbour) && heavier.count() < Self::NEAREST
     }
 
-    /// Whether there is a link between two sites, and relays at both of its ends.
-    pub fn has_link(&self, a: SiteId, b: SiteId) -> bool {
-        let has_relays = |site| self.relays_at(site).next().is_some();
-        a != b && self.capacity(a, b) > Rate::ZERO && has_relays(a) && has_relays(b)
-    }
-
     /// What each direction between two sites can carry: nothing, if they have no link.
     pub fn capacity(&self, a: SiteId, b: SiteId) -> Rate {
         self.links.get(&(a.min(b), a.max(b))).copied().unwrap_or(self.link_rate)

@@ -49,12 +49,16 @@ impl Directory {
         }
     }
 
-    /// The sites that `home` has links to, each with its cost, cheapest first.
+    /// The sites that `home` has a way to, each with its cost, cheapest first.
     fn rank_neighbours(&self, home: SiteId, delay: impl Fn(SiteId, SiteId) -> Span) -> Vec<(Span, SiteId)> {
         // A relay sends each of a caller's two streams once, so half of its rate is what its callers can send.
         let callers = |site| self.sites[&site].relays.values().map(|relay| relay.rate).sum::<Rate>() / 2;
         let width = |site| self.capacity(home, site).min(callers(site)).min(callers(home));
-        let linked: Vec<_> = self.sites.keys().copied().filter(|&site| self.has_link(home, site)).collect();
+        // Not `has_link`: a site keeps a link to each neighbour that is chosen here.
+        let has_relays = |site| !self.sites[&site].relays.is_empty();
+        let has_way = |&site: &SiteId| site != home && self.capacity(home, site) > Rate::ZERO;
+        let linked = self.sites.keys().copied().filter(|&site| has_relays(home) && has_relays(site));
+        let linked: Vec<_> = linked.filter(has_way).collect();
         let widest = linked.iter().map(|&site| width(site)).max().unwrap_or_default();
         let cost = |site| {
             let narrowness = widest.0 as f64 / width(site).0.max(1) as f64 - 1.0;

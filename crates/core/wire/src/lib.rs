@@ -18,6 +18,7 @@ mod ids;
 mod keys;
 mod lane;
 pub mod mail;
+mod mesh;
 mod message;
 mod outbox;
 mod packet;
@@ -47,6 +48,7 @@ pub use ids::{
 };
 pub use keys::{Identity, PublicKey, Secret};
 pub use lane::{Lane, LaneId};
+pub use mesh::{FEWEST_GATEWAYS, MOST_FAR_TRUNKS, link_key};
 pub use message::{Malformed, decode, encode};
 pub use outbox::{Outbox, SourcePort};
 pub use packet::{Address, Header, Kind, MAX_HEADER};

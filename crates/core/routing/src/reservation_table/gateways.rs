@@ -44,10 +44,12 @@ impl ReservationTable {
         for &(_, total, gateways) in &in_use {
             let share = |rate| rate / gateways.width as u64;
             let backup = total.triggered().map(|&load| bandwidth_model.price(load)).max().unwrap_or_default();
+            let of_the_other =
+                if gateways.is_one_crew() { bandwidth_model.price(total.primary) } else { Rate::ZERO };
             for relay in gateways.in_use() {
                 let load = loads.entry(relay).or_default();
                 load.primary += share(bandwidth_model.price(total.primary));
-                load.backup = load.backup.max(share(backup));
+                load.backup = load.backup.max(share(backup.max(of_the_other)));
             }
         }
         let whole =
@@ -61,7 +63,8 @@ impl ReservationTable {
         let limit = |&(link, total, gateways): &(Resource, &Demand, &Gateways)| {
             let least = gateways.in_use().map(headroom).min().unwrap_or_default();
             let held = BandwidthModel::of(link, directory, table).peak(total.primary, total.triggered());
-            (link, held + least * gateways.width as u64 / 2)
+            let width = gateways.width - usize::from(gateways.is_one_crew());
+            (link, held + least * width as u64 / 2)
         };
         self.gateway_limits = in_use.iter().map(limit).collect();
     }
