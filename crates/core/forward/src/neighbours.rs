@@ -133,7 +133,10 @@ impl Neighbours {
 
     pub fn follow(&mut self, now: Instant, directory: &Directory, served: &[ServedLink]) {
         self.siblings = directory.relays_at(self.me.site).filter(|&relay| relay != self.me).collect();
-        self.far_gateways = served.iter().flat_map(|link| link.far.ranked.iter().copied()).collect();
+        let far_gateways = served.iter().flat_map(|link| link.far.ranked.iter().copied());
+        let kept = BTreeSet::from_iter(far_gateways.clone());
+        let former = std::mem::replace(&mut self.far_gateways, far_gateways.collect());
+        former.into_iter().filter(|it| !kept.contains(it)).for_each(|it| self.endpoint.unlink(now, it));
 
         self.probe_siblings(now);
         for link in served {
@@ -242,7 +245,7 @@ impl Neighbours {
             _ if self.is_slow(relay) => Tier::Slow,
             Health::Lossy => Tier::Lossy,
             Health::Good if self.is_leaving(now, relay) => Tier::Leaving,
-            Health::Good if self.quality(relay).is_some_and(|trunk| now < trunk.since + PROBATION) => {
+            Health::Good if self.endpoint.up_since(relay).is_some_and(|since| now < since + PROBATION) => {
                 Tier::Returned
             }
             Health::Good => Tier::Settled,

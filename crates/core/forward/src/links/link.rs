@@ -81,7 +81,7 @@ impl Link {
             let before = gateways.ranked.split_off(gateways.ranked.len() - self.substitutes[end]);
             let wait = if before.is_empty() { Span::ZERO } else { HANDOVER };
             let has_run =
-                |it| it == me || neighbours.quality(it).is_some_and(|trunk| now >= trunk.since + wait);
+                |it| it == me || neighbours.endpoint.up_since(it).is_some_and(|since| now >= since + wait);
             let is_running = |it| neighbours.health(it) < Health::Down;
             let is_needed = if end == 0 { now >= neighbours.started + GRACE } else { self.is_served };
             let substitutes = if is_needed {

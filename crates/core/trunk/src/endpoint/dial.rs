@@ -75,14 +75,22 @@ impl Endpoint {
         };
         let (longest_wait, lifetime) =
             pace(trunk.side, if trunk.linked { trunk.idle_probe } else { Span::ZERO });
-        if now < trunk.dial.get_or_insert_default().next {
+        let dial = trunk.dial.get_or_insert_default();
+        if now < dial.next {
             return;
+        }
+        let is_stale = |attempt: &Attempt| now - attempt.began >= lifetime;
+        if trunk.side.is_relay()
+            && dial.attempt.as_ref().is_none_or(is_stale)
+            && let Err(later) = self.dial_budget.spend(now)
+        {
+            return dial.next = later;
         }
         let relay = if let Peer::Relay(relay) = trunk.peer { Some(relay) } else { None };
         let introduction = self.introduction(relay);
         let public = self.trunks[slot].public_way.as_ref().map(|way| way.address);
         let dial = self.trunks[slot].dial.get_or_insert_default();
-        if let Some(stale) = dial.attempt.take_if(|attempt| now - attempt.began >= lifetime) {
+        if let Some(stale) = dial.attempt.take_if(|attempt| is_stale(attempt)) {
             self.sessions.remove(&stale.session);
         }
         if dial.attempt.is_none() {

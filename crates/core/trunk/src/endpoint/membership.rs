@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use wire::{Directory, Instant, Lane, LaneId, PublicKey, RelayId, Secret, Span};
 
+use super::trunk::UNLINKED_PROBE;
 use super::{Endpoint, Trunk};
 use crate::session::{Side, WIDEST_MARGIN};
 use crate::{Event, Health, Peer};
@@ -80,6 +81,22 @@ impl Endpoint {
             trunk.set_idle_probe(idle_probe);
             self.schedule(now, slot);
         }
+    }
+
+    /// Undoes [`Self::link`]. The trunks go on serving the other end, but are seldom probed, and end once it is silent.
+    pub fn unlink(&mut self, now: Instant, relay: RelayId) {
+        for slot in self.members(Peer::Relay(relay)) {
+            self.trunks[slot].linked = false;
+            self.trunks[slot].set_idle_probe(UNLINKED_PROBE);
+            self.schedule(now, slot);
+        }
+    }
+
+    /// [`crate::Quality::since`] alone, which takes far less work.
+    pub fn up_since(&self, relay: RelayId) -> Option<Instant> {
+        let since = |trunk: &Trunk| trunk.session.as_ref().map(|_| trunk.since);
+        let members = self.trunks.members(Peer::Relay(relay)).map(|slot| since(&self.trunks[slot]));
+        members.reduce(|all, one| Some(all?.max(one?)))?
     }
 
     /// Probes a [linked](Self::link) relay this often from this lane, whichever it is, until it is linked again.

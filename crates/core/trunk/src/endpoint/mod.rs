@@ -6,6 +6,7 @@ mod base_rtt;
 mod cookies;
 mod demux;
 mod dial;
+mod dial_budget;
 mod event_loop;
 mod group;
 mod membership;
@@ -49,6 +50,7 @@ pub struct Endpoint {
     /// The slot of each access trunk that has an alias.
     aliases: BySession<u32>,
     responder: Responder,
+    dial_budget: dial_budget::DialBudget,
     timers: Timers,
     /// Trunks to run at the next advance. Most packets use this list and so avoid the timer heap.
     ready: Vec<u32>,
@@ -93,6 +95,7 @@ impl Endpoint {
             sessions: HashMap::with_hasher(hasher.clone()),
             aliases: HashMap::with_hasher(hasher.clone()),
             responder: Responder::new(HashMap::with_hasher(hasher), Secret(seed).derive(b"cookies")),
+            dial_budget: Default::default(),
             timers: Timers::default(),
             ready: Vec::new(),
             padded: Vec::new(),

@@ -12,6 +12,8 @@ use crate::{Event, Health, LinkId, Peer};
 
 /// The idle timeout of a trunk that is not permanent. It is longer than a caller may be offline.
 const ABANDON_AFTER: Span = Span::from_secs(30);
+/// The end that wants a trunk does the probing. The other probes this often, only to notice that it has gone.
+pub const UNLINKED_PROBE: Span = Span::from_secs(20);
 /// How long a relay must be silent before it is redialled. This can be long, since a restarted relay says so.
 const REDIAL_AFTER: Span = Span::from_secs(10);
 /// An edge stops sending to a caller that is down and has not been heard for this long.
@@ -56,8 +58,7 @@ pub struct Trunk {
 
 impl Trunk {
     pub fn new(now: Instant, peer: Peer, side: Side, target: Option<(SocketAddr, PublicKey)>) -> Self {
-        // The relay that opened the trunk does the probing. This end probes only to notice that it has gone.
-        let idle_probe = Span::from_secs(if side == Side::Caller { 1 } else { 20 });
+        let idle_probe = if side == Side::Caller { Span::from_secs(1) } else { UNLINKED_PROBE };
         Self {
             peer,
             lane: Lane::default(),
