@@ -231,10 +231,10 @@ impl Neighbours {
 
     /// When `relay` was, or will be, declared dead: once it has been silent for longer than a stall lasts.
     pub fn given_up_at(&self, relay: RelayId) -> Instant {
-        match self.quality(relay) {
-            Some(trunk) if trunk.health < Health::Silent => Instant::NEVER,
-            Some(trunk) if trunk.health == Health::Silent => trunk.silent_since + STALL,
-            _ => Instant(0),
+        match self.endpoint.health(Peer::Relay(relay)) {
+            Health::Good | Health::Lossy => Instant::NEVER,
+            Health::Silent => self.quality(relay).map_or(Instant(0), |trunk| trunk.silent_since + STALL),
+            Health::Down => Instant(0),
         }
     }
 

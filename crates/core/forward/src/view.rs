@@ -5,8 +5,11 @@ use std::sync::Arc;
 use routing::{Planner, SiteBandwidthModel, Table, Topology, Tree};
 use wire::{CallId, CellId, Directory, Instant, Lane, LaneId, Path, Rate, RelayId, SiteId, Span, VideoRate};
 
-use crate::Policy;
 use crate::versions::Versions;
+use crate::{Policy, TICK};
+
+/// So many idle links are reviewed for each tick, on average, however many sites there are.
+const LINKS_FOR_EACH_TICK: u64 = 25;
 
 pub struct View {
     pub me: RelayId,
@@ -85,6 +88,11 @@ impl View {
 
     pub fn id(&self) -> LaneId {
         LaneId { relay: self.me, lane: self.lane }
+    }
+
+    /// How long the review of a link may wait while nothing happens on it. In a fleet of a few dozen sites it does not.
+    pub fn idle_review(&self) -> Span {
+        TICK * (self.table.lsas().len() as u64 / LINKS_FOR_EACH_TICK)
     }
 
     /// How many lanes this relay has.

@@ -492,8 +492,9 @@ impl Term {
         let told = (self.missing_voters, self.directory);
         (self.missing_voters, self.directory) = (cx.view.missing_voters, cx.view.versions.site);
         let has_changed = told != (self.missing_voters, self.directory);
-        if self.survey.update(now, credit, |far| cx.view.directory.capacity(cx.view.me.site, far))
-            || has_changed
+        if self.survey.update(now, cx.view.idle_review(), credit, |far| {
+            cx.view.directory.capacity(cx.view.me.site, far)
+        }) || has_changed
         {
             self.hurry(now);
         }

@@ -28,6 +28,8 @@ struct Link {
     failing_since: Option<Instant>,
     hold: Span,
     unsettled_until: Instant,
+    /// It is not updated before then, unless a reading comes.
+    next_update: Instant,
 }
 
 /// The latest readings of each of the site's links, and the metrics published from them.
@@ -53,6 +55,7 @@ impl Survey {
     /// Records a reading. If it shows a failure, returns the gateways that have not reported one, and should check.
     pub fn record(&mut self, now: Instant, gateway: impl Into<LaneId>, reading: Reading) -> Vec<RelayId> {
         let link = self.links.entry(reading.far).or_default();
+        link.next_update = now;
         let before = link.readings.insert(gateway.into(), (reading, now));
         if !before.is_some_and(|(before, _)| has_failed(before.link_metrics, reading.link_metrics)) {
             return Vec::new();
@@ -69,15 +72,18 @@ impl Survey {
     /// Updates the published metrics, and returns whether an LSA must be sent at once.
     ///
     /// `credit` ranks each gateway's reading (lower is better, `None` if it is silent). Only the best rank is used.
+    /// A link that has had no reading since its last update is left alone for the `idle_review`.
     pub fn update(
         &mut self,
         now: Instant,
+        idle_review: Span,
         credit: impl Fn(RelayId, LinkMetrics) -> Option<u8>,
         capacity: impl Fn(SiteId) -> Rate,
     ) -> bool {
         let (mut urgent, sites) = (false, self.links.len());
         self.next_verdict = None;
-        for (&far, link) in &mut self.links {
+        for (&far, link) in self.links.iter_mut().filter(|(_, link)| now >= link.next_update) {
+            link.next_update = now + idle_review;
             // What a gateway said before it fell silent must not count again when it returns.
             link.readings.retain(|&gateway, (reading, at)| {
                 now - *at < READING_LIFETIME && credit(gateway.relay, reading.link_metrics).is_some()
@@ -87,6 +93,7 @@ impl Survey {
                 continue;
             };
             if before.works() && !link_metrics.works() && now < verdict {
+                link.next_update = now;
                 self.next_verdict = Some(self.next_verdict.map_or(verdict, |next| next.min(verdict)));
             } else {
                 urgent |=
@@ -188,7 +195,7 @@ mod tests {
                 RelayId { site: SiteId(0), index },
                 Reading { far: FAR, link_metrics, sent: Rate(0) },
             );
-            self.0.update(now, |_, _| Some(0), |_| Rate(1_000));
+            self.0.update(now, Span::from_millis(500), |_, _| Some(0), |_| Rate(1_000));
             self.0.all_link_metrics()[FAR.index()].link_status
         }
     }

@@ -52,6 +52,7 @@ pub struct Links {
     /// The links that are limited, and so need reviews more often than the relay's tick; and when the next is due.
     limited: Vec<SiteId>,
     next_review: Instant,
+    next_gateway_review: Instant,
     /// The links whose shedding threshold has changed since the gateway last reported.
     pub changed: Vec<SiteId>,
 }
@@ -69,6 +70,10 @@ impl Links {
 
     /// Follows the gateways that have begun to run. Returns whether any link's gateways have changed.
     pub fn review_gateways(&mut self, now: Instant, view: &View, neighbours: &Neighbours) -> bool {
+        if now < self.next_gateway_review {
+            return false;
+        }
+        self.next_gateway_review = now + view.idle_review();
         let mut has_changed = false;
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut self.by_site) {
             if link.review_gateways(now, view, far, neighbours) {
