@@ -28,6 +28,10 @@ impl ScenarioFile {
     pub fn load(&self) -> Result<Scenario, scenario::Error> {
         Scenario::load(&self.scenario, self.world.as_deref())
     }
+
+    pub fn atlas(&self) -> Result<scenario::Atlas, scenario::Error> {
+        scenario::Atlas::open(self.world.as_deref())
+    }
 }
 
 /// A call to write credentials for.

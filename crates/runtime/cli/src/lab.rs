@@ -1,13 +1,16 @@
 //! `meshline lab`
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
+use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use lab::{Cluster, Lab, Options, Progress, Remote, Stop, Store};
+use lab::{Cluster, HostList, HostRun, Lab, Options, Progress, Remote, Stop, Store};
 use scenario::Scenario;
+use wire::Span;
 
 use crate::arguments::{NewCall, ScenarioFile};
 use crate::outcome::show_logs;
@@ -32,6 +35,8 @@ pub enum Args {
         #[arg(long)]
         plain: bool,
     },
+    /// Play one host's part in a scenario on separate machines. Run it on each, with its own --index
+    Host(Host),
     /// Start a scenario's world, without its calls or faults, and keep it up until Ctrl-C
     Up {
         #[command(flatten)]
@@ -76,6 +81,52 @@ pub struct Setting {
     relays: Option<PathBuf>,
 }
 
+#[derive(clap::Args)]
+pub struct Host {
+    #[command(flatten)]
+    scenario: ScenarioFile,
+    /// The list of hosts: on each line an address, and perhaps a city as its zone
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    /// This host's place in the list, from 0. Without it, the plan is only printed
+    #[arg(long, requires_all = ["start", "key", "out"])]
+    index: Option<usize>,
+    /// When the relays start, in seconds since 1970, the same on every host: $(($(date +%s) + 30))
+    #[arg(long, value_name = "SECONDS", requires = "index")]
+    start: Option<u32>,
+    /// A secret from `meshline keygen`, the same on every host. The fleet's keys are derived from it
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// The folder for this host's files, logs and records. The first host writes the report there
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// How long the relays have to become ready, before the first call
+    #[arg(long, value_name = "SECONDS", default_value = "45")]
+    warm_up_s: u32,
+}
+
+impl Host {
+    fn run(self) -> Outcome {
+        let (mut scenario, atlas) = (self.scenario.load()?, self.scenario.atlas()?);
+        let list =
+            std::fs::read_to_string(&self.hosts).with_context(|| format!("reading {}", self.hosts.display()));
+        let hosts = HostList::parse(&list?, &atlas)?;
+        hosts.relocate(&mut scenario.world, &atlas);
+        let (Some(index), Some(start), Some(key), Some(out)) = (self.index, self.start, self.key, self.out)
+        else {
+            std::io::stdout().write_all(hosts.describe(&scenario.world, &atlas)?.as_bytes())?;
+            return Ok(Exit::OK);
+        };
+        show_logs();
+        let [start, warm_up] = [start, self.warm_up_s].map(|it| Span::from_secs(it.into()));
+        let (key, options) =
+            (daemon::secrets::read(&key)?, Options::new(out.clone(), Store::best_installed())?);
+        let report =
+            HostRun { scenario, hosts, index, key, start, warm_up, options }.run(&Stop::on_signals()?)?;
+        Ok(report.map_or(Exit::OK, |report| Exit::with_summary(&report, &out)))
+    }
+}
+
 impl Setting {
     fn load(&self, dir: PathBuf) -> anyhow::Result<(Scenario, Options)> {
         let store = if self.redb { Store::Redb } else { Store::best_installed() };
@@ -92,6 +143,7 @@ impl Args {
                 let scenario = Scenario { seed: seed.unwrap_or(scenario.seed), plain, ..scenario };
                 return run(&scenario, &Options { shared_addresses, ..options });
             }
+            Self::Host(host) => return host.run(),
             Self::Up { setting, dir } => {
                 let (scenario, options) = setting.load(dir)?;
                 up(&scenario, &options)?;

@@ -31,7 +31,7 @@ pub use network::{
     Arrivals, Change, Crossing, Flow, Harm, Host, LastMile, Link, LossyRelays, Port, Queue, SiteNet,
 };
 pub use plain::Forwarder;
-pub use timetable::Timetable;
+pub use timetable::{Nobody, Timetable};
 pub use webrtc::{CHECK_SPACING, Signer, WebRtcClient};
 pub use workload::{Call, News, RETRY, Workload};
 

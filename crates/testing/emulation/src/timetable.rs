@@ -25,7 +25,8 @@ pub struct Timetable {
 impl Timetable {
     /// The calls and the `caller-*` faults of `scenario`, whose time 0 is `zero`.
     pub fn new(scenario: &Scenario, zero: Instant) -> Result<Self, Unresolved> {
-        let mut faults = Faults::new(&with_only_caller_faults(scenario), zero);
+        let of_callers = scenario.with_faults(|it| matches!(it.action, scenario::Action::Callers { .. }));
+        let mut faults = Faults::new(&of_callers, zero);
         let (mut workload, mut table) = (Workload::new(scenario, zero), Self::default());
         let mut ends = BinaryHeap::<Reverse<(Instant, u32)>>::new();
         loop {
@@ -46,19 +47,8 @@ impl Timetable {
     }
 }
 
-fn with_only_caller_faults(scenario: &Scenario) -> Scenario {
-    let is_kept = |fault: &&scenario::Fault| matches!(fault.action, scenario::Action::Callers { .. });
-    let renumber = |fault: &scenario::Fault| scenario::Fault {
-        same_target_as: fault
-            .same_target_as
-            .map(|first| scenario.faults[..first].iter().filter(is_kept).count()),
-        ..fault.clone()
-    };
-    Scenario { faults: scenario.faults.iter().filter(is_kept).map(renumber).collect(), ..scenario.clone() }
-}
-
-/// Callers are picked from the workload alone.
-struct Nobody;
+/// A witness that sees nothing, for faults whose targets follow from the scenario alone.
+pub struct Nobody;
 
 impl Witness for Nobody {
     fn start_census(&mut self) {}

@@ -10,6 +10,7 @@ use wire::{CallId, Instant, RelayId, Span};
 
 use crate::hosts::Hosts;
 use crate::loadgen::{Audience, LoadGenerators};
+use crate::operator::Operator;
 use crate::threads::in_parallel;
 use crate::world::{Machinery, World};
 use crate::{Store, time};
@@ -37,6 +38,7 @@ pub struct Director {
     pub workload: Workload,
     /// What relays know each call as, by its number, if the run is recorded.
     pub placed: Option<Vec<CallId>>,
+    pub operator: Operator,
     // Declared before the machinery, so that the callers are dropped before their relays.
     pub loadgens: LoadGenerators,
     pub machinery: Machinery,
@@ -60,7 +62,17 @@ impl Director {
         let mut copies: Vec<_> = copies.collect();
         copies.sort_unstable_by(|a, b| b.cmp(a));
         let placed = matches!(audience, Audience::Records).then(Vec::new);
-        Ok(Self { world, zero, faults, workload, placed, loadgens, machinery, copies })
+        Ok(Self {
+            world,
+            zero,
+            faults,
+            workload,
+            placed,
+            operator: Operator::new(),
+            loadgens,
+            machinery,
+            copies,
+        })
     }
 
     /// Sleeps until there may be something to do, and does all that was due by the time that it returns.
@@ -95,6 +107,7 @@ impl Director {
         match action {
             Action::Network(change) => self.world.network.apply(now, &change),
             Action::Relay(relay, act) => hosts.relay(relay).act(now - self.zero, act),
+            Action::Command(change) => self.operator.begin(now - self.zero, change, &self.world.options)?,
             Action::Clock(relay, seconds) => hosts.relay(relay).clock.set(seconds)?,
             Action::Starve(relay, ration) => {
                 hosts.relay(relay).lanes.iter_mut().try_for_each(|lanes| lanes.starve(ration))?;

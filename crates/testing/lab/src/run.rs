@@ -10,6 +10,7 @@ use crate::director::{Director, Mishap, wants_old_disk};
 use crate::hosts::Hosts;
 use crate::loadgen::Audience;
 use crate::net::Pace;
+use crate::operator::{Uptake, seconds};
 use crate::world::World;
 use crate::{Options, Stop, Store, time};
 
@@ -45,6 +46,9 @@ pub fn run(
     let (world, zero) = (director.world.clone(), director.zero);
     let mut run = Run::new(world.scenario.clone(), Mode::Lab, zero);
     run.modelled.extend(remarks(&world));
+    let ready_after = seconds(director.machinery.ready_after);
+    run.modelled
+        .push(format!("All relays and stores were ready {ready_after:.1} s after the first was started."));
 
     let end = zero + scenario.duration;
     while round(&mut director, &mut run, stop)? < end {
@@ -61,8 +65,9 @@ pub fn run(
     let last = end + COLLECTION + if options.store == Store::Etcd { OVERTIME } else { Span::ZERO };
     while round(&mut director, &mut run, stop)? < last && director.loadgens.parties() > 0 {}
 
-    let Director { loadgens, machinery, faults, placed, .. } = director;
+    let Director { loadgens, machinery, faults, placed, operator, .. } = director;
     let recordings = loadgens.finish().context("writing the callers' records")?;
+    operator.finish(&Uptake::read(machinery.hosts.relays.values().map(|host| host.log())), &mut run);
     drop(machinery);
     std::fs::write(world.options.dir.join(LANES_FILE), lanes).context("writing the lanes' table")?;
     let ids = String::from_iter(placed.into_iter().flatten().map(|id| format!("{id}\n")));

@@ -16,6 +16,9 @@ const LAST_MILE_COST: f64 = 3.0;
 /// The same for a switch that is a quarter busy: detours and replays can treble what it carries.
 const PER_SWITCH: f64 = 50_000.0;
 
+/// The datagrams a second that each relay of a large fleet sends to others while it starts.
+const EACH_RELAY: f64 = 250.0;
+
 /// In a large run one relay may inherit all the transit at once, and a replay of three times as much on top.
 const PER_TRANSIT_LANE: f64 = 220_000.0;
 
@@ -91,7 +94,12 @@ impl Sizing {
         let calls: usize = scenario.groups.iter().map(|group| group.count as usize).sum();
         Self {
             lanes,
-            switches_per_lane: threads(total, PER_SWITCH, most_switches).div_ceil(lanes.into()),
+            switches_per_lane: threads(
+                total.max(EACH_RELAY * world.relays().count() as f64),
+                PER_SWITCH,
+                most_switches,
+            )
+            .div_ceil(lanes.into()),
             // The same number for each lane, if there are enough to go round.
             loadgens: if loadgens > lanes.into() {
                 loadgens - loadgens % usize::from(lanes)

@@ -4,6 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 
+use parking_lot::Mutex;
+
+/// A thousand relays that were all asked something at one moment would keep their own lanes from the cores.
+const MOST_AT_ONCE: usize = 16;
+
 /// The nice value of the threads that emulate links: enough to win the CPU from a relay about three times in four.
 const PUNCTUAL_NICENESS: i32 = -5;
 
@@ -81,13 +86,20 @@ pub fn be_punctual() {
     unsafe { libc::nice(PUNCTUAL_NICENESS) };
 }
 
-/// Does `work` for every item at once, for work that mostly waits.
+/// Does `work` for many items at once, for work that mostly waits. The results are in the order of the items.
 pub fn in_parallel<I: Send, T: Send>(
     items: impl IntoIterator<Item = I>,
     work: impl Fn(I) -> T + Sync,
 ) -> Vec<T> {
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("the work does not panic")).collect()
-    })
+    let items: Vec<_> = items.into_iter().enumerate().collect();
+    let (threads, items) = (items.len().min(MOST_AT_ONCE), Mutex::new(items.into_iter()));
+    let share = || {
+        Vec::from_iter(std::iter::from_fn(|| items.lock().next()).map(|(place, item)| (place, work(item))))
+    };
+    let mut results: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..threads).map(|_| scope.spawn(share)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("the work does not panic")).collect()
+    });
+    results.sort_by_key(|(place, _)| *place);
+    results.into_iter().map(|(_, result)| result).collect()
 }

@@ -42,6 +42,8 @@ pub struct World {
 /// The parts that run. Dropping them stops everything.
 pub struct Machinery {
     pub hosts: Hosts,
+    /// The time from the start of the first program until all were ready.
+    pub ready_after: Span,
     _tunnels: Tunnels,
     pub switches: Threads,
     _folder_lock: File,
@@ -75,12 +77,15 @@ impl World {
             })?;
         }
         let _tunnels = Tunnels::open(network).context("opening the emulator's ports for the stores")?;
-        let (fleet, addresses, options) = (&world.fleet, &network.addresses, &world.options);
+        let (fleet, places, options) = (&world.fleet, &network.addresses, &world.options);
         let (cores, turn_secret) = (&world.cores, &world.turn_secret);
-        let mut hosts =
-            Hosts::start(&Deployment { scenario, fleet, addresses, options, cores, turn_secret })?;
+        let began = time::now();
+        let mut hosts = Hosts::start(&Deployment { scenario, fleet, places, options, cores, turn_secret })?;
         world.await_readiness(&mut hosts, stop)?;
-        Ok((Arc::new(world), Machinery { hosts, _tunnels, switches, _folder_lock }))
+        Ok((
+            Arc::new(world),
+            Machinery { hosts, ready_after: time::now() - began, _tunnels, switches, _folder_lock },
+        ))
     }
 
     /// The credentials of parties A and B. They name the addresses that relays advertise.
@@ -168,7 +173,7 @@ impl World {
 }
 
 /// Makes the lab's folder and locks it. The options come back with paths that hold in any working folder.
-fn claim_folder(options: &Options) -> Result<(Options, File)> {
+pub fn claim_folder(options: &Options) -> Result<(Options, File)> {
     let dir = std::path::absolute(&options.dir)?;
     let made = ["hosts", "logs"].iter().try_for_each(|part| fs::create_dir_all(dir.join(part)));
     made.with_context(|| format!("{} can't be made; name a folder that you may write to", dir.display()))?;

@@ -31,6 +31,8 @@ pub enum Action {
     Outage(SiteTarget),
     /// The links between two sides are cut.
     Partition([Vec<SiteId>; 2]),
+    /// What an operator does to the whole fleet.
+    Upkeep(Upkeep),
     /// To what stores control messages.
     Store(StoreTarget, StoreHarm),
     /// To one party of some of a group's calls.
@@ -47,7 +49,13 @@ pub enum Action {
 impl Action {
     /// Whether it makes a relay or a link fail, wholly or in part.
     pub fn is_failure(&self) -> bool {
-        !matches!(self, Self::Relay(_, RelayHarm::Clock(_)) | Self::Store(..) | Self::Callers { .. })
+        !matches!(
+            self,
+            Self::Relay(_, RelayHarm::Clock(_))
+                | Self::Store(..)
+                | Self::Callers { .. }
+                | Self::Upkeep(Upkeep::Deny | Upkeep::Publish)
+        )
     }
 
     /// Its `kind` in a scenario and in a report.
@@ -66,11 +74,34 @@ impl Action {
             Self::Link(_, LinkHarm::Congest(..)) => "congest",
             Self::Outage(_) => "outage",
             Self::Partition(_) => "partition",
+            Self::Upkeep(upkeep) => upkeep.kind(),
             Self::Store(_, StoreHarm::Crash(_)) => "store-crash",
             Self::Store(_, StoreHarm::Pause) => "store-pause",
             Self::Callers { harm: CallerHarm::Offline, .. } => "caller-offline",
             Self::Callers { harm: CallerHarm::Roam, .. } => "caller-roam",
             Self::Callers { harm: CallerHarm::Access(_), .. } => "access",
+        }
+    }
+}
+
+/// Routine work that every relay takes part in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Upkeep {
+    /// A user is denied.
+    Deny,
+    /// A new directory is published.
+    Publish,
+    /// Each site's relays are told to stop one after another, and are started again.
+    RollingRestart,
+}
+
+impl Upkeep {
+    /// Its `kind`. For a denial or a directory, that is also the name of the command.
+    pub fn kind(self) -> &'static str {
+        match self {
+            Self::Deny => "deny",
+            Self::Publish => "publish",
+            Self::RollingRestart => "rolling-restart",
         }
     }
 }

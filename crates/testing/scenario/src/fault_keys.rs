@@ -39,6 +39,11 @@ const KINDS: &[(&str, &[&str], Read)] = &[
     ("congest", &["target", "mbps", "load_share", "queue", "queue_ms"], |keys| keys.on_link(keys.congest()?)),
     ("outage", &["target"], |keys| keys.outage()),
     ("partition", &["sides"], |keys| keys.partition()),
+    ("deny", &[], |_| Ok(Action::Upkeep(Upkeep::Deny))),
+    ("publish", &[], |_| Ok(Action::Upkeep(Upkeep::Publish))),
+    ("rolling-restart", &[], |keys| {
+        keys.needed("for_s", &keys.file.for_s).map(|_| Action::Upkeep(Upkeep::RollingRestart))
+    }),
     ("store-crash", &["target", "disk"], |keys| keys.on_store(StoreHarm::Crash(keys.disk()?))),
     ("store-pause", &["target", "disk"], |keys| keys.disk().and(keys.on_store(StoreHarm::Pause))),
     ("caller-offline", &["target", "share"], |keys| keys.on_callers(CallerHarm::Offline)),
@@ -118,7 +123,10 @@ impl Keys<'_> {
         match written.keys().find(|name| !belongs(name)) {
             Some(stray) => Err(self.key.at(stray).mistake(
                 format!("`{stray}` does not belong to a fault of kind \"{kind}\""),
-                format!("remove it; this kind takes {}", further.join(", ")),
+                match further {
+                    [] => "remove it".into(),
+                    _ => format!("remove it; this kind takes {}", further.join(", ")),
+                },
             )),
             None => read(self),
         }

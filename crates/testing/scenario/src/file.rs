@@ -52,6 +52,7 @@ pub struct World {
     pub lanes: Option<u8>,
     pub core_share: Option<f64>,
     pub host_scale: Option<f64>,
+    pub most_weight: Option<f64>,
     pub stores: Option<Vec<Vec<String>>>,
     #[serde(default, rename = "link", skip_serializing_if = "Vec::is_empty")]
     pub links: Vec<Link>,

@@ -32,7 +32,7 @@ pub use error::Error;
 pub use expect::{Comparison, Expectation, Wanted, report_keys};
 pub use fault::{
     Action, CallerHarm, Capacity, Degradation, Disk, Fault, LinkHarm, LinkTarget, Peers, Ration, RelayHarm,
-    RelayTarget, Severance, SiteTarget, StoreHarm, StoreTarget,
+    RelayTarget, Severance, SiteTarget, StoreHarm, StoreTarget, Upkeep,
 };
 pub use file::{Client, Stalled};
 pub use stall::Stall;
@@ -69,6 +69,14 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// This scenario with only the faults that are `wanted`. A fault and its repeats must be wanted alike.
+    pub fn with_faults(&self, wanted: impl Fn(&Fault) -> bool) -> Self {
+        let count_before = |first| self.faults[..first].iter().filter(|it| wanted(it)).count();
+        let renumber =
+            |it: &Fault| Fault { same_target_as: it.same_target_as.map(count_before), ..it.clone() };
+        Self { faults: self.faults.iter().filter(|it| wanted(it)).map(renumber).collect(), ..self.clone() }
+    }
+
     /// Reads the scenario at `path`, set in the world folder `world` or else in the built-in world.
     pub fn load(path: &Path, world: Option<&Path>) -> Result<Self, Error> {
         let text = error::read(path, "give the path of a scenario, such as scenarios/steady.toml")?;

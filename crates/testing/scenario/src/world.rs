@@ -144,6 +144,16 @@ impl World {
         &self.links[from.index() * self.sites.len() + to.index()]
     }
 
+    /// Gives every link another one-way `delay`. `origin` says where those come from.
+    pub fn set_delays(&mut self, origin: &str, delay: impl Fn(SiteId, SiteId) -> Span) {
+        let ids = self.ids();
+        let pairs = ids.clone().flat_map(|from| ids.clone().map(move |to| (from, to)));
+        for ((from, to), link) in pairs.zip(&mut self.links).filter(|((from, to), _)| from != to) {
+            link.delay = delay(from, to);
+        }
+        self.origin = origin.into();
+    }
+
     /// One kind of last mile.
     pub fn profile(&self, id: ProfileId) -> &Profile {
         &self.profiles[id.0]
@@ -177,8 +187,10 @@ impl World {
         let relay_rate = key.at("relay_mbps").mbps(file.relay_mbps)?;
         let lanes =
             Vec::from_iter(file.lanes.map(|lanes| at_least_one(&key.at("lanes"), lanes)).transpose()?);
+        let most_weight =
+            file.most_weight.map_or(Ok(f64::INFINITY), |it| key.at("most_weight").within(it, 1e-3, 1e12))?;
         let site = |&city: &usize| Site {
-            city: atlas.cities[city].clone(),
+            city: City { weight: atlas.cities[city].weight.min(most_weight), ..atlas.cities[city].clone() },
             relays,
             relay_rate,
             lanes: lanes.clone(),

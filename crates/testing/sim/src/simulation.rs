@@ -143,6 +143,11 @@ impl<'a> Simulation<'a> {
             match self.faults.step(now, &mut self.world, &self.workload) {
                 Ok(actions) => actions.iter().for_each(|action| {
                     self.watcher.happened(Some(now - zero), Happening::Fault(action));
+                    if let emulation::Action::Command(change) = action {
+                        self.run
+                            .invalid
+                            .push(format!("a `{}` needs real processes: run it in the lab", change.kind()));
+                    }
                     self.world.act(zero, action);
                 }),
                 Err(unresolved) => self.run.invalid.push(unresolved.to_string()),

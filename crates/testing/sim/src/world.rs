@@ -171,6 +171,8 @@ impl World {
                 Part::LoadGenerator(_) => {}
             }),
             Action::Relay(relay, act) => self.touch(relay).act(act),
+            // `Simulation` has marked the run as invalid.
+            Action::Command(_) => {}
             Action::Clock(relay, offset) => self.touch(relay).wall_clock_offset = offset,
             Action::Starve(relay, ration) => self.touch(relay).starve(now, ration),
             Action::Store(at, act) => self.cell(at.cell).act(now, zero, at.node, act),

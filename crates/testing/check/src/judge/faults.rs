@@ -168,6 +168,7 @@ impl Strike<'_> {
             (Target::AsWritten, Action::Callers { group, .. }) => json!(scenario.groups[*group].name),
             (Target::AsWritten, Action::Store(StoreTarget::Leader, _)) => json!("leader"),
             (Target::AsWritten, Action::Store(..)) => json!("any"),
+            (Target::AsWritten, Action::Upkeep(_)) => json!("all"),
             (Target::AsWritten, _) => Value::Null,
         }
     }

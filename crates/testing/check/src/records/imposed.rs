@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use scenario::{Action, Capacity, Fault, LinkHarm, LinkTarget, RelayTarget, SiteTarget, StoreTarget};
-use wire::{RelayId, SiteId, Span};
+use wire::{Instant, RelayId, SiteId, Span};
 
 use super::run::{Cargo, Mode, Run, Struck, Target};
 use crate::Error;
@@ -17,14 +17,30 @@ pub(crate) fn add(runs: &mut [&mut Run], imposed: Option<&Path>) -> Result<(), E
     // The load generators strike their own callers, and have recorded that.
     let is_outside = |fault: &Fault| !matches!(fault.action, Action::Callers { .. });
     let scenario = &runs[0].scenario;
-    let faults = imposed.map(|path| scenario.load_faults(path)).transpose()?.unwrap_or_default();
+    let mut faults = imposed.map(|path| scenario.load_faults(path)).transpose()?.unwrap_or_default();
+    let is_planned = scenario.faults.iter().any(is_outside);
+    // The hosts of `meshline lab host` have imposed these themselves. No one of them could tell which calls were hit.
+    if let Run { mode: Mode::Machines, faults: struck, zero, .. } = runs[0] {
+        let own = struck.extract_if(.., |it| !matches!(it.action, Action::Callers { .. }));
+        faults.extend(own.map(|it| as_written(it, *zero)));
+    }
     let faults = faults.into_iter().filter(is_outside).map(|fault| strike(fault, runs));
     let faults = faults.collect::<Result<Vec<_>, _>>()?;
-    if imposed.is_none() && runs[0].mode == Mode::Machines && scenario.faults.iter().any(is_outside) {
+    if imposed.is_none() && faults.is_empty() && runs[0].mode == Mode::Machines && is_planned {
         runs[0].invalid.push("the scenario has faults: say with --faults when they were imposed".into());
     }
     runs[0].faults.extend(faults);
     Ok(())
+}
+
+/// A fault with its real time and its named target.
+fn as_written(struck: Struck, zero: Instant) -> Fault {
+    let action = match (struck.action, struck.target) {
+        (Action::Relay(_, harm), Target::Relay(relay)) => Action::Relay(RelayTarget::Named(relay), harm),
+        (action, _) => action,
+    };
+    let lasts = struck.undo.map(|undo| undo - struck.start);
+    Fault { at: struck.start - zero, lasts, action, same_target_as: None }
 }
 
 fn strike(fault: Fault, runs: &[&mut Run]) -> Result<Struck, Error> {
@@ -44,9 +60,11 @@ fn strike(fault: Fault, runs: &[&mut Run]) -> Result<Struck, Error> {
         }
         Action::Outage(SiteTarget::Named(site)) => Target::Site(site),
         Action::Store(StoreTarget::All, _) => Target::Stores(runs[0].scenario.world.stores.concat()),
-        Action::Store(..) | Action::CutRisk(_) | Action::Partition(_) | Action::Callers { .. } => {
-            Target::AsWritten
-        }
+        Action::Store(..)
+        | Action::CutRisk(_)
+        | Action::Partition(_)
+        | Action::Upkeep(_)
+        | Action::Callers { .. } => Target::AsWritten,
         Action::Relay(..) | Action::Link(..) | Action::Outage(_) => return vague("name its real target"),
     };
     let mut hit = BTreeSet::new();
@@ -82,6 +100,7 @@ fn is_in_the_way(action: &Action, relay: RelayId, onward: &[SiteId]) -> bool {
         }
         Action::CutRisk(ref risk) => onward.iter().any(|&site| risk.covers(relay.site, site)),
         Action::Partition([ref left, ref right]) => crosses(left, right) || crosses(right, left),
+        Action::Upkeep(_) => action.is_failure(),
         Action::Link(..) | Action::Store(..) | Action::Callers { .. } => false,
     }
 }

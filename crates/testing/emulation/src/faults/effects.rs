@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use scenario::{CallerHarm, Disk, Group, ProfileId, Ration, RelayHarm, StoreHarm, World};
+use scenario::{CallerHarm, Disk, Group, ProfileId, Ration, RelayHarm, StoreHarm, Upkeep, World};
 use wire::{Instant, Party, RelayId};
 
 use super::target::{StoreNode, Target};
@@ -15,6 +15,8 @@ pub enum Action {
     Network(Change),
     /// To a relay's process.
     Relay(RelayId, Act),
+    /// Run an operator's command.
+    Command(Upkeep),
     /// To a store node's.
     Store(StoreNode, Act),
     /// A relay's wall clock is from now on so many seconds ahead of the true time.
@@ -46,6 +48,7 @@ impl Action {
             },
             Self::Network(Change::Undo(fault)) => format!("{fault} is undone"),
             Self::Relay(relay, act) => format!("{act:?} {}", world.relay_name(*relay)),
+            Self::Command(change) => format!("the operator runs `{}`", change.kind()),
             Self::Store(at, act) => {
                 format!("{act:?} the store at {}", world.name(world.stores[at.cell][at.node]))
             }
@@ -189,6 +192,9 @@ impl Effects {
                 let relays = world.relays().filter(|relay| relay.site == site);
                 relays.flat_map(|relay| self.hold(relay, Hold::Crash(Disk::Kept), begins)).collect()
             }
+            (&scenario::Action::Upkeep(change), Target::Fleet) => Vec::from_iter(
+                (begins && change != Upkeep::RollingRestart).then_some(Action::Command(change)),
+            ),
             (&Store(_, harm), Target::Stores(nodes)) => {
                 let hold = if let StoreHarm::Crash(disk) = harm { Hold::Crash(disk) } else { Hold::Pause };
                 nodes.iter().flat_map(|&node| self.hold_store(node, hold, begins)).collect()
@@ -203,6 +209,11 @@ impl Effects {
             },
             _ => unreachable!("a target is resolved from its own action, or from a repeat of it"),
         }
+    }
+
+    /// Tells `relay` to stop, and starts it again, unless a fault keeps it down.
+    pub fn restart(&mut self, relay: RelayId) -> Vec<Action> {
+        [true, false].into_iter().flat_map(|begins| self.hold(relay, Hold::Drain, begins)).collect()
     }
 
     fn hold(&mut self, relay: RelayId, hold: Hold, begins: bool) -> Vec<Action> {

@@ -12,7 +12,7 @@ use check::Struck;
 use effects::Effects;
 pub use effects::{Act, Action};
 use relay::Sighting;
-use scenario::{Fault, Group, Scenario, World};
+use scenario::{Fault, Group, Scenario, Upkeep, World};
 pub use target::StoreNode;
 use target::{Aim, Target};
 pub use trail::Trail;
@@ -77,6 +77,8 @@ pub struct Faults {
     planned: Vec<Fault>,
     starts: BTreeSet<(Instant, usize)>,
     undos: BTreeSet<(Instant, usize)>,
+    /// The turns of a rolling restart that are still to come.
+    restarts: BTreeSet<(Instant, RelayId)>,
     begun: BTreeMap<usize, Begun>,
     /// What [`Self::scout`] has found, for each fault that it has looked at.
     scouted: BTreeMap<usize, Option<Target>>,
@@ -99,6 +101,7 @@ impl Faults {
             planned: Vec::new(),
             starts: BTreeSet::new(),
             undos: BTreeSet::new(),
+            restarts: BTreeSet::new(),
             begun: BTreeMap::new(),
             scouted: BTreeMap::new(),
             effects: Effects::default(),
@@ -118,7 +121,8 @@ impl Faults {
     pub fn deadline(&self) -> Instant {
         let notice = if self.watching_since.is_some() { Span::ZERO } else { CENSUS };
         let start = self.starts.first().map_or(Instant::NEVER, |start| start.0 - notice);
-        start.min(self.undos.first().map_or(Instant::NEVER, |undo| undo.0))
+        let restart = self.restarts.first().map_or(Instant::NEVER, |restart| restart.0);
+        start.min(restart).min(self.undos.first().map_or(Instant::NEVER, |undo| undo.0))
     }
 
     /// What must be done now. After an error that fault is skipped, and the next call carries on.
@@ -132,6 +136,9 @@ impl Faults {
         while let Some(fault) = pop_due(&mut self.undos, now) {
             self.begun.entry(fault).and_modify(|begun| begun.undone = Some(now));
             actions.extend(self.turn(fault, false));
+        }
+        while let Some(relay) = pop_due(&mut self.restarts, now) {
+            actions.extend(self.effects.restart(relay));
         }
         // One at a time, so that an error loses no action and each fault finds what the last one left.
         if actions.is_empty()
@@ -189,7 +196,9 @@ impl Faults {
                 Target::Stores(nodes) => check::Target::Stores(
                     nodes.iter().map(|at| self.world.stores[at.cell][at.node]).collect(),
                 ),
-                Target::Risk(_) | Target::Sides(_) | Target::Callers(_) => check::Target::AsWritten,
+                Target::Risk(_) | Target::Sides(_) | Target::Fleet | Target::Callers(_) => {
+                    check::Target::AsWritten
+                }
             },
             start: begun.start,
             undo: self.planned[number].lasts.and(begun.undone),
@@ -236,6 +245,9 @@ impl Faults {
         let hit = aim.hit(action, &target).numbers(workload);
 
         let until = lasts.map_or(self.end, |lasts| self.end.min(now + lasts));
+        if *action == scenario::Action::Upkeep(Upkeep::RollingRestart) {
+            self.restarts.extend(restart_turns(&self.world, now, until));
+        }
         self.undos.insert((until, number));
         self.begun.insert(number, Begun { target, start: now, until, undone: None, hit });
         Ok(())
@@ -247,7 +259,15 @@ impl Faults {
     }
 }
 
-fn pop_due(queue: &mut BTreeSet<(Instant, usize)>, now: Instant) -> Option<usize> {
+/// When each relay is told to stop. Each site spreads its relays over the whole time, and no two sites are in step.
+fn restart_turns(world: &World, from: Instant, until: Instant) -> impl Iterator<Item = (Instant, RelayId)> {
+    world.relays().map(move |relay| {
+        let turn = f64::from(relay.index) + f64::from(relay.site.0) / world.sites.len() as f64;
+        (from + (until - from).scaled(turn / f64::from(world.site(relay.site).relays)), relay)
+    })
+}
+
+fn pop_due<T: Ord>(queue: &mut BTreeSet<(Instant, T)>, now: Instant) -> Option<T> {
     queue.first().filter(|first| first.0 <= now)?;
     queue.pop_first().map(|first| first.1)
 }

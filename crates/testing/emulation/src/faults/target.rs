@@ -22,6 +22,8 @@ pub(super) enum Target {
     Site(SiteId),
     /// The links between two sides.
     Sides([Vec<SiteId>; 2]),
+    /// Every relay.
+    Fleet,
     /// Store nodes.
     Stores(Vec<StoreNode>),
     /// One party of each of these calls, by number.
@@ -41,7 +43,7 @@ pub(super) struct Aim<'a, W> {
 
 impl<W: Witness> Aim<'_, W> {
     pub fn resolve(&mut self, action: &scenario::Action) -> Option<Target> {
-        use scenario::Action::{Callers, CutRisk, Link, Outage, Partition, Relay, Store};
+        use scenario::Action::{Callers, CutRisk, Link, Outage, Partition, Relay, Store, Upkeep};
         match *action {
             Relay(target, _) => self.relay(target).map(Target::Relay),
             Link(target, _) => self.link(target).map(Target::Link),
@@ -52,6 +54,7 @@ impl<W: Witness> Aim<'_, W> {
             }
             CutRisk(ref risk) => Some(Target::Risk(risk.clone())),
             Partition(ref sides) => Some(Target::Sides(sides.clone())),
+            Upkeep(_) => Some(Target::Fleet),
             Store(target, _) => self.stores(target).map(Target::Stores),
             Callers { group, share, harm } => self.callers(group, share, harm).map(Target::Callers),
         }
@@ -69,7 +72,8 @@ impl<W: Witness> Aim<'_, W> {
             }
             Target::Risk(ref risk) => on_links(Harm::Risk(risk.clone())),
             Target::Sides(ref sides) => on_links(Harm::Partition(sides.clone())),
-            Target::Stores(_) => Calls::default(),
+            Target::Fleet if action.is_failure() => self.census.on_relays(|_| true),
+            Target::Fleet | Target::Stores(_) => Calls::default(),
             Target::Callers(ref parties) => {
                 Calls { unseen: parties.iter().map(|party| party.0).collect(), ..Calls::default() }
             }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
+use daemon::admin::token_of;
 use daemon::{Config, Listing, Proxy, TcpConfig, publish, secrets};
 use emulation::{Fleet, StoreNode};
 use mailbox::store::{self, Listen, Node};
@@ -18,15 +19,15 @@ use wire::{CellId, Identity, RelayId, Secret, SiteId};
 use super::clock::Shim;
 use super::host::{Host, Recipe};
 use super::lanes::Lanes;
-use super::turn;
-use crate::addresses::{Addresses, Service};
+use super::{Places, RelayPorts, turn};
+use crate::addresses::Service;
 use crate::cores::Cores;
 use crate::{Options, Store};
 
 pub struct Deployment<'a> {
     pub scenario: &'a Scenario,
     pub fleet: &'a Fleet,
-    pub addresses: &'a Addresses,
+    pub places: &'a dyn Places,
     pub options: &'a Options,
     pub cores: &'a Cores,
     pub turn_secret: &'a Secret,
@@ -35,13 +36,17 @@ pub struct Deployment<'a> {
 impl Deployment<'_> {
     pub fn start_relays(&self) -> Result<BTreeMap<RelayId, Host>> {
         let (world, dir) = (&self.scenario.world, &self.options.dir);
-        let admin = world.relays().map(|relay| (relay, self.addresses.admin_url(relay))).collect();
+        let admin =
+            world.relays().map(|it| (it, format!("http://{}", self.places.relay(it).admin))).collect();
         Listing { directory: (*self.fleet.directory).clone(), admin }.write(&dir.join("directory.toml"))?;
         replace_secret(&dir.join(publish::KEY_FILE), &self.fleet.publisher_secret())?;
         let directory = publish::sign(&dir.join("directory.toml"), Some(1))?.file();
         replace_secret(&dir.join("hosts/fleet.key"), &self.fleet.fleet_secret())?;
         replace_secret(&dir.join("hosts/issuer.key"), &self.fleet.issuer_secret())?;
         replace_secret(&dir.join("hosts/ice.key"), &self.fleet.ice_key().0)?;
+        if world.relays().any(|relay| !self.places.relay(relay).admin.ip().is_loopback()) {
+            replace_secret(&dir.join("admin.key"), &self.admin_secret())?;
+        }
         turn::write_files(&dir.join("hosts"), self.turn_secret)?;
 
         let shim = Arc::new(Shim::new()?);
@@ -55,6 +60,9 @@ impl Deployment<'_> {
                 Recipe { shim: Some(shim.clone()), program: program.clone(), ..self.recipe(command, &name)? };
             let config = self.relay_config(relay, &recipe)?;
             secrets::write(&recipe.folder.join(&config.key_file), &self.fleet.secret(relay))?;
+            if let Some(file) = &config.admin.token_file {
+                secrets::write(&recipe.folder.join(file), &token_of(&self.admin_secret(), &name))?;
+            }
             fs::write(recipe.folder.join("directory.toml"), &directory)?;
             config.write(&recipe.config())?;
             let mut host = Host::start(name, recipe)?;
@@ -68,7 +76,7 @@ impl Deployment<'_> {
             };
             Ok((relay, host))
         };
-        world.relays().map(start).collect()
+        world.relays().filter(|relay| self.places.is_here(relay.site)).map(start).collect()
     }
 
     /// Starts the store nodes. With redb each cell has one.
@@ -90,7 +98,11 @@ impl Deployment<'_> {
             fs::write(recipe.config(), config?)?;
             Ok((node, Host::start(self.store_name(node), recipe)?))
         };
-        nodes.map(start).collect()
+        nodes.filter(|it| self.places.is_here(self.fleet.cells[it.cell][it.node])).map(start).collect()
+    }
+
+    fn admin_secret(&self) -> Secret {
+        self.fleet.publisher_secret().derive(b"admin")
     }
 
     /// It clears away what an earlier lab left of the host called `name`.
@@ -108,14 +120,16 @@ impl Deployment<'_> {
     fn relay_config(&self, relay: RelayId, recipe: &Recipe) -> Result<Config> {
         let name = self.scenario.world.relay_name(relay);
         let publisher = Identity::new(&self.fleet.publisher_secret()).signing_key();
-        let mut config = Config::new(name, self.addresses.private(relay, 0).into(), publisher);
-        config.spare_ports = Some(self.addresses.spare_ports().collect());
+        let RelayPorts { first_lane, spares, admin, for_browsers } = self.places.relay(relay);
+        let mut config = Config::new(name, first_lane, publisher);
+        config.spare_ports = Some(spares.collect());
         config.threads = self.cores.pinned.get(&relay).and_then(|own| NonZero::new(own.len()));
         config.directory = recipe.disk().join("directory.toml");
         config.fleet_secret_files = vec!["../fleet.key".into()];
-        config.admin.listen = self.addresses.admin(relay);
-        config.tcp = Some(TcpConfig { listen: vec![self.addresses.web(relay)], tls: None });
-        config.turn = Some(turn::config(self.addresses.turn(relay)));
+        config.admin.listen = admin;
+        config.admin.token_file = (!admin.ip().is_loopback()).then(|| "admin.key".into());
+        config.tcp = for_browsers.map(|[web, _]| TcpConfig { listen: vec![web], tls: None });
+        config.turn = for_browsers.map(|[_, turn]| turn::config(turn));
         config.policy = emulation::policy(self.scenario).context("in the scenario's [policy]")?;
         config.is_test_rig = config.policy.broken_promise().is_some();
         let cells = self.fleet.directory.cells.iter().filter(|(_, cell)| cell.proxies.contains(&relay));
@@ -133,7 +147,7 @@ impl Deployment<'_> {
                 let mut nodes: Vec<_> = self.fleet.cells[usize::from(cell.0)].iter().enumerate().collect();
                 nodes.sort_by_key(|&(_, &at)| self.scenario.world.link(site, at).delay);
                 let nodes = nodes.into_iter().map(|(node, _)| StoreNode { cell: cell.0.into(), node });
-                let endpoint = |node| self.addresses.tunnel(node, Service::Client, Some(site)).to_string();
+                let endpoint = |node| self.places.store_from(node, Service::Client, Some(site)).to_string();
                 mailbox::Config::etcd(nodes.map(endpoint).collect())
             }
         };
@@ -142,7 +156,7 @@ impl Deployment<'_> {
 
     /// Proxies reach it directly, and not across the emulated network.
     fn file_store(&self, cell: usize) -> SocketAddrV4 {
-        let address = self.addresses.store(StoreNode { cell, node: 0 }, Service::Client);
+        let address = self.places.store(StoreNode { cell, node: 0 }, Service::Client);
         let SocketAddr::V4(address) = address else { unreachable!("the lab's addresses are IPv4") };
         address
     }
@@ -152,17 +166,19 @@ impl Deployment<'_> {
     }
 
     fn store_config(&self, me: StoreNode, data: PathBuf) -> store::Config {
-        let [peer, client, gate] = Service::ALL.map(|service| self.addresses.store(me, service));
+        let [peer, client, gate] = Service::ALL.map(|service| self.places.store(me, service));
         let home = Some(self.fleet.cells[me.cell][me.node]);
         let nodes = std::array::from_fn(|node| {
             let node = StoreNode { cell: me.cell, node };
-            let told = |service, home| self.addresses.tunnel(node, service, home).to_string();
+            let told = |service, home| self.places.store_from(node, service, home).to_string();
             let (peer, client) = (told(Service::Peer, None), told(Service::Client, home));
             Node { name: self.store_name(node), peer, client, gate: told(Service::StartupGate, home) }
         });
         let cell = format!("cell-{}", me.cell);
         let mut config =
             store::Config::new(cell, self.store_name(me), data, Listen { peer, client, gate }, nodes);
+        // Only on separate hosts, whose stores hold nothing but the synthetic callers' messages.
+        config.allow_plaintext = !peer.ip().is_loopback();
         // No election can finish unless the timeout is well above a round trip.
         let sites = &self.fleet.cells[me.cell];
         let delays =

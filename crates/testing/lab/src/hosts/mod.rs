@@ -5,6 +5,7 @@ mod deploy;
 mod disk;
 mod host;
 mod lanes;
+mod places;
 mod plain;
 mod process;
 mod thief;
@@ -18,6 +19,7 @@ use wire::{RelayId, Span};
 
 pub use deploy::Deployment;
 pub use host::Host;
+pub use places::{Places, RelayPorts};
 pub use plain::forward;
 pub use process::tether;
 

@@ -1,0 +1,101 @@
+//! Cuts and congestion between real hosts, by nftables. The rules match only the relays' own addresses and ports.
+//!
+//! The receiving host drops the datagrams, since the sender's kernel would tell the relay.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use emulation::{Change, Harm};
+use scenario::{Capacity, Discipline, LinkHarm, World};
+use wire::{SiteId, Span};
+
+use super::layout::Layout;
+use crate::hosts::Places;
+
+/// A policer holds at least one full packet.
+const LEAST_BURST: u64 = 1_500;
+
+/// The faults that have rules on this host, each in a table of its own. Dropping it removes them.
+#[derive(Default)]
+pub struct Firewall(BTreeSet<usize>);
+
+impl Firewall {
+    /// Fails unless rules can be made here.
+    pub fn check() -> Result<()> {
+        nft("list tables")
+    }
+
+    pub fn apply(&mut self, change: &Change, world: &World, layout: &Layout) -> Result<()> {
+        match *change {
+            Change::Begin(fault, Harm::Link([a, b], harm), _) => {
+                let ways = [(a, b), (b, a)].into_iter().take(if harm == (LinkHarm::Cut { one_way: true }) {
+                    1
+                } else {
+                    2
+                });
+                let rule = |(from, to)| {
+                    let ((source, sports), (target, dports)) = (layout.site(from), layout.site(to));
+                    let [sports, dports] = [sports, dports].map(|it| format!("{}-{}", it.start, it.end - 1));
+                    let limit = limit(harm, world, [from, to]).unwrap_or_default();
+                    format!(
+                        "ip saddr {source} ip daddr {target} udp sport {sports} udp dport {dports} {limit} drop; "
+                    )
+                };
+                let rules: String = ways.filter(|&(_, to)| layout.is_here(to)).map(rule).collect();
+                if !rules.is_empty() {
+                    nft(&format!(
+                        "table {} {{ chain input {{ type filter hook input priority 0; {rules} }}; }}",
+                        table(fault)
+                    ))?;
+                    self.0.insert(fault);
+                }
+                Ok(())
+            }
+            Change::Undo(fault) if self.0.remove(&fault) => remove(fault),
+            Change::Begin(..) | Change::Undo(_) => Ok(()),
+        }
+    }
+}
+
+impl Drop for Firewall {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|&fault| drop(remove(fault)));
+    }
+}
+
+/// Which datagrams `harm` drops, as the rest of a rule. `None` if no rule can do that harm.
+pub fn limit(harm: LinkHarm, world: &World, [from, to]: [SiteId; 2]) -> Option<String> {
+    match harm {
+        LinkHarm::Cut { .. } => Some(String::new()),
+        LinkHarm::Congest(Capacity::Rate(rate), keys) => {
+            let buffer = world.link(from, to).buffer.with(keys);
+            let (each_second, burst) = (rate.bytes_in(Span::from_secs(1)), rate.bytes_in(buffer.depth));
+            let rule =
+                format!("limit rate over {each_second} bytes/second burst {} bytes", burst.max(LEAST_BURST));
+            (buffer.discipline == Discipline::Policer).then_some(rule)
+        }
+        LinkHarm::Congest(Capacity::LoadShare(_), _) | LinkHarm::Degrade(_) => None,
+    }
+}
+
+fn table(fault: usize) -> String {
+    format!("ip meshline_fault_{fault}")
+}
+
+fn remove(fault: usize) -> Result<()> {
+    nft(&format!("delete table {}", table(fault)))
+}
+
+fn nft(command: &str) -> Result<()> {
+    let output = Command::new("nft")
+        .arg(command)
+        .output()
+        .context("a cut or congestion needs nft: install nftables")?;
+    ensure!(
+        output.status.success(),
+        "nft, which needs root, said: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
+    Ok(())
+}

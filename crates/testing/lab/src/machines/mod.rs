@@ -1,0 +1,284 @@
+//! One host's part in a scenario on separate machines: its sites' relays, stores and callers, and its share of the faults.
+//!
+//! The hosts take no orders from each other. Each derives the same fleet from one key, and keeps to the scenario by its
+//! wall clock. The first also gives the operator's commands, and judges everyone's records at the end.
+
+mod account;
+mod collect;
+mod firewall;
+mod layout;
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use check::{Report, Run};
+use daemon::admin::{Client, Console};
+use emulation::{Action, Faults, Fleet, Nobody, Workload};
+use scenario::{CELL_NODES, Disk, LinkTarget, RelayHarm, RelayTarget, Scenario, SiteTarget};
+use wire::{Instant, Secret, Span};
+
+use self::account::Account;
+use self::firewall::Firewall;
+pub use self::layout::HostList;
+use self::layout::Layout;
+use crate::addresses::Service;
+use crate::cores::{Cores, usable_cores};
+use crate::hosts::{Deployment, Hosts, Places};
+use crate::operator::{Operator, Uptake};
+use crate::world::claim_folder;
+use crate::{Load, Options, Shard, Stop, Store, time};
+
+/// How often processes are looked after, and how often the machine's load is read.
+const ROUND: Span = Span::from_millis(10);
+const SAMPLE: Span = Span::from_secs(1);
+
+/// The load generator needs this long before time 0 to work out its calls.
+const PREPARATION: Span = Span::from_secs(3);
+
+const RELAYS_FILE: &str = "relays.csv";
+
+/// One host's part in a run. All but `index` and `options` is the same on every host.
+pub struct HostRun {
+    /// With its sites [moved](HostList::relocate) to their hosts' zones.
+    pub scenario: Scenario,
+    /// Every host.
+    pub hosts: HostList,
+    /// Which of them this is, from 0.
+    pub index: usize,
+    /// The secret from which all the fleet's keys are derived.
+    pub key: Secret,
+    /// When the relays start, since 1970.
+    pub start: Span,
+    /// The time from then until time 0.
+    pub warm_up: Span,
+    /// This host's folder and programs.
+    pub options: Options,
+}
+
+/// A host whose programs are running.
+struct Stage<'a> {
+    scenario: &'a Scenario,
+    layout: &'a Layout,
+    options: &'a Options,
+    stop: &'a Stop,
+    hosts: Hosts,
+    operator: Operator,
+    account: Account,
+}
+
+impl HostRun {
+    /// Plays to the end. The first host returns the report.
+    pub fn run(mut self, stop: &Stop) -> Result<Option<Report>> {
+        for sites in &mut self.scenario.world.stores {
+            *sites = sites.iter().copied().cycle().take(CELL_NODES).collect();
+        }
+        let (scenario, root) = (&self.scenario, self.key.derive(&self.start.0.to_le_bytes()));
+        let layout = &Layout::new(&self.hosts, &scenario.world, self.index)?;
+        self.check()?;
+        let (options, _folder_lock) = &claim_folder(&self.options)?;
+        let listener = (self.index == 0).then(|| TcpListener::bind(layout.collector())).transpose();
+        let listener = listener
+            .with_context(|| format!("listening at {}: is this the first host?", layout.collector()))?;
+        daemon::udp::open_more_files()?;
+
+        let lanes = |relay| scenario.world.lanes(relay).unwrap_or(1);
+        let fleet = &Fleet::new(scenario, root, lanes, |relay| layout.relay(relay).first_lane);
+        let cores = &Cores::share_out(&scenario.world, &[], &usable_cores()?)?;
+        while time::wall() < self.start {
+            pause(stop, Instant::NEVER)?;
+        }
+        let began = time::now() - (time::wall() - self.start);
+        let turn_secret = &root.derive(b"turn");
+        let hosts =
+            Hosts::start(&Deployment { scenario, fleet, places: layout, options, cores, turn_secret })?;
+        let (operator, account) = (Operator::new(), Account::default());
+        let mut stage = Stage { scenario, layout, options, stop, hosts, operator, account };
+        stage.await_readiness(began, began + self.warm_up - PREPARATION)?;
+
+        let here = scenario.world.ids().filter(|&site| layout.is_here(site));
+        let sites: Vec<_> = here.map(|site| scenario.world.name(site).to_owned()).collect();
+        let load = Load {
+            scenario: scenario.clone(),
+            console: Console::open(&options.dir.join("directory.toml"), None)?,
+            issuer: fleet.issuer_secret(),
+            ice_key: Some(fleet.ice_key()),
+            start: self.start + self.warm_up,
+            clock_error: None,
+            shard: Shard::new(&scenario.world, &sites, "0/1")?,
+            threads: cores.shared.len().div_ceil(2),
+            out: options.dir.clone(),
+        };
+        let run = stage.play(&load, began + self.warm_up)?;
+        stage.conclude(run, self.index, listener, root.derive(b"records"))
+    }
+
+    /// Refuses at once what would otherwise fail in the middle of the run.
+    fn check(&self) -> Result<()> {
+        use scenario::Action::{Callers, Link, Outage, Relay, Upkeep};
+        for fault in &self.scenario.faults {
+            let can_be_imposed = match fault.action {
+                Relay(RelayTarget::BusiestEdge | RelayTarget::BusiestTransit, _) => false,
+                Relay(
+                    _,
+                    RelayHarm::Crash(Disk::Kept | Disk::Empty) | RelayHarm::Pause | RelayHarm::Drain,
+                ) => true,
+                Link(LinkTarget::Between(ends), harm)
+                    if firewall::limit(harm, &self.scenario.world, ends).is_some() =>
+                {
+                    Firewall::check().map(|()| true)?
+                }
+                Outage(SiteTarget::Named(_)) | Upkeep(_) | Callers { .. } => true,
+                _ => false,
+            };
+            let (kind, at) = (fault.action.kind(), crate::operator::seconds(fault.at));
+            ensure!(
+                can_be_imposed,
+                "separate hosts can't impose the {kind} at {at} s: docs/test/machines.md lists what they can"
+            );
+        }
+        ensure!(self.options.store == Store::Etcd, "cells on separate hosts need etcd: put it on the path");
+        ensure!(self.warm_up > PREPARATION, "the relays need longer to start: raise --warm-up-s");
+        ensure!(time::wall() < self.start, "the start has passed: give every host a later --start");
+        Ok(())
+    }
+}
+
+impl Stage<'_> {
+    fn await_readiness(&mut self, began: Instant, limit: Instant) -> Result<()> {
+        let (mut relays, mut stores): (Vec<_>, Vec<_>) =
+            (self.hosts.relays.keys().copied().collect(), self.hosts.stores.keys().copied().collect());
+        let is_ready =
+            |relay| Client::new(&format!("http://{}", self.layout.relay(relay).admin), None).is_ready();
+        let gate = |node| self.layout.store(node, Service::StartupGate).to_string();
+        while time::now() < limit && self.account.ready_after.is_none() {
+            while relays.pop_if(|relay| is_ready(*relay)).is_some() {}
+            while stores
+                .pop_if(|node| mailbox::store::inquire(&gate(*node)).is_ok_and(|it| it.serving))
+                .is_some()
+            {}
+            self.account.ready_after = (relays.is_empty() && stores.is_empty()).then(|| time::now() - began);
+            if let Some(death) = self.hosts.tend()?.first() {
+                anyhow::bail!("while the fleet was starting, {death}");
+            }
+            (0..10).try_for_each(|_| pause(self.stop, limit))?;
+        }
+        Ok(())
+    }
+
+    /// Places the calls, and imposes this host's share of the faults meanwhile.
+    fn play(&mut self, load: &Load, zero: Instant) -> Result<Run> {
+        let stop = self.stop;
+        let outside = self.scenario.with_faults(|it| !matches!(it.action, scenario::Action::Callers { .. }));
+        let mut faults = Faults::new(&outside, zero);
+        let (deaths, run) = std::thread::scope(|scope| {
+            let callers = scope.spawn(|| load.run(stop));
+            let deaths = self.impose(&mut faults, zero, || callers.is_finished()).inspect_err(|_| stop.ask());
+            (deaths, callers.join().expect("the load generator does not panic"))
+        });
+        let (deaths, mut run) = (deaths?, run?);
+        run.modelled.extend(deaths.iter().map(|death| format!("Though no fault asked it to, {death}.")));
+        if self.layout.is_here(wire::SiteId(0)) {
+            run.faults.extend(faults.records(|_| None));
+        }
+        Ok(run)
+    }
+
+    /// Tells of each process that ended although no fault asked it to.
+    fn impose(
+        &mut self,
+        faults: &mut Faults,
+        zero: Instant,
+        is_over: impl Fn() -> bool,
+    ) -> Result<Vec<String>> {
+        let (mut firewall, mut deaths, mut next_sample) = (Firewall::default(), Vec::new(), zero);
+        let no_calls = Workload::new(self.scenario, zero);
+        while !is_over() {
+            pause(self.stop, faults.deadline())?;
+            let now = time::now();
+            while faults.deadline() <= now {
+                for action in faults.step(now, &mut Nobody, &no_calls)? {
+                    match action {
+                        Action::Relay(relay, act) if self.layout.is_here(relay.site) => {
+                            self.hosts.relay(relay).act(now - zero, act)
+                        }
+                        Action::Network(change) => {
+                            firewall.apply(&change, &self.scenario.world, self.layout)?
+                        }
+                        Action::Command(change) if self.layout.is_here(wire::SiteId(0)) => {
+                            self.operator.begin(now - zero, change, self.options)?
+                        }
+                        _ => {}
+                    }
+                }
+            }
+            deaths.extend(self.hosts.tend()?);
+            if now >= next_sample {
+                next_sample = now + SAMPLE;
+                self.account.sample();
+            }
+        }
+        Ok(deaths)
+    }
+
+    /// Stops the programs, and hands the records to the first host, or judges them there.
+    fn conclude(
+        self,
+        mut run: Run,
+        index: usize,
+        listener: Option<TcpListener>,
+        proof: Secret,
+    ) -> Result<Option<Report>> {
+        let Self { hosts, operator, mut account, layout, options: Options { dir, .. }, stop, .. } = self;
+        account.uptake = Uptake::read(hosts.relays.values().map(|host| host.log()));
+        // Other hosts' parties may still be collecting their messages through these relays.
+        while time::now() < run.zero + run.scenario.duration + emulation::COLLECTION {
+            pause(stop, Instant::NEVER)?;
+        }
+        drop(hosts);
+        if account.ready_after.is_none() {
+            run.invalid.push(format!("the relays and stores of host {index} were not all ready by time 0"));
+        }
+        let Some(listener) = listener else {
+            check::save(dir, &run, &[])?;
+            fs::write(dir.join(Account::FILE), serde_json::to_vec(&account)?)?;
+            let records = fs::read_dir(dir.join("records"))?.flatten();
+            let mut files: Vec<_> = records.map(|it| Path::new("records").join(it.file_name())).collect();
+            files.extend([Account::FILE, RELAYS_FILE].map(PathBuf::from));
+            collect::hand_in(layout.collector(), proof, index, dir, &files)
+                .context("handing in the records")?;
+            return Ok(None);
+        };
+
+        let (others, count) = (dir.join("others"), layout.addresses().len());
+        if others.exists() {
+            fs::remove_dir_all(&others)?;
+        }
+        let arrived = collect::gather(&listener, proof, count, &others, stop)?;
+        let missing = (1..count).filter(|index| !arrived.contains(index));
+        run.invalid.extend(missing.map(|index| format!("host {index} did not hand in its records")));
+        let (mut folders, mut accounts) = (vec![dir.clone()], vec![(0, account)]);
+        let mut relays = fs::read_to_string(dir.join(RELAYS_FILE))?;
+        for index in arrived {
+            let folder = others.join(index.to_string());
+            accounts.push((index, serde_json::from_slice(&fs::read(folder.join(Account::FILE))?)?));
+            relays.extend(fs::read_to_string(folder.join(RELAYS_FILE))?.split_inclusive('\n').skip(1));
+            folders.push(folder);
+        }
+        fs::write(dir.join(RELAYS_FILE), relays)?;
+        fs::write(dir.join("hosts.csv"), account::sum_up(&accounts, &mut run))?;
+        operator.finish(&Uptake(accounts.into_iter().flat_map(|(_, it)| it.uptake.0).collect()), &mut run);
+        check::save(dir, &run, &[])?;
+        let report = check::read(&folders)?;
+        report.write(dir)?;
+        Ok(Some(report))
+    }
+}
+
+/// Sleeps for a round, or `until` then if that is sooner.
+fn pause(stop: &Stop, until: Instant) -> Result<()> {
+    time::sleep_until(until.min(time::now() + ROUND));
+    ensure!(!stop.is_asked(), "interrupted, so there is no report");
+    Ok(())
+}
