@@ -21,6 +21,10 @@ const PROBATION: Span = Span::from_secs(5);
 /// sooner, and often wrongly on a busy machine. No media waits for a leader, but each change delays new calls.
 const LEADER_DEAD_AFTER: Span = Span::from_millis(400);
 
+/// After hearing from no relay for this long, this one may have been paused or cut off, and replaced as leader. It is
+/// well under a new site leader's resync time.
+pub const ISOLATED_AFTER: Span = Span::from_millis(1_500);
+
 /// A neighbour is slow if its RTT is this much more than that of another which should be as far or farther.
 const SLOW: Span = Span::from_millis(100);
 
@@ -342,6 +346,15 @@ impl Neighbours {
         !self.siblings.is_empty()
             && (heard < self.last_silence || were_stragglers)
             && self.siblings.iter().all(|&sibling| self.health(sibling) >= Health::Silent)
+    }
+
+    /// Whether this relay hears others, though none has heard it for so long that its siblings follow another leader.
+    pub fn is_unheard(&self, now: Instant) -> bool {
+        let is_deaf = |&it: &RelayId| now - self.given_up_at(it) >= LEADER_DEAD_AFTER;
+        now < self.endpoint.last_heard() + ISOLATED_AFTER
+            && !self.siblings.is_empty()
+            && self.siblings.iter().chain(&self.far_gateways).all(is_deaf)
+            && !self.is_alone(now)
     }
 
     /// Whether packets are being lost to every sibling that answers, which may be this relay's own fault.

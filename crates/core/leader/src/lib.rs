@@ -342,6 +342,10 @@ impl Leader {
             self.announce(cx, stance);
         }
         self.review(now, cx);
+        // Its ledgers have emptied, since the edges refresh with another leader, and nobody can tell it so.
+        if !self.is_cold() && cx.neighbours.is_unheard(now) {
+            self.start_over(now, cx);
+        }
         if self.graceful_restart.is_due(now) {
             self.hand_over(now, cx);
         }

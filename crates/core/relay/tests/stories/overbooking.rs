@@ -164,6 +164,33 @@ fn a_leader_that_was_just_cut_off_from_its_siblings_leaves_its_successor_nothing
     }
 }
 
+/// It has heard the others all along, so nothing has told it that its ledgers are out of date.
+#[test]
+fn a_leader_that_nobody_has_heard_grants_nothing_as_it_comes_back() {
+    for gap in (0..1_000).step_by(125) {
+        let mut world = World::new(directory(&[8, 2], 12.0));
+        let leader = leader(&mut world, 0);
+        let old = place_one_way(&mut world, FIT);
+        world.run(Span::from_secs(2));
+        assert_eq!(admitted(&mut world, &old).len(), FIT);
+        world.broken_paths.extend(world.directory.clone().relays().map(|it| [address(leader), address(it)]));
+        world.run(ms(6_000 + gap));
+        world.broken_paths.clear();
+        // Only the calls whose edge it is ask it.
+        let mut new = Vec::new();
+        while new.len() < 6 {
+            let [a, b] = world.mint(VideoRate::USUAL, [0, 1]);
+            if a.edges[0].id == leader {
+                let b = crate::denials::amended(&b, |it| it.video_kbps = VideoRate::NONE);
+                new.push([a, b].map(|it| world.join(&it, VideoRate::NONE)));
+                world.run(ms(150));
+            }
+        }
+        world.run(Span::from_secs(3));
+        assert_eq!(admitted(&mut world, &new).len(), 0, "after {gap} ms");
+    }
+}
+
 /// Both lead, and neither misses a sibling.
 #[test]
 fn a_relay_that_comes_back_slow_does_not_grant_what_its_stand_in_has() {
