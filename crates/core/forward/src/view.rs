@@ -95,6 +95,11 @@ impl View {
         TICK * (self.table.lsas().len() as u64 / LINKS_FOR_EACH_TICK)
     }
 
+    /// The time that a relay which has just started is given to connect its trunks. It is longer if there are many.
+    pub fn time_to_connect(&self) -> Span {
+        Span::from_secs(2) + self.idle_review() * 20
+    }
+
     /// How many lanes this relay has.
     pub fn lanes(&self) -> u64 {
         self.lane.count().into()

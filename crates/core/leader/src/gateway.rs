@@ -16,9 +16,6 @@ use forward::signal::{Local, Signal};
 /// The time between full reports. Changes are reported at once.
 const REPORT_EVERY: Span = Span::from_secs(1);
 
-/// A relay that has just started gives its handshakes this long before it calls a link down.
-const GRACE: Span = Span::from_secs(2);
-
 /// A fall in a link's delay that is too large to be jitter.
 const QUICKER: Span = Span::from_millis(10);
 
@@ -109,7 +106,7 @@ impl Gateway {
         // A draining relay reports its links down, so that calls leave its site if it was the only gateway.
         let Some(best) = best.filter(|_| !neighbours.is_leaving(now, cx.view.me)) else {
             let down = Reading { far, link_metrics: LinkMetrics::DOWN, sent: Rate::ZERO };
-            return (now >= self.started + GRACE).then_some(down);
+            return (now >= self.started + cx.view.time_to_connect()).then_some(down);
         };
         // The delay and loss of a congested link are its queue's. If they were reported, all calls would leave.
         let is_congested =

@@ -13,9 +13,6 @@ use crate::view::{Cached, View};
 /// How many different detours a link's traffic is spread over.
 pub const DETOURS: usize = 4;
 
-/// The time that a relay which has just started is given to connect its trunks.
-const GRACE: Span = Span::from_secs(2);
-
 /// How long substitutes stay once the listed gateways run, in which the far end's next hello reaches those.
 const HANDOVER: Span = Span::from_secs(5);
 
@@ -83,7 +80,8 @@ impl Link {
             let has_run =
                 |it| it == me || neighbours.endpoint.up_since(it).is_some_and(|since| now >= since + wait);
             let is_running = |it| neighbours.health(it) < Health::Down;
-            let is_needed = if end == 0 { now >= neighbours.started + GRACE } else { self.is_served };
+            let is_needed =
+                if end == 0 { now >= neighbours.started + view.time_to_connect() } else { self.is_served };
             let substitutes = if is_needed {
                 gateways.substitutes(&view.directory, other, has_run, is_running)
             } else {

@@ -82,7 +82,7 @@ impl Endpoint {
         let is_stale = |attempt: &Attempt| now - attempt.began >= lifetime;
         if trunk.side.is_relay()
             && dial.attempt.as_ref().is_none_or(is_stale)
-            && let Err(later) = self.dial_budget.spend(now)
+            && let Err(later) = self.dial_budget.spend(now, self.shared.stall.patience(now) / 4)
         {
             return dial.next = later;
         }

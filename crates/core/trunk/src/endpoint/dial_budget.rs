@@ -5,8 +5,8 @@
 
 use wire::{Instant, Span};
 
-/// 500 key exchanges a second take under a tenth of a core.
-const SPACING: Span = Span::from_millis(2);
+/// 200 dials a second take under a tenth of a core, with their welcomes.
+const SPACING: Span = Span::from_millis(5);
 
 /// The most that are made at once: about 1.5 ms of work.
 const BURST: u64 = 8;
@@ -29,12 +29,14 @@ impl Default for DialBudget {
 }
 
 impl DialBudget {
-    /// Pays for a key exchange, or else says when to ask again.
-    pub fn spend(&mut self, now: Instant) -> Result<(), Instant> {
+    /// Pays for a key exchange, or else says when to ask again. A host that has lately been `late` dials more slowly,
+    /// or a fleet that starts on shared cores would answer each hello too late for its sender.
+    pub fn spend(&mut self, now: Instant, late: Span) -> Result<(), Instant> {
+        let spacing = SPACING.max(late);
         if self.free > 0 {
             self.free -= 1;
         } else if self.spent_until < now + SPACING * BURST {
-            self.spent_until = self.spent_until.max(now) + SPACING;
+            self.spent_until = self.spent_until.max(now) + spacing;
         } else {
             self.booked_until = self.booked_until.max(now) + SPACING;
             return Err(self.booked_until);

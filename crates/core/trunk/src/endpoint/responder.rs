@@ -177,7 +177,7 @@ impl Endpoint {
                 || self.responder.has_offered(pending_hello.session)
             {
                 self.shared.counters.replayed += 1;
-            } else {
+            } else if !pending_hello.relay.is_some_and(|it| self.wins_simultaneous_open(now, it.into())) {
                 self.responder.accept_queue.charge(now, self.shared.stall.is_recent(now));
                 self.shared.counters.forged += u64::from(self.answer(now, &pending_hello).is_none());
             }
@@ -241,6 +241,7 @@ impl Endpoint {
     }
 
     /// Breaks the tie when two relays dial each other at once: only the hello of the lower relay ID is answered.
+    /// For a peer with one lane that is known before the key exchange.
     fn wins_simultaneous_open(&mut self, now: Instant, peer: LaneId) -> bool {
         let Some(slot) = self.trunks.find_lane(peer) else { return false };
         let trunk = &mut self.trunks[slot];

@@ -24,6 +24,9 @@ use crate::addresses::Service;
 use crate::cores::Cores;
 use crate::{Options, Store};
 
+/// More relays than this on one machine run at a low priority.
+const CROWD: usize = 100;
+
 pub struct Deployment<'a> {
     pub scenario: &'a Scenario,
     pub fleet: &'a Fleet,
@@ -54,10 +57,16 @@ impl Deployment<'_> {
         let program = self.options.relays.as_ref().unwrap_or(&self.options.program);
         // A starved lane needs a core to be starved on. Those that have none of their own are spread over the rest.
         let mut borrowed = self.cores.shared.iter().copied().cycle();
+        let here = || world.relays().filter(|relay| self.places.is_here(relay.site));
+        let is_nice = here().count() > CROWD;
         let start = |relay| {
             let name = world.relay_name(relay);
-            let recipe =
-                Recipe { shim: Some(shim.clone()), program: program.clone(), ..self.recipe(command, &name)? };
+            let recipe = Recipe {
+                shim: Some(shim.clone()),
+                program: program.clone(),
+                is_nice,
+                ..self.recipe(command, &name)?
+            };
             let config = self.relay_config(relay, &recipe)?;
             secrets::write(&recipe.folder.join(&config.key_file), &self.fleet.secret(relay))?;
             if let Some(file) = &config.admin.token_file {
@@ -76,7 +85,7 @@ impl Deployment<'_> {
             };
             Ok((relay, host))
         };
-        world.relays().filter(|relay| self.places.is_here(relay.site)).map(start).collect()
+        here().map(start).collect()
     }
 
     /// Starts the store nodes. With redb each cell has one.
@@ -114,7 +123,7 @@ impl Deployment<'_> {
             .and_then(|()| fs::write(&log, ""))
             .with_context(|| format!("preparing {}", folder.display()))?;
         let program = self.options.program.clone();
-        Ok(Recipe { tether: program.clone(), program, command, folder, log, shim: None })
+        Ok(Recipe { tether: program.clone(), program, command, folder, log, is_nice: false, shim: None })
     }
 
     fn relay_config(&self, relay: RelayId, recipe: &Recipe) -> Result<Config> {
