@@ -71,10 +71,7 @@ use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
 use routing::{Change, ReservationRequest, Shortage};
 use trunk::AccessId;
-use wire::access::Down;
-use wire::{
-    CallId, Directory, EdgeHint, Instant, Kind, Leg, Party, RelayId, Secret, Span, Timestamp, WallClock, mail,
-};
+use wire::{CallId, Instant, Kind, Leg, Party, Secret, Span, Timestamp, WallClock, mail};
 
 use self::call_leg::CallLeg;
 use self::client::ClientSession;
@@ -368,25 +365,6 @@ impl Edge {
             self.review_watches(now, parts);
             self.expire_absentees(now, parts);
             self.review_forgotten(now, parts);
-        }
-    }
-
-    /// Tells callers the new ports of the relays that have another number of lanes in the `next` directory.
-    pub fn announce_resized(&self, parts: &mut Parts, next: &Directory) {
-        let is_resized = |&relay: &RelayId| {
-            parts.view.directory.member(relay).is_some_and(|old| old.lanes != next.lanes(relay))
-        };
-        for relay in next.relays().filter(is_resized) {
-            for CallLeg { id, pass, .. } in
-                self.clients.iter().flatten().filter_map(|client| client.call_leg.as_deref())
-            {
-                let call = pass.leg.call;
-                if next.is_near(pass.guessed_home, call, relay)
-                    && let Some(edge) = EdgeHint::new(next, relay, call)
-                {
-                    parts.out.tell_caller(*id, Down::Resized { relay, port: edge.address.port() });
-                }
-            }
         }
     }
 

@@ -3,10 +3,14 @@
 //! A caller can't check its edge's word. So it repeats that word to each later edge, which puts it right if it is false.
 //! It does the same with addresses, and asks about the key of any relay that has not answered it.
 
-use wire::access::{Down, LONGEST_CALL_S, ListedEdge};
-use wire::{CallId, Directory, EdgeHint, Instant, Member, PublicKey, RelayId, Span};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 
-use super::{ClientSession, Context, Edge};
+use wire::access::{Down, LONGEST_CALL_S, ListedEdge};
+use wire::{CallId, Directory, EdgeHint, Instant, PublicKey, RelayId, SiteId, Span};
+
+use super::{CallLeg, ClientSession, Context, Edge};
+use forward::layout::RelayChange;
 use forward::parts::Parts;
 
 /// How long a former key is remembered: for a credential that is used a day after it was minted, and for its call.
@@ -18,21 +22,50 @@ const MOST_FORMER: usize = 3;
 /// The least time between repeats to one caller. It attaches again about half as often.
 const REPEAT: Span = Span::from_secs(5);
 
+/// So many callers are told of a new key at once, which takes under a millisecond. The rest wait for their tick.
+const TOLD_AT_ONCE: usize = 64;
+
 /// What has changed in the directory while this relay ran.
 #[derive(Default)]
 pub(super) struct FleetChanges {
-    /// The keys that relays have lost, by a change or a removal, each until when it matters.
-    former_keys: Vec<(RelayId, PublicKey, Instant)>,
-    /// The same of the entries of relays that were removed or have other addresses. One that was added had none.
-    former_members: Vec<(RelayId, Option<Member>, Instant)>,
+    /// The keys that each site's relays have lost, by a change or a removal.
+    former_keys: BySite<PublicKey>,
+    /// The first address and the lanes of relays that were removed or have other addresses. One that was added had none.
+    former_members: BySite<Option<(SocketAddr, u8)>>,
     /// When a relay was last added, moved or removed, or an issuer removed.
     pub latest: Instant,
 }
 
 impl FleetChanges {
     pub fn forget(&mut self, now: Instant) {
-        self.former_keys.retain(|&(.., until)| now < until);
-        self.former_members.retain(|&(.., until)| now < until);
+        self.former_keys.forget(now);
+        self.former_members.forget(now);
+    }
+}
+
+/// What relays used to have, each until when it matters, oldest first. A caller's few sites are found without the rest.
+struct BySite<T>(BTreeMap<SiteId, VecDeque<(RelayId, T, Instant)>>);
+
+impl<T> Default for BySite<T> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<T> BySite<T> {
+    fn push(&mut self, now: Instant, relay: RelayId, former: T) {
+        self.0.entry(relay.site).or_default().push_back((relay, former, now + REMEMBERED));
+    }
+
+    fn of(&self, relay: RelayId) -> impl DoubleEndedIterator<Item = &T> {
+        self.0.get(&relay.site).into_iter().flatten().filter(move |it| it.0 == relay).map(|it| &it.1)
+    }
+
+    fn forget(&mut self, now: Instant) {
+        self.0.retain(|_, list| {
+            while list.pop_front_if(|(.., until)| now >= *until).is_some() {}
+            !list.is_empty()
+        });
     }
 }
 
@@ -46,27 +79,47 @@ fn key_of(directory: &Directory, relay: RelayId) -> Option<PublicKey> {
 }
 
 impl Edge {
-    /// Notes what the present directory has changed in the `old` one. Callers are told of keys at once, and of the rest
-    /// within a second.
-    pub fn announce_changes(&mut self, now: Instant, parts: &mut Parts, old: &Directory) {
-        let (present, changes) = (&parts.view.directory, &mut self.edge_state.changes);
-        let addresses = |it: &Directory, relay| it.member(relay).map(|it| (it.address, it.ipv6, it.tcp_port));
-        for relay in old.relays().chain(present.relays().filter(|&it| old.member(it).is_none())) {
-            if addresses(old, relay) != addresses(present, relay) {
-                changes.former_members.push((relay, old.member(relay).cloned(), now + REMEMBERED));
-                changes.latest = now;
+    /// Tells callers the new ports of the relays that have another number of lanes in the `next` directory.
+    pub fn announce_resized(&self, parts: &mut Parts, next: &Directory, changes: &[RelayChange]) {
+        let is_resized = |it: &&RelayChange| it.old.is_some() && it.new.is_some() && it.alters(|it| it.lanes);
+        let resized: BTreeSet<_> = changes.iter().filter(is_resized).map(|it| it.relay).collect();
+        let sites: BTreeSet<_> = resized.iter().map(|it| it.site).collect();
+        let legs = self.clients.iter().flatten().filter_map(|client| client.call_leg.as_deref());
+        for CallLeg { id, pass, .. } in legs.take_while(|_| !sites.is_empty()) {
+            let near = next.near(pass.guessed_home, pass.leg.call, |site| sites.contains(&site));
+            for edge in
+                near.filter(|it| resized.contains(it)).filter_map(|it| EdgeHint::new(next, it, pass.leg.call))
+            {
+                parts.out.tell_caller(*id, Down::Resized { relay: edge.id, port: edge.address.port() });
             }
         }
-        if old.issuers.iter().any(|issuer| !present.issuers.contains(issuer)) {
-            changes.latest = now;
+    }
+
+    /// Notes the `changes` of the present directory to the `old` one. Callers are told within a second.
+    pub fn announce_changes(
+        &mut self,
+        now: Instant,
+        parts: &mut Parts,
+        old: &Directory,
+        changes: &[RelayChange],
+    ) {
+        let (present, noted) = (&parts.view.directory, &mut self.edge_state.changes);
+        let mut has_new_key = false;
+        for change @ RelayChange { relay, old, new } in changes {
+            if change.alters(|it| (it.address, it.ipv6, it.tcp_port)) {
+                noted.former_members.push(now, *relay, old.as_ref().map(|it| (it.address, it.lanes)));
+                noted.latest = now;
+            }
+            if change.alters(|it| it.exchange_key) {
+                old.iter().for_each(|it| noted.former_keys.push(now, *relay, it.exchange_key));
+                has_new_key = has_new_key || new.is_some() && noted.former_keys.of(*relay).next().is_some();
+            }
         }
-        let former = &mut changes.former_keys;
-        for relay in old.relays().filter(|&it| key_of(old, it) != key_of(present, it)) {
-            former.extend(key_of(old, relay).map(|key| (relay, key, now + REMEMBERED)));
+        if has_new_key || old.issuers.iter().any(|issuer| !present.issuers.contains(issuer)) {
+            noted.latest = now;
         }
-        let is_new = |relay| key_of(present, relay).is_some_and(|key| Some(key) != key_of(old, relay));
-        let has_changed = former.iter().any(|&(relay, ..)| is_new(relay));
-        for client in self.clients.iter_mut().flatten().filter(|_| has_changed) {
+        let attached = self.clients.iter_mut().flatten().filter(|it| it.call_leg.is_some());
+        for client in attached.take(if has_new_key { TOLD_AT_ONCE } else { 0 }) {
             client.tell_changes(&mut Context::new(now, parts, &mut self.edge_state));
         }
     }
@@ -85,19 +138,20 @@ impl ClientSession {
         let Some(call_leg) = self.call_leg.as_ref().filter(|_| self.has_token()) else { return };
         self.told_changes = cx.now;
         let (directory, pass, changes) = (&cx.view.directory, &call_leg.pass, &cx.edge_state.changes);
-        for &(relay, former, _) in &changes.former_keys {
-            if directory.is_near(pass.guessed_home, pass.leg.call, relay)
-                && let Some(key) = key_of(directory, relay).filter(|&key| key != former)
+        for relay in
+            directory.near(pass.guessed_home, pass.leg.call, |site| changes.former_keys.0.contains_key(&site))
+        {
+            if let Some(key) = key_of(directory, relay)
+                && changes.former_keys.of(relay).any(|&former| former != key)
             {
                 cx.out.tell_caller(self.id, Down::Rekeyed { relay, key });
             }
         }
         let relays = self.present_edges(cx);
         let present = digest(relays.iter().map(|it| u16::from_be_bytes([it.site.0, it.index])));
-        let is_news = |(relay, former, _): &(RelayId, Option<Member>, _)| {
-            relays.contains(relay) && (former.is_some() || self.named.is_none())
-        };
-        if self.named.is_some_and(|named| named != present) || changes.former_members.iter().any(is_news) {
+        let is_news =
+            |&relay| changes.former_members.of(relay).any(|former| former.is_some() || self.named.is_none());
+        if self.named.is_some_and(|named| named != present) || relays.iter().any(is_news) {
             self.tell_edges(cx);
         }
         self.tell_voucher(cx);
@@ -118,9 +172,11 @@ impl ClientSession {
         self.told_edges = cx.now;
         let list = self.present_edges(cx).into_iter().filter_map(|id| {
             let hint = EdgeHint::new(&cx.view.directory, id, self.pass.leg.call)?;
-            let members = cx.edge_state.changes.former_members.iter().rev().filter(|it| it.0 == id);
-            let address = |it: &Member| it.lane_address(self.pass.leg.call.lane(it.lanes));
-            let former = members.filter_map(|it| it.1.as_ref()).map(address).take(MOST_FORMER).collect();
+            let members = cx.edge_state.changes.former_members.of(id).rev().flatten();
+            let address = |&(first, lanes): &(SocketAddr, u8)| {
+                SocketAddr::new(first.ip(), first.port() + u16::from(self.pass.leg.call.lane(lanes)))
+            };
+            let former = members.map(address).take(MOST_FORMER).collect();
             Some(ListedEdge { id, addresses: hint.addresses(), key: hint.key, name: hint.name, former })
         });
         cx.out.tell_caller(self.id, Down::Edges(list.collect()));

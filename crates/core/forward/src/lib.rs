@@ -5,7 +5,7 @@
 //! - `reroute`: replaying what a silent hop has not acknowledged
 //! - `neighbours`, `links`: the trunks, and the links between sites that they make up
 //! - `load`: how full the relay is, and what it sheds under overload
-//! - `view`, `versions`, `policy`: the directory, link state and settings
+//! - `view`, `layout`, `versions`, `policy`: the directory, link state and settings
 //! - `ice_agent`, `embedded`: parties that have no trunk
 //! - `parts`: all of the above, as the roles borrow it
 //! - `signal`, `lane_message`, `outputs`: messages for other relays and lanes, and their queues
@@ -19,6 +19,7 @@ pub mod flow;
 mod hop;
 pub mod ice_agent;
 pub mod lane_message;
+pub mod layout;
 pub mod links;
 pub mod load;
 pub mod neighbours;

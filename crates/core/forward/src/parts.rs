@@ -8,6 +8,7 @@ use wire::{Directory, Instant, Outbox};
 
 use crate::flow::{Access, Flows};
 use crate::ice_agent::WebRtc;
+use crate::layout::Layout;
 use crate::links::{Link, Links};
 use crate::load::Load;
 use crate::neighbours::{Neighbours, ServedLink};
@@ -39,14 +40,18 @@ impl Parts {
         let (neighbours, directory) = (Neighbours::new(now, view.me, endpoint), view.directory.clone());
         let (links, flows, load, out) = Default::default();
         let mut parts = Self { view, neighbours, links, flows, webrtc, load, out };
-        parts.follow(now, directory);
+        let layout = Layout::new(&directory, parts.view.id());
+        parts.follow(now, directory, Some(layout));
         parts
     }
 
-    /// Works out this relay's links and trunks from `directory`.
-    pub fn follow(&mut self, now: Instant, directory: Arc<Directory>) {
-        self.view.follow(directory);
-        self.links.follow(now, &self.view, &self.neighbours);
+    /// Follows a `directory`. It needs a `layout` unless its sites and links are those of the last.
+    pub fn follow(&mut self, now: Instant, directory: Arc<Directory>, layout: Option<Layout>) {
+        let Some(Layout { topology, bandwidth_model, links }) = layout else {
+            return self.view.amend(directory);
+        };
+        self.view.follow(directory, topology, bandwidth_model);
+        self.links.follow(now, links, &self.view, &self.neighbours);
         self.neighbours.endpoint.set_rate(now, self.view.rate);
         self.link_neighbours(now);
     }

@@ -69,14 +69,22 @@ impl View {
         }
     }
 
-    pub fn follow(&mut self, directory: Arc<Directory>) {
+    /// Follows a directory with other sites or links, whose `topology` and `bandwidth_model` these are.
+    pub fn follow(
+        &mut self,
+        directory: Arc<Directory>,
+        topology: Topology,
+        bandwidth_model: SiteBandwidthModel,
+    ) {
         self.table.grow(directory.sites.last_key_value().map_or(0, |(last, _)| last.index() + 1));
         let rate = directory.member(self.me).map_or(self.even.0, |me| me.rate / self.lanes());
-        self.even = (rate, SiteBandwidthModel::of(&directory, self.me.site).for_lane(self.lane.count()));
+        (self.directory, self.topology, self.even) = (directory, topology, (rate, bandwidth_model));
         self.set_share(self.share);
-        if !Arc::ptr_eq(&self.directory, &directory) {
-            self.topology = Topology::new(directory.clone());
-        }
+    }
+
+    /// Follows a directory that has the same sites and links.
+    pub fn amend(&mut self, directory: Arc<Directory>) {
+        self.topology.amend(directory.clone());
         self.directory = directory;
     }
 

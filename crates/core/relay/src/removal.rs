@@ -4,10 +4,12 @@
 //! grace period, in which they are told and send their callers elsewhere with nothing lost. All their other trunks
 //! close at once, and no new packet is routed through them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wire::{Directory, Instant, Rate, RelayId, Site, Span};
+use wire::{Directory, Instant, Rate, RelayId, Span};
 
+use forward::layout::RelayChange;
 use forward::parts::Parts;
 use forward::signal::Signal;
 
@@ -22,47 +24,34 @@ const IDLE: Rate = Rate::from_kbps(20);
 /// The relays that were lately removed from the directory.
 #[derive(Default)]
 pub(crate) struct GracefulRemoval {
-    leavers: Vec<Leaver>,
-}
-
-struct Leaver {
-    relay: RelayId,
-    /// The last directory that listed it.
-    listed: Arc<Directory>,
-    until: Instant,
+    /// When the grace of each ends.
+    leavers: BTreeMap<RelayId, Instant>,
 }
 
 impl GracefulRemoval {
-    /// Applies a new directory. It neither shortens nor lengthens the grace that an earlier one began.
-    pub fn reload(&mut self, now: Instant, parts: &mut Parts, directory: Arc<Directory>) {
+    /// Gives the trunks a new directory. It neither shortens nor lengthens the grace that an earlier one began.
+    pub fn reload(
+        &mut self,
+        now: Instant,
+        parts: &mut Parts,
+        directory: Arc<Directory>,
+        changes: &[RelayChange],
+    ) {
         let carries_calls =
             |&relay: &RelayId| parts.neighbours.quality(relay).is_some_and(|trunk| trunk.sent > IDLE);
-        let (listed, is_gone) = (&parts.view.directory, |relay| directory.member(relay).is_none());
-        self.leavers.retain(|it| is_gone(it.relay) && now < it.until);
-        let gone = listed.relays().filter(|&relay| is_gone(relay)).filter(carries_calls);
-        self.leavers.extend(gone.map(|relay| Leaver { relay, listed: listed.clone(), until: now + GRACE }));
-        parts.neighbours.endpoint.set_directory(now, self.with_them(directory.clone()));
-        parts.follow(now, directory);
-        self.notify_or_close(now, parts);
-    }
-
-    fn with_them(&self, mut directory: Arc<Directory>) -> Arc<Directory> {
-        for Leaver { relay, listed, .. } in &self.leavers {
-            let old = &listed.sites[&relay.site];
-            let emptied = || Site { relays: [].into(), ..old.clone() };
-            let site = Arc::make_mut(&mut directory).sites.entry(relay.site).or_insert_with(emptied);
-            site.relays.insert(relay.index, old.relays[&relay.index].clone());
-        }
-        directory
+        self.leavers.retain(|&relay, until| directory.member(relay).is_none() && now < *until);
+        let gone = changes.iter().filter(|it| it.new.is_none()).map(|it| it.relay).filter(carries_calls);
+        self.leavers.extend(gone.map(|relay| (relay, now + GRACE)));
+        parts.neighbours.endpoint.set_directory_sparing(now, directory, |it| self.leavers.contains_key(&it));
     }
 
     /// Tells the removed relays that they have been removed, or closes their trunks if the grace period is over.
     pub fn notify_or_close(&mut self, now: Instant, parts: &mut Parts) {
-        if self.leavers.extract_if(.., |it| now >= it.until).count() > 0 {
-            parts.neighbours.endpoint.set_directory(now, self.with_them(parts.view.directory.clone()));
+        if self.leavers.values().any(|&until| now >= until) {
+            self.reload(now, parts, parts.view.directory.clone(), &[]);
         }
-        for leaver in &self.leavers {
-            parts.out.tell_neighbour(leaver.relay, Signal::StruckOff);
+        for &relay in self.leavers.keys() {
+            parts.out.tell_neighbour(relay, Signal::StruckOff);
         }
     }
 }

@@ -27,6 +27,11 @@ impl Topology {
         Self { directory, sites, linked, narrowness }
     }
 
+    /// Follows a directory that [has the same fleet](Directory::has_same_fleet).
+    pub fn amend(&mut self, directory: Arc<Directory>) {
+        self.directory = directory;
+    }
+
     /// [`Directory::has_link`], quickly enough for a path search.
     pub fn has_link(&self, a: SiteId, b: SiteId) -> bool {
         let bit = a.index() * self.sites + b.index();

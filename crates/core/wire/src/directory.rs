@@ -295,6 +295,18 @@ impl Directory {
         (relay.site == home || is_neighbour) && heavier.count() < Self::NEAREST
     }
 
+    /// Every relay that [is near](Self::is_near), at the sites that are `wanted`.
+    pub fn near(
+        &self,
+        home: SiteId,
+        call: CallId,
+        wanted: impl Fn(SiteId) -> bool,
+    ) -> impl Iterator<Item = RelayId> {
+        let neighbours = self.sites.get(&home).into_iter().flat_map(|home| home.neighbours.iter().copied());
+        let sites = [home].into_iter().chain(neighbours).filter(move |&site| wanted(site));
+        sites.flat_map(move |site| self.ranked(site, call).take(Self::NEAREST))
+    }
+
     /// What each direction between two sites can carry: nothing, if they have no link.
     pub fn capacity(&self, a: SiteId, b: SiteId) -> Rate {
         self.links.get(&(a.min(b), a.max(b))).copied().unwrap_or(self.link_rate)

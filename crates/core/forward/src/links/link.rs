@@ -1,12 +1,13 @@
 //! One link out of this site, as one relay sees it.
 
-use routing::{Gateways, SiteBandwidthModel};
+use routing::Gateways;
 use trunk::{Health, Quality};
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
 use super::Bandwidth;
 use super::brake::{Backlog, STEP};
 use super::round_robin::RoundRobin;
+use crate::layout::LinkLayout;
 use crate::neighbours::{Neighbours, Tier};
 use crate::view::{Cached, View};
 
@@ -48,20 +49,15 @@ pub struct Link {
 }
 
 impl Link {
-    pub(super) fn follow(&mut self, view: &View, far: SiteId) {
-        let (directory, me) = (&*view.directory, view.me);
-        self.lanes = view.lane.count();
-        if far != me.site {
-            self.near = Gateways::of(directory, me.site, far);
-            let rank = self.near.ranked.iter().position(|&near| near == me);
-            self.far = Gateways::of(directory, far, me.site).facing(rank.unwrap_or(0));
-            self.substitutes = [0; 2];
-            self.capacity = directory.capacity(me.site, far);
-            if self.far.whole_site {
-                self.far_capacity = SiteBandwidthModel::of(directory, far).for_lane(self.lanes).each;
-            }
-            self.bandwidth.iter_mut().for_each(|bandwidth| bandwidth.set_capacity(self.capacity));
-        }
+    pub(super) fn follow(
+        &mut self,
+        view: &View,
+        LinkLayout { near, far, capacity, far_capacity }: LinkLayout,
+    ) {
+        (self.near, self.far, self.capacity) = (near, far, capacity);
+        (self.lanes, self.substitutes) = (view.lane.count(), [0; 2]);
+        self.far_capacity = far_capacity.unwrap_or_default();
+        self.bandwidth.iter_mut().for_each(|bandwidth| bandwidth.set_capacity(capacity));
     }
 
     /// Adds substitutes for the gateways that are listed but have never run, and works out whether this relay serves

@@ -28,6 +28,7 @@ pub use self::link::{DETOURS, Link};
 pub use self::liveness::Trust;
 pub use self::report::Report;
 use crate::Steering;
+use crate::layout::LinkLayout;
 use crate::neighbours::Neighbours;
 use crate::outputs::Outputs;
 use crate::signal::{Local, Signal};
@@ -58,11 +59,12 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn follow(&mut self, now: Instant, view: &View, neighbours: &Neighbours) {
+    pub fn follow(&mut self, now: Instant, layouts: Vec<LinkLayout>, view: &View, neighbours: &Neighbours) {
         // It never shrinks: packets may still be waiting for the link to a site that has been removed.
         self.by_site.resize_with(view.table.lsas().len().max(self.by_site.len()), Link::default);
+        let mut layouts = layouts.into_iter();
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut self.by_site) {
-            link.follow(view, far);
+            link.follow(view, layouts.next().unwrap_or_default());
             link.review_gateways(now, view, far, neighbours);
             link.reconsider();
         }

@@ -111,6 +111,16 @@ impl Endpoint {
     /// Drops the trunks of relays that have left, starts afresh with those that have a new key or another number of
     /// lanes, and follows new addresses.
     pub fn set_directory(&mut self, now: Instant, directory: Arc<Directory>) {
+        self.set_directory_sparing(now, directory, |_| false);
+    }
+
+    /// The same, but the trunks of relays that have left and are `spared` are left as they are.
+    pub fn set_directory_sparing(
+        &mut self,
+        now: Instant,
+        directory: Arc<Directory>,
+        spared: impl Fn(RelayId) -> bool,
+    ) {
         let Some(own) = &mut self.relay else { return };
         let (me, old) = (own.me, std::mem::replace(&mut own.directory, directory.clone()));
         self.responder.offers.retain(|_, offer| match offer.peer {
@@ -131,6 +141,7 @@ impl Endpoint {
                     trunk.session.iter_mut().for_each(|session| session.address = address);
                     trunk.set_public_address(Some(member.lane_address(trunk.lane.index())));
                 }
+                None if spared(id) => {}
                 None => {
                     let (linked, idle_probe) = (trunk.linked, trunk.idle_probe);
                     let health = self.health(peer);

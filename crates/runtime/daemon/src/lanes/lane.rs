@@ -201,10 +201,8 @@ impl Lane {
     }
 
     /// Applies reloaded settings.
-    pub(super) fn follow(&mut self, now: Instant, plan: Plan) {
-        if plan.directory != self.plan.directory {
-            self.relay.set_directory(now, plan.directory.clone());
-        }
+    pub(super) fn follow(&mut self, now: Instant, plan: Plan, update: &mut relay::DirectoryUpdate) {
+        self.relay.update_directory(now, update);
         if plan.fleet_secrets != self.plan.fleet_secrets {
             self.relay.set_fleet_secrets(plan.fleet_secrets.clone());
         }

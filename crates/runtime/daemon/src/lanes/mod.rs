@@ -212,7 +212,14 @@ impl Lanes {
         let plan = Plan::new(settings);
         for lane_handle in self.0.iter() {
             let plan = plan.clone();
-            lane_handle.ask(|lane, now| lane.follow(now, plan)).await;
+            let Some((id, old)) = lane_handle.ask(|lane, _| lane.relay.directory()).await else { return };
+            let mut update = relay::DirectoryUpdate::new(id, old, plan.directory.clone());
+            // The update comes back, so that this thread frees the old directory.
+            let follow = |lane: &mut Lane, now| {
+                lane.follow(now, plan, &mut update);
+                update
+            };
+            lane_handle.ask(follow).await;
         }
     }
 
