@@ -12,7 +12,8 @@ use crate::{Problem, document};
 /// 32 bytes from the operating system.
 pub fn random() -> Secret {
     let mut bytes = [0; 32];
-    aws_lc_rs::rand::fill(&mut bytes).expect("the operating system has randomness");
+    // Not by way of aws-lc, whose generator first spends tens of milliseconds on gathering entropy of its own.
+    getrandom::fill(&mut bytes).expect("the operating system has randomness");
     Secret(bytes)
 }
 
