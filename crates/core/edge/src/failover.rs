@@ -308,7 +308,10 @@ impl CallLeg {
 
         let planner = cx.view.planner();
         let cost = |path: Path| planner.cost_of_staying(&path, trip.call);
-        let is_protected = backup.and_then(cost).is_some_and(|cost| cost <= route_state.costs.1 + WORSENED);
+        let is_protected = backup
+            .filter(|it| !self.should_leave(cx, it))
+            .and_then(cost)
+            .is_some_and(|cost| cost <= route_state.costs.1 + WORSENED);
         let is_disjoint = |backup: Path| planner.are_disjoint(&primary, &backup);
         if is_protected && backup.is_some_and(is_disjoint) || trip.from == trip.to {
             return;
@@ -328,7 +331,8 @@ impl CallLeg {
         let video = if cx.now < route_state.stay_until { VideoRate::NONE } else { self.call_video() };
         let (planner, primary) = (cx.view.planner_for(video), route_state.route.primary);
         let staying = planner.cost_of_staying(&primary, trip.call).filter(|_| route_state.is_reserved);
-        let staying = staying.filter(|_| !planner.is_needlessly_slow(trip, &primary));
+        let staying = staying
+            .filter(|_| !planner.is_needlessly_slow(trip, &primary) && !self.should_leave(cx, &primary));
         let pays = |cost: Span, is_home: bool| {
             let worth = if is_home { WORTH_RETURNING } else { WORTH_MOVING };
             let worth = if cx.now < route_state.stay_until { CAN_NOT_WAIT } else { worth };
@@ -385,6 +389,11 @@ impl CallLeg {
             route.backup = Some(primary);
         }
         Some(route)
+    }
+
+    /// Whether the operator has drained part of `path`, and it is this call's turn to look for another.
+    fn should_leave(&self, cx: &Context, path: &Path) -> bool {
+        routing::may_leave_drained(cx.now, self.pass.leg.call) && cx.view.planner().is_drained(path)
     }
 
     fn is_full(&self, cx: &Context, path: &Path) -> bool {

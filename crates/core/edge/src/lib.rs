@@ -13,6 +13,7 @@
 //! - `rate`: raising and lowering a leg's video rate
 //! - `startup_copies`: copies of a new leg's media, on its backup
 //! - `balance`: moving callers to a sibling that has less load
+//! - `drain`: moving all callers away, while the operator has drained this relay
 //! - `room`: CPU time for admitted calls that move here
 //! - `remote_access`: bandwidth for a caller that is attached away from its home site
 //! - `place_at_home`: what such a caller keeps of its home site, or must ask for before it goes there
@@ -39,6 +40,7 @@ mod client;
 mod clocks;
 mod contact;
 mod dispatch;
+mod drain;
 mod edge_state;
 mod embedded;
 mod failover;
@@ -167,6 +169,7 @@ impl Edge {
             self.on_closed(now, parts, earlier, Ending::Moved);
         }
         self.with(now, parts, id, |client, cx| client.inherit(cx));
+        self.with(now, parts, id, ClientSession::turn_away_if_drained);
         if self.edge_state.isolation != wire::access::Isolation::None {
             self.with(now, parts, id, |client, cx| {
                 client.owes_isolation = true;
@@ -347,6 +350,7 @@ impl Edge {
             if client.evict_if_void(&mut Context::new(now, parts, &mut self.edge_state)) {
                 self.void_sessions.push_back((now + VOID_STAY, client.id));
             }
+            client.review_drain(&mut Context::new(now, parts, &mut self.edge_state));
             if client.told_changes < self.edge_state.changes.latest {
                 client.tell_changes(&mut Context::new(now, parts, &mut self.edge_state));
             }

@@ -37,7 +37,7 @@ impl ClientSession {
 
     /// Keeps room for the caller, if there is any. A party with the same home will come too, and one is no use without
     /// the other. So the first claims room for both.
-    fn claim_room(&self, cx: &mut Context, video: VideoRate, motive: Motive) -> bool {
+    pub(super) fn claim_room(&self, cx: &mut Context, video: VideoRate, motive: Motive) -> bool {
         let (leg, [home, far_home]) = (self.pass.leg, self.pass.homes);
         let work = Work::of([video.min(self.pass.video_limit); 2], true);
         if cx.load.processor.promised_to(leg).is_some_and(|kept| kept.packets() >= work.packets()) {

@@ -59,6 +59,7 @@ const PROBE_SHARE: u64 = 250;
 pub enum Tier {
     Settled,
     Returned,
+    Drained,
     Leaving,
     Lossy,
     Slow,
@@ -91,6 +92,8 @@ pub struct Neighbours {
     pub siblings: Vec<RelayId>,
     /// The far gateways of the links that this relay serves.
     pub far_gateways: Vec<RelayId>,
+    /// The relays that the operator has drained one by one. A whole site's are alike, and so not listed.
+    pub drained: BTreeSet<RelayId>,
     /// The last load report of each neighbour's lanes that share calls with this one, and when it came.
     loads: BTreeMap<(RelayId, u8), (LoadReport, Instant)>,
     /// When a trunk last fell silent.
@@ -122,6 +125,7 @@ impl Neighbours {
             started: now,
             siblings: Vec::new(),
             far_gateways: Vec::new(),
+            drained: BTreeSet::new(),
             loads: BTreeMap::new(),
             me,
             last_silence: Instant(0),
@@ -249,6 +253,7 @@ impl Neighbours {
             _ if self.is_slow(relay) => Tier::Slow,
             Health::Lossy => Tier::Lossy,
             Health::Good if self.is_leaving(now, relay) => Tier::Leaving,
+            Health::Good if self.drained.contains(&relay) => Tier::Drained,
             Health::Good if self.endpoint.up_since(relay).is_some_and(|since| now < since + PROBATION) => {
                 Tier::Returned
             }

@@ -47,6 +47,7 @@ impl Parts {
 
     /// Follows a `directory`. It needs a `layout` unless its sites and links are those of the last.
     pub fn follow(&mut self, now: Instant, directory: Arc<Directory>, layout: Option<Layout>) {
+        self.neighbours.drained.clone_from(&directory.drained.relays);
         let Some(Layout { topology, bandwidth_model, links }) = layout else {
             return self.view.amend(directory);
         };

@@ -142,6 +142,11 @@ pub enum Audit {
     Restarted(Leg),
     /// To a caller's other edges: "the issuer of this token has been removed, and its holder had hung up at this date."
     Ended { leg: Leg, token: TokenDigest, date: u64 },
+
+    /// A drained edge to a caller's standby: "have you room for this leg, with so much video?"
+    WantsRoom(Leg, VideoRate),
+    /// The answer, if it has.
+    HasRoom(Leg),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -204,6 +209,7 @@ impl Envelope {
             | Signal::Ice(ice::Message::UnknownPassword { leg, .. } | ice::Message::Password { leg, .. })
             | Signal::Ice(ice::Message::Absent { leg, .. } | ice::Message::Floor { leg, .. })
             | Signal::Ice(ice::Message::Moved { leg, .. })
+            | Signal::Audit(Audit::WantsRoom(leg, _) | Audit::HasRoom(leg))
             | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
             | Signal::Audit(Audit::Resumed { leg, .. } | Audit::Released(leg, _) | Audit::Restarted(leg))
             | Signal::Audit(

@@ -84,6 +84,9 @@ impl View {
 
     /// Follows a directory that has the same sites and links.
     pub fn amend(&mut self, directory: Arc<Directory>) {
+        if directory.drained != self.directory.drained {
+            self.table.touch();
+        }
         self.topology.amend(directory.clone());
         self.directory = directory;
     }
@@ -106,6 +109,11 @@ impl View {
     /// The time that a relay which has just started is given to connect its trunks. It is longer if there are many.
     pub fn time_to_connect(&self) -> Span {
         Span::from_secs(2) + self.idle_review() * 20
+    }
+
+    /// Whether the operator has drained this relay, or its site.
+    pub fn is_drained(&self) -> bool {
+        self.directory.drained.has_relay(self.me)
     }
 
     /// How many lanes this relay has.

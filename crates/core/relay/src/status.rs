@@ -31,6 +31,7 @@ impl Relay {
                 && (uptime >= LONGEST_WARM_UP || sites().all(|from| sites().all(|to| is_known(from, to))))
         };
         self.draining_since.is_none()
+            && !parts.view.is_drained()
             && self.is_in_touch()
             && !parts.view.is_catching_up
             && (!parts.view.lane.is_first() || is_warm())
@@ -60,7 +61,7 @@ impl Relay {
             name: directory.relay_name(*me),
             uptime_s: (now - self.started).as_millis_f64() / 1e3,
             ready: self.is_ready(),
-            draining: self.draining_since.is_some(),
+            draining: self.draining_since.is_some() || view.is_drained(),
             leader: self.leader.is_leading(),
             callers,
             standbys,

@@ -31,7 +31,7 @@ pub use gateways::{Gateways, flow};
 pub use link_metrics::{LinkMetrics, LinkStatus};
 pub use local_reservations::{HANDOVER, LocalReservations, REFRESH, Refresh};
 pub use paths::Tree;
-pub use planner::{FallbackSite, Planner, Trip};
+pub use planner::{FallbackSite, Planner, Trip, may_leave_drained};
 pub use reading::Reading;
 pub use request::{Requester, ReservationRequest, Shortage, Stream};
 pub use reservation_table::{Balance, GRANT_LIFETIME, Holdings, Overbooking, ReservationTable};

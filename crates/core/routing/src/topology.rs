@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wire::{Directory, Path, Rate, SiteId, Span};
+use wire::{Directory, Drained, Path, Rate, SiteId, Span};
 
 /// The facts about links that do not change until the directory does.
 #[derive(Clone, Debug)]
@@ -49,6 +49,10 @@ impl Topology {
             return Span::ZERO;
         }
         Span(bits * 1_000_000 / self.directory.capacity(from, to).0.max(1))
+    }
+
+    pub(crate) fn drained(&self) -> &Drained {
+        &self.directory.drained
     }
 
     /// The price of a byte on a link, against 1 for an ordinary one.

@@ -104,6 +104,13 @@ fn best_of(gateways: &Gateways, now: Instant, neighbours: &Neighbours, chosen: &
     let best = tiers().map(|(_, tier)| tier).min().unwrap_or_default();
     chosen.clear();
     chosen.extend(tiers().filter(|&(_, tier)| tier == best).map(|(relay, _)| relay).take(gateways.width));
+    // Drained gateways help while the others have no room.
+    if !neighbours.drained.is_empty()
+        && best < Tier::Drained
+        && chosen.iter().any(|&it| neighbours.load_of(now, it).is_nearly_full())
+    {
+        chosen.extend(tiers().filter(|&(_, tier)| tier == Tier::Drained).map(|(relay, _)| relay));
+    }
     best
 }
 

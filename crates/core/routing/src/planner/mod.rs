@@ -1,6 +1,7 @@
 //! Path computation at an edge: the constrained shortest-path search on which the rest of this folder builds.
 
 mod cost;
+mod drains;
 mod fallback_site;
 mod primary_and_backup;
 mod review;
@@ -9,6 +10,7 @@ mod trees;
 use wire::{CallId, MAX_AGE, Path, SiteId, Span};
 
 use self::cost::{TRANSIT, flap_penalty, hash_jitter};
+pub use self::drains::may_leave_drained;
 pub use self::fallback_site::FallbackSite;
 use crate::{Table, Topology, Tree};
 
@@ -120,7 +122,11 @@ impl Planner<'_> {
         let caution = |from, to| self.narrow_cost(from, to, trip.denials) - self.narrow_cost(from, to, 0);
         let cost = |from, to| {
             let link = self.table.link(from, to);
-            self.cost(from, to) + flap_penalty(link) + caution(from, to) + hash_jitter(to)
+            self.cost(from, to)
+                + flap_penalty(link)
+                + caution(from, to)
+                + hash_jitter(to)
+                + self.drain_penalty(trip.from, from, to)
         };
         let delay = |from, to| {
             let burst = self.topology.time_to_send(trip.burst_bits, from, to);
@@ -145,6 +151,7 @@ impl Planner<'_> {
         open: impl Fn(SiteId, SiteId) -> bool,
         cost: impl Fn(SiteId, SiteId) -> Span,
     ) -> Option<Path> {
+        let open = |from, to| open(from, to) && (trip.admitted || !self.is_hop_drained(trip.from, from, to));
         let weigh = |from, to| (self.table.link(from, to).works() && open(from, to)).then(|| cost(from, to));
         Tree::grow(self.table, trip.from, Some(trip.to), weigh).path_to(trip.to)
     }

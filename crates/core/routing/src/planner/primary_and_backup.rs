@@ -134,7 +134,10 @@ impl Planner<'_> {
         } else {
             !self.is_congested(from, to)
         };
-        uncongested && !full(Resource::Link(from, to)) && !full(Resource::Site(to))
+        uncongested
+            && !self.is_hop_drained(trip.from, from, to)
+            && !full(Resource::Link(from, to))
+            && !full(Resource::Site(to))
     }
 }
 

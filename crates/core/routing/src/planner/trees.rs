@@ -19,7 +19,9 @@ const UNKNOWN_LINK: Span = Span::from_secs(10);
 impl Planner<'_> {
     /// The best paths from `root`, ignoring reservations.
     pub fn best(&self, root: SiteId) -> Tree {
-        Tree::grow(self.table, root, None, |from, to| self.cost_of_joining(from, to))
+        Tree::grow(self.table, root, None, |from, to| {
+            self.cost_of_joining(from, to).filter(|_| !self.is_hop_drained(root, from, to))
+        })
     }
 
     /// The paths for signals. They use only the near end's report of each link: after a partition the far end's LSA is
@@ -32,7 +34,7 @@ impl Planner<'_> {
                 LinkStatus::Unknown => self.topology.has_link(from, to).then_some(UNKNOWN_LINK),
                 _ => Some(link.penalty() + TRANSIT + flap_penalty(link) / 4),
             };
-            cost.map(|cost| cost + self.narrow_cost(from, to, 0))
+            cost.map(|cost| cost + self.narrow_cost(from, to, 0) + self.drain_penalty(root, from, to))
         })
     }
 
@@ -54,8 +56,10 @@ impl Planner<'_> {
             open.then(|| {
                 let site = if to == beyond { SUSPECT_SITE } else { Span::ZERO };
                 let risk = if shares_risk(from, to) { SHARED_RISK } else { Span::ZERO };
-                let penalties =
-                    site + risk + flap_penalty(link) / 4 + self.narrow_cost(from, to, MOST_CAUTION);
+                let penalties = site
+                    + risk
+                    + (flap_penalty(link) + self.drain_penalty(root, from, to)) / 4
+                    + self.narrow_cost(from, to, MOST_CAUTION);
                 link.penalty() + TRANSIT + penalties + hash_jitter(variant, from) * variant
             })
         })
