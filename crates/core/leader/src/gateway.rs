@@ -57,7 +57,7 @@ impl Gateway {
         let is_measured =
             |link: &Link| link.is_served && (cx.view.lane.is_first() || link.bandwidth.is_some());
         // A change of health is reported at once. Among many idle links, a lesser one waits for the full report.
-        let is_watched = |link: &Link| link.bandwidth.is_some() || cx.view.idle_review() == Span::ZERO;
+        let is_watched = |link: &Link| link.is_watched(cx.view);
         let sites = cx.links.iter().filter(|(_, link)| is_measured(link));
         let mut readings: Vec<_> = sites
             .filter(|&(far, link)| all || only.map_or_else(|| is_watched(link), |only| only == far))

@@ -109,6 +109,11 @@ impl Link {
         self.is_served.then(|| &mut **self.bandwidth.get_or_insert_with(new))
     }
 
+    /// Whether every change on it is followed at once. In a fleet of many sites, only a link that has carried calls is.
+    pub fn is_watched(&self, view: &View) -> bool {
+        self.bandwidth.is_some() || view.idle_review() == Span::ZERO
+    }
+
     /// Whether it is taken to carry less than its configured capacity.
     pub fn is_limited(&self) -> bool {
         self.bandwidth.as_ref().is_some_and(|bandwidth| bandwidth.is_limited())
