@@ -177,7 +177,7 @@ impl Endpoint {
                 || self.responder.has_offered(pending_hello.session)
             {
                 self.shared.counters.replayed += 1;
-            } else if !pending_hello.relay.is_some_and(|it| self.wins_simultaneous_open(now, it.into())) {
+            } else {
                 self.responder.accept_queue.charge(now, self.shared.stall.is_recent(now));
                 self.shared.counters.forged += u64::from(self.answer(now, &pending_hello).is_none());
             }
@@ -186,6 +186,11 @@ impl Endpoint {
 
     /// Makes an offer, if the hello is authentic.
     fn answer(&mut self, now: Instant, pending_hello: &PendingHello) -> Option<()> {
+        let ephemeral = Secret(self.rng.bytes());
+        // A peer with one lane needs no key exchange to say which lane it is.
+        if pending_hello.relay.is_some_and(|relay| self.wins_simultaneous_open(now, relay.into())) {
+            return Some(());
+        }
         let own = self.relay.as_ref()?;
         let key = match pending_hello.relay {
             Some(id) => Some(own.key(id)?),
@@ -196,7 +201,7 @@ impl Endpoint {
             hello: Unsealed::Hello(pending_hello.relay),
             own: Some(&own.secret),
             peer: key.as_ref(),
-            ephemeral: Secret(self.rng.bytes()),
+            ephemeral,
         };
         let alias = self.free_alias(pending_hello.session).filter(|_| pending_hello.relay.is_none());
         let reply =
@@ -241,7 +246,6 @@ impl Endpoint {
     }
 
     /// Breaks the tie when two relays dial each other at once: only the hello of the lower relay ID is answered.
-    /// For a peer with one lane that is known before the key exchange.
     fn wins_simultaneous_open(&mut self, now: Instant, peer: LaneId) -> bool {
         let Some(slot) = self.trunks.find_lane(peer) else { return false };
         let trunk = &mut self.trunks[slot];
