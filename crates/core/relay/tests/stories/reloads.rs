@@ -127,3 +127,21 @@ fn known_issue_a_new_site_makes_a_relay_that_has_just_started_unready() {
     world.run(Span::from_secs(3));
     assert!(world.relay(relay(0, 0)).is_ready(), "a relay stays ready");
 }
+
+#[test]
+fn a_relay_dials_hundreds_of_absent_peers_a_few_at_a_time_and_all_in_the_end() {
+    let mut world = World::new(attack::directory(&[1], 100.0));
+    let (now, larger) = (world.now, attack::directory(&[250], 100.0));
+    world.relay(attack::relay(0, 0)).set_directory(now, larger.into());
+    let mut dialled = std::collections::BTreeMap::new();
+    for _ in 0..8_000 {
+        world.tap = Some(Vec::new());
+        world.run(crate::ms(5));
+        // A hello that is sent again costs no key exchange.
+        let hellos = world.tap.take().unwrap().into_iter();
+        let fresh =
+            hellos.filter(|(_, to, hello)| dialled.insert(*to, hello.clone()).as_ref() != Some(hello));
+        assert!(fresh.count() <= 8);
+    }
+    assert_eq!(dialled.len(), 249);
+}

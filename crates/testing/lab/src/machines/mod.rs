@@ -81,7 +81,7 @@ impl HostRun {
         let listener = (self.index == 0).then(|| TcpListener::bind(layout.collector())).transpose();
         let listener = listener
             .with_context(|| format!("listening at {}: is this the first host?", layout.collector()))?;
-        daemon::udp::open_more_files()?;
+        net::open_more_files()?;
 
         let lanes = |relay| scenario.world.lanes(relay).unwrap_or(1);
         let fleet = &Fleet::new(scenario, root, lanes, |relay| layout.relay(relay).first_lane);
