@@ -428,6 +428,7 @@ impl Leader {
             return;
         }
         term.last_seq = seq;
+        term.survey.note_published();
         distribution.learn(now, cx, &lsa);
         let lsa = wire::encode(&lsa);
         let signature = self.identity.sign(&lsa);
@@ -496,9 +497,12 @@ impl Term {
         let told = (self.missing_voters, self.directory);
         (self.missing_voters, self.directory) = (cx.view.missing_voters, cx.view.versions.site);
         let has_changed = told != (self.missing_voters, self.directory);
-        if self.survey.update(now, cx.view.idle_review(), credit, |far| {
-            cx.view.directory.capacity(cx.view.me.site, far)
-        }) || has_changed
+        let (site, idle_review) = (cx.view.me.site, cx.view.idle_review());
+        // When one of many sites goes dark, every leader would otherwise tell every other at once.
+        let needed =
+            |far| idle_review == Span::ZERO || self.reservation_table.is_in_use(Resource::Link(site, far));
+        if self.survey.update(now, idle_review, credit, |far| cx.view.directory.capacity(site, far), needed)
+            || has_changed
         {
             self.hurry(now);
         }

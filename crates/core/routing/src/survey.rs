@@ -30,6 +30,19 @@ struct Link {
     unsettled_until: Instant,
     /// It is not updated before then, unless a reading comes.
     next_update: Instant,
+    news: News,
+}
+
+/// How a link's last large change was announced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum News {
+    /// By the next LSA that was due anyway.
+    #[default]
+    Routine,
+    /// Not yet, since no call needs the link.
+    Held,
+    /// At once, and it was a failure. So its end is announced at once too, though the calls have left by then.
+    Alarm,
 }
 
 /// The latest readings of each of the site's links, and the metrics published from them.
@@ -72,13 +85,15 @@ impl Survey {
     /// Updates the published metrics, and returns whether an LSA must be sent at once.
     ///
     /// `credit` ranks each gateway's reading (lower is better, `None` if it is silent). Only the best rank is used.
-    /// A link that has had no reading since its last update is left alone for the `idle_review`.
+    /// A link that has had no reading since its last update is left alone for the `idle_review`. News of a link that
+    /// is not `needed` waits for the next LSA.
     pub fn update(
         &mut self,
         now: Instant,
         idle_review: Span,
         credit: impl Fn(RelayId, LinkMetrics) -> Option<u8>,
         capacity: impl Fn(SiteId) -> Rate,
+        needed: impl Fn(SiteId) -> bool,
     ) -> bool {
         let (mut urgent, sites) = (false, self.links.len());
         self.next_verdict = None;
@@ -96,11 +111,25 @@ impl Survey {
                 link.next_update = now;
                 self.next_verdict = Some(self.next_verdict.map_or(verdict, |next| next.min(verdict)));
             } else {
-                urgent |=
+                let was_alarm = link.news == News::Alarm;
+                let is_news =
                     link.publish(now, link_metrics) && !Reading::can_wait(link.published, before, sites);
+                if is_news || link.news == News::Held {
+                    link.news = match was_alarm || needed(far) {
+                        false => News::Held,
+                        true if link.published.works() => News::Routine,
+                        true => News::Alarm,
+                    };
+                    urgent |= link.news != News::Held;
+                }
             }
         }
         urgent
+    }
+
+    /// Notes that an LSA has gone out with all the news so far.
+    pub fn note_published(&mut self) {
+        self.links.values_mut().filter(|it| it.news == News::Held).for_each(|it| it.news = News::Routine);
     }
 
     /// When [`Self::update`] may find a link down with no further reading.
@@ -195,7 +224,7 @@ mod tests {
                 RelayId { site: SiteId(0), index },
                 Reading { far: FAR, link_metrics, sent: Rate(0) },
             );
-            self.0.update(now, Span::from_millis(500), |_, _| Some(0), |_| Rate(1_000));
+            self.0.update(now, Span::from_millis(500), |_, _| Some(0), |_| Rate(1_000), |_| true);
             self.0.all_link_metrics()[FAR.index()].link_status
         }
     }
@@ -215,6 +244,20 @@ mod tests {
         let story = [(0, true), (1_000, false), (1_110, true), (1_200, false), (1_319, false)];
         assert_eq!(story.map(|(ms, up)| site.reads_at(Instant(ms * 1_000), 0, up)), [LinkStatus::Up; 5]);
         assert_eq!(site.0.deadline(), Instant(1_320_000));
+    }
+
+    #[test]
+    fn news_of_a_link_waits_until_a_call_needs_it_and_the_end_of_an_alarm_does_not() {
+        let mut survey = Survey::default();
+        let story =
+            [(0, true, false), (1, false, false), (2, false, false), (3, false, true), (4, true, false)];
+        let is_urgent = story.map(|(second, is_up, is_needed)| {
+            let (now, up) = (Instant(second * 1_000_000), LinkMetrics::up(Span::from_millis(30), 0.0, 0.0));
+            let link_metrics = if is_up { up } else { LinkMetrics::DOWN };
+            survey.record(now, RelayId::default(), Reading { far: FAR, link_metrics, sent: Rate(0) });
+            survey.update(now, Span::ZERO, |_, _| Some(0), |_| Rate(1_000), |_| is_needed)
+        });
+        assert_eq!(is_urgent, [false, false, false, true, true]);
     }
 
     #[test]

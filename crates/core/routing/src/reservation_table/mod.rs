@@ -214,6 +214,12 @@ impl ReservationTable {
         self.totals.get(&link).is_some_and(|total| needed(total) > rate.scaled(FILL))
     }
 
+    /// Whether any primary or backup has a reservation on `link`.
+    pub fn is_in_use(&self, link: Resource) -> bool {
+        let is_some = |load: &crate::Load| load.audio > 0 || load.video > 0;
+        self.totals.get(&link).is_some_and(|total| is_some(&total.primary) || total.triggered().any(is_some))
+    }
+
     /// Whether the primaries alone are more than some ledger can hold.
     pub fn is_crowded(&self, directory: &Directory) -> bool {
         self.totals.iter().any(|(&resource, total)| {

@@ -13,11 +13,11 @@ const BURST: u64 = 6;
 
 /// A relay that has just started carries no call, so this many more of its first dials need not wait.
 const FREE_AT_START: u8 = 20;
+const START: Span = Span::from_millis(100);
 
-#[derive(Default)]
 pub struct DialBudget {
-    /// When the first dial was made, and how many more are free at that moment.
-    start: Option<(Instant, u8)>,
+    started: Instant,
+    free: u8,
     /// When the key exchanges so far are paid for.
     spent_until: Instant,
     /// When the last dial that had to wait asks again. They ask one by one.
@@ -25,12 +25,15 @@ pub struct DialBudget {
 }
 
 impl DialBudget {
+    pub fn new(now: Instant) -> Self {
+        Self { started: now, free: FREE_AT_START, spent_until: now, booked_until: now }
+    }
+
     /// Pays for a key exchange, or else says when to ask again. A host that has lately been `late` dials more slowly,
     /// or a fleet that starts on shared cores would answer each hello too late for its sender.
     pub fn spend(&mut self, now: Instant, late: Span) -> Result<(), Instant> {
-        let (started, free) = self.start.get_or_insert((now, FREE_AT_START));
-        if now == *started && *free > 0 {
-            *free -= 1;
+        if now < self.started + START && self.free > 0 {
+            self.free -= 1;
         } else if self.spent_until < now + SPACING * BURST {
             self.spent_until = self.spent_until.max(now) + SPACING.max(late);
         } else {

@@ -95,7 +95,7 @@ impl Endpoint {
             sessions: HashMap::with_hasher(hasher.clone()),
             aliases: HashMap::with_hasher(hasher.clone()),
             responder: Responder::new(HashMap::with_hasher(hasher), Secret(seed).derive(b"cookies")),
-            dial_budget: Default::default(),
+            dial_budget: dial_budget::DialBudget::new(now),
             timers: Timers::default(),
             ready: Vec::new(),
             padded: Vec::new(),
