@@ -1,6 +1,6 @@
 # Adding a site makes relays that have just started unready
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** For its first 15 s a relay is ready only while it knows the state of every link (`is_ready` in `relay/src/status.rs`). Nobody knows that of a site which does not run yet.
 
-**Still to try.** A relay could remember that it has warmed up.
+**Fix.** A relay that knows every link when a new directory comes stops waiting for good.
 
-**Tests.** Expected to fail: `known_issue_a_new_site_makes_a_relay_that_has_just_started_unready` (relay).
+**Tests.** `a_new_site_leaves_a_relay_that_has_just_started_ready` (relay).

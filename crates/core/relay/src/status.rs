@@ -13,28 +13,34 @@ use forward::view::View;
 const WARM_UP: Span = Span::from_millis(2_800);
 
 /// After this long it no longer waits to hear from every site.
-const LONGEST_WARM_UP: Span = Span::from_secs(15);
+pub(super) const LONGEST_WARM_UP: Span = Span::from_secs(15);
 
 impl Relay {
     /// Whether calls can be placed through this relay. The first lane answers for what they all share.
     pub fn is_ready(&self) -> bool {
         let (uptime, parts) = (self.now - self.started, &self.parts);
-        let sites = || parts.view.directory.sites.keys().copied();
-        let is_known = |from, to| {
-            parts.view.table.said(from, to).link_status != routing::LinkStatus::Unknown
-                || !parts.view.directory.has_link(from, to)
-        };
         let is_warm = || {
             uptime >= WARM_UP
                 && !self.leader.is_resync(self.now)
                 && !self.leader.is_cold()
-                && (uptime >= LONGEST_WARM_UP || sites().all(|from| sites().all(|to| is_known(from, to))))
+                && self.knows_every_link()
         };
         self.draining_since.is_none()
             && !parts.view.is_drained()
             && self.is_in_touch()
             && !parts.view.is_catching_up
             && (!parts.view.lane.is_first() || is_warm())
+    }
+
+    /// Whether it has heard of every link, or has stopped waiting for that.
+    pub(super) fn knows_every_link(&self) -> bool {
+        let (view, topology) = (&self.parts.view, self.parts.view.planner().topology);
+        let sites = || view.directory.sites.keys().copied();
+        let is_known = |from, to| {
+            view.table.said(from, to).link_status != routing::LinkStatus::Unknown
+                || !topology.has_link(from, to)
+        };
+        self.now >= self.awaits_links_until || sites().all(|from| sites().all(|to| is_known(from, to)))
     }
 
     /// Its state in general.

@@ -43,6 +43,10 @@ impl Relay {
         if !Arc::ptr_eq(old, &self.parts.view.directory) {
             return self.set_directory(now, new.clone());
         }
+        // A new site may not run yet, and must not make a relay unready that has only just become ready.
+        if layout.is_some() && self.knows_every_link() {
+            self.awaits_links_until = self.now;
+        }
         let lost_keys = || changes.iter().filter(|it| it.loses_key());
         if lost_keys().any(|it| it.relay.site == me.site) {
             self.distribution.on_sibling_removed(now);

@@ -119,8 +119,7 @@ fn the_last_site_can_be_removed_while_video_waits_for_the_link_to_it() {
 
 /// The new site does not run yet, so nothing is known of its links.
 #[test]
-#[should_panic(expected = "a relay stays ready")]
-fn known_issue_a_new_site_makes_a_relay_that_has_just_started_unready() {
+fn a_new_site_leaves_a_relay_that_has_just_started_ready() {
     let mut world = World::new(directory(&[1, 1], 100.0));
     world.reload(directory(&[1, 1, 1], 100.0));
     world.kill(address(relay(2, 0)));
