@@ -5,10 +5,10 @@ use wire::access::{Refusal, Ticket};
 use wire::reception::Packed;
 use wire::{Credential, Leg};
 
-use super::continuity::Versions;
 use super::fragment::{Cursor, MessageFragment, MessageStreamId};
-use super::incoming::Progress;
+use super::receiver::incoming::Progress;
 use super::slot::{self, Slot};
+use super::store_client::continuity::Versions;
 use crate::attachment::Hearsay;
 
 /// All that a party needs to resume. It holds the text of unacknowledged messages, but no key.

@@ -6,10 +6,10 @@
 use wire::Instant;
 use wire::access::{Reason, Refusal};
 
-use super::Control;
 use super::fragment::Cursor;
-use super::record::Goodbye;
 use super::slot::{self, Slot};
+use super::store_client::record::Goodbye;
+use super::{Control, Owed};
 use crate::event::Events;
 
 /// Why a party said goodbye.
@@ -38,10 +38,9 @@ impl Cause {
 }
 
 /// How far this incarnation is through its part in the call.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Stage {
-    #[default]
-    InCall,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Closing {
+    Open,
     /// It stores and collects what it can before it leaves.
     WindingDown,
     /// It has also written the goodbye into its stream.
@@ -61,9 +60,9 @@ enum Announcement {
     Final(Option<Refusal>),
 }
 
+/// What is known of each party's goodbye.
 #[derive(Default)]
-pub struct Closing {
-    pub stage: Stage,
+pub struct Goodbyes {
     /// Present once any incarnation of this party has said goodbye.
     pub cause: Option<Cause>,
     /// An earlier incarnation said it, and may have ended settled. See [`super::fragment::Receipt::is_late`].
@@ -75,7 +74,7 @@ pub struct Closing {
     pub late_receipt: Cursor,
 }
 
-impl Closing {
+impl Goodbyes {
     /// Goes on with the `cause` that a checkpoint holds.
     pub fn new(cause: Option<Cause>) -> Self {
         Self { cause, is_late: cause.is_some(), ..Self::default() }
@@ -113,73 +112,77 @@ impl Closing {
 impl Control {
     /// Prepares to leave.
     pub fn wind_down(&mut self, now: Instant) {
-        (self.closing.stage, self.findings.is_dry, self.deadline) = (Stage::WindingDown, false, now);
+        (self.closing, self.store.findings.saw_empty_mailbox, self.deadline) =
+            (Closing::WindingDown, false, now);
     }
 
     /// Whether this incarnation has said goodbye.
     pub fn has_closed(&self) -> bool {
-        self.closing.stage >= Stage::Closed
+        self.closing >= Closing::Closed
     }
 
     /// Says goodbye, after all that was sent. The `refusal` counts only if the party has not said it before.
     pub fn close(&mut self, now: Instant, refusal: Option<Refusal>, events: &mut Events) {
-        if self.closing.cause.is_none() {
+        if self.goodbyes.cause.is_none() {
             self.outside.iter_mut().for_each(|it| it.has_hung_up = true);
-            self.closing.cause = Some(Cause::of(refusal, self.peer_has_hung_up()));
+            self.goodbyes.cause = Some(Cause::of(refusal, self.peer_has_hung_up()));
         }
         self.write_goodbye(now, events);
     }
 
     /// Ends the stream with the party's goodbye, if it has one, and has the stream saved.
     pub(super) fn write_goodbye(&mut self, now: Instant, events: &mut Events) {
-        if let Some(cause) = self.closing.cause {
-            (self.closing.stage, self.owes_note) = (self.closing.stage.max(Stage::Closed), true);
-            self.outgoing.close(&cause.refusal().map(|refusal| wire::encode(&refusal)).unwrap_or_default());
+        if let Some(cause) = self.goodbyes.cause {
+            self.closing = self.closing.max(Closing::Closed);
+            self.notes.owe(Owed::Note);
+            self.sender
+                .outgoing
+                .close(&cause.refusal().map(|refusal| wire::encode(&refusal)).unwrap_or_default());
         }
         self.wrote(now, events);
     }
 
     /// Why this party said goodbye, if any of its incarnations has.
     pub fn goodbye(&self) -> Option<Cause> {
-        self.closing.cause
+        self.goodbyes.cause
     }
 
     /// Handles an edge's `denial`. If the goodbye follows messages that can now never leave, the denial becomes its
     /// cause: the other party must not wait for them, nor take the hang-up for clean.
     pub fn handle_denial(&mut self, now: Instant, denial: Refusal, events: &mut Events) {
-        let is_cut_short = self.outgoing.acked.seq < self.outgoing.written.seq;
-        if is_cut_short && self.closing.cause.is_some_and(|it| !it.is_denial()) {
-            self.closing.cause = Some(Cause::Refused(denial));
+        let is_cut_short = self.sender.outgoing.acked.seq < self.sender.outgoing.written.seq;
+        if is_cut_short && self.goodbyes.cause.is_some_and(|it| !it.is_denial()) {
+            self.goodbyes.cause = Some(Cause::Refused(denial));
             self.wrote(now, events);
         }
-        self.closing.is_denied = true;
+        self.goodbyes.is_denied = true;
     }
 
     pub fn peer_has_hung_up(&self) -> bool {
-        self.incoming.is_closed() || self.closing.announcement != Announcement::Absent
+        self.receiver.incoming.is_closed() || self.goodbyes.announcement != Announcement::Absent
     }
 
     /// Whether the other party has hung up behind messages that may yet come.
     pub fn awaits_last_words(&self) -> bool {
-        matches!(self.closing.announcement, Announcement::AfterMessages(_, None))
-            && self.closing.cause.is_none()
-            && !self.incoming.is_closed()
+        matches!(self.goodbyes.announcement, Announcement::AfterMessages(_, None))
+            && self.goodbyes.cause.is_none()
+            && !self.receiver.incoming.is_closed()
             && !self.has_given_up()
     }
 
     /// Whether the other party's record has a goodbye, though its messages may not all have come.
     pub fn is_peer_closed(&self) -> bool {
-        self.findings.their_goodbye.is_some()
+        self.store.findings.their_goodbye.is_some()
     }
 
     /// Acts on that goodbye without waiting for them any longer.
     pub fn heed_recorded_goodbye(&mut self) {
-        self.findings.their_goodbye.into_iter().for_each(|it| self.closing.stop_waiting(it.refusal()));
+        self.store.findings.their_goodbye.into_iter().for_each(|it| self.goodbyes.stop_waiting(it.refusal()));
     }
 
     /// The refusal in the other party's goodbye.
     pub fn peer_refusal(&self) -> Option<Refusal> {
-        self.incoming.refusal.or(match self.closing.announcement {
+        self.receiver.incoming.refusal.or(match self.goodbyes.announcement {
             Announcement::Absent => None,
             Announcement::AfterMessages(_, refusal) | Announcement::Final(refusal) => refusal,
         })
@@ -187,26 +190,32 @@ impl Control {
 
     /// The denial in it. If an earlier incarnation had that goodbye, only the record shows it.
     pub fn peer_denial(&self) -> Option<Refusal> {
-        let refusal = self.peer_refusal().or(self.findings.their_goodbye.and_then(Cause::refusal));
+        let refusal = self.peer_refusal().or(self.store.findings.their_goodbye.and_then(Cause::refusal));
         refusal.filter(|it| it.reason == Reason::Denied)
     }
 
     /// The goodbye as the record of `stream` must have it.
     pub(super) fn own_goodbye(&self, stream: Slot) -> Option<Goodbye> {
-        let Closing { cause, is_late, .. } = self.closing;
-        let written = self.outgoing.written;
+        let Goodbyes { cause, is_late, .. } = self.goodbyes;
+        let written = self.sender.outgoing.written;
         cause.map(|cause| Goodbye {
             after: slot::at(stream, written.number - u64::from(written.closed)),
             refusal: cause.refusal(),
             is_late,
             is_answer: cause == Cause::PeerHungUp,
-            ended_at: self.recorder.stored.as_ref().filter(|_| is_late).and_then(|it| it.timely_receipt()),
+            ended_at: self
+                .store
+                .recorder
+                .stored
+                .as_ref()
+                .filter(|_| is_late)
+                .and_then(|it| it.timely_receipt()),
         })
     }
 
     /// Sends the last receipt, and takes no more messages: there would be no time to record them.
     pub fn leave(&mut self, now: Instant) {
-        self.closing.stage = Stage::Left;
+        self.closing = Closing::Left;
         self.owe_note(now);
     }
 }

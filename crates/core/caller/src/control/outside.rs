@@ -8,7 +8,7 @@
 
 use wire::{Instant, Span};
 
-use super::{Checkpoint, Control, Mailbox, MessageStreamId, Post, Stage, slot};
+use super::{Checkpoint, Closing, Control, Mailbox, MessageStreamId, Post, slot};
 use crate::ending::LOST_AFTER;
 use crate::event::{Event, Events};
 
@@ -81,61 +81,63 @@ impl Control {
         if self.outside.take().is_some() {
             let is_news = !std::mem::replace(&mut self.was_let_in, true);
             events.extend(
-                (self.durable && (is_news || self.outgoing.written.number > 0)).then_some(Event::Save),
+                (self.durable && (is_news || self.sender.outgoing.written.number > 0)).then_some(Event::Save),
             );
             self.deadline = now;
-            self.collecting.owe();
+            self.receiver.collecting.owe();
         }
     }
 
     /// Reads the mailbox, and returns when to do so again.
     pub(super) fn look_in_mailbox(&mut self, now: Instant, post: &mut Post) -> Instant {
-        if self.mailbox == Mailbox::Absent {
+        if self.store.mailbox == Mailbox::Absent {
             return Instant::NEVER;
         }
-        self.collecting.fetch(now, &self.incoming, (true, false), post)
+        self.receiver.collecting.fetch(now, &self.receiver.incoming, (true, false), post)
     }
 
     /// Whether this incarnation is to take over and collect. Absent until that is known.
     pub fn may_collect(&self) -> Option<bool> {
         let outside = self.outside.as_ref()?;
-        if !self.findings.is_read {
-            return (self.mailbox == Mailbox::Absent).then_some(false);
+        if !self.store.findings.is_read {
+            return (self.store.mailbox == Mailbox::Absent).then_some(false);
         }
-        let record = self.recorder.stored.as_ref();
+        let record = self.store.recorder.stored.as_ref();
         let has_joined = record.is_some() || self.was_let_in || self.succession.inherited > 0;
-        let is_heir = record.is_none_or(|it| self.succession.lineage.contains(&it.mark));
+        let is_successor = record.is_none_or(|it| self.succession.lineage.contains(&it.mark));
         let is_over = self.is_peer_closed()
             || record.is_some_and(|it| it.goodbye.is_some())
-            || is_heir && outside.was_closed;
-        let has_mail = self.incoming.has_unread()
-            || self.collecting.is_behind(&self.incoming)
+            || is_successor && outside.was_closed;
+        let has_mail = self.receiver.incoming.has_unread()
+            || self.receiver.collecting.is_behind(&self.receiver.incoming)
             || record.is_some_and(|it| it.is_reading);
-        if !has_joined || is_over && (is_heir || !outside.has_seen_reader) {
+        if !has_joined || is_over && (is_successor || !outside.has_seen_reader) {
             return Some(has_joined);
         } else if !has_mail {
             return Some(false);
         }
         // An incarnation that has not renewed its record for this long has lost the call.
-        (is_heir || outside.watched > LOST_AFTER + LONGEST_GAP).then_some(true)
+        (is_successor || outside.watched > LOST_AFTER + LONGEST_GAP).then_some(true)
     }
 
     /// Takes part, without what was said from outside.
     pub fn collect_only(&mut self, now: Instant, events: &mut Events) {
         let Some(outside) = self.outside.take() else { return };
         if outside.has_hung_up {
-            self.closing.cause = self.recorder.stored.as_ref().and_then(|it| Some(it.goodbye?.cause()));
-            self.closing.stage = Stage::WindingDown;
+            self.goodbyes.cause =
+                self.store.recorder.stored.as_ref().and_then(|it| Some(it.goodbye?.cause()));
+            self.closing = Closing::WindingDown;
         }
         self.restart_outgoing(now, |writer| !outside.writers.contains(&writer), events);
-        self.collecting.owe();
+        self.receiver.collecting.owe();
     }
 
     /// When the record must be written again, so that no such incarnation takes this one for gone.
     pub(super) fn renewal(&self) -> Instant {
-        let recorded = self.recorder.stored.as_ref().map_or(0, |it| it.received.cursor.slot);
-        let has_mail = slot::stored(recorded) < self.collecting.highest.max(self.peer_stored)
-            || self.recorder.may_say_reading();
-        if has_mail { self.findings.recorded_at + RENEW_AFTER } else { Instant::NEVER }
+        let recorded = self.store.recorder.stored.as_ref().map_or(0, |it| it.received.cursor.slot);
+        let has_mail = slot::stored(recorded)
+            < self.receiver.collecting.highest.max(self.receiver.peer_stored)
+            || self.store.recorder.may_say_reading();
+        if has_mail { self.store.findings.recorded_at + RENEW_AFTER } else { Instant::NEVER }
     }
 }

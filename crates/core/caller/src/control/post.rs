@@ -1,4 +1,4 @@
-//! Sends notes and mailbox requests, paced to stay under the edge's policer and within the uplink's [`Window`].
+//! Sends notes and mailbox requests, paced to stay under the edge's policer and within the uplink's [`UplinkWindow`].
 
 use wire::access::Up;
 use wire::mail::{Reply, Request};
@@ -6,7 +6,7 @@ use wire::{Bucket, Instant, Kind, MAX_SEALED, Rate, Span};
 
 use super::MAIL_RETRY;
 use super::fragment::{Envelopes, Note};
-use super::window::Window;
+use super::uplink::UplinkWindow;
 use crate::attachment::Attachment;
 use crate::seal::{Form, Seal};
 
@@ -56,7 +56,7 @@ impl Stopwatch {
 #[derive(Default)]
 pub struct Pace {
     bucket: Bucket,
-    window: Window,
+    window: UplinkWindow,
     /// Selects the proxy. It changes only when a request times out.
     attempt: u8,
     rotated: Instant,

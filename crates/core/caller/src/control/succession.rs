@@ -7,8 +7,8 @@ use wire::{Instant, Span};
 
 use super::former;
 use super::fragment::MessageStreamId;
-use super::record::Record;
 use super::slot::{self, Slot};
+use super::store_client::record::Record;
 use crate::event::EndReason;
 
 /// How long the write of an incarnation that was killed may still be on its way: a proxy's timeout. To lose the race to
@@ -154,7 +154,7 @@ impl Succession {
 
     /// Whether the state was handed down by the last incarnation that had a stream. A lineage that never had one is as
     /// new as a party without state, unless it `carries` messages over: a stream that it had not heard of may be later than those.
-    pub fn is_heir(&self, carries: bool) -> bool {
+    pub fn is_successor(&self, carries: bool) -> bool {
         let is_new = self.inherited == 0 && (!carries || self.rival <= self.predecessor);
         is_new || self.lineage.iter().any(|&mark| slot::is_mark(slot::writer(self.rival), mark))
     }

@@ -13,7 +13,7 @@ use wire::access::{Refusal, Ticket};
 pub use self::reading::Former;
 use super::Checkpoint;
 use super::fragment::{MessageFragment, MessageId, Role};
-use super::incoming::MARKS_KEPT;
+use super::receiver::incoming::MARKS_KEPT;
 use super::slot::{self, Slot};
 
 const RANGE: u64 = 1 << 32;

@@ -74,7 +74,7 @@ impl Control {
         envelope: &mail::MessageFragment,
         envelopes: &Envelopes,
     ) -> Option<u64> {
-        let (number, wanted) = (envelope.number, slot::stored(self.incoming.wanted()));
+        let (number, wanted) = (envelope.number, slot::stored(self.receiver.incoming.wanted()));
         if !(1..mail::FIRST_NUMBER).contains(&number) {
             return Some(number);
         }
@@ -88,11 +88,11 @@ impl Control {
             return Some(number);
         }
         // A party that is leaving, and knows of no later stream, waits only as long as it had been asking.
-        let is_hurried = self.closing.cause.is_some() && super::contains(self.incoming.latest);
+        let is_hurried = self.goodbyes.cause.is_some() && super::contains(self.receiver.incoming.latest);
         if now < former.same_copy_until[usize::from(is_hurried)] {
             return None;
         }
-        let under_way = [SLOWEST_ANSWER, self.collecting.time_on_copy(now).min(SLOWEST_ANSWER)];
+        let under_way = [SLOWEST_ANSWER, self.receiver.collecting.time_on_copy(now).min(SLOWEST_ANSWER)];
         former.same_copy_until = under_way.map(|it| now + SAME_COPY + it);
         former.strange = former.strange.saturating_add(1);
         Some(wanted)
@@ -108,23 +108,23 @@ impl Control {
         events: &mut Events,
     ) -> Slot {
         let (range, base) = (slot::stream_of(at), at.saturating_sub(fragment.number.into()));
-        if range == self.incoming.stream() {
+        if range == self.receiver.incoming.stream() {
             (self.former.based, self.former.baseless) = (Some(range), 0);
             let had = self.former.cursors.iter().flatten().find(|it| Some(it.0) == name).map_or(0, |it| it.1);
-            self.incoming.begin(slot::at(base, had % slot::STREAM_SLOTS), events);
+            self.receiver.incoming.begin(slot::at(base, had % slot::STREAM_SLOTS), events);
         }
         base
     }
 
     /// Whether the next fragment can't be had. No incarnation can send it again, so it is not waited for.
     pub fn is_former_mail_useless(&self) -> bool {
-        let is_damaged = self.collecting.is_damaged() && !self.former.copies.may_be_one();
-        self.former.has_only_strange() || is_damaged || self.incoming.is_barred()
+        let is_damaged = self.receiver.collecting.is_damaged() && !self.former.copies.may_be_one();
+        self.former.has_only_strange() || is_damaged || self.receiver.incoming.is_barred()
     }
 
     /// Whether the receiver has come to one of the former version's ranges, and has yet to learn where to begin in it.
     pub fn lacks_base(&self) -> bool {
-        let at = self.incoming.wanted() - 1;
+        let at = self.receiver.incoming.wanted() - 1;
         super::contains(at)
             && (at > 0 || self.former.cursors.is_some())
             && at == super::range_of(slot::stored(at))
@@ -134,12 +134,14 @@ impl Control {
     /// Whether an incarnation without state would go on where this one is, which has come from the former version's.
     pub fn has_recorded_former(&self) -> bool {
         // Only this state knows how far it came in each range, so it is needed until the last is reached.
-        let reading = self.incoming.stream();
-        let has_more = super::contains(reading) && reading < super::range_of(self.collecting.highest);
-        let is_behind = (has_more || self.lacks_base()) && self.collecting.is_behind(&self.incoming);
-        let is_placed = self.findings.is_read && !is_behind;
+        let reading = self.receiver.incoming.stream();
+        let has_more =
+            super::contains(reading) && reading < super::range_of(self.receiver.collecting.highest);
+        let is_behind =
+            (has_more || self.lacks_base()) && self.receiver.collecting.is_behind(&self.receiver.incoming);
+        let is_placed = self.store.findings.is_read && !is_behind;
         let is_recorded =
-            self.own_record().is_some_and(|it| it.received.cursor == self.incoming.handled.cursor);
-        self.mailbox == Mailbox::Absent || is_placed && is_recorded && self.incoming.is_saved()
+            self.own_record().is_some_and(|it| it.received.cursor == self.receiver.incoming.handled.cursor);
+        self.store.mailbox == Mailbox::Absent || is_placed && is_recorded && self.receiver.incoming.is_saved()
     }
 }

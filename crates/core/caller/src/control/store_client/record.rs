@@ -9,14 +9,14 @@ use wire::Instant;
 use wire::access::Refusal;
 use wire::mail::{Claim, MAX_RECORD, Request};
 
-use super::Post;
-use super::closing::Cause;
 use super::continuity::{Continuity, Versions};
-use super::fragment::{Cursor, MessageId};
-use super::incoming::{MARKS_KEPT, Progress};
-use super::slot::{self, Slot};
-use super::storing::AFTER_REJECTION;
 use crate::backoff::Backoff;
+use crate::control::Post;
+use crate::control::closing::Cause;
+use crate::control::fragment::{Cursor, MessageId};
+use crate::control::receiver::incoming::{MARKS_KEPT, Progress};
+use crate::control::sender::storing::AFTER_REJECTION;
+use crate::control::slot::{self, Slot};
 
 /// What sealing adds to a record: its first byte, and the tag.
 const SEAL_BYTES: usize = 17;
@@ -87,7 +87,7 @@ pub struct Goodbye {
     #[serde(with = "slot")]
     pub after: Slot,
     pub refusal: Option<Refusal>,
-    /// See [`super::fragment::Receipt::is_late`].
+    /// See [`crate::control::fragment::Receipt::is_late`].
     #[serde(default)]
     pub is_late: bool,
     /// The other party had hung up first.

@@ -3,10 +3,10 @@
 use wire::mail::Request;
 use wire::{Instant, Span};
 
-use super::Post;
 use super::incoming::Incoming;
-use super::slot::{self, Slot};
 use crate::backoff::Backoff;
+use crate::control::Post;
+use crate::control::slot::{self, Slot};
 use crate::event::{ControlError, Event, Events};
 
 /// About how long a sender that is present takes to retransmit a missing fragment by itself.
@@ -18,11 +18,32 @@ const BATCH: Span = Span::from_millis(40);
 /// Damaged replies before the owner is told. By then each of a cell's three copies has been tried.
 const DAMAGED_ANSWERS: u8 = 3;
 
+/// The read of the record that follows a pause or a cut, in which this incarnation may have been replaced.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Recheck {
+    #[default]
+    NotNeeded,
+    /// No fetch has left since then, so any answer is from before.
+    Due,
+    Sent,
+}
+
+/// A fragment that expired in the mailbox, by its slot.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Expiry {
+    #[default]
+    Absent,
+    /// Its sender may yet send it directly.
+    Found(Slot),
+    /// The owner has been told.
+    Reported(Slot),
+}
+
 /// The receiver's state for fetching from the mailbox.
 #[derive(Default)]
 pub struct Collecting {
     /// A fetch must be answered, whatever else is known.
-    is_owing: bool,
+    owes_fetch: bool,
     /// Absent while there is no reason to fetch.
     timer: Option<Backoff>,
     /// The timer was set for a reason that can wait.
@@ -39,35 +60,40 @@ pub struct Collecting {
     /// The highest number that has come from there.
     furthest: u64,
     /// The slot that was last found to hold nothing, and the highest number at that time.
-    dry: (Slot, u64),
-    /// The slot of a fragment that has expired.
-    expired: Option<Slot>,
-    /// Whether the owner was told of that.
-    is_expiry_reported: bool,
+    empty_at: (Slot, u64),
+    expiry: Expiry,
     /// When a fetch last showed this incarnation to be the live one.
     checked: Option<Instant>,
     /// Messages wait for a fetch to show that: they have come from the mailbox, or after a pause.
     pub is_unchecked: bool,
-    /// After a pause or a cut, our own messages wait for that.
-    pub is_in_doubt: bool,
-    /// No fetch has left since then, so any answer is from before.
-    pub is_unasked: bool,
+    recheck: Recheck,
 }
 
 impl Collecting {
+    /// Requires a new fetch to show that this incarnation is still the live one.
+    pub fn recheck(&mut self) {
+        self.recheck = Recheck::Due;
+        self.owe();
+    }
+
+    /// Whether that fetch has yet to be answered. This party's own messages wait for it.
+    pub fn may_be_replaced(&self) -> bool {
+        self.recheck != Recheck::NotNeeded
+    }
+
     /// Requires a fetch, as soon as the backoff allows.
     pub fn owe(&mut self) {
-        self.is_owing = true;
+        self.owes_fetch = true;
     }
 
     /// Whether the mailbox may hold the next fragment.
     pub fn is_behind(&self, incoming: &Incoming) -> bool {
-        self.highest >= slot::stored(incoming.wanted()) && self.dry != (incoming.wanted(), self.highest)
+        self.highest >= slot::stored(incoming.wanted()) && self.empty_at != (incoming.wanted(), self.highest)
     }
 
     /// Whether a fragment expired before it was collected, and has not come from its sender since.
     pub fn has_missed(&self, incoming: &Incoming) -> bool {
-        self.expired == Some(incoming.wanted())
+        matches!(self.expiry, Expiry::Found(at) | Expiry::Reported(at) if at == incoming.wanted())
     }
 
     /// Resets the backoff and the failure counts, after progress or a reconnection.
@@ -115,9 +141,9 @@ impl Collecting {
         self.unanswered = false;
         if is_unclear {
             self.owe();
-        } else if !self.is_unasked {
-            (self.is_owing, self.is_in_doubt, self.is_unchecked, self.checked) =
-                (false, false, false, Some(now));
+        } else if self.recheck != Recheck::Due {
+            (self.owes_fetch, self.is_unchecked) = (false, false);
+            (self.recheck, self.checked) = (Recheck::NotNeeded, Some(now));
         }
         if highest > self.highest {
             self.highest = highest;
@@ -128,8 +154,8 @@ impl Collecting {
     }
 
     /// Notes that the slot `at` is empty, in an answer with this `highest` number.
-    pub fn handle_dry(&mut self, at: Slot, highest: u64) {
-        self.dry = (at, highest);
+    pub fn handle_empty(&mut self, at: Slot, highest: u64) {
+        self.empty_at = (at, highest);
     }
 
     /// Handles a fragment with the number `at` that failed to decrypt. If it is wanted, the next fetch goes to another
@@ -156,16 +182,19 @@ impl Collecting {
 
     /// Handles the expiry of the next fragment. The owner is told once, unless the sender `will_resend` it.
     pub fn handle_expiry(&mut self, will_resend: bool, incoming: &Incoming, events: &mut Events) {
-        self.is_expiry_reported &= self.has_missed(incoming);
-        self.expired = Some(incoming.wanted());
-        if !will_resend && !std::mem::replace(&mut self.is_expiry_reported, true) {
+        if self.has_given_up(incoming) {
+            return;
+        }
+        self.expiry = Expiry::Found(incoming.wanted());
+        if !will_resend {
+            self.expiry = Expiry::Reported(incoming.wanted());
             events.push_back(Event::ControlFailed(ControlError::Expired { seq: incoming.next_seq() }));
         }
     }
 
     /// Whether the owner has been told that the next fragment is gone.
     pub fn has_given_up(&self, incoming: &Incoming) -> bool {
-        self.has_missed(incoming) && self.is_expiry_reported
+        self.expiry == Expiry::Reported(incoming.wanted())
     }
 
     /// Fetches if the owner `insists` or there is another reason to, or after a while if that `is_advised`. Returns when
@@ -177,7 +206,7 @@ impl Collecting {
         (insists, is_advised): (bool, bool),
         post: &mut Post,
     ) -> Instant {
-        let is_urgent = insists || self.is_owing || self.is_unchecked || self.is_behind(incoming);
+        let is_urgent = insists || self.owes_fetch || self.is_unchecked || self.is_behind(incoming);
         if !is_urgent && !is_advised {
             self.timer = None;
             return Instant::NEVER;
@@ -196,7 +225,10 @@ impl Collecting {
             let has_tried_all = self.damaged >= DAMAGED_ANSWERS && self.copy.is_multiple_of(DAMAGED_ANSWERS);
             let pauses = post.mail(now, fetch, self.unanswered || has_tried_all);
             timer.tried(now, pauses);
-            (self.unanswered, self.is_unasked) = (true, false);
+            self.unanswered = true;
+            if self.recheck == Recheck::Due {
+                self.recheck = Recheck::Sent;
+            }
         }
         timer.at
     }

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use wire::access::Refusal;
 
-use super::former;
-use super::fragment::{Cursor, MessageFragment, MessageId, MessageStreamId, Receipt, Role};
-use super::outgoing::WINDOW_FRAGMENTS;
-use super::slot::{self, Slot};
+use crate::control::former;
+use crate::control::fragment::{Cursor, MessageFragment, MessageId, MessageStreamId, Receipt, Role};
+use crate::control::sender::outgoing::WINDOW_FRAGMENTS;
+use crate::control::slot::{self, Slot};
 use crate::event::{ControlError, Event, Events};
 
 /// Fragments that may wait for the owner, and as many that wait for a gap. More are dropped, to be sent or fetched again.
@@ -401,7 +401,7 @@ impl Incoming {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::control::record::Record;
+    use crate::control::store_client::record::Record;
 
     #[test]
     fn news_of_an_earlier_writer_leaves_the_last_message_the_last() {

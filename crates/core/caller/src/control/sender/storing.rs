@@ -8,11 +8,11 @@
 use wire::mail::{Rejection, Request};
 use wire::{Instant, Span};
 
-use super::Post;
-use super::fragment::Role;
 use super::outgoing::{Outgoing, Pending};
-use super::slot::{self, Slot};
 use crate::backoff::Backoff;
+use crate::control::Post;
+use crate::control::fragment::Role;
+use crate::control::slot::{self, Slot};
 use crate::event::{ControlError, Event, Events};
 
 /// Fragments awaiting the store's answer at once: two of the largest messages.
@@ -83,7 +83,7 @@ impl Check {
 
 /// The read that shows whether the mailbox had lost anything when the receiver finished our earlier streams.
 ///
-/// A receipt names one message. Only if the mailbox still vouches afterwards has the receiver had those before it too.
+/// A receipt names one message. Only if the mailbox has lost nothing by then has the receiver had those before it too.
 #[derive(Default)]
 pub struct Audit {
     retry: Backoff,

@@ -23,7 +23,7 @@ const TARGET_WITHOUT_MEDIA: Span = Span::from_millis(120);
 /// What has had no acknowledgement for this long is taken to be lost. A window that was unused for as long begins afresh.
 const TIMEOUT: Span = Span::from_secs(1);
 
-pub struct Window {
+pub struct UplinkWindow {
     bytes: usize,
     /// When each payload was sent, and its size.
     in_flight: VecDeque<(Instant, usize)>,
@@ -34,7 +34,7 @@ pub struct Window {
     jitter: Span,
 }
 
-impl Default for Window {
+impl Default for UplinkWindow {
     fn default() -> Self {
         Self {
             bytes: LEAST_BYTES,
@@ -46,7 +46,7 @@ impl Default for Window {
     }
 }
 
-impl Window {
+impl UplinkWindow {
     pub fn is_open(&self) -> bool {
         self.bytes_in_flight() < self.bytes
     }

@@ -4,10 +4,12 @@ use std::collections::VecDeque;
 
 use wire::mail::Claim;
 
-use super::checkpoint::Sent;
-use super::fragment::{Cursor, MAX_MESSAGE, MAX_TEXT, MessageFragment, MessageId, MessageStreamId, Role};
-use super::slot::{self, Slot};
 use crate::backoff::Backoff;
+use crate::control::checkpoint::Sent;
+use crate::control::fragment::{
+    Cursor, MAX_MESSAGE, MAX_TEXT, MessageFragment, MessageId, MessageStreamId, Role,
+};
+use crate::control::slot::{self, Slot};
 use crate::event::{Event, Events, SendError};
 
 /// The send window: unacknowledged bytes before back-pressure, about four seconds at the rate that edges allow.

@@ -2,10 +2,10 @@
 
 use wire::{Instant, Span};
 
-use super::fragment::{MAX_TEXT, MessageFragment};
 use super::outgoing::Outgoing;
-use super::slot::Slot;
 use crate::backoff::Backoff;
+use crate::control::fragment::{MAX_TEXT, MessageFragment};
+use crate::control::slot::Slot;
 
 /// The RTT assumed before one is measured: about one and a half ocean crossings.
 const FIRST_ROUND_TRIP: Span = Span::from_millis(250);
