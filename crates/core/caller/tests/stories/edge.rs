@@ -1,4 +1,4 @@
-//! An edge with real trunks and a scripted mind, and the overlay and mailbox behind it.
+//! An edge with real trunks and a scripted mind, and the overlay behind it.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use trunk::{AccessId, Endpoint, Health, Payload, Payloads, Peer};
 use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up, VideoStatus};
-use wire::mail::{Assurance, Claim, MessageFragment, RECORD, Record, Records, Rejection, Reply, Request};
+use wire::mail::Request;
 use wire::{Claims, Directory, Identity, Instant, Kind, LIFETIME, Party, RelayId, Secret, Span, Timestamp};
 
 pub fn identity(id: RelayId) -> Identity {
@@ -41,110 +41,6 @@ pub struct Fleet {
     /// The proxy that each party last asked, and one that passes nothing on.
     pub proxies: [u8; 2],
     pub stopped_proxy: Option<u8>,
-}
-
-const STREAM_SLOTS: u64 = 1 << 28;
-
-/// Each party's fragments. A fragment with no body has expired.
-#[derive(Clone, Default)]
-pub struct Store {
-    pub fragments: [BTreeMap<u64, Vec<u8>>; 2],
-    /// Each party's record, and the stream that wrote it.
-    pub records: [Option<(Record, u32)>; 2],
-    /// Fragments that have a bit flipped, each in one of the three copies.
-    pub damaged: Vec<(u8, u64)>,
-    /// Only the ends of its answers get through.
-    pub drops_fragments: bool,
-    pub down: bool,
-    pub assurance: Assurance,
-    pub rejects: Option<Rejection>,
-    /// How many fragments that have not expired each party may have. With it, one that has expired can be put again.
-    pub quota: Option<usize>,
-    /// The space that a full cell keeps for records is used up too.
-    pub lacks_reserve: bool,
-    /// Its answers do not say which node they are from, as those of one file never do.
-    pub names_no_copy: bool,
-    pub requests: usize,
-    pub puts: usize,
-}
-
-impl Store {
-    /// The slot of the fragment `number` in the first stream that `party` has stored.
-    pub fn slot(&self, party: usize, number: u64) -> u64 {
-        let first = self.fragments[party].keys().next().expect("a fragment is stored");
-        first - first % STREAM_SLOTS + number
-    }
-
-    pub fn holds_the_same(&self, other: &Self) -> bool {
-        (&self.fragments, &self.records) == (&other.fragments, &other.records)
-    }
-
-    fn put(&mut self, party: Party, fragment: &MessageFragment, claim: Claim) -> Result<(), Rejection> {
-        // A cell that is full takes the records of the calls that it holds.
-        let has_reserve = self.assurance != Assurance::OneCopy && !self.lacks_reserve;
-        let is_exempt = has_reserve && fragment.number == RECORD && self.records.iter().any(Option::is_some);
-        let (fragments, record) = (&mut self.fragments[party as usize], &mut self.records[party as usize]);
-        if let Some(why) = self.rejects.filter(|&why| why != Rejection::DiskFull || !is_exempt) {
-            return Err(why);
-        } else if fragment.number == RECORD {
-            let next = Some((Record { version: claim.after + 1, body: fragment.body.clone() }, claim.stream));
-            let first = wire::mail::version_before_record(fragments.keys().last().copied().unwrap_or(0));
-            if record.as_ref().map_or(first, |(it, _)| it.version) != claim.after && *record != next {
-                return Err(Rejection::Overtaken(claim));
-            }
-            *record = next;
-            return Ok(());
-        } else if record.as_ref().is_some_and(|&(_, writer)| writer != claim.stream) {
-            return Err(Rejection::Overtaken(claim));
-        }
-        if self.quota.is_some() && fragments.get(&fragment.number).is_some_and(Vec::is_empty) {
-            fragments.remove(&fragment.number);
-        }
-        let waiting = fragments.iter().filter(|(at, body)| **at != fragment.number && !body.is_empty());
-        if self.quota.is_some_and(|quota| waiting.count() >= quota) {
-            return Err(Rejection::MailboxFull);
-        }
-        let is_same = *fragments.entry(fragment.number).or_insert(fragment.body.clone()) == fragment.body;
-        is_same.then_some(()).ok_or(Rejection::Conflict)
-    }
-
-    pub fn answer(&mut self, party: Party, request: Request) -> Vec<Reply> {
-        self.requests += 1;
-        self.puts += usize::from(matches!(request, Request::Put(..)));
-        let replies = match request {
-            _ if self.down => Vec::new(),
-            Request::Put(fragment, claim) => {
-                let verdict = self.put(party, &fragment, claim.expect("callers make claims"));
-                vec![verdict.map_or_else(|why| Reply::Rejected(fragment.number, why), |()| fragment.stored())]
-            }
-            Request::Fetch { from, copy } => {
-                let fragments = &self.fragments[party.other() as usize];
-                let [highest, own_highest] = [party.other(), party]
-                    .map(|it| self.fragments[it as usize].keys().last().copied().unwrap_or(0));
-                let expired = fragments.get(&from).is_some_and(Vec::is_empty);
-                let found = fragments.contains_key(&from) && !expired;
-                let [own, theirs] = [party, party.other()]
-                    .map(|it| self.records[it as usize].clone().map(|(record, _)| record));
-                let next = theirs.as_ref().and(fragments.range(from..).next()).map_or(0, |(&at, _)| at);
-                let kept = fragments.range(from..).filter(|(_, body)| !body.is_empty()).take(8);
-                let fragment = |(&number, body): (_, &Vec<u8>)| {
-                    let mut body = body.clone();
-                    body[0] ^= u8::from(self.damaged.contains(&(copy % 3, number % STREAM_SLOTS)));
-                    Reply::MessageFragment(MessageFragment { number, body })
-                };
-                let kept: Vec<_> = kept.map(fragment).collect();
-                let is_named = self.assurance != Assurance::OneCopy && !self.names_no_copy;
-                let source = kept
-                    .first()
-                    .filter(|_| is_named)
-                    .and_then(|it| wire::mail::Source::of((copy % 3).into(), it));
-                let (assurance, records) = (self.assurance, Records { own, theirs, next, source });
-                let end = Reply::Fetched { from, highest, expired, own_highest, found, assurance, records };
-                kept.into_iter().filter(|_| !self.drops_fragments).chain([end]).collect()
-            }
-        };
-        self.assurance.qualify(replies)
-    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]

@@ -13,7 +13,8 @@ use wire::access::Reason;
 use wire::mail::{Assurance, Rejection};
 
 use crate::app::App;
-use crate::edge::{Mood, Store};
+use crate::edge::Mood;
+use crate::store::Store;
 use crate::world::{A, B, Weather, World, ms};
 
 /// A message is its number in the history, padded to some size.

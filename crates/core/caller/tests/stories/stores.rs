@@ -3,7 +3,7 @@
 use meshline_caller::{ControlError, EndReason, Event};
 use wire::mail::Assurance;
 
-use crate::edge::Store;
+use crate::store::Store;
 use crate::world::{A, B, World, ms};
 
 const FORGOTTEN: Event = Event::ControlFailed(ControlError::Forgotten);

@@ -15,7 +15,8 @@ use wire::{
 };
 
 use crate::app::App;
-use crate::edge::{Edge, Fleet, Packet, Store, identity, signal};
+use crate::edge::{Edge, Fleet, Packet, identity, signal};
+use crate::store::Store;
 
 pub const A: usize = 0;
 pub const B: usize = 1;
