@@ -259,7 +259,7 @@ impl Control {
         }
         let Some(record) = self.store.recorder.stored.clone() else { return };
         if record.mark == self.sender.outgoing.mark {
-            self.succession.handle_own_record();
+            self.succession.handle_own_record(now);
             self.store.findings.recorded_at = now;
             self.store_again();
             if Some(record.stream) > own && record.stream > self.succession.rival {
@@ -332,17 +332,19 @@ impl Control {
         if storing::is_audit(&self.sender.outgoing, snapshot.from) {
             self.sender.outgoing.close_earlier(!self.store.findings.may_have_lost());
         } else if snapshot.is_ours || snapshot.is_vacant {
-            self.sender.check.handle_answer(&mut self.sender.outgoing, snapshot.from);
+            let theirs = snapshot.theirs.as_ref().map(|it| it.stream);
+            self.sender.check.handle_answer(&mut self.sender.outgoing, snapshot.from, theirs);
         }
         match Fence::after(&self.sender.outgoing, snapshot.from) {
             Some(number) if snapshot.is_ours => {
-                self.sender.outgoing.check_through(number);
+                let last = self.sender.outgoing.check_through(number);
                 self.sender.fence.pass(number);
                 if snapshot.is_peer_open
                     && self.store.findings.is_replicated()
                     && !self.store.findings.has_carried
                 {
                     self.sender.outgoing.ack_through(number);
+                    self.sender.outgoing.confirm(last);
                 }
             }
             Some(_) => _ = self.store.recorder.doubt(),

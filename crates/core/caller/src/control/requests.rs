@@ -219,7 +219,7 @@ impl Control {
         let is_recorded = self.store.findings.is_ours_foreign
             || !self.is_record_behind() && !self.store.recorder.may_say_reading();
         let is_empty = if self.has_closed() {
-            self.store.findings.saw_empty_after_goodbye
+            self.store.findings.saw_empty_after_goodbye && self.succession.rivals_lease.is_none()
         } else {
             self.store.findings.saw_empty_mailbox
         };

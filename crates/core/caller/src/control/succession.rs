@@ -7,6 +7,7 @@ use wire::{Instant, Span};
 
 use super::former;
 use super::fragment::MessageStreamId;
+use super::sender::check::LEASE;
 use super::slot::{self, Slot};
 use super::store_client::record::Record;
 use crate::event::EndReason;
@@ -52,6 +53,8 @@ pub struct Succession {
     pub is_accepted: bool,
     /// The other party has told us the latest stream that it knows.
     pub has_heard: bool,
+    /// Until when the other party may still trust receipts of the incarnation that this one has replaced.
+    pub rivals_lease: Option<Instant>,
 }
 
 impl Succession {
@@ -75,6 +78,7 @@ impl Succession {
             is_saved: !durable,
             is_accepted: false,
             has_heard: false,
+            rivals_lease: None,
         }
     }
 
@@ -116,7 +120,10 @@ impl Succession {
     }
 
     /// Notes that the record names this incarnation.
-    pub fn handle_own_record(&mut self) {
+    pub fn handle_own_record(&mut self, now: Instant) {
+        if self.rival > 0 && !self.was_recorded() {
+            self.rivals_lease = Some(now + LEASE);
+        }
         if self.yielded().is_none() {
             self.standing = Standing::Recorded;
         }

@@ -860,9 +860,36 @@ fn a_replaced_receiver_acknowledges_no_message_after_its_party_has_ended_settled
 }
 
 #[test]
-#[should_panic(expected = "ended settled without the acknowledged")]
-fn known_issue_a_replaced_receiver_acknowledges_a_message_that_was_checked_and_then_held_up() {
+fn nor_one_that_was_checked_and_then_held_up() {
     play_with_a_replaced_receiver(true, false);
+}
+
+/// The receipt comes while the sender still trusts its check, so the successor must not have ended by then.
+#[test]
+fn nor_one_that_was_held_up_only_for_a_moment() {
+    let mut acked = 0;
+    for held_up in (300..700).step_by(20) {
+        let mut history = History::with_stores(1, true, false, Vec::new(), Some(Stores::Replicated));
+        history.world.weather = Weather { delay: ms(1), jitter: ms(0), loss: 0.0, duplication: 0.0 };
+        history.run(3_000);
+        history.world.notes_queue = ms(held_up);
+        history.send(A);
+        history.run(30);
+        history.world.notes_queue = ms(0);
+        (history.world.apps[A].lacks_peer, history.world.apps[A].lacks_store) = (true, true);
+        (history.world.apps[B].lacks_store, history.world.apps[B].offline) = (true, true);
+        history.pause_or_wake(B);
+        history.world.apps[B].lacks_peer = true;
+        history.hang_up(B);
+        history.run(held_up - 40);
+        history.paused[B].as_mut().unwrap().1.offline = false;
+        history.run(60);
+        history.world.apps[A].lacks_store = false;
+        history.run(2_000);
+        history.finish();
+        acked += history.judge(B);
+    }
+    assert!(acked > 0, "no receipt came in time");
 }
 
 /// B joins again, hangs up and ends, unheard by A and by its earlier incarnation. That is then given a message.

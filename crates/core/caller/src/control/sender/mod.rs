@@ -1,15 +1,20 @@
 //! This party's messages. They wait in `outgoing`, and go to the other party (`direct`) or to the mailbox (`storing`).
 
+pub mod check;
 mod direct;
 pub mod outgoing;
 pub mod storing;
 
+use wire::Instant;
+
+use self::check::Check;
 use self::direct::Direct;
 use self::outgoing::Outgoing;
-use self::storing::{Audit, Check, Fence};
+use self::storing::{Audit, Fence};
 use super::checkpoint::Sent;
 use super::fragment::{Cursor, MessageId, MessageStreamId};
 use super::slot::Slot;
+use crate::event::Events;
 
 pub struct Sender {
     pub outgoing: Outgoing,
@@ -19,6 +24,8 @@ pub struct Sender {
     pub audit: Audit,
     /// The latest of the other party's streams whose writer has given the furthest receipt, or 0 if that is only known from the state.
     pub receipted_in: Slot,
+    /// When a receipt last brought news.
+    receipted_at: Instant,
     /// The latest receipt in a checkpoint that is on disk.
     pub saved_receipt: Cursor,
     /// How many messages the checkpoint knew of, until it is found to be out of date.
@@ -38,6 +45,7 @@ impl Sender {
             check,
             audit,
             receipted_in: 0,
+            receipted_at: Instant::default(),
             saved_receipt,
             resumed_after,
         }
@@ -66,18 +74,32 @@ impl Sender {
     /// Handles the `cursor` of the writer of the other party's `stream`. Returns whether it names more messages.
     pub fn handle_receipt(
         &mut self,
+        now: Instant,
         (stream, cursor): (Slot, Cursor),
         is_late: bool,
         lineage: &[MessageStreamId],
     ) -> bool {
         let (delivered, last) = (self.outgoing.delivered.seq, self.outgoing.receipt.last);
+        let before = (self.outgoing.acked, self.receipted_in);
         self.outgoing.handle_receipt(cursor, lineage);
         if self.outgoing.receipt.last != last {
             self.receipted_in = stream;
         } else if cursor.last == last && !is_late {
             self.receipted_in = self.receipted_in.max(stream);
         }
+        if (self.outgoing.acked, self.receipted_in) != before {
+            self.receipted_at = now;
+        }
         (self.outgoing.delivered.seq, self.outgoing.receipt.last) != (delivered, last)
+    }
+
+    /// Tells the app of the acknowledgements and receipts that have passed their [`Check`], up to the `last`. Returns
+    /// whether there were any.
+    pub fn tell(&mut self, last: u64, events: &mut Events) -> bool {
+        if self.check.covers(self.receipted_in, self.receipted_at) {
+            self.outgoing.confirm(u64::MAX);
+        }
+        self.outgoing.tell(last, events)
     }
 
     /// The latest receipt that no later incarnation can forget, given the one that is `recorded`.

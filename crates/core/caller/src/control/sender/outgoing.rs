@@ -74,6 +74,8 @@ pub struct Outgoing {
     /// The record has named this incarnation since it wrote the messages up to this one. A later incarnation's may be
     /// in the mailbox and come before any others, so those are not acknowledged to the app, even if they have receipts.
     pub checked: u64,
+    /// The other party can't have ended settled without the acknowledged messages up to this one, unless a check has shown it.
+    pub confirmed: u64,
     /// The last messages that the app was told are acknowledged, and delivered.
     told: [u64; 2],
     /// Messages up to this one were acknowledged in earlier streams.
@@ -111,6 +113,7 @@ impl Outgoing {
             acked,
             delivered: Place { seq: saved.delivered, ..Place::default() },
             checked: saved.told,
+            confirmed: saved.told,
             told: [saved.told, saved.delivered],
             acked_before: saved.acked,
             earlier: if saved.delivered < saved.acked {
@@ -229,7 +232,7 @@ impl Outgoing {
     /// whether there were any.
     pub fn tell(&mut self, last: u64, events: &mut Events) -> bool {
         let before @ [acked, delivered] = self.told;
-        let checked = if self.stale { acked } else { self.checked.min(last) };
+        let checked = if self.stale { acked } else { self.checked.min(self.confirmed).min(last) };
         self.told[0] = acked.max(self.acked.seq.min(checked));
         events.extend((acked + 1..=self.told[0]).map(|seq| Event::Acked { seq }));
         if let Earlier::Delivered(shown) = self.earlier {
@@ -240,22 +243,16 @@ impl Outgoing {
         self.told != before
     }
 
-    /// The number of the last message that is written, counted within this stream.
-    pub fn count(&self) -> u64 {
-        self.written.seq - self.acked_before
+    /// Raises [`Self::confirmed`] to the message `seq`, as far as that is acknowledged.
+    pub fn confirm(&mut self, seq: u64) {
+        self.confirmed = self.confirmed.max(seq.min(self.acked.seq));
     }
 
-    /// Notes that the record has named this incarnation since [`Self::count`] was `count`. Returns whether that is news.
-    pub fn check(&mut self, count: u64) -> bool {
-        let before = self.checked;
-        self.checked = before.max(self.acked_before + count.min(self.count()));
-        self.checked > before
-    }
-
-    /// The same, since the fragment `number` was written.
-    pub fn check_through(&mut self, number: u64) {
-        let last = self.pending.range(..self.index_after(number)).next_back();
-        self.checked = self.checked.max(last.map_or(0, |it| it.fragment.seq));
+    /// Notes that the record has named this incarnation since the fragment `number` was written. Returns its message.
+    pub fn check_through(&mut self, number: u64) -> u64 {
+        let last = self.pending.range(..self.index_after(number)).next_back().map_or(0, |it| it.fragment.seq);
+        self.checked = self.checked.max(last);
+        last
     }
 
     /// Whether the send window is closed.

@@ -25,60 +25,20 @@ pub const AFTER_REJECTION: Span = Span::from_secs(5);
 /// of the stream, and the fragment up to which all was stored when it was sent, so that even a late reply is unambiguous.
 const FENCE: u64 = 1 << 62;
 
-/// Marks a check, which is a fetch of the same kind. The low bits hold the label, and how many messages the stream had then.
-const CHECK: u64 = FENCE + slot::LAST_STORED;
+/// Marks a check, which is a fetch of the same kind. The low bits hold the label, and a serial number.
+pub const CHECK: u64 = FENCE + slot::LAST_STORED;
 
-/// Marks an audit, which is a check with a count that no stream reaches.
-const AUDIT: u64 = slot::STREAM_SLOTS - 1;
+/// Marks an audit, which is a check with a serial number that no other has.
+pub const AUDIT: u64 = slot::STREAM_SLOTS - 1;
 
 /// Stands for `stream` in 33 bits. Its number in the mailbox would not do, since that lacks half of the mark.
-fn label(stream: Slot) -> u64 {
+pub fn label(stream: Slot) -> u64 {
     (slot::turn(stream) * 0x9E37_79B9 + u64::from(slot::writer(stream))) % (1 << 33) * slot::STREAM_SLOTS
 }
 
 /// The number that goes with the label of our stream in `from`, if that is a fetch of this `kind`.
-fn labelled(outgoing: &Outgoing, kind: u64, from: u64) -> Option<u64> {
+pub fn labelled(outgoing: &Outgoing, kind: u64, from: u64) -> Option<u64> {
     from.checked_sub(kind + label(outgoing.stream?)).filter(|&number| number < slot::STREAM_SLOTS)
-}
-
-/// The read of the record that shows this incarnation to have been the live one when it wrote a message.
-///
-/// A receipt does not show that. The other party may have missed a takeover, or have been replaced itself.
-#[derive(Default)]
-pub struct Check {
-    retry: Backoff,
-}
-
-impl Check {
-    /// Sends a check unless every message has had one, and returns when to retry.
-    pub fn send(&mut self, now: Instant, outgoing: &Outgoing, post: &mut Post) -> Instant {
-        let is_needed = outgoing.checked < outgoing.written.seq && !outgoing.stale;
-        let Some(stream) = outgoing.stream.filter(|_| is_needed) else {
-            self.hurry();
-            return Instant::NEVER;
-        };
-        if self.retry.is_due(now) {
-            let pauses = post.mail(
-                now,
-                Request::fetch(CHECK + label(stream) + outgoing.count()),
-                self.retry.was_tried(),
-            );
-            self.retry.tried(now, pauses);
-        }
-        self.retry.at
-    }
-
-    /// Handles an answer to the fetch `from` this slot, in which no other incarnation has taken over.
-    pub fn handle_answer(&mut self, outgoing: &mut Outgoing, from: u64) {
-        let count = labelled(outgoing, CHECK, from);
-        if count.is_some_and(|count| outgoing.check(count)) {
-            self.hurry();
-        }
-    }
-
-    pub fn hurry(&mut self) {
-        self.retry = Backoff::default();
-    }
 }
 
 /// The read that shows whether the mailbox had lost anything when the receiver finished our earlier streams.
