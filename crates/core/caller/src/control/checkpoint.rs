@@ -56,6 +56,9 @@ pub struct Checkpoint {
     /// What media the lineage has received, for the call's record.
     #[serde(default)]
     pub(crate) reception: Packed,
+    /// It grows with each checkpoint that is saved, so that a record shows an earlier copy to be old.
+    #[serde(default)]
+    pub(crate) generation: u64,
 }
 
 /// A checkpoint of another format does not decode.
@@ -110,6 +113,7 @@ impl Checkpoint {
             reserved: false,
             seen: Versions::default(),
             reception: Packed::default(),
+            generation: 0,
         }
     }
 

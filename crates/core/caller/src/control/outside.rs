@@ -104,7 +104,7 @@ impl Control {
         }
         let record = self.store.recorder.stored.as_ref();
         let has_joined = record.is_some() || self.was_let_in || self.succession.inherited > 0;
-        let is_successor = record.is_none_or(|it| self.succession.lineage.contains(&it.mark));
+        let is_successor = record.is_none_or(|it| self.succession.has_latest_state_of(it));
         let is_over = self.is_peer_closed()
             || record.is_some_and(|it| it.goodbye.is_some())
             || is_successor && outside.was_closed;

@@ -7,7 +7,7 @@ use super::fragment::{Cursor, MessageId};
 use super::sender::outgoing::Outgoing;
 use super::sender::storing;
 use super::slot::{self, Slot};
-use super::store_client::record::{Goodbye, Record};
+use super::store_client::record::{Goodbye, Record, Writer};
 use super::{Control, Mailbox, Post};
 
 /// How long the next write of the record waits for the app to deal with the message that the last one let through.
@@ -131,6 +131,10 @@ impl Control {
                 replaced: self.store.recorder.stored.as_ref().map_or(Vec::new(), |it| it.replaced_by(origin)),
                 is_stale: self.sender.outgoing.stale,
                 is_reading: self.is_reading(),
+                writer: Writer {
+                    started_ms: self.succession.started_ms(),
+                    generation: self.succession.generation,
+                },
                 goodbye: self.own_goodbye(stream),
                 delivered: self.sender.outgoing.receipt,
                 passed: self

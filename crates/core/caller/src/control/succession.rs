@@ -11,6 +11,7 @@ use super::sender::check::LEASE;
 use super::slot::{self, Slot};
 use super::store_client::record::Record;
 use crate::event::EndReason;
+use crate::{Checkpoint, Options};
 
 /// How long the write of an incarnation that was killed may still be on its way: a proxy's timeout. To lose the race to
 /// such a write must not end the only one that is left.
@@ -19,7 +20,7 @@ const WRITE_IN_FLIGHT: Span = Span::from_secs(3);
 /// An incarnation's right to its party's record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Standing {
-    /// It has just started, so any record that it finds is an earlier incarnation's.
+    /// It has just started, so any record that it finds is an earlier incarnation's, unless their wall clocks say otherwise.
     Fresh,
     /// It has read the record, and is as good as fresh `until` then. It has `known` of streams up to this one.
     Racing { until: Instant, known: Slot },
@@ -46,6 +47,10 @@ pub struct Succession {
     pub inherited: Slot,
     /// While it has written none: the latest stream that it knew of when it held no earlier incarnation's message.
     pub predecessor: Slot,
+    /// The latest [`Checkpoint::generation`] that is on disk.
+    pub generation: u64,
+    /// When this incarnation started, by its own clock and since 1970.
+    started: Option<(Instant, Span)>,
     /// A checkpoint names this incarnation, or none is kept. Were it to take over before that, its checkpoints would
     /// look out of date.
     pub is_saved: bool,
@@ -58,15 +63,10 @@ pub struct Succession {
 }
 
 impl Succession {
-    pub fn new(
-        mut lineage: Vec<MessageStreamId>,
-        mark: MessageStreamId,
-        inherited: Slot,
-        predecessor: Slot,
-        durable: bool,
-    ) -> Self {
-        lineage.push(mark);
-        let rival = slot::stream_of(inherited);
+    /// Goes on from `checkpoint`, as the incarnation `mark`.
+    pub fn new(now: Instant, checkpoint: &Checkpoint, mark: MessageStreamId, options: &Options) -> Self {
+        let Checkpoint { slot: inherited, predecessor, generation, .. } = *checkpoint;
+        let (lineage, rival) = ([&checkpoint.lineage[..], &[mark]].concat(), slot::stream_of(inherited));
         Self {
             standing: Standing::Fresh,
             lineage,
@@ -75,11 +75,26 @@ impl Succession {
             asked: 0,
             inherited,
             predecessor,
-            is_saved: !durable,
+            generation,
+            started: options.unix_time.map(|time| (now, time)),
+            is_saved: !options.durable,
             is_accepted: false,
             has_heard: false,
             rivals_lease: None,
         }
+    }
+
+    /// See [`super::store_client::record::Writer::started_ms`].
+    pub fn started_ms(&self) -> u64 {
+        self.started.map_or(0, |(_, time)| time.0 / 1_000)
+    }
+
+    /// Whether the writer of `record` started while this incarnation ran. A start in the future is from a wrong clock, and
+    /// must not keep every later incarnation out.
+    fn is_followed_by(&self, now: Instant, record: &Record) -> bool {
+        let theirs = Span(record.writer.started_ms.saturating_mul(1_000));
+        let is_later = self.started.is_some_and(|(at, own)| own < theirs && theirs <= own + (now - at));
+        is_later && !self.was_recorded() && !self.lineage.contains(&record.mark)
     }
 
     pub fn is_resumed(&self) -> bool {
@@ -139,7 +154,8 @@ impl Succession {
         let is_declared_first = own.is_some_and(|own| slot::turn(own) == slot::DECLARED_FIRST);
         self.meet(record.stream, own, self.standing == Standing::Recorded || is_declared_first);
         // Only a later incarnation can know our mark, even if the answer to our own write never came.
-        if record.origin == self.mark || record.replaced.contains(&self.mark) {
+        let knows_us = record.origin == self.mark || record.replaced.contains(&self.mark);
+        if knows_us || self.is_followed_by(now, record) {
             self.standing = Standing::Yielded(EndReason::Superseded);
         } else if let Standing::Delayed { known, or_else } = self.standing
             && record.stream > known
@@ -171,6 +187,11 @@ impl Succession {
     pub fn is_outdated_by(&self, record: &Record) -> bool {
         record.origin == self.lineage[0] && (record.is_stale || !self.lineage.contains(&record.mark))
             || record.replaced.contains(&self.lineage[0])
+    }
+
+    /// Whether the writer of `record` has handed this state down, and had saved no later one by then.
+    pub fn has_latest_state_of(&self, record: &Record) -> bool {
+        self.lineage.contains(&record.mark) && record.writer.generation <= self.generation
     }
 
     /// Whether a fragment in the slot `at` shows that the state is old. None leaves before it is saved.

@@ -18,6 +18,8 @@ pub struct App {
     pub lacks_store: bool,
     pub lacks_peer: bool,
     pub talks: bool,
+    /// What its wall clock read when the world began.
+    pub clock: Span,
     pub durable: bool,
     /// If present, events queue for the app, which takes this long over each message.
     pub pace: Option<Span>,
@@ -45,6 +47,7 @@ impl App {
             lacks_store: false,
             lacks_peer: false,
             talks: true,
+            clock: Span::from_secs(1_800_000_000),
             durable: false,
             pace: None,
             queue: VecDeque::new(),
@@ -66,6 +69,7 @@ impl App {
             durable: self.durable,
             confirms: self.pace.is_some(),
             resume: self.disk.clone(),
+            unix_time: Some(self.clock + Span(now.0)),
             ..options
         };
         self.caller = Some(Caller::new(now, &self.credential, options, seed));

@@ -340,9 +340,27 @@ fn nor_does_it_after_a_hang_up() {
     run_beside_a_busy_party(true, |world| world.replaced[0].offline = true);
 }
 
+/// The copy has no ticket, so no edge lets it in.
+#[test]
+fn nor_does_it_with_an_old_copy_of_that_partys_state() {
+    for has_hung_up in [false, true] {
+        let mut world = World::new(2, true, 1);
+        world.apps[B].durable = true;
+        world.join(B);
+        world.run(ms(1_000));
+        let copy = world.apps[B].disk.clone();
+        world.join(A);
+        world.run(ms(25_000));
+        run_beside_busy_b(world, has_hung_up, |world| {
+            (world.apps[B].durable, world.apps[B].disk) = (true, copy.clone());
+        });
+    }
+}
+
+/// That is how a party resumes after a kill.
 #[test]
 #[should_panic(expected = "an expired token replaces no party")]
-fn known_issue_it_does_if_it_has_a_copy_of_that_partys_state() {
+fn known_issue_it_does_if_it_has_a_copy_of_that_partys_latest_state() {
     run_beside_a_busy_party(true, |world| {
         (world.apps[B].durable, world.apps[B].disk) = (true, world.replaced[0].disk.clone());
     });
@@ -351,7 +369,10 @@ fn known_issue_it_does_if_it_has_a_copy_of_that_partys_state() {
 fn run_beside_a_busy_party(has_hung_up: bool, meanwhile: impl Fn(&mut World)) {
     let mut world = World::new(2, true, 1);
     world.apps[B].durable = true;
-    let mut world = world.joined();
+    run_beside_busy_b(world.joined(), has_hung_up, meanwhile);
+}
+
+fn run_beside_busy_b(mut world: World, has_hung_up: bool, meanwhile: impl Fn(&mut World)) {
     world.set_expired(B, true);
     world.apps[B].is_disk_full = true;
     world.send(A, b"one");

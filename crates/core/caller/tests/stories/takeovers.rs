@@ -124,11 +124,35 @@ fn one_that_slept_replaces_an_incarnation_that_it_knew_of() {
     }
 }
 
+#[test]
+fn one_that_stays_awake_through_an_outage_does_not_replace_a_later_one() {
+    let mut world = joined_in_an_outage(true);
+    let earlier = run_apart(&mut world, ms(1_000), |app| &mut app.lacks_store);
+    assert_eq!(run_beside(&mut world, earlier), Some(EndReason::Superseded));
+}
+
 /// Each has just started, as far as it can tell, so the store's order of their first requests decides.
 #[test]
 #[should_panic(expected = "the later incarnation goes on")]
-fn known_issue_an_incarnation_that_stays_awake_through_an_outage_can_replace_a_later_one() {
+fn known_issue_it_can_if_their_clocks_put_them_in_the_wrong_order() {
     let mut world = joined_in_an_outage(true);
+    world.apps[A].clock += ms(60_000);
+    world.join(A);
+    world.send(A, b"first");
+    world.run(ms(1_500));
     let earlier = run_apart(&mut world, ms(1_000), |app| &mut app.lacks_store);
     run_beside(&mut world, earlier);
+}
+
+#[test]
+fn a_predecessors_fast_clock_keeps_no_fresh_start_out() {
+    let mut world = World::new(2, true, 1);
+    let right = world.apps[A].clock;
+    world.apps[A].clock += ms(60_000);
+    let mut world = world.joined();
+    world.apps[A].clock = right;
+    world.join(A);
+    world.send(A, b"again");
+    world.run(ms(2_000));
+    assert_eq!((world.apps[A].ended(), world.apps[A].acked()), (None, 1));
 }

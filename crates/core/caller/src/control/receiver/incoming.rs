@@ -443,6 +443,7 @@ mod tests {
             replaced: Vec::new(),
             passed: Vec::new(),
             is_reading: false,
+            writer: Default::default(),
         };
         for last in writers.clone().map(|mark| MessageId(mark, mark.into())) {
             (record.passed, record.delivered.last) = (record.passed_by(last), last);

@@ -51,6 +51,17 @@ pub struct Record {
     /// The call is ending, and its writer holds a message that the app has yet to deal with. So it has not ended settled.
     #[serde(skip)]
     pub is_reading: bool,
+    #[serde(skip)]
+    pub writer: Writer,
+}
+
+/// What a later incarnation needs to know of the one that wrote a record. `61ee3f41` wrote none of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Writer {
+    /// When it started, in milliseconds since 1970 by its own clock, or 0.
+    pub started_ms: u64,
+    /// The [`crate::Checkpoint::generation`] that it had on disk.
+    pub generation: u64,
 }
 
 #[derive(Serialize)]
@@ -118,21 +129,31 @@ impl Record {
         all[all.len().saturating_sub(PASSED_KEPT)..].into()
     }
 
-    /// Leaves out [`Goodbye::ended_at`] if the record would not fit the mailbox. That takes dozens of restarts and
-    /// billions of messages, and only hides acknowledgements.
+    /// Leaves out [`Goodbye::ended_at`], and then the [`Writer`], if the record would not fit the mailbox. That takes dozens
+    /// of restarts and billions of messages.
     pub fn shorten(&mut self) {
-        if self.encode().len() + SEAL_BYTES > MAX_RECORD {
+        let is_too_long = |record: &Self| record.encode().len() + SEAL_BYTES > MAX_RECORD;
+        if is_too_long(self) {
             self.goodbye.iter_mut().for_each(|it| it.ended_at = None);
+        }
+        if is_too_long(self) {
+            self.writer = Writer::default();
         }
     }
 
-    /// The rests of its slots and `is_reading` follow it, so that an earlier version can read it, and with it the mail.
+    /// The rests of its slots and the skipped fields follow it, so that an earlier version can read it, and with it the mail.
     pub fn encode(&self) -> Vec<u8> {
         let (mut record, mut rests) = (self.clone(), [0_u16; 4]);
         for (at, rest) in record.slots().zip(&mut rests) {
             (*at, *rest) = (slot::with_rest(slot::stored(*at), 0), slot::rest(*at));
         }
-        if self.is_reading { wire::encode(&(record, rests, true)) } else { wire::encode(&(record, rests)) }
+        if self.writer != Writer::default() {
+            wire::encode(&(record, rests, self.is_reading, self.writer))
+        } else if self.is_reading {
+            wire::encode(&(record, rests, true))
+        } else {
+            wire::encode(&(record, rests))
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
@@ -140,6 +161,8 @@ impl Record {
             return wire::decode(bytes).ok().filter(Self::is_sane);
         };
         record.is_reading = wire::decode::<(Self, [u16; 4], bool)>(bytes).is_ok_and(|it| it.2);
+        record.writer =
+            wire::decode::<(Self, [u16; 4], bool, Writer)>(bytes).map(|it| it.3).unwrap_or_default();
         let is_sane = record.is_sane() && record.slots().all(|at| *at < slot::LAST);
         is_sane.then(|| {
             record.slots().zip(rests).for_each(|(at, rest)| *at = slot::with_rest(slot::stored(*at), rest));
