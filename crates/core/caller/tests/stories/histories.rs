@@ -847,9 +847,20 @@ fn nor_is_it_if_tokens_expire_and_parties_are_denied_at_any_moment() {
 
 /// Its own goodbye is not in its record, and the other party's follows messages that never come.
 #[test]
-#[should_panic(expected = "can't settle though all is well")]
-fn known_issue_a_party_with_an_expired_token_whose_goodbye_was_not_recorded_can_not_settle() {
+fn a_party_with_an_expired_token_settles_though_its_goodbye_was_not_recorded() {
     play_with_expiries(6_018_010, false);
+    let mut world = World::talking(2);
+    (world.apps[B].caller, world.store.quota, world.options.linger) = (None, Some(1), ms(3_000));
+    world.join(A);
+    [b"one", b"two"].into_iter().for_each(|body| world.send(A, body));
+    world.run(ms(2_000));
+    world.hang_up(A);
+    world.run(ms(8_000));
+    world.set_expired(B, true);
+    world.join(B);
+    world.run(ms(10_000));
+    assert_eq!((world.apps[A].acked(), world.apps[B].messages()), (1, vec![b"one".to_vec()]));
+    assert!(world.apps[B].ended().is_some_and(|it| it.settled));
 }
 
 /// The receipt is from a receiver that was replaced, and has yet to learn of it.
