@@ -17,7 +17,7 @@ def main(credential: str, folder: Path) -> int:
     inbox = sqlite3.connect(folder / "inbox.db")
     inbox.execute("CREATE TABLE IF NOT EXISTS messages (stream, seq, body, body_base64, PRIMARY KEY (stream, seq))")
     command = [os.environ.get("MESHLINE", "meshline"), "connect", credential, "--audio-in", "0", "--audio-out", "9"]
-    command += ["--receipts", "--state", str(folder / "state")]
+    command += ["--receipts", "--window", "256", "--state", str(folder / "state")]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8") as call:
         assert call.stdin and call.stdout
         for line in call.stdout:

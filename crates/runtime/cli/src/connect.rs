@@ -64,6 +64,9 @@ pub struct Args {
     /// A message counts as delivered only once the app has written {"done": SEQ}. Without this, it counts once its line is read
     #[arg(long)]
     receipts: bool,
+    /// How many of the other party's messages may come in one round trip. So many can also come again, marked `may_be_repeat`, if this party loses its state [default: 1, and no marks]
+    #[arg(long, value_name = "MESSAGES", value_parser = clap::value_parser!(u16).range(1..=i64::from(sdk::MAX_WINDOW)))]
+    window: Option<u16>,
 }
 
 #[derive(Deserialize)]
@@ -90,6 +93,8 @@ struct Session {
     printer: Mutex<Printer>,
     /// `None` if the app gives no receipts.
     receipts: Option<Receipts>,
+    /// The app has asked for a window, so it knows of `may_be_repeat`.
+    marks_repeats: bool,
     /// Errors about the input that wait for the printer, so that a reader who is busy does not hold the input up.
     complaints: Mutex<Vec<Value>>,
 }
@@ -118,12 +123,20 @@ impl Args {
             linger: Duration::from_secs(self.linger),
             video: self.video_kbps.map(VideoRate),
             is_first_join: self.first_join,
+            window: self.window.unwrap_or(Config::default().window),
         };
         let call = Call::join(&credential, config)?;
         let proof = if self.receipts { Proof::Receipt } else { Proof::Reading };
         let printer = Printer::open(self.state.as_deref(), &call, io::stdout(), proof)?.into();
         let receipts = self.receipts.then(Receipts::default);
-        let session = Arc::new(Session { call, bridge, printer, receipts, complaints: Mutex::default() });
+        let session = Arc::new(Session {
+            call,
+            bridge,
+            printer,
+            receipts,
+            marks_repeats: self.window.is_some(),
+            complaints: Mutex::default(),
+        });
 
         // `resumed` comes first, but nothing else waits for the reader to take it.
         let (mut printer, Session { call, bridge, .. }) = (session.printer(), &*session);
@@ -285,13 +298,21 @@ impl Session {
                 give_up(&unanswered.to_string());
             }
             let printed = describe(event, &self.call).map(|event| match seq {
-                Some(seq) => self.printer().deliver(&self.call, seq, &line(&event)),
+                Some(seq) => self.deliver(seq, event),
                 None => self.print(&event),
             });
             if let Some(Err(error)) = printed {
                 cannot_print(&error);
             }
         }
+    }
+
+    fn deliver(&self, seq: u64, mut message: Value) -> io::Result<()> {
+        let unmarked = line(&message);
+        if self.marks_repeats && self.call.may_be_repeat() {
+            message["may_be_repeat"] = true.into();
+        }
+        self.printer().deliver(&self.call, (seq, &unmarked), &line(&message))
     }
 
     /// Waits for the next event, and prints the call's quality whenever that is due.

@@ -136,9 +136,10 @@ impl Printer {
     }
 
     /// Writes the `line` for message `seq`, which was just taken from the `call`. With [`Proof::Reading`] it returns once
-    /// the app has the line, and writes nothing if the app has it from the last incarnation.
-    pub fn deliver(&mut self, call: &Call, seq: u64, line: &[u8]) -> io::Result<()> {
-        self.deliver_once(Label::new(call.stream_in_hand().unwrap_or_default(), seq, line), line)
+    /// the app has the line, and writes nothing if the app has it from the last incarnation. `content` is the line
+    /// without anything that differs from run to run.
+    pub fn deliver(&mut self, call: &Call, (seq, content): (u64, &[u8]), line: &[u8]) -> io::Result<()> {
+        self.deliver_once(Label::new(call.stream_in_hand().unwrap_or_default(), seq, content), line)
     }
 
     /// Writes the last `line`.

@@ -9,7 +9,7 @@
 
 #include "meshline.h"
 
-enum { FRAME_MS = 20, FRAMES_TO_HEAR = 50 };
+enum { FRAME_MS = 20, FRAMES_TO_HEAR = 50, WINDOW = 256 };
 
 static void say(MeshlineCall *call, const char *text) {
     if (meshline_send_message(call, (const uint8_t *)text, strlen(text), NULL) != MESHLINE_STATUS_OK)
@@ -17,7 +17,7 @@ static void say(MeshlineCall *call, const char *text) {
 }
 
 // Prints an event, and returns whether it is the other party's goodbye.
-static bool show(const MeshlineEvent *event) {
+static bool show(MeshlineCall *call, const MeshlineEvent *event) {
     switch (event->kind) {
     case MESHLINE_EVENT_KIND_ADMITTED: printf("admitted at %s\n", event->text); break;
     case MESHLINE_EVENT_KIND_REFUSED: printf("refused: %s\n", event->text); break;
@@ -26,6 +26,7 @@ static bool show(const MeshlineEvent *event) {
     case MESHLINE_EVENT_KIND_ERROR: fprintf(stderr, "%s\n", event->text); break;
     case MESHLINE_EVENT_KIND_ACKED: printf("acked %d\n", (int)event->number); break;
     case MESHLINE_EVENT_KIND_MESSAGE:
+        if (meshline_may_be_repeat(call)) printf("perhaps again, ");
         printf("message %d: %.*s\n", (int)event->number, (int)event->len, (const char *)event->data);
         return event->len == 7 && memcmp(event->data, "goodbye", 7) == 0;
     default: break;
@@ -34,7 +35,7 @@ static bool show(const MeshlineEvent *event) {
 }
 
 int main(int argc, char **argv) {
-    MeshlineCall *call = meshline_join_at_rate(argc > 1 ? argv[1] : "", NULL, 0);
+    MeshlineCall *call = meshline_join_with_window(argc > 1 ? argv[1] : "", NULL, 0, WINDOW);
     if (!call) {
         fprintf(stderr, "%s\n", meshline_last_error());
         return 2;
@@ -49,7 +50,7 @@ int main(int argc, char **argv) {
         MeshlineEvent event;
         MeshlineStatus status = meshline_next_event(call, FRAME_MS, &event);
         if (status == MESHLINE_STATUS_ENDED) break;
-        if (status == MESHLINE_STATUS_OK) they_are_done |= show(&event);
+        if (status == MESHLINE_STATUS_OK) they_are_done |= show(call, &event);
         else meshline_send_media(call, MESHLINE_STREAM_AUDIO, frame, sizeof frame);
 
         MeshlinePacket packet;

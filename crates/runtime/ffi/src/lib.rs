@@ -54,11 +54,32 @@ pub unsafe extern "C" fn meshline_join_at_rate(
     state_file: *const c_char,
     video_kbps: u32,
 ) -> Option<Box<Call>> {
+    // SAFETY: as the caller promised.
+    unsafe { meshline_join_with_window(credential, state_file, video_kbps, 1) }
+}
+
+/// As `meshline_join_at_rate`, and lets `window` of the other party's messages come in one round trip, from 1 to 1,024.
+/// So many can also come again if this party loses its state: see `meshline_may_be_repeat`.
+///
+/// # Safety
+/// As for `meshline_join`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meshline_join_with_window(
+    credential: *const c_char,
+    state_file: *const c_char,
+    video_kbps: u32,
+    window: u32,
+) -> Option<Box<Call>> {
+    let Ok(window @ 1..=sdk::MAX_WINDOW) = window.try_into() else {
+        LAST_ERROR
+            .set(types::c_string(&format!("the window must be from 1 to {} messages", sdk::MAX_WINDOW)));
+        return None;
+    };
     // SAFETY: each is NULL or a C string, as the caller promised.
     let text = |text: *const c_char| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) });
     let state_file = text(state_file).map(path_of);
     let config =
-        sdk::Config { state_file, video: Some(sdk::VideoRate(video_kbps)), ..sdk::Config::default() };
+        sdk::Config { state_file, video: Some(sdk::VideoRate(video_kbps)), window, ..sdk::Config::default() };
     let credential = sdk::parse_credential(&text(credential).unwrap_or_default().to_string_lossy());
     let joined = credential.and_then(|credential| sdk::Call::join(&credential, config));
     let call = joined.map_err(|error| LAST_ERROR.set(types::c_string(&error))).ok()?;
@@ -201,6 +222,12 @@ pub extern "C" fn meshline_acked_before(call: Option<&Call>) -> u64 {
 #[unsafe(no_mangle)]
 pub extern "C" fn meshline_message_stream(call: Option<&Call>) -> u32 {
     call.and_then(|call| call.call.stream_in_hand()).unwrap_or(0)
+}
+
+/// Whether an earlier run of this party may have been handed the message that was just taken.
+#[unsafe(no_mangle)]
+pub extern "C" fn meshline_may_be_repeat(call: Option<&Call>) -> bool {
+    call.is_some_and(|call| call.call.may_be_repeat())
 }
 
 /// The call's figures so far.

@@ -29,8 +29,8 @@ mod state_file;
 
 pub use call::{Call, Config};
 pub use caller::{
-    Checkpoint, ControlError, EndReason, Interruption, MAX_MESSAGE, MAX_PAYLOAD, MessageStreamId, Placement,
-    Quality, SendError, Stream, Summary,
+    Checkpoint, ControlError, EndReason, Interruption, MAX_MESSAGE, MAX_PAYLOAD, MAX_WINDOW, MessageStreamId,
+    Placement, Quality, SendError, Stream, Summary,
 };
 pub use error::{Error, parse_credential, read_credential};
 pub use event::{Event, Packet};

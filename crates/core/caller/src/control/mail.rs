@@ -275,7 +275,7 @@ impl Control {
             }
             return;
         }
-        self.succession.handle_rival_record(now, &record, own);
+        self.succession.handle_rival_record(now, &record, own, self.unacknowledged() > 0);
         if self.is_superseded() {
             return;
         }

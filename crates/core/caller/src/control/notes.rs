@@ -20,6 +20,9 @@ const RINGING: [Span; 2] = [GREETING[0], Span::from_secs(8)];
 /// The interval between notes to a party whose media does not come from its latest incarnation.
 const CHALLENGE_EVERY: Span = Span::from_millis(200);
 
+/// The least interval between receipts while the app works through a burst. Each covers all before it.
+const RECEIPT_EVERY: Span = Span::from_millis(10);
+
 /// What the other party's packets have shown of it.
 #[derive(Default)]
 pub struct Peer {
@@ -52,6 +55,8 @@ pub struct Notes {
     owed: Owed,
     /// When anything was last sent to the other party.
     spoke: Instant,
+    /// When a note was.
+    noted: Instant,
     /// When a challenge was last owed.
     challenged: Instant,
     pub greeting: Backoff,
@@ -117,14 +122,19 @@ impl Control {
 
         let (stream, handled) = (slot::stream_of(note.written), self.receiver.incoming.handled.cursor);
         self.meet_writer(now, note.written, seal);
-        if Some(note.receipt.latest) == self.sender.outgoing.stream {
-            self.receiver.accepted_in = self.receiver.accepted_in.max(stream);
+        if Some(note.receipt.latest) == self.sender.outgoing.stream && stream > self.receiver.accepted_at {
+            self.receiver.accepted_at = note.written;
         }
         self.receiver.incoming.adopt(&Progress { cursor: note.delivered, earlier: Vec::new() }, events);
         self.receiver.peer_stored = self.receiver.peer_stored.max(note.stored);
         if stream == self.receiver.incoming.latest {
             // An incarnation that has not taken over does not know what is stored.
-            self.receiver.incoming.echoed(note.delivered.slot, self.may_be_stored());
+            let stored = self.may_be_stored();
+            self.receiver
+                .incoming
+                .window
+                .iter_mut()
+                .for_each(|it| it.handle_echo(note.delivered.slot, stored));
         }
         self.begin_latest(events);
         let goodbye = note.fragments.last().filter(|it| it.role == fragment::Role::Goodbye);
@@ -158,6 +168,9 @@ impl Control {
         let before = self.sender.outgoing.delivered;
         let Receipt { cursor, arrived, earlier, is_late, .. } = note.receipt;
         self.handle_receipt(now, (stream, cursor), &[earlier], is_late, events);
+        if self.sender.outgoing.delivered != before || note.wants_echo {
+            self.sender.expect_receipts(now, arrived > cursor.slot && !note.wants_echo);
+        }
         if let Some(arrived) = self.sender.outgoing.number_of(note.receipt.arrived) {
             self.sender.direct.handle_progress(
                 now,
@@ -222,12 +235,17 @@ impl Control {
         };
         let is_due = now >= next_note(self, post) || self.durable && self.echo().last != self.notes.echoed;
         self.notes.owe_if(is_due, Owed::Note);
-        if self.notes.owed != Owed::Nothing && post.paces_until(now) <= now {
+        let gap = if self.receiver.incoming.has_backlog() { RECEIPT_EVERY } else { Span::ZERO };
+        if self.notes.owed != Owed::Nothing && post.paces_until(now).max(self.notes.noted + gap) <= now {
             self.send_note(now, Vec::new(), post);
         }
-        let waiting = self.notes.owed != Owed::Nothing
-            || self.sender.direct.has_fragments(&self.sender.outgoing, limit);
-        if waiting { post.opens_at(now) } else { next_note(self, post) }
+        if self.sender.direct.has_fragments(&self.sender.outgoing, limit) {
+            post.opens_at(now)
+        } else if self.notes.owed != Owed::Nothing {
+            post.opens_at(now).max(self.notes.noted + gap)
+        } else {
+            next_note(self, post)
+        }
     }
 
     fn send_note(&mut self, now: Instant, fragments: Vec<fragment::MessageFragment>, post: &mut Post) {
@@ -263,7 +281,7 @@ impl Control {
                 .greeting
                 .tried(now, if post.attachment.admission.is_waiting() { RINGING } else { GREETING });
         }
-        (self.notes.spoke, self.notes.echoed) = (now, note.delivered.last);
+        (self.notes.spoke, self.notes.noted, self.notes.echoed) = (now, now, note.delivered.last);
         self.notes.owed = if is_shortened { Owed::Note } else { Owed::Nothing };
     }
 }

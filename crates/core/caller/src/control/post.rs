@@ -26,6 +26,10 @@ const WINDOW_POLL: Span = Span::from_millis(5);
 /// The longest that a proxy is given to answer, however slow its answers have been.
 const LONGEST_ANSWER: Span = Span::from_secs(3);
 
+/// While the mailbox stays silent, as one does that sheds load, the pause between tries grows to a third of that silence.
+/// Each caller stops at a random value between these, so that they don't all return at once.
+const LONGEST_PAUSE: [Span; 2] = [Span::from_secs(2), Span::from_secs(3)];
+
 /// Times one request at a time, from its first try.
 #[derive(Default)]
 struct Stopwatch {
@@ -62,11 +66,20 @@ pub struct Pace {
     rotated: Instant,
     puts: Stopwatch,
     fetches: Stopwatch,
+    /// When the first request since the last answer was sent.
+    silent_since: Option<Instant>,
+    longest_pause: Span,
 }
 
 impl Pace {
+    pub fn new(random: u32) -> Self {
+        let [least, most] = LONGEST_PAUSE;
+        Self { longest_pause: least + Span(u64::from(random) % (most - least).0), ..Self::default() }
+    }
+
     /// Learns from `reply` how long the mailbox takes.
     pub fn handle_reply(&mut self, now: Instant, reply: &Reply) {
+        self.silent_since = None;
         match *reply {
             Reply::Stored(_, Some(stamp)) | Reply::Carried(_, stamp) => self.puts.stop(now, stamp.into()),
             Reply::Rejected(..) => self.puts.timed = None,
@@ -119,7 +132,8 @@ impl Post<'_> {
             (self.pace.attempt, self.pace.rotated) = (self.pace.attempt.wrapping_add(1), now);
         }
         self.send(now, Kind::Signal, &wire::encode(&Up::Mail { attempt: self.pace.attempt, request }));
-        [patience, patience.max(MAIL_RETRY[1])]
+        let silence = now - *self.pace.silent_since.get_or_insert(now);
+        [patience, patience.max((silence / 3).clamp(MAIL_RETRY[1], self.pace.longest_pause))]
     }
 
     fn send(&mut self, now: Instant, kind: Kind, body: &[u8]) {

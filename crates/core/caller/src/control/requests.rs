@@ -116,6 +116,9 @@ impl Control {
             if !self.is_record_behind() && now < self.renewal() {
                 return self.renewal();
             }
+            if now < self.sender.gathers_receipts_until() && self.own_record().is_some() {
+                return self.sender.gathers_receipts_until();
+            }
             // Or the message after that would wait for two writes.
             let until = self.store.findings.recorded_at + WAIT_FOR_APP;
             if self.receiver.was_held_up && !self.receiver.incoming.is_saved() && now < until {
@@ -124,6 +127,8 @@ impl Control {
             let stream = self.sender.outgoing.stream.filter(|_| self.is_live());
             let stream = stream.unwrap_or_else(|| self.succession.bid(self.store.recorder.has_predecessor()));
             let origin = self.succession.lineage[0];
+            let earlier = self.store.recorder.stored.as_ref().map_or(0, |it| it.writer.extra_window);
+            let extra_window = earlier.max(self.receiver.window - 1);
             self.store.recorder.write(Record {
                 stream,
                 mark: self.sender.outgoing.mark,
@@ -134,6 +139,7 @@ impl Control {
                 writer: Writer {
                     started_ms: self.succession.started_ms(),
                     generation: self.succession.generation,
+                    extra_window,
                 },
                 goodbye: self.own_goodbye(stream),
                 delivered: self.sender.outgoing.receipt,

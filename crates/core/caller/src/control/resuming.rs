@@ -75,7 +75,7 @@ impl Control {
         }
         self.sender.outgoing.stream = Some(stream);
         self.wrote(now, events);
-        (self.succession.is_accepted, self.receiver.accepted_in) = (false, 0);
+        (self.succession.is_accepted, self.receiver.accepted_at) = (false, 0);
         self.owe_note(now);
     }
 

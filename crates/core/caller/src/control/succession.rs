@@ -3,6 +3,8 @@
 //! An incarnation sends and takes no message until it has a stream that is later than all before it. It gets one by
 //! writing its party's record. Only a fresh start may replace whichever incarnation it finds there: see [`Standing`].
 
+use std::cmp::Ordering;
+
 use wire::{Instant, Span};
 
 use super::former;
@@ -89,12 +91,11 @@ impl Succession {
         self.started.map_or(0, |(_, time)| time.0 / 1_000)
     }
 
-    /// Whether the writer of `record` started while this incarnation ran. A start in the future is from a wrong clock, and
-    /// must not keep every later incarnation out.
-    fn is_followed_by(&self, now: Instant, record: &Record) -> bool {
-        let theirs = Span(record.writer.started_ms.saturating_mul(1_000));
-        let is_later = self.started.is_some_and(|(at, own)| own < theirs && theirs <= own + (now - at));
-        is_later && !self.was_recorded() && !self.lineage.contains(&record.mark)
+    /// How the start of the writer of `record` compares with this incarnation's, if the wall clocks tell. A start in the
+    /// future is from a wrong clock, and must not keep every later incarnation out.
+    fn order_by_clocks(&self, now: Instant, record: &Record) -> Option<Ordering> {
+        let ((at, own), theirs) = (self.started?, Span(record.writer.started_ms.saturating_mul(1_000)));
+        (Span::ZERO < theirs && theirs <= own + (now - at)).then(|| theirs.cmp(&own))
     }
 
     pub fn is_resumed(&self) -> bool {
@@ -145,7 +146,13 @@ impl Succession {
     }
 
     /// Handles a `record` that another incarnation wrote, while our stream is `own`.
-    pub fn handle_rival_record(&mut self, now: Instant, record: &Record, own: Option<Slot>) {
+    pub fn handle_rival_record(
+        &mut self,
+        now: Instant,
+        record: &Record,
+        own: Option<Slot>,
+        holds_messages: bool,
+    ) {
         match &mut self.standing {
             Standing::Racing { until, known } if now < *until => *known = record.stream.max(*known),
             Standing::Racing { .. } => self.delay(),
@@ -154,14 +161,19 @@ impl Succession {
         let is_declared_first = own.is_some_and(|own| slot::turn(own) == slot::DECLARED_FIRST);
         self.meet(record.stream, own, self.standing == Standing::Recorded || is_declared_first);
         // Only a later incarnation can know our mark, even if the answer to our own write never came.
-        let knows_us = record.origin == self.mark || record.replaced.contains(&self.mark);
-        if knows_us || self.is_followed_by(now, record) {
+        if record.origin == self.mark || record.replaced.contains(&self.mark) {
             self.standing = Standing::Yielded(EndReason::Superseded);
-        } else if let Standing::Delayed { known, or_else } = self.standing
-            && record.stream > known
-            && !self.lineage.contains(&record.mark)
-        {
-            self.standing = Standing::Yielded(or_else);
+        } else if !self.lineage.contains(&record.mark) {
+            self.standing = match (self.standing, self.order_by_clocks(now, record)) {
+                // If the clocks are wrong, there is no message to come out of order.
+                (Standing::Delayed { .. }, Some(Ordering::Less)) if !holds_messages => self.standing,
+                (Standing::Delayed { known, or_else }, _) if record.stream > known => {
+                    Standing::Yielded(or_else)
+                }
+                (Standing::Recorded | Standing::Yielded(_), _) => self.standing,
+                (_, Some(Ordering::Greater)) => Standing::Yielded(EndReason::Superseded),
+                _ => self.standing,
+            };
         }
     }
 

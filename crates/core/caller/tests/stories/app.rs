@@ -27,6 +27,8 @@ pub struct App {
     reads_at: Instant,
     /// Everything but media and saves, over all incarnations.
     pub events: Vec<(Instant, Event)>,
+    /// The messages that it was told may be repeats.
+    pub doubtful: Vec<Vec<u8>>,
     pub media: Vec<(Instant, Vec<u8>)>,
     pub spoken: u64,
     pub disk: Option<Checkpoint>,
@@ -53,6 +55,7 @@ impl App {
             queue: VecDeque::new(),
             reads_at: Instant::default(),
             events: Vec::new(),
+            doubtful: Vec::new(),
             media: Vec::new(),
             spoken: 0,
             disk: None,
@@ -129,6 +132,9 @@ impl App {
             } else if is_delivery(&event) {
                 if self.pace.is_some() && caller.summary().reason == EndReason::Superseded {
                     continue;
+                }
+                if let Event::Control { body, .. } = &event {
+                    self.doubtful.extend(caller.may_be_repeat().then(|| body.clone()));
                 }
                 caller.handled();
                 self.reads_at = now + self.pace.unwrap_or(Span::ZERO);

@@ -1,7 +1,9 @@
 //! Random histories, judged only by what the two apps sent and saw.
 //!
 //! `MESHLINE_HISTORIES=FIRST..END` chooses other seeds. A single seed also prints its history.
+//! `MESHLINE_WINDOW=N` gives each incarnation that window, and 0 gives each another.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshline_caller::{Checkpoint, ControlError, EndReason, Event, MAX_MESSAGE};
@@ -16,6 +18,10 @@ use crate::app::App;
 use crate::edge::Mood;
 use crate::store::Store;
 use crate::world::{A, B, Weather, World, ms};
+
+thread_local! {
+    static WINDOW: Cell<u16> = std::env::var("MESHLINE_WINDOW").map_or(1, |it| it.parse().unwrap()).into();
+}
 
 /// A message is its number in the history, padded to some size.
 type Id = u32;
@@ -56,6 +62,10 @@ struct Life {
     /// Its messages by number, including those of the state that it resumed from.
     sent: Vec<Id>,
     events: Vec<(Instant, Event)>,
+    window: u16,
+    is_first_join: bool,
+    /// The messages that it was told may be repeats.
+    doubtful: Vec<Vec<u8>>,
 }
 
 impl Life {
@@ -228,6 +238,9 @@ impl History {
         app.pace = app.pace.max(self.is_split.then_some(ms(1)));
         app.address.set_port(5_000 + self.lives.len() as u16);
         let durable = app.durable;
+        let any = [1, 3, 256, 2, 8]
+            [(self.lives.len() + self.sent.len() + self.world.weather.jitter.0 as usize / 1_000) % 5];
+        self.world.options.window = Some(WINDOW.get()).filter(|&it| it > 0).unwrap_or(any);
         self.world.join(party);
         self.running[party] = self.lives.len();
         let (born, sent) = (self.world.now, sent.unwrap_or_default());
@@ -245,6 +258,9 @@ impl History {
             had,
             sent,
             events: Vec::new(),
+            window: self.world.options.window,
+            is_first_join: self.world.options.is_first_join,
+            doubtful: Vec::new(),
         });
     }
 
@@ -263,6 +279,7 @@ impl History {
                 println!("{:>8}     life {life}: {:.90}", at.0 / 1_000, format!("{event:?}"));
             }
             self.lives[life].events.append(&mut app.events);
+            self.lives[life].doubtful.append(&mut app.doubtful);
             self.backups[party]
                 .extend(app.disk.clone().map(|disk| ((life, self.lives[life].events.len()), disk)));
         }
@@ -649,8 +666,8 @@ impl History {
         }
     }
 
-    /// Of the messages that one incarnation was the first to get, another gets at most one again, unless the cell has lost
-    /// something since the first began.
+    /// Of the messages that one incarnation was the first to get, another gets at most the first's window again, and is
+    /// warned of each, unless the cell has lost something since the first began.
     fn judge_repeats<'a>(
         &self,
         party: usize,
@@ -664,9 +681,24 @@ impl History {
         for life in of(party) {
             let mut again = BTreeMap::new();
             for (_, id) in life.got().into_iter().filter(is_repeat) {
-                let before = again.insert(std::ptr::from_ref(receiver_at(got[&id].0)), id);
-                assert_eq!(before, None, "message {id} is the second of one incarnation's to come again");
+                let first = receiver_at(got[&id].0);
+                let count = again.entry(std::ptr::from_ref(first)).or_insert(0);
+                *count += 1;
+                assert!(
+                    *count <= first.window,
+                    "message {id} is one too many of one incarnation's to come again"
+                );
+                // One that runs on beside its successor can't know, and a first join may leave no trace.
+                let is_owed = got[&id].1 < life.born && !(first.is_first_join && *count == 1);
+                assert!(
+                    !is_owed || life.doubtful.contains(&body(id)),
+                    "message {id} came again without a warning"
+                );
             }
+            let widest = of(party).map(|it| usize::from(it.window)).max();
+            assert!(Some(life.doubtful.len()) <= widest, "too many messages came with a warning");
+            let is_alone = of(party).count() == 1 && !self.is_in_doubt();
+            assert!(!is_alone || life.doubtful.is_empty(), "a party that never restarted was warned");
         }
     }
 
@@ -788,6 +820,12 @@ fn nor_is_it_while_replaced_incarnations_run_on_in_a_split_network() {
     play_all(true);
 }
 
+#[test]
+fn nor_is_more_repeated_than_a_window_and_each_repeat_has_its_warning() {
+    WINDOW.set(0);
+    play_each("0..1500", 8, |seed, is_loud| play(seed, seed % 2 == 1, is_loud).0);
+}
+
 /// The cell is put in doubt more often here, with all, some or none of its mail.
 #[test]
 fn nor_is_it_if_a_copy_is_left_in_a_cell_that_is_in_doubt() {
@@ -798,11 +836,25 @@ fn nor_is_it_if_a_copy_is_left_in_a_cell_that_is_in_doubt() {
 #[test]
 #[should_panic(expected = "overtook")]
 fn known_issue_a_replaced_receiver_hands_over_lost_mail_after_its_rival_has_had_later_mail() {
-    // It takes an unlucky timing, so the same steps are tried with a short wait before each in turn.
-    for (millis, step) in (1..100).flat_map(|millis| (0..40).rev().map(move |step| (millis, step))) {
-        let history = history_in_doubt_with((step, ms(millis)), 2_020_083, false);
-        let _ = history.judge(A) + history.judge(B);
+    let mut history = History::with_stores(1, true, false, Vec::new(), Some(Stores::Doomed));
+    history.world.weather = Weather { delay: ms(20), jitter: ms(0), loss: 0.0, duplication: 0.0 };
+    while !history.world.apps[B].durable {
+        history.start(B, State::Missing);
     }
+    history.run(3_000);
+    history.world.apps[B].is_disk_full = true;
+    history.send(A);
+    history.run(3_000);
+    history.world.apps[B].offline = true;
+    history.world.store = Store { assurance: Assurance::Unknown, ..Store::default() };
+    history.losses.push((Instant::default(), history.world.now));
+    history.pause_or_wake(B);
+    [A, B].into_iter().for_each(|party| history.start(party, State::Missing));
+    history.send(A);
+    history.run(3_000);
+    history.paused[B].as_mut().unwrap().1.is_disk_full = false;
+    history.run(100);
+    history.judge(B);
 }
 
 /// The other party's old state knows a stream from before the cell's loss, whose turn is higher than those since.
@@ -819,16 +871,9 @@ fn play_in_doubt(seed: u64, is_loud: bool) -> usize {
 }
 
 fn history_in_doubt(seed: u64, is_loud: bool) -> History {
-    history_in_doubt_with((0, ms(0)), seed, is_loud)
-}
-
-fn history_in_doubt_with((late_step, wait): (i32, wire::Span), seed: u64, is_loud: bool) -> History {
     let stores = if seed % 4 < 2 { Stores::Doubted } else { Stores::Doomed };
     let mut history = History::with_stores(seed, seed % 2 == 1, is_loud, Vec::new(), Some(stores));
-    for step in 0..history.random.random_range(5..40) {
-        if step == late_step {
-            history.world.run(wait);
-        }
+    for _ in 0..history.random.random_range(5..40) {
         history.step_of(|kind| match kind {
             0..6 => 186,
             6..12 => 190,

@@ -79,7 +79,7 @@ fn they_pass_a_thin_uplink() {
 #[test]
 #[should_panic(expected = "all have come")]
 fn known_issue_long_messages_can_jam_an_uplink_of_64_kbps() {
-    hang_up_behind_a_thin_uplink(64, 1_000);
+    (1_000..=2_000).step_by(100).for_each(|queue| hang_up_behind_a_thin_uplink(64, queue));
 }
 
 fn hang_up_behind_a_thin_uplink(kbps: u64, queue_ms: u64) {

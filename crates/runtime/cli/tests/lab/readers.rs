@@ -163,6 +163,31 @@ fn whoever_dies_and_when_the_app_reads_each_message_once_unless_the_last_is_in_d
     });
 }
 
+/// The first run reads message 3, and is killed with its state before it gives the receipt.
+#[test]
+fn with_a_window_a_run_that_has_lost_its_state_is_told_which_messages_may_be_repeats() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let [for_a, for_b] = lab.credentials("london", "london");
+    let mut a = Party::connect(&for_a, &[]);
+    (0..9).for_each(|_| a.command(r#"{"send": "text"}"#));
+    for (expected, last) in [(vec![], 3), (vec![3, 4, 5, 6], 9)] {
+        let (mut b, mut marked) = (Party::connect(&for_b, &["--window", "4", "--receipts"]), Vec::new());
+        loop {
+            let message = b.event("control");
+            let seq = message["seq"].as_u64().unwrap();
+            marked.extend((message["may_be_repeat"] == true).then_some(seq));
+            if seq == last {
+                break;
+            }
+            b.command(&json!({"done": seq}).to_string());
+        }
+        while a.event("delivered")["seq"] != last - 1 {}
+        // The sender's record, or the receiver's, has that receipt within a write.
+        sleep(Duration::from_secs(3));
+        assert_eq!(marked, expected);
+    }
+}
+
 #[test]
 fn a_message_is_not_delivered_until_it_is_read() {
     let (_turn, lab) = (take_turn(), Lab::start(&[]));

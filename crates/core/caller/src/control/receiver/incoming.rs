@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use wire::access::Refusal;
 
+use super::window::Window;
 use crate::control::former;
 use crate::control::fragment::{Cursor, MessageFragment, MessageId, MessageStreamId, Receipt, Role};
 use crate::control::sender::outgoing::WINDOW_FRAGMENTS;
@@ -81,6 +82,7 @@ impl Progress {
 /// An event that the owner has yet to deal with.
 struct Unhandled {
     mark: MessageStreamId,
+    may_be_repeat: bool,
     fragments: u64,
     /// How far the receiver will then have come.
     then: Progress,
@@ -104,10 +106,8 @@ pub struct Incoming {
     /// Absent if the owner does not confirm events.
     unhandled: Option<VecDeque<Unhandled>>,
     unhandled_fragments: u64,
-    /// A disk may be lost or go back, so a message waits until the one before is remembered elsewhere: these are the slot
-    /// of the last that was handed over, and the slot up to which the sender or the mailbox knows that. So a later
-    /// incarnation repeats only one.
-    in_turn: Option<(Slot, Slot)>,
+    /// Absent if the owner does not confirm events.
+    pub window: Option<Window>,
     /// Fragments from notes, with their streams, while an earlier incarnation may still be given them.
     early: Vec<(Slot, MessageFragment)>,
     /// The messages that the sender's records have named as dealt with. `read` may have no room for them.
@@ -121,7 +121,7 @@ pub struct Incoming {
 impl Incoming {
     pub fn new(saved: Progress, confirms: bool, durable: bool) -> Self {
         Self {
-            in_turn: confirms.then_some((0, 0)),
+            window: confirms.then(Window::default),
             early: Vec::new(),
             recalled: Vec::new(),
             latest: slot::stream_of(saved.cursor.slot),
@@ -246,23 +246,6 @@ impl Incoming {
         }
     }
 
-    /// Notes that a later incarnation would be told to go on after `slot`.
-    pub fn remembered(&mut self, slot: Slot) {
-        self.in_turn.iter_mut().for_each(|(_, remembered)| *remembered = slot.max(*remembered));
-    }
-
-    /// Notes the sender's echo of the receipt for `slot`. A later incarnation may read the mailbox without hearing the
-    /// sender, so that does not count for a message that may be `stored`.
-    pub fn echoed(&mut self, slot: Slot, stored: u64) {
-        if self.in_turn.is_some_and(|(last, _)| slot::stored(last) > stored) {
-            self.remembered(slot);
-        }
-    }
-
-    pub fn is_in_turn(&self) -> bool {
-        self.in_turn.is_some()
-    }
-
     /// Keeps a fragment aside until [`Self::take_early`].
     pub fn set_aside(&mut self, stream: Slot, fragment: MessageFragment) {
         if self.early.len() < WINDOW_FRAGMENTS as usize {
@@ -304,10 +287,15 @@ impl Incoming {
             || self.next_whole().is_some_and(|(_, it)| it.role == Role::Completes)
     }
 
-    /// Whether the next message waits only for word that the receipt for the last has come.
+    /// Whether the next message waits only for word that an earlier one's receipt has come.
     pub fn awaits_echo(&self) -> bool {
-        let is_unechoed = |(last, remembered)| remembered < last && last <= self.saved.cursor.slot;
-        self.in_turn.is_some_and(is_unechoed) && self.has_unread() || !self.early.is_empty()
+        let oldest = self.window.as_ref().and_then(Window::waits_for);
+        oldest.is_some_and(|at| at <= self.saved.cursor.slot) && self.has_unread() || !self.early.is_empty()
+    }
+
+    /// Whether the owner is working through several messages.
+    pub fn has_backlog(&self) -> bool {
+        self.window.is_some() && self.unhandled.as_ref().is_some_and(|it| it.len() > 2)
     }
 
     /// Emits an event for each message that is complete and next in order, unless an earlier stream brought it.
@@ -315,11 +303,11 @@ impl Incoming {
         while let Some((&end, last)) = self.next_whole() {
             let (id, role) = (MessageId(last.mark, last.seq), last.role);
             let is_new = role == Role::Completes && !self.has_had(id);
-            match self.in_turn.as_mut().filter(|_| is_new) {
-                Some((last, remembered)) if *remembered < *last => return,
-                Some((last, _)) => *last = end,
-                None => {}
-            }
+            let may_be_repeat = match self.window.as_mut().filter(|_| is_new) {
+                Some(window) if window.waits_for().is_some() => return,
+                Some(window) => window.add(end, id.0),
+                None => false,
+            };
             let body: Vec<_> = self.held.range(..=end).flat_map(|(_, it)| &it.text).copied().collect();
             let fragments = (end - std::mem::replace(&mut self.read.cursor.slot, end)) as u64;
             let event = if role == Role::Completes {
@@ -329,6 +317,9 @@ impl Incoming {
                 (!std::mem::replace(&mut self.read.cursor.closed, true)).then_some(Event::PeerHungUp)
             };
             self.moved(event, fragments, events);
+            if let Some(last) = self.unhandled.as_mut().and_then(VecDeque::back_mut) {
+                last.may_be_repeat |= may_be_repeat;
+            }
         }
     }
 
@@ -343,7 +334,12 @@ impl Incoming {
         match &mut self.unhandled {
             Some(unhandled) if event.is_some() => {
                 let mark = self.read.cursor.last.0;
-                unhandled.push_back(Unhandled { mark, fragments, then: self.read.clone() });
+                unhandled.push_back(Unhandled {
+                    mark,
+                    may_be_repeat: false,
+                    fragments,
+                    then: self.read.clone(),
+                });
                 self.unhandled_fragments += fragments;
             }
             unhandled => {
@@ -357,6 +353,17 @@ impl Incoming {
     /// Who wrote the oldest message that the owner has not handled.
     pub fn stream_in_hand(&self) -> Option<MessageStreamId> {
         Some(self.unhandled.as_ref()?.front()?.mark)
+    }
+
+    /// Whether an earlier incarnation may have handed that message over too.
+    pub fn may_be_repeat(&self) -> bool {
+        self.unhandled.as_ref().and_then(VecDeque::front).is_some_and(|it| it.may_be_repeat)
+    }
+
+    /// Whether the other party has had one stream only, as far as its messages show.
+    pub fn has_one_stream(&self) -> bool {
+        slot::turn(self.latest) <= slot::FOUND_FIRST
+            && self.read.marks().all(|id| id.0 == slot::writer(self.latest))
     }
 
     /// Marks the oldest unhandled message as handled by the owner.

@@ -5,7 +5,7 @@ mod direct;
 pub mod outgoing;
 pub mod storing;
 
-use wire::Instant;
+use wire::{Instant, Span};
 
 use self::check::Check;
 use self::direct::Direct;
@@ -15,6 +15,9 @@ use super::checkpoint::Sent;
 use super::fragment::{Cursor, MessageId, MessageStreamId};
 use super::slot::Slot;
 use crate::event::Events;
+
+/// How long the record of a receipt waits for the next of a burst, and for all of them.
+const WAIT_FOR_RECEIPTS: [Span; 2] = [Span::from_millis(40), Span::from_millis(400)];
 
 pub struct Sender {
     pub outgoing: Outgoing,
@@ -26,6 +29,8 @@ pub struct Sender {
     pub receipted_in: Slot,
     /// When a receipt last brought news.
     receipted_at: Instant,
+    /// While the receiver works through a burst: when the first and the last of its receipts came.
+    burst: Option<[Instant; 2]>,
     /// The latest receipt in a checkpoint that is on disk.
     pub saved_receipt: Cursor,
     /// How many messages the checkpoint knew of, until it is found to be out of date.
@@ -45,6 +50,7 @@ impl Sender {
             check,
             audit,
             receipted_in: 0,
+            burst: None,
             receipted_at: Instant::default(),
             saved_receipt,
             resumed_after,
@@ -100,6 +106,18 @@ impl Sender {
             self.outgoing.confirm(u64::MAX);
         }
         self.outgoing.tell(last, events)
+    }
+
+    /// Notes whether the receiver, which has just given a receipt, `has_more` messages that need not wait.
+    pub fn expect_receipts(&mut self, now: Instant, has_more: bool) {
+        let first = self.burst.filter(|_| now < self.gathers_receipts_until()).map_or(now, |it| it[0]);
+        self.burst = has_more.then_some([first, now]);
+    }
+
+    /// Until when one write of the record may yet cover more receipts.
+    pub fn gathers_receipts_until(&self) -> Instant {
+        let [next, all] = WAIT_FOR_RECEIPTS;
+        self.burst.map_or(Instant::default(), |[first, last]| (last + next).min(first + all))
     }
 
     /// The latest receipt that no later incarnation can forget, given the one that is `recorded`.

@@ -62,6 +62,8 @@ pub struct Writer {
     pub started_ms: u64,
     /// The [`crate::Checkpoint::generation`] that it had on disk.
     pub generation: u64,
+    /// By how much the largest receive window, of it and of those before it, exceeds one message.
+    pub extra_window: u16,
 }
 
 #[derive(Serialize)]
