@@ -9,6 +9,7 @@ mod output;
 mod printer;
 mod progress;
 mod receipts;
+mod tcp;
 mod unread;
 mod writer;
 

@@ -14,6 +14,7 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::socket::{SockType, UnixAddr, getsockname, getsockopt, sockopt};
 use nix::sys::stat::Mode;
 
+use crate::tcp::LocalConnection;
 use crate::unread::Countdown;
 
 /// The kernel tells nobody when a pipe becomes empty, so that is polled, at intervals that grow between these two.
@@ -24,7 +25,9 @@ enum Kind {
     Pipe,
     /// A Unix socket for streams or sequenced packets. Its queue holds a line until the reader takes it, or closes.
     UnixSocket,
-    /// A socket that does not show what becomes of a line: TCP, or one for datagrams.
+    /// The kernel shows what its reader has left unread.
+    LocalTcp(LocalConnection),
+    /// A socket that does not show what becomes of a line: TCP to another host, or one for datagrams.
     Opaque,
     File,
     /// A terminal or another device. It has a line as soon as that is written.
@@ -48,8 +51,12 @@ impl Output {
             // On TCP a line would otherwise wait for the delayed acknowledgement of the last.
             nix::sys::socket::setsockopt(&file, sockopt::TcpNoDelay, &true).ok();
             let is_unix = getsockname::<UnixAddr>(file.as_raw_fd()).is_ok();
-            let has_reader = getsockopt(&file, sockopt::SockType) != Ok(SockType::Datagram);
-            if is_unix && has_reader { Kind::UnixSocket } else { Kind::Opaque }
+            match getsockopt(&file, sockopt::SockType) {
+                Ok(SockType::Datagram) => Kind::Opaque,
+                _ if is_unix => Kind::UnixSocket,
+                _ => LocalConnection::find(&out.try_clone_to_owned()?.into())
+                    .map_or(Kind::Opaque, Kind::LocalTcp),
+            }
         } else if file_type.is_fifo() {
             Kind::Pipe
         } else if file_type.is_file() {
@@ -136,6 +143,12 @@ impl Output {
                 Kind::Device => return Ok(()),
                 Kind::File => return self.file.sync_data(),
                 Kind::Opaque => return Err(io::ErrorKind::Unsupported.into()),
+                Kind::LocalTcp(connection) => {
+                    // In this order, a line that is on its way can't pass for read.
+                    let has_arrived = self.queued(libc::TIOCOUTQ) == 0 || connection.has_arrived();
+                    let unread = connection.unread().ok();
+                    (has_arrived && unread == Some(Some(0)), unread == Some(None) || self.shows(closed))
+                }
                 // A pipe keeps its bytes when its reader dies.
                 Kind::Pipe => {
                     let has_no_reader = self.shows(closed);

@@ -143,7 +143,7 @@ fn whoever_dies_and_when_the_app_reads_each_message_once_unless_the_last_is_in_d
     const MESSAGES: u64 = 200;
     let (_turn, lab) = (take_turn(), Lab::start(&[]));
     thread::scope(|scope| {
-        for (name, output) in [("pipe", PIPE), ("unix", UNIX), ("file", FILE)] {
+        for (name, output) in [("pipe", PIPE), ("unix", UNIX), ("tcp", TCP), ("file", FILE)] {
             let [for_a, for_b] = lab.credentials_named(name);
             scope.spawn(move || {
                 let (mut a, mut got) = (Party::connect(&for_a, &[]), Vec::new());
@@ -398,7 +398,9 @@ fn a_bad_line_holds_up_no_later_one_while_a_message_is_unread() {
 #[test]
 fn an_output_that_can_lose_a_line_without_a_sign_is_refused_without_receipts() {
     let (ours, theirs) = std::os::unix::net::UnixDatagram::pair().unwrap();
-    for (_ours, theirs) in [(ours.into(), theirs.into()), TCP()] {
+    // Like one to another host, this TCP socket has no reader here.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    for (_ours, theirs) in [(Some(ours), OwnedFd::from(theirs)), (None, listener.into())] {
         let mut command = meshline();
         command.args(["connect", "no-credential", "--audio-in", "0", "--audio-out", "9"]);
         let refusal = command.stdout(theirs).output().unwrap();
