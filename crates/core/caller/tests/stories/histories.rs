@@ -666,8 +666,8 @@ impl History {
         }
     }
 
-    /// Of the messages that one incarnation was the first to get, another gets at most the first's window again, and is
-    /// warned of each, unless the cell has lost something since the first began.
+    /// Of the messages that one incarnation was the first to get, another gets at most the earlier one's window again,
+    /// and is warned of each, unless the cell has lost something since the first began.
     fn judge_repeats<'a>(
         &self,
         party: usize,
@@ -684,10 +684,8 @@ impl History {
                 let first = receiver_at(got[&id].0);
                 let count = again.entry(std::ptr::from_ref(first)).or_insert(0);
                 *count += 1;
-                assert!(
-                    *count <= first.window,
-                    "message {id} is one too many of one incarnation's to come again"
-                );
+                let window = if life.born < first.born { life.window } else { first.window };
+                assert!(*count <= window, "message {id} is one too many of one incarnation's to come again");
                 // One that runs on beside its successor can't know, and a first join may leave no trace.
                 let is_owed = got[&id].1 < life.born && !(first.is_first_join && *count == 1);
                 assert!(
