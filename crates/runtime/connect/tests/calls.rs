@@ -66,12 +66,12 @@ fn print_for_two_senders(output: impl AsFd) {
         let a = Call::join(&for_a, Config::default()).unwrap();
         a.send_message(b"ring\n").unwrap();
         let (seq, body) = next_message(&b);
-        printer.deliver(&b, seq, &body).unwrap();
+        printer.deliver(&b, (seq, &body), &body).unwrap();
         drop(b);
 
         (printer, b) = receiver();
         let (seq, body) = next_message(&b);
-        printer.deliver(&b, seq, &body).unwrap();
+        printer.deliver(&b, (seq, &body), &body).unwrap();
         b.next_event(Some(Duration::ZERO));
     }
 }
