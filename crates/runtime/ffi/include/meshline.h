@@ -167,6 +167,16 @@ struct MeshlineCall *meshline_join_at_rate(const char *credential,
                                            const char *state_file,
                                            uint32_t video_kbps);
 
+// As `meshline_join_at_rate`, and lets `window` of the other party's messages come in one round trip, from 1 to 1,024.
+// So many can also come again if this party loses its state: see `meshline_may_be_repeat`.
+//
+// # Safety
+// As for `meshline_join`.
+struct MeshlineCall *meshline_join_with_window(const char *credential,
+                                               const char *state_file,
+                                               uint32_t video_kbps,
+                                               uint32_t window);
+
 // Sends a media packet on a `MeshlineStream`. It never blocks.
 //
 // # Safety
@@ -233,6 +243,9 @@ uint64_t meshline_acked_before(const struct MeshlineCall *call);
 // Which incarnation of the other party wrote the message that was just taken. With the message's number this
 // identifies it, so an app can tell when one comes again after a restart.
 uint32_t meshline_message_stream(const struct MeshlineCall *call);
+
+// Whether an earlier run of this party may have been handed the message that was just taken.
+bool meshline_may_be_repeat(const struct MeshlineCall *call);
 
 // The call's figures so far.
 struct MeshlineSummary meshline_summary(const struct MeshlineCall *call);
