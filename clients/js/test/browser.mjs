@@ -74,8 +74,8 @@ export class Browser {
 }
 
 class Party {
-  join() {
-    return this.page.evaluate((credential) => join(credential), this.credential);
+  join(options) {
+    return this.page.evaluate((...all) => join(...all), this.credential, options);
   }
 
   async reload() {

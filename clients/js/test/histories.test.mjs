@@ -1,6 +1,6 @@
 // Random histories of a call with a cell. One judge holds for all of them, whatever has become of the cell.
 //
-// `HISTORIES=FIRST..END node --test test/histories.test.mjs` runs other seeds.
+// `HISTORIES=FIRST..END node --test test/histories.test.mjs` runs other seeds, and `WINDOW=N` gives the pages that window.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -92,13 +92,14 @@ class History {
   #isOver = false;
   #expires;
 
-  constructor(seed, expires) {
+  constructor(seed, expires, window) {
     this.#expires = expires;
     seedNoise(seed);
     plains.clear();
     this.world = Object.assign(new World(Math.imul(seed, 0x9e3779b1)), { mayTrouble: /can't be read|can't tell|is full/ });
     this.apps = this.world.pages.map((page) => new App(page));
     this.world.pages.forEach((page) => (page.beginsOutside = expires));
+    if (window > 1) this.world.pages.forEach((page) => Object.assign(page, { window }).reload());
     this.backups = [this.world.backUp()];
     for (const [app, other] of this.#pairs) app.page.onAcked = (seq) => this.#judgeAck(app, other, seq);
   }
@@ -240,7 +241,7 @@ class History {
     assert.ok(this.hasLost || ![...other.acked].some(lacks), "every acknowledged message comes");
   }
 
-  #judgeDeliveries({ page: { delivered }, losses, unrecorded }, other) {
+  #judgeDeliveries({ page: { delivered, warnings, window = 1 }, losses, unrecorded }, other) {
     assert.deepEqual(short(delivered.filter((text) => other.unwelcome.has(text))), [], "an expired token sends nothing");
     const came = short([...new Set(delivered)].filter((text) => other.acked.has(text)));
     assert.deepEqual(came, came.toSorted((x, y) => x - y), "acknowledged messages keep their order");
@@ -248,16 +249,18 @@ class History {
     assert.deepEqual(short(again(0, losses[0]?.had)), [], "a page with its state gets each message once");
     losses.forEach(({ had, acked }, at) => {
       const repeats = again(had, losses[at + 1]?.had).filter((text) => acked.has(text) && delivered.indexOf(text) >= unrecorded);
-      assert.ok(repeats.length <= 1, `a loss of state repeats at most one message: ${short(repeats)}`);
+      assert.ok(repeats.length <= window, `a loss of state repeats at most one window: ${short(repeats)}`);
     });
+    const isSurprise = (text, at) => !warnings[at] && delivered.indexOf(text) < at && delivered.indexOf(text) >= unrecorded;
+    assert.deepEqual(short(delivered.filter(isSurprise)), [], "each repeat has its warning");
   }
 }
 
-async function play(usual, expires) {
+async function play(usual, expires, window = Number(process.env.WINDOW ?? 1)) {
   const [first, end] = (process.env.HISTORIES ?? usual).split("..").map(Number);
   const [failures, acked] = [[], { sound: 0, inDoubt: 0 }];
   for (let seed = first; seed < end; seed++) {
-    const history = new History(seed, expires);
+    const history = new History(seed, expires, window);
     await history.run().catch(({ message }) => failures.push(`seed ${seed}: ${message.split("\n")[0]}`));
     for (const app of history.apps) acked[history.world.assurance === "unknown" ? "inDoubt" : "sound"] += app.acked.size;
   }
@@ -268,3 +271,5 @@ async function play(usual, expires) {
 test("in any history, acknowledgements are true, and each message of which a copy is left comes once and in order", () => play("0..60", false));
 
 test("that holds if tokens expire at any moment too, and such a token only collects", () => play("0..40", true));
+
+test("it holds with a window too, which bounds the repeats", () => play("100..140", false, 4));

@@ -27,7 +27,7 @@ export class Lab {
   /** The mailbox is at `store`. The lab ends with `test`. */
   static async start(
     test,
-    { sites = ["london", "new-york", "paris"], relays = 2, linkMbps = 100, store = sites.at(-1) } = {},
+    { sites = ["london", "new-york", "paris"], relays = 2, linkMbps = 100, store = sites.at(-1), rttMs } = {},
   ) {
     const lab = new Lab();
     const world = {
@@ -38,6 +38,7 @@ export class Lab {
       stores: [[store, store, store]],
     };
     const keys = Object.entries(world).map(([key, value]) => `${key} = ${JSON.stringify(value)}\n`);
+    if (rttMs) keys.push(`[[world.link]]\nbetween = ${JSON.stringify(sites)}\nrtt_ms = ${rttMs}\n`);
     writeFileSync(`${lab.#folder}/world.toml`, `seed = 1\nduration_s = 1\n[world]\n${keys.join("")}`);
     const flags = ["lab", "up", `${lab.#folder}/world.toml`, "--dir", lab.dir];
     lab.#process = spawn(MESHLINE, flags, { stdio: ["ignore", "ignore", "inherit"] });

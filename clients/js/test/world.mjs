@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { setImmediate as turn } from "node:timers/promises";
 import { Control } from "../src/control/control.js";
 import { Kind } from "../src/control/format.js";
+import { ReceiveWindow } from "../src/control/window.js";
 import { fromBase64 } from "../src/seal.js";
 import { State } from "../src/state.js";
 
@@ -47,6 +48,8 @@ class Page {
   /** What the app has seen, over all its reloads. */
   delivered = [];
   ids = [];
+  /** Whether each was said to be a possible repeat. */
+  warnings = [];
   acked = 0;
   troubles = [];
   isSuperseded = false;
@@ -84,9 +87,10 @@ class Page {
     }, this.hasLapsed);
     const control = (this.control = new Control(credential, this.state, {
       send: (message) => this.control === control && this.send(message),
-      deliver: ({ from, number, text }) => {
+      deliver: ({ from, number, text }, seq, mayBeRepeat) => {
         if (this.control !== control || !this.isListening) return false;
         this.delivered.push(text);
+        this.warnings.push(mayBeRepeat);
         this.ids.push(`${from}/${number}`);
         return true;
       },
@@ -98,7 +102,7 @@ class Page {
       acked: (seq) => this.control === control && ((this.acked = seq), this.onAcked?.(seq)),
       superseded: () => this.control === control && (this.isSuperseded = true),
       trouble: (message) => this.troubles.push(message),
-    }, this.beginsOutside));
+    }, this.beginsOutside, new ReceiveWindow(this.window)));
   }
 
   pause() {

@@ -2,9 +2,6 @@
 //
 // Each way has them in order, and leaves out only those that had a receipt. The direct way also leaves out those
 // that the mailbox acknowledged, so each of its messages names the record of the log that it must wait for.
-//
-// The storage may go with its tab. So a message waits until the sender or the mailbox knows of the one before, and a page
-// without state is handed at most one again.
 
 import { SPARE } from "../state.js";
 import { Kind, MOST_PENDING_CHARACTERS, MOST_PENDING_MESSAGES, covers } from "./format.js";
@@ -47,10 +44,12 @@ export class Inbox {
 
   /**
    * @param {import("../state.js").State} state
-   * @param {(message: Message, seq: number) => boolean} deliver
+   * @param {import("./window.js").ReceiveWindow} window
+   * @param {import("./control.js").Hooks["deliver"]} deliver
    * @param {(last: Cursor, mayEcho: boolean) => boolean} isRemembered Says whether a later incarnation would skip it.
    */
-  constructor(state, deliver, isRemembered) {
+  constructor(state, window, deliver, isRemembered) {
+    this.window = window;
     this.#isRemembered = isRemembered;
     this.#state = state;
     this.#deliver = deliver;
@@ -136,10 +135,11 @@ export class Inbox {
     if (this.#isHandled([from, number]) || heirs.some((heir) => this.#isHandled([heir, 0]))) return true;
     const received = this.#state.saved.received + Number(kind === Kind.APP);
     if (kind === Kind.APP) {
-      if (this.last && !this.#isRemembered(this.last, isDirect && covers(this.receipt, this.last))) return false;
+      const awaited = this.window.waitsFor(from);
+      if (awaited && !this.#isRemembered(awaited, isDirect && covers(this.receipt, awaited))) return false;
       if (!this.#state.saved.spare) this.#state.update({ spare: SPARE });
-      if (!(this.#state.flush() && this.#deliver(message, received))) return false;
-      this.last = [from, number];
+      if (!(this.#state.flush() && this.#deliver(message, received, this.window.mayBeRepeat([from, number])))) return false;
+      this.window.add((this.last = [from, number]));
     }
     this.#advance([from, number], received, kind === Kind.APP ? { spare: "" } : {});
     return true;

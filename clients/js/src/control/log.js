@@ -12,6 +12,7 @@
 import { stampOf } from "../seal.js";
 import { asRecord } from "./former.js";
 import { Batches, covers, cut, decode, encode, latest, upTo } from "./format.js";
+import { Receipts } from "./receipts.js";
 
 /** @typedef {import("./format.js").Message} Message */
 /** @typedef {import("./format.js").Cursor} Cursor */
@@ -21,6 +22,12 @@ export const OVERDUE_MS = 400;
 
 /** Between fetches that nothing is waiting for, while the other page is away. */
 export const POLL_MS = 1000;
+
+/** A mailbox that leaves so many requests in a row unanswered is down, or is shedding load. */
+const MOST_UNANSWERED = 12;
+
+/** Each page then pauses between tries for a random time between these, so that they don't all return at once. */
+const LONGEST_PAUSE_MS = [2000, 3000];
 
 /** While mail waits, the live incarnation adds a summary at least this often. See `outside.js`. */
 const RENEW_MS = 20_000;
@@ -93,6 +100,7 @@ export class Log {
   owesFetch = false;
   /** No other incarnation had taken over when the app's messages up to this one were sent. */
   checked = 0;
+  receipts = new Receipts();
   /** @type {"replicated" | "one_copy" | "unknown"} The weakest that the store has given. Only the first acknowledges. */
   #assurance = "replicated";
   /** An earlier incarnation had hung up, and may have ended settled. So no new message is stored, and none gets a receipt. */
@@ -115,6 +123,8 @@ export class Log {
   #handed;
   /** A summary says that the app's messages up to this one are safe. */
   #kept = 0;
+  /** The last that the store has acknowledged. Its fence has shown that the other party had not ended. */
+  #vouched = 0;
   /** @type {Cursor | null} The last message that has passed its fence, or that another incarnation's record says is safe. */
   #fenced = null;
   /** @type {Cursor | null} The last that such a record says has had a receipt. It is passed on. */
@@ -123,7 +133,7 @@ export class Log {
   #mayBeReplaced = false;
   /** A record of the other party says that it has hung up. */
   #hasReadClosed = false;
-  /** @type {{from: number, sent: number, dueAt: number, attempt: number, proxy: number} | undefined} The check that is unanswered. */
+  /** @type {{from: number, sent: number, safe: number, dueAt: number, attempt: number, proxy: number} | undefined} The check that is unanswered. */
   #check;
   /** The store has taken a record without vouching for it, so only receipts acknowledge. */
   #hasCarried = false;
@@ -150,6 +160,9 @@ export class Log {
   #fetch = { at: -Infinity, attempt: 0, copy: 0, from: 0, count: 0, isAwaited: false };
   #damaged = 0;
   #expiries = 0;
+  /** Requests since the last answer. */
+  #unanswered = 0;
+  #longestPauseMs;
 
   /**
    * @param {import("../state.js").State} state
@@ -162,6 +175,9 @@ export class Log {
     this.#seal = seal;
     this.#inbox = inbox;
     this.#hooks = hooks;
+    const [least, most] = LONGEST_PAUSE_MS;
+    // A load's name ends with random digits.
+    this.#longestPauseMs = least + (parseInt(state.id.slice(-4), 36) % (most - least));
   }
 
   /** Whether the store's word acknowledges messages. */
@@ -189,7 +205,8 @@ export class Log {
 
   /** The last of the app's messages that it may be told is safe. */
   get mayAck() {
-    return Math.min(this.checked, this.#owesReceipt ? this.#kept : Infinity);
+    const trusted = this.receipts.trusted(this.#state.saved.lastReceipt, this.vouches ? this.#next - 1 : Infinity);
+    return Math.min(this.checked, Math.max(trusted, this.#vouched), this.#owesReceipt ? this.#kept : Infinity);
   }
 
   /** Whether the other party's next message has to wait for a record of the last. */
@@ -250,11 +267,17 @@ export class Log {
     return false;
   }
 
-  /** @param {number} now @param {{isOverdue: boolean, isAway: boolean, isClosing: boolean}} direct How the direct way fares. */
-  tick(now, { isOverdue, isAway, isClosing }) {
+  /**
+   * @param {number} now
+   * @param {{isLate: boolean, isOverdue: boolean, isAway: boolean, isClosing: boolean, expectsReceipts: boolean}} direct How the direct way fares.
+   */
+  tick(now, { isLate, isOverdue, isAway, isClosing, expectsReceipts }) {
     this.#passFences();
-    if (this.isCurrent) this.#append(now, isOverdue, isClosing);
-    this.#sendCheck(now, isAway);
+    // One summary and one check can then cover a whole burst.
+    if (!expectsReceipts) {
+      if (this.isCurrent) this.#append(now, isOverdue, isClosing);
+      this.#sendCheck(now, isLate && !isAway);
+    }
     this.read(now, isAway);
   }
 
@@ -263,13 +286,25 @@ export class Log {
     const awaitsFence = this.#stored.some(({ fence }) => fence === undefined);
     const isUnsure = !this.isCurrent || this.#inbox.checked < this.#read;
     const isWaiting = isUnsure || this.owesFetch || this.#isBehind || awaitsFence || this.#put.attempt > 1;
-    if (now < this.#fetch.at + (isWaiting ? OVERDUE_MS : isAway ? POLL_MS : Infinity)) return;
+    if (!isWaiting && !isAway) return;
+    if (now < this.#fetch.at + this.#pauseMs(isWaiting ? OVERDUE_MS : POLL_MS)) return;
     const [attempt, copy] = [this.#fetch.attempt++ % 256, this.#fetch.copy % 256];
     this.#fetch.at = now;
     const number = this.isCurrent ? 0 : this.#reported;
-    if (number) this.#hooks.send({ type: "recall", attempt, copy, number });
+    if (number) this.#ask({ type: "recall", attempt, copy, number });
     // A store that has lost that record does not answer a recall.
-    if (!number || attempt > 1) this.#hooks.send({ type: "fetch", attempt, copy, from: this.#beginFetch() });
+    if (!number || attempt > 1) this.#ask({ type: "fetch", attempt, copy, from: this.#beginFetch() });
+  }
+
+  /** The pause between tries. @param {number} usualMs */
+  #pauseMs(usualMs) {
+    return this.#unanswered < MOST_UNANSWERED ? usualMs : this.#longestPauseMs;
+  }
+
+  /** @param {object} request */
+  #ask(request) {
+    this.#unanswered++;
+    this.#hooks.send(request);
   }
 
   /**
@@ -291,6 +326,7 @@ export class Log {
   noteLoss() {
     if (this.isLossy) return;
     this.#dropBatch();
+    this.#inbox.window.noteEarlier();
     // The last summary may be among what is lost.
     [this.#assurance, this.#inbox.hasNews, this.#stored, this.#fenced] = ["unknown", true, [], null];
     this.#hooks.trouble("the mailbox can't tell what was stored for this call");
@@ -299,6 +335,7 @@ export class Log {
   /** @param {any} message One of the mailbox's answers. */
   async handle(message) {
     const { type, number, summary } = message;
+    this.#unanswered = 0;
     const record = (this.#record?.isSummary ? 0 : this.#record?.number) === number ? this.#record : undefined;
     if (type === "letter") {
       this.#onRecord(number, await this.#open(this.#seal.open(number, message.body)));
@@ -307,7 +344,7 @@ export class Log {
     } else if (type === "fetched") {
       if (!["replicated", "one_copy"].includes(message.assurance)) this.noteLoss();
       else if (this.vouches) this.#assurance = message.assurance;
-      if (summary && (!this.vouches || summary.number >= this.#next)) {
+      if (summary && (!this.vouches || summary.number >= this.#next || message.from === this.#check?.from)) {
         const plain = await this.#open(this.#seal.open(summary.number, summary.body));
         // Even a party that is denied can store one, so no message is taken from it.
         this.#onRecord(summary.number, plain && encode(asRecord(decode(plain)[0])));
@@ -351,17 +388,17 @@ export class Log {
   /**
    * A receipt does not show that this incarnation is the latest: the other page may have missed a takeover.
    * @param {number} now
-   * @param {boolean} isAway
+   * @param {boolean} isLate A receipt is, so it must be known whether the store answers.
    */
-  #sendCheck(now, isAway) {
+  #sendCheck(now, isLate) {
     const { sent, safe, acked } = this.#state.saved;
-    const isOwed = this.#mayBeReplaced || Math.max(this.checked, acked) < (isAway ? safe : sent);
+    const isOwed = this.#mayBeReplaced || Math.max(this.receipts.checked, acked) < safe || (isLate && this.checked < sent);
     if (!this.isCurrent || !isOwed) return;
     const from = () => CHECK + crypto.getRandomValues(new Uint32Array(1))[0];
-    const check = (this.#check ??= { from: from(), sent, dueAt: now, attempt: 0, proxy: this.#proxy });
+    const check = (this.#check ??= { from: from(), sent, safe, dueAt: now, attempt: 0, proxy: this.#proxy });
     if (now < check.dueAt) return;
-    check.dueAt = now + (check.attempt < 2 ? OVERDUE_MS : POLL_MS);
-    this.#hooks.send({ type: "fetch", attempt: (check.proxy + check.attempt++) % 256, copy: 0, from: check.from });
+    check.dueAt = now + this.#pauseMs(check.attempt < 2 ? OVERDUE_MS : POLL_MS);
+    this.#ask({ type: "fetch", attempt: (check.proxy + check.attempt++) % 256, copy: 0, from: check.from });
   }
 
   /** @param {number} now @param {boolean} isOverdue @param {boolean} isClosing */
@@ -393,7 +430,8 @@ export class Log {
       const lastSafe = latest(this.#state.saved.lastSafe, fenced, lastReceipt);
       const isLossy = this.isLossy || undefined;
       const ending = (isClosed && this.#state.saved.ending) || undefined;
-      const news = { progress, echo, lastSafe, lastReceipt, isLossy, ending, cursors: cursors.slice(-CURSORS) };
+      const window = this.#inbox.window.widest > 1 ? this.#inbox.window.widest : undefined;
+      const news = { progress, echo, lastSafe, lastReceipt, isLossy, ending, window, cursors: cursors.slice(-CURSORS) };
       const body = this.#seal.close(number, encode({ by, isFinal, isFirst, isLast, isClosed, logged, ...news }, bytes));
       // Other records expire, so only a summary counts for that.
       const hasNews = isSummary && this.#inbox.hasNews;
@@ -403,9 +441,9 @@ export class Log {
       this.#put = { dueAt: now, attempt: 0, proxy: this.#proxy };
     }
     if (now < this.#put.dueAt) return;
-    this.#put.dueAt = now + (this.#put.attempt < 2 ? OVERDUE_MS : POLL_MS);
+    this.#put.dueAt = now + this.#pauseMs(this.#put.attempt < 2 ? OVERDUE_MS : POLL_MS);
     const [{ number, isSummary, claim, body }, attempt] = [this.#record, (this.#put.proxy + this.#put.attempt++) % 256];
-    body.then((body) => this.#hooks.send({ type: "put", attempt, state: claim, number, body, is_summary: isSummary }));
+    body.then((body) => this.#ask({ type: "put", attempt, state: claim, number, body, is_summary: isSummary }));
   }
 
   /** Whether the last put was stored is not known, so this incarnation's messages are appended again. */
@@ -422,6 +460,8 @@ export class Log {
     this.#proxy = this.#put.proxy + Math.max(this.#put.attempt - 1, 0);
     [this.hasTakenOver, this.#hasSummarized, this.#storedAt] = [true, record.isSummary, performance.now()];
     if (record.isSummary) [this.#recorded, this.#handed, this.#kept] = [record.cursors, record.handed, Math.max(this.#kept, record.safe)];
+    // The store takes a record only from an incarnation that has read the last.
+    this.checked = Math.max(this.checked, record.safe);
     if (batch.last) this.logged = number;
     [this.highest, this.#record, this.#put.attempt] = [number, undefined, 0];
     if (record.isSummary && this.vouches && !this.#hasCarried) this.#vouch(record.fenced);
@@ -436,6 +476,7 @@ export class Log {
   #vouch(last) {
     const seq = upTo(this.#state.saved.pending, last).findLast(({ seq }) => seq)?.seq ?? 0;
     [this.checked, this.#kept] = [Math.max(this.checked, seq), Math.max(this.#kept, seq)];
+    this.#vouched = Math.max(this.#vouched, seq);
     if (last) this.#hooks.acknowledge(last);
   }
 
@@ -465,6 +506,7 @@ export class Log {
     // One file holds no message, and the other page may never read it.
     [this.highest, this.follows] = [number, this.#assurance === "one_copy" ? 0 : number];
     this.logged = found?.number === number && bytes?.length === 0 ? (header.logged ?? number) : number;
+    if (header?.by !== this.#state.id) this.#inbox.window.noteEarlier(header?.window);
     if (!header) return;
     this.#isFinal ||= header.isFinal;
     if (header.isFinal) this.#hooks.denied();
@@ -483,6 +525,7 @@ export class Log {
   #onRecord(number, plain) {
     if (!plain) return;
     const [header] = decode(plain);
+    this.receipts.noteRecord(number, header);
     // Records that an earlier incarnation had collected may have expired, and so may its word of that.
     this.#inbox.merge(header.echo ?? [0, false]);
     if (header.isLossy) this.noteLoss();
@@ -525,6 +568,7 @@ export class Log {
     this.peerHighest = Math.max(this.peerHighest, highest);
     if (from === this.#check?.from) {
       if (own_highest <= this.highest) this.checked = Math.max(this.checked, this.#check.sent);
+      this.receipts.noteCheck(this.#check.safe, highest);
       this.#proxy = this.#check.proxy + this.#check.attempt - 1;
       [this.#check, this.#mayBeReplaced] = [undefined, false];
     }
