@@ -161,17 +161,29 @@ impl Control {
             self.goodbyes.announce(stream, refusal);
         }
 
-        self.peer.reads = note.receipt.arrived.max(note.receipt.cursor.slot).into();
-        if self.succession.has_forgotten(note.receipt.arrived) {
+        self.handle_noted_receipt(now, (stream, note.receipt), note.wants_echo, events);
+        self.deliver(now, handled, events);
+    }
+
+    /// Handles the receipt in a note of the other party's `stream`.
+    fn handle_noted_receipt(
+        &mut self,
+        now: Instant,
+        (stream, receipt): (Slot, Receipt),
+        wants_echo: bool,
+        events: &mut Events,
+    ) {
+        let Receipt { cursor, arrived, earlier, is_late, .. } = receipt;
+        self.peer.reads = arrived.max(cursor.slot).into();
+        if self.succession.has_forgotten(arrived) {
             self.report_old_state(now, events);
         }
         let before = self.sender.outgoing.delivered;
-        let Receipt { cursor, arrived, earlier, is_late, .. } = note.receipt;
         self.handle_receipt(now, (stream, cursor), &[earlier], is_late, events);
-        if self.sender.outgoing.delivered != before || note.wants_echo {
-            self.sender.expect_receipts(now, arrived > cursor.slot && !note.wants_echo);
+        if self.sender.outgoing.delivered != before || wants_echo {
+            self.sender.expect_receipts(now, arrived > cursor.slot && !wants_echo);
         }
-        if let Some(arrived) = self.sender.outgoing.number_of(note.receipt.arrived) {
+        if let Some(arrived) = self.sender.outgoing.number_of(arrived) {
             self.sender.direct.handle_progress(
                 now,
                 &self.sender.outgoing,
@@ -179,13 +191,12 @@ impl Control {
                 self.sender.outgoing.delivered != before,
             );
         }
-        if note.wants_echo
+        if wants_echo
             && arrived > cursor.slot
             && slot::stored(cursor.slot) <= self.sender.outgoing.put_through
         {
             self.sender.direct.handle_recording(now, cursor.slot);
         }
-        self.deliver(now, handled, events);
     }
 
     /// Whether the other party's messages wait for something, now that a note has come. They had been `handled` so far.
