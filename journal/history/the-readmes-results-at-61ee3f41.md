@@ -53,8 +53,8 @@ Each page says at which commit its figures were taken, and gives the worse runs 
   One that can't even read what comes loses audio too: `herd.toml` [fails on eight shared cores](../decisions/admission/a-relay-that-falls-behind.md).
 - **The promises have known holes.** Of 5,000 random worlds at `6e28a7f`, 69 break the first or the fourth or overbook a ledger, and 110 with real queues, late hosts and last miles. None
   breaks the second or third, but they lack the faults of the known issues ([the sweeps](../../docs/test/simulator.md#the-sweep)). They were not run again in full after later fixes.
-- While its mailbox is down, a call's messages are delivered but [not acknowledged](../../docs/use/control.md#the-check). A party that joins or restarts then has media but [no messages](../../docs/use/control.md#restarts), unless its app knows that it joins for the first time.
-- The libraries hand over [one message for each round trip](../../docs/use/control.md#one-message-at-a-time), so that a crash repeats no more. In a burst, a sender that keeps state adds a write to each.
+- While its mailbox is down, a call's messages are delivered but [not acknowledged](../../docs/use/control.md#the-record). A party that joins or restarts then has media but [no messages](../../docs/use/control.md#restarts), unless its app knows that it joins for the first time.
+- The libraries hand over [one message for each round trip](../../docs/use/control.md#the-window), so that a crash repeats no more. In a burst, a sender that keeps state adds a write to each.
 - **Congestion is handled roughly when calls are few.** Where 8 calls of 40 had to leave a link, from 8 to 21 did.
 - **The mailbox is slow to heal across an ocean.** With its three nodes up to 86 ms apart, one that had lost its disk was out for 29 to 81 s
   while further faults fell, and two faults together stopped acknowledgements for up to 15 s. Nothing was lost ([the mailbox](../../docs/operate/mailbox.md#the-gate)).

@@ -1,8 +1,8 @@
 # A process that joined while its cell was down supersedes a later one
 
-Status: partly mended
+Status: mended, but for clocks that put the two in the wrong order
 
-[Only a fresh start takes over](../../decisions/call-control/only-a-fresh-start-takes-over.md) now. Two processes that both stay awake still race. The rest of this entry is from before that.
+[Only a fresh start takes over](../../decisions/call-control/only-a-fresh-start-takes-over.md) now. That left two processes that both stay awake.
 
 **Found by** a tester.
 
@@ -10,6 +10,13 @@ Status: partly mended
 
 **Cause.** The cell orders a party's processes by their first records, and the earlier wrote its own last.
 
-**Fix.** None has been tried. [An attempt to order them without the cell](bug-two-incarnations-fight-over-the-media.md) ended the live one, and was undone.
+**Fix.** Each record says when its writer started, by its wall clock. An incarnation without a record yields to one that started between its own start and its own present.
+A start in the future is ignored, so a fast clock keeps nobody out. Two processes on one host are always in order, unless its clock is stepped between them.
 
-**Tests.** Expected to fail: `endings/earlier_wins.py`.
+**What is left.** If two hosts' clocks are wrong by more than the time between the starts, the store's order decides as before. A clock that is ahead by just the time between two starts can make the later one end as `superseded`, with nothing acknowledged.
+
+**What failed.** [An attempt to order them by the other party's word](bug-two-incarnations-fight-over-the-media.md) ended the live one, and was undone.
+To record each writer's age in place of a date needs the time of the write. A reader that had no answer during the outage can't bound that, so it would take a clock in the store, which a restore or a change of leader can step too.
+To yield to any unknown record after a long wait would end every process that restarts without state during an outage.
+
+**Tests.** `one_that_stays_awake_through_an_outage_…` and `a_predecessors_fast_clock_…` in the caller's `takeovers.rs`, with the expected failure between them, and `endings/earlier_wins.py`.

@@ -10,7 +10,7 @@ A sender that had kept its state could cause two repeats where one is the limit:
 
 **Cause.** Only the two parties knew of a receipt for a message that went directly.
 
-**Fix.** A sender that keeps state [writes each receipt to its record](../../../docs/use/control.md#receipts-are-recorded) before it tells its app of the acknowledgement. An incarnation that resumes drops what the record says was delivered.
+**Fix.** A sender that keeps state [writes each receipt to its record](../../../docs/use/control.md#the-record) before it tells its app of the acknowledgement. An incarnation that resumes drops what the record says was delivered.
 It echoes a receipt only once that is saved, or recorded if it is for an earlier stream. A page writes a record to its log. The history test now checks the limit of one, and no longer excuses a repeat because the sender once had old state.
 
 **Cost.** With a state file, and in a page: a write for each message or burst, and its round trip before the acknowledgement. In the library the next message also waits for the sender's sync. A party without a state file pays nothing.

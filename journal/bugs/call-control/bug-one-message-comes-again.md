@@ -10,6 +10,6 @@ Status: no fix is possible
 That also holds [for an old copy of a state, and while the earlier process still runs](bug-two-receivers-were-handed-the-same-messages.md): a process that is slow to give its receipt leaves the same traces as one that has crashed.
 Without a cell, more can come again if [the sender loses receipts that no record has](bug-both-parties-lose-their-receipts.md), or if they wait in [a mailbox of one file](bug-receipts-that-can-not-be-recorded.md).
 
-**Cost.** One message for each round trip to the sender or the store. Each that comes from the mailbox costs a write.
+**Cost.** One message for each round trip to the sender or the store. Each that comes from the mailbox costs a write. An app can trade that for more repeats, with [a window](../../decisions/call-control/a-window-of-messages.md).
 
 **Test.** `known_issue_a_receiver_without_state_is_given_one_message_again`, and the two `…at_most_one…` stories, in `crates/core/caller/tests/stories/promise.rs`.

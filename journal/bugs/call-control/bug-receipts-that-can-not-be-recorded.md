@@ -11,7 +11,7 @@ Status: mended
 | a full cell, or one file | the receiver | those that it had had, of the messages that waited there |
 | a full cell, one file, or none | both; the sender went back to an old copy | all that the copy held as unacknowledged |
 
-**Cause.** Only [a record](../../../docs/use/control.md#receipts-are-recorded) outlasts both parties' disks. Where none could be written, the parties went on without it.
+**Cause.** Only [a record](../../../docs/use/control.md#the-record) outlasts both parties' disks. Where none could be written, the parties went on without it.
 
 **What was tried.** Waiting for the record in one file, as in a cell. While the file's relay was down, 1 message of 20 was delivered. So the crash of one relay would stop a call's messages, for good if it never returned. The file's disk can go back in any case. That was taken out.
 

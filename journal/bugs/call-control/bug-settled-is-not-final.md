@@ -1,8 +1,8 @@
 # A message can be acknowledged after its receiver has ended settled
 
-Status: partly mended
+Status: mended, but for a mailbox that has lost its disks, where no fix is possible
 
-[One file now has records too](../../decisions/call-control/one-protocol-for-every-mailbox.md), so only the replaced receiver is left, and a mailbox that has lost its disks.
+[One file now has records too](../../decisions/call-control/one-protocol-for-every-mailbox.md), so only a mailbox that has lost its disks is left.
 
 **Found by** a tester.
 
@@ -29,7 +29,9 @@ With a cell, one history in some 250,000 showed another way. An earlier incarnat
 So a message that an earlier incarnation did have in time can end as `unacknowledged`, if its sender hears of both only after the goodbye.
 
 It rests on the check, which is made as a message is sent. A message that passes that, and is then kept from both the receiver and the cell until the replacement has ended, is still acknowledged by the earlier incarnation's receipt.
-Only a read after each receipt would show that, and every acknowledgement would wait for it. That was not built.
+
+**The fifth fix** is [a lease](../../decisions/call-control/a-lease-on-receipts.md). A receipt counts if it comes within 0.5 s of a check, or once a later check is answered. No successor ends settled within 0.5 s of taking over.
+Pages had the whole bug, since none of the fourth fix had been made there. They now read the other party's log after each receipt.
 
 **Tests.** `a_party_that_joins_again_after_a_settled_end_…`, `a_copy_of_the_state_from_before_…`, `last_words_are_acknowledged_…` and `and_though_it_has_hung_up_too_…` (the caller's stories), and `recovery/ending.py after-settled` among [the findings' cases](../../../tests/outside/findings/README.md).
-The random histories no longer excuse such an acknowledgement where there is a sound cell. `a_replaced_receiver_acknowledges_no_message_…` is among them. Expected to fail: `known_issue_without_a_cell_or_its_state_it_acknowledges_more` and `known_issue_a_replaced_receiver_acknowledges_…`.
+The random histories no longer excuse such an acknowledgement where there is a sound cell. `a_replaced_receiver_acknowledges_no_message_…` and two named `nor_one_that_was_…` are among them. For pages: "a replaced tab has no message acknowledged…" in `window.test.mjs`.

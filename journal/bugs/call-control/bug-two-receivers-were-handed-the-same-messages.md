@@ -11,7 +11,7 @@ So this was not [the one repeat that can't be helped](bug-one-message-comes-agai
 - An echo let the old one go on through messages that were also in the mailbox, where the new one found them.
 - A receiver with a state file did not wait for echoes at all, though a file can be lost or go back.
 
-**Fix.** [Two rules](../../../docs/use/control.md#one-message-at-a-time), for every receiver. A later incarnation takes nothing from notes until the sender has taken it for the live one. A message that may be in the mailbox must be in the receiver's record, which only the live one can write, before the next is handed over.
+**Fix.** [Two rules](../../../docs/use/control.md#the-window), for every receiver. A later incarnation takes nothing from notes until the sender has taken it for the live one. A message that may be in the mailbox must be in the receiver's record, which only the live one can write, before the next is handed over.
 So that a short stall does not stop delivery during an outage, a sender whose peer is there stores only if its last check was answered.
 A large backlog now takes longer than a party lingers, so each message that it deals with extends that.
 

@@ -7,7 +7,7 @@ A first fix read the record after a pause of over 1.5 s, or a cut of over 1 s. S
 
 **Cause.** A receipt was taken to show that its message came in order. It shows only that some incarnation of the other party has the message.
 
-**Fix.** The app is told of an acknowledgement only after [a read of the record](../../../docs/use/control.md#the-check), sent after the message was written, has named this incarnation. A replacement takes over before it is acknowledged anything, so the read sees it. No clock is involved.
+**Fix.** The app is told of an acknowledgement only after [a read of the record](../../../docs/use/control.md#the-record), sent after the message was written, has named this incarnation. A replacement takes over before it is acknowledged anything, so the read sees it. No clock is involved.
 A checkpoint keeps the receipts that still wait for that, and only the heir of the last incarnation may announce them. Seed 88608 then showed that a copy of a state from before it was found to be old passed for that heir, so the record now holds the verdict.
 
 A page does the same. It also stores a record as it loads, since otherwise an earlier tab could go on storing unseen. A page that finds its unacknowledged messages passed over drops them, and ends as `superseded`.

@@ -15,3 +15,5 @@ So both parties were there after their edges met. A departed browser's edge neve
 We first meant to wait until the other edge had said the same for longer than it speaks for a silent party. But each true refusal would then take 9 s.
 
 **Tests.** `mixed_clients.rs` in the relay's stories, and `stock/after_a_browser.py admitted`. In its control the second call has another name.
+
+A second reader tried it on real processes. Ten mixed calls, with either party first by up to 3 s, were all refused at both ends. Twelve calls that followed a lone browser or a killed library by 0 to 2 s were all admitted.

@@ -37,3 +37,10 @@ and the second copy of the hand-over's logic all go. [The first decision](../cal
 
 **Tests.** Three in `cli/tests/lab/readers.rs` for receipts, and one for the example. `whoever_dies_…` bounds the price: it allows one repeat after just those two deaths.
 The cases `long_line.py`, `read-then-gone`, `tcp-pace`, `tcp-busy` and `bound-reader` now give receipts. `line_not_found.py unreadable` passes as it was.
+
+## Later: TCP within the host works again
+
+Refusing it broke a use that `61ee3f41` had documented, and that guess had never lost a line. The losses were with a reader on another host. `sock_diag` gives the bytes that the reader's socket has had and not read,
+and a close does not lower that count. So a line counts when it has arrived, that count is 0, and the socket is still there. If the reader can't be found, `connect` still asks for `--receipts`. `whoever_dies_…` now has a TCP reader, which is allowed no repeat.
+
+A second reader also tried the receipts that overtake, on real processes (`clients/windows.py both-full`): both apps send three windows' worth, answer in the line of each receipt, and hang up behind all that. It held.
