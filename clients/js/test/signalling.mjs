@@ -2,7 +2,7 @@
 //
 //     test/isolated node test/signalling.mjs [--browser firefox] [--window 256] [--trials 3] [BURST...]
 
-/* global call, record, received */
+/* global call, received */
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
@@ -59,8 +59,8 @@ try {
     await caller.page.evaluate(() => call.hangUp());
     await caller.event("ended");
     await callee.join({ window });
-    await callee.event("ended");
-    line.rangMs = await callee.page.evaluate(() => record.at(-1).at - record.find(({ name }) => name === "message").at);
+    const [rang, stopped] = [await callee.event("message"), await callee.event("ending")];
+    line.rangMs = Math.max(0, stopped.at - rang.at);
     await Promise.all([caller, callee].map(({ page }) => page.close()));
     console.log(JSON.stringify(line));
   }
