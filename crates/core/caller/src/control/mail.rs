@@ -282,7 +282,8 @@ impl Control {
         if own.is_some_and(|own| slot::stored(own) == slot::stored(record.stream)) {
             self.leave_stream();
         }
-        if own.is_none() && self.succession.is_outdated_by(&record) {
+        if own.is_none() && self.succession.is_outdated_by(&record, self.sender.outgoing.carried_marks() > 0)
+        {
             self.give_up_messages(now, events);
         } else if own.is_none() {
             self.judge_lineage(now, events);

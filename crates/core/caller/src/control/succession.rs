@@ -195,10 +195,12 @@ impl Succession {
     }
 
     /// Whether `record` was written from a later version of the same state, or from one that was found to be old, or
-    /// from another that has replaced it.
-    pub fn is_outdated_by(&self, record: &Record) -> bool {
+    /// from another that has replaced it. A mailbox that has lost disks gives out turns again, so if this state `carries`
+    /// messages over, any other state's record may be later than they are.
+    pub fn is_outdated_by(&self, record: &Record, carries: bool) -> bool {
         record.origin == self.lineage[0] && (record.is_stale || !self.lineage.contains(&record.mark))
             || record.replaced.contains(&self.lineage[0])
+            || carries && self.inherited > 0 && !self.lineage.contains(&record.mark)
     }
 
     /// Whether the writer of `record` has handed this state down, and had saved no later one by then.

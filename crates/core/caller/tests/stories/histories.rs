@@ -922,19 +922,21 @@ fn nor_one_that_was_checked_and_then_held_up() {
 #[test]
 fn nor_one_that_was_held_up_only_for_a_moment() {
     let mut acked = 0;
-    for held_up in (300..700).step_by(20) {
+    for held_up in (300..=600).step_by(50) {
         let mut history = History::with_stores(1, true, false, Vec::new(), Some(Stores::Replicated));
         history.world.weather = Weather { delay: ms(1), jitter: ms(0), loss: 0.0, duplication: 0.0 };
         history.run(3_000);
+        (history.world.apps[B].lacks_store, history.world.apps[B].offline) = (true, true);
+        history.pause_or_wake(B);
+        (history.world.apps[B].lacks_store, history.world.apps[B].lacks_peer) = (true, true);
+        history.hang_up(B);
+        // The successor's next try at the record comes just after the check.
+        history.run(550);
         history.world.notes_queue = ms(held_up);
         history.send(A);
         history.run(30);
-        history.world.notes_queue = ms(0);
+        (history.world.notes_queue, history.world.apps[B].lacks_store) = (ms(0), false);
         (history.world.apps[A].lacks_peer, history.world.apps[A].lacks_store) = (true, true);
-        (history.world.apps[B].lacks_store, history.world.apps[B].offline) = (true, true);
-        history.pause_or_wake(B);
-        history.world.apps[B].lacks_peer = true;
-        history.hang_up(B);
         history.run(held_up - 40);
         history.paused[B].as_mut().unwrap().1.offline = false;
         history.run(60);

@@ -468,3 +468,29 @@ fn with_one_file_a_goodbye_does_not_end_the_call_before_the_last_stream_is_read(
     assert_eq!(world.apps[B].messages(), [b"one", b"two"]);
     assert!(world.apps[B].saw(&Event::PeerHungUp));
 }
+
+/// Both states get the same turn, so their marks decide which looks later.
+#[test]
+fn an_old_copy_sends_no_lost_message_behind_those_of_a_state_that_began_after_the_loss() {
+    for seed in 0..8 {
+        let mut world = World::new(2, true, seed);
+        world.apps[A].durable = true;
+        world.join(A);
+        world.run(ms(1_000));
+        world.send(A, b"first");
+        world.run(ms(30));
+        let copy = world.apps[A].disk.clone();
+        world.run(ms(2_000));
+        assert_eq!(world.apps[A].acked(), 1);
+        (world.store, world.apps[A].disk) =
+            (Store { assurance: Assurance::Unknown, ..Store::default() }, None);
+        let mut world = world.joined();
+        world.send(A, b"second");
+        world.run(ms(2_000));
+        world.apps[A].disk = copy;
+        world.join(A);
+        world.run(ms(5_000));
+        assert_eq!(world.apps[B].messages(), [b"second"], "seed {seed}");
+        assert!(world.apps[A].saw(&Event::ControlFailed(ControlError::StaleState)));
+    }
+}
