@@ -59,6 +59,8 @@ struct Life {
     /// The incarnation whose state it resumed from, and the messages that this state had been handed.
     parent: Option<usize>,
     had: Vec<Id>,
+    /// The last old copy that its state has gone back to.
+    old_copy: Option<Checkpoint>,
     /// Its messages by number, including those of the state that it resumed from.
     sent: Vec<Id>,
     events: Vec<(Instant, Event)>,
@@ -230,6 +232,9 @@ impl History {
         let parent = disk.as_ref().map(|it| it.0.0);
         let had = disk.as_ref().map_or(Vec::new(), |&((life, events), _)| self.lives[life].had_after(events));
         let has_resumed = disk.is_some();
+        let old_copy = disk.as_ref().and_then(|((life, _), disk)| {
+            if state == State::Old { Some(disk.clone()) } else { self.lives[*life].old_copy.clone() }
+        });
         let app = &mut self.world.apps[party];
         (app.talks, app.durable) = (false, disk.is_some() || self.random.random_bool(0.7));
         (app.pace, app.disk) =
@@ -256,6 +261,7 @@ impl History {
             has_resumed,
             parent,
             had,
+            old_copy,
             sent,
             events: Vec::new(),
             window: self.world.options.window,
@@ -341,10 +347,13 @@ impl History {
             let writer = self.world.store.records[party].as_ref().map(|it| it.1);
             let is_heir = state == State::Kept
                 && writer.is_some_and(|mark| {
-                    self.world.apps[party].disk.as_ref().is_some_and(|it| it.is_from(mark))
+                    let is_from_writer =
+                        |disk: &Option<Checkpoint>| disk.as_ref().is_some_and(|it| it.is_from(mark));
+                    is_from_writer(&self.world.apps[party].disk)
+                        && !is_from_writer(&self.lives[self.running[party]].old_copy)
                 });
             self.start(party, state);
-            // Only a run that is refused as expired, and whose state did not write the record, waits for the lease.
+            // Only a run that is refused as expired, and lacks the latest state of the record's writer, waits for the lease.
             let lease = if self.world.is_expired(party) && !is_heir { 65_000 } else { 0 };
             self.run(lease + 5_000 + 500 * self.sent.len() as u64);
             let got: Vec<_> = self.lives.iter().flat_map(Life::got).map(|it| it.1).collect();
@@ -916,36 +925,6 @@ fn a_replaced_receiver_acknowledges_no_message_after_its_party_has_ended_settled
 #[test]
 fn nor_one_that_was_checked_and_then_held_up() {
     play_with_a_replaced_receiver(true, false);
-}
-
-/// The receipt comes while the sender still trusts its check, so the successor must not have ended by then.
-#[test]
-fn nor_one_that_was_held_up_only_for_a_moment() {
-    let mut acked = 0;
-    for held_up in (300..=600).step_by(50) {
-        let mut history = History::with_stores(1, true, false, Vec::new(), Some(Stores::Replicated));
-        history.world.weather = Weather { delay: ms(1), jitter: ms(0), loss: 0.0, duplication: 0.0 };
-        history.run(3_000);
-        (history.world.apps[B].lacks_store, history.world.apps[B].offline) = (true, true);
-        history.pause_or_wake(B);
-        (history.world.apps[B].lacks_store, history.world.apps[B].lacks_peer) = (true, true);
-        history.hang_up(B);
-        // The successor's next try at the record comes just after the check.
-        history.run(550);
-        history.world.notes_queue = ms(held_up);
-        history.send(A);
-        history.run(30);
-        (history.world.notes_queue, history.world.apps[B].lacks_store) = (ms(0), false);
-        (history.world.apps[A].lacks_peer, history.world.apps[A].lacks_store) = (true, true);
-        history.run(held_up - 40);
-        history.paused[B].as_mut().unwrap().1.offline = false;
-        history.run(60);
-        history.world.apps[A].lacks_store = false;
-        history.run(2_000);
-        history.finish();
-        acked += history.judge(B);
-    }
-    assert!(acked > 0, "no receipt came in time");
 }
 
 /// B joins again, hangs up and ends, unheard by A and by its earlier incarnation. That is then given a message.

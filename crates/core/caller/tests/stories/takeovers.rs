@@ -156,3 +156,21 @@ fn a_predecessors_fast_clock_keeps_no_fresh_start_out() {
     world.run(ms(2_000));
     assert_eq!((world.apps[A].ended(), world.apps[A].acked()), (None, 1));
 }
+
+/// For that long the other party trusts the receipts of the incarnation that it last found in the record.
+#[test]
+fn a_successor_ends_settled_no_sooner_than_half_a_second_after_it_has_taken_over() {
+    let mut world = World::talking(2);
+    world.hang_up(A);
+    world.run(ms(2_000));
+    let before = world.store.records[B].clone();
+    world.join(B);
+    while world.store.records[B] == before {
+        world.run(ms(1));
+    }
+    world.apps[B].events.clear();
+    world.run(ms(500));
+    assert_eq!(world.apps[B].ended(), None);
+    world.run(ms(200));
+    assert!(world.apps[B].ended().is_some_and(|it| it.settled));
+}

@@ -65,8 +65,6 @@ pub struct World {
     pub store: Store,
     /// How long a put waits before the store takes it.
     pub store_queue: Span,
-    /// How long a packet from one party to the other waits in the overlay.
-    pub notes_queue: Span,
     pub options: Options,
     /// The sessions that party A has tried to open.
     pub hellos: BTreeSet<u32>,
@@ -139,7 +137,7 @@ impl World {
             theft: None,
             store: Store::default(),
             store_queue: Span::ZERO,
-            notes_queue: Span::ZERO,
+
             options: Options::default(),
             hellos: BTreeSet::new(),
             datagrams: 0,
@@ -309,9 +307,6 @@ impl World {
             match self.theft.filter(|_| is_audio && is_third) {
                 Some(held) => {
                     self.launch(held, InFlight::Packet(Packet { sent_at: (now + held).into(), ..packet }))
-                }
-                None if self.notes_queue > Span::ZERO => {
-                    self.launch(self.notes_queue, InFlight::Packet(packet))
                 }
                 None => self.cross_overlay(|| InFlight::Packet(packet.clone())),
             }
