@@ -2,7 +2,7 @@
 
 use wire::{Instant, Span};
 
-use super::fragment::{self, MessageId, Note, Receipt};
+use super::fragment::{self, Note, Receipt};
 use super::receiver::incoming::Progress;
 use super::sender::outgoing::Outgoing;
 use super::slot::{self, Slot};
@@ -60,8 +60,8 @@ pub struct Notes {
     /// When a challenge was last owed.
     challenged: Instant,
     pub greeting: Backoff,
-    /// The message whose receipt a note last repeated.
-    echoed: MessageId,
+    /// The receipt that a note last repeated.
+    echoed: fragment::Cursor,
 }
 
 impl Notes {
@@ -226,7 +226,12 @@ impl Control {
     /// The receipt that notes repeat. That lets the receiver go on, so a crash must not forget it.
     fn echo(&self) -> fragment::Cursor {
         let recorded = self.store.recorder.stored.as_ref().map(|record| record.delivered);
-        if self.durable { self.sender.lasting_receipt(recorded) } else { self.sender.outgoing.receipt }
+        if self.durable {
+            // A late answer can make the record seem to have gone back, but the receiver has acted on the last echo.
+            self.sender.lasting_receipt(recorded).max(self.notes.echoed)
+        } else {
+            self.sender.outgoing.receipt
+        }
     }
 
     pub(super) fn send_notes(&mut self, now: Instant, present: bool, post: &mut Post) -> Instant {
@@ -244,7 +249,8 @@ impl Control {
             true => this.notes.spoke + HEARTBEAT,
             false => this.notes.greeting.at,
         };
-        let is_due = now >= next_note(self, post) || self.durable && self.echo().last != self.notes.echoed;
+        let is_due =
+            now >= next_note(self, post) || self.durable && self.echo().last != self.notes.echoed.last;
         self.notes.owe_if(is_due, Owed::Note);
         let gap = if self.receiver.incoming.has_backlog() { RECEIPT_EVERY } else { Span::ZERO };
         if self.notes.owed != Owed::Nothing && post.paces_until(now).max(self.notes.noted + gap) <= now {
@@ -292,7 +298,7 @@ impl Control {
                 .greeting
                 .tried(now, if post.attachment.admission.is_waiting() { RINGING } else { GREETING });
         }
-        (self.notes.spoke, self.notes.noted, self.notes.echoed) = (now, now, note.delivered.last);
+        (self.notes.spoke, self.notes.noted, self.notes.echoed) = (now, now, note.delivered);
         self.notes.owed = if is_shortened { Owed::Note } else { Owed::Nothing };
     }
 }

@@ -1056,6 +1056,12 @@ fn nor_is_it_if_the_parties_disks_fill() {
     play_each("0..1000", 5, play_with_full_disks);
 }
 
+/// The sender believes a late answer of one file just as a second receiver takes over.
+#[test]
+fn an_echo_never_goes_back() {
+    play_with_full_disks(8_105_703, false);
+}
+
 fn play_with_full_disks(seed: u64, is_loud: bool) -> usize {
     let mut history = History::new(seed, seed % 2 == 1, is_loud);
     for _ in 0..history.random.random_range(5..40) {
