@@ -108,7 +108,7 @@ def by_rust(credentials, count, has_state):
 
 def bursts(lab, name):
     interface = {"connect": by_connect, "c": by_c, "rust": by_rust}[name]
-    for count, has_state in itertools.product((20, 200), (False, True)):
+    for count, has_state in itertools.product([20] + [200] * (WINDOW > 1), (False, True)):
         with ThreadPoolExecutor() as pool:
             near, far = pool.map(interface, [mint(lab), mint(lab)[::-1]], [count] * 2, [has_state] * 2)
         print(f"{name}: {count} messages{', state files' * has_state}: near {near:.2f} s, far {far:.2f} s")

@@ -3,7 +3,6 @@
 use wire::{Instant, Span};
 
 use super::fragment::{self, Note, Receipt};
-use super::receiver::incoming::Progress;
 use super::sender::outgoing::Outgoing;
 use super::slot::{self, Slot};
 use super::{Cause, Control, HEARTBEAT, Mailbox, Post};
@@ -125,7 +124,7 @@ impl Control {
         if Some(note.receipt.latest) == self.sender.outgoing.stream && stream > self.receiver.accepted_at {
             self.receiver.accepted_at = note.written;
         }
-        self.receiver.incoming.adopt(&Progress { cursor: note.delivered, earlier: Vec::new() }, events);
+        self.receiver.incoming.adopt_echo(note.delivered, events);
         self.receiver.peer_stored = self.receiver.peer_stored.max(note.stored);
         if stream == self.receiver.incoming.latest {
             // An incarnation that has not taken over does not know what is stored.

@@ -186,6 +186,15 @@ impl Incoming {
         }
     }
 
+    /// The same, by the sender's word alone, which a later incarnation may not get.
+    pub fn adopt_echo(&mut self, cursor: Cursor, events: &mut Events) {
+        let before = self.read.cursor.last;
+        self.adopt(&Progress { cursor, earlier: Vec::new() }, events);
+        if let Some(window) = self.window.as_mut().filter(|_| self.read.cursor.last != before) {
+            window.adopt(cursor.slot);
+        }
+    }
+
     /// Notes messages that were dealt with before the last one, so that they are known if a later stream has them again.
     pub fn recall(&mut self, passed: &[MessageId]) {
         self.recalled.retain(|id| !passed.contains(id));

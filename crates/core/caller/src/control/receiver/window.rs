@@ -26,6 +26,8 @@ pub struct Window {
     pub limits: Limits,
     /// The slots of the messages that were handed over, and that a later incarnation may not know of.
     unremembered: VecDeque<Slot>,
+    /// An earlier incarnation's receipt that only an echo has shown. It stands for a whole window.
+    adopted: Option<Slot>,
     /// How many this incarnation has handed over.
     handed: u64,
 }
@@ -33,7 +35,13 @@ pub struct Window {
 impl Window {
     /// If it is full, the slot of its oldest message.
     pub fn waits_for(&self) -> Option<Slot> {
-        self.unremembered.front().copied().filter(|_| self.unremembered.len() >= self.limits.size.into())
+        let is_full = self.unremembered.len() >= self.limits.size.into();
+        self.adopted.or(self.unremembered.front().copied().filter(|_| is_full))
+    }
+
+    /// Notes that an echo has made this incarnation skip the messages up to `slot`.
+    pub fn adopt(&mut self, slot: Slot) {
+        self.adopted = self.adopted.max(Some(slot));
     }
 
     /// Adds the message that ends `at` this slot, which the incarnation `mark` wrote. Returns whether it may be a repeat.
@@ -49,12 +57,17 @@ impl Window {
 
     /// Notes that the record has the receipt for `slot`.
     pub fn handle_recorded(&mut self, slot: Slot) {
-        self.unremembered.retain(|&at| at > slot);
+        self.forget(|at| at <= slot);
     }
 
     /// Notes the sender's echo of the receipt for `slot`. A later incarnation may read the mailbox without hearing the
     /// sender, so that does not count for a message that may be `stored`.
     pub fn handle_echo(&mut self, slot: Slot, stored: u64) {
-        self.unremembered.retain(|&at| at > slot || slot::stored(at) <= stored);
+        self.forget(|at| at <= slot && slot::stored(at) > stored);
+    }
+
+    fn forget(&mut self, is_remembered: impl Fn(Slot) -> bool) {
+        self.unremembered.retain(|&at| !is_remembered(at));
+        self.adopted.take_if(|&mut at| is_remembered(at));
     }
 }
