@@ -106,7 +106,9 @@ impl Control {
     }
 
     fn keep_record(&mut self, now: Instant, post: &mut Post) -> Instant {
-        if self.store.findings.is_ours_foreign || !self.succession.is_saved {
+        // A mailbox that has gone back gives versions out again, so a write from before a pause could replace a successor's.
+        let is_unsure = self.succession.was_recorded() && self.receiver.collecting.may_be_replaced();
+        if self.store.findings.is_ours_foreign || !self.succession.is_saved || is_unsure {
             return Instant::NEVER;
         }
         if self.goodbyes.cause.is_some() {

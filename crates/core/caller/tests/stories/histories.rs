@@ -1062,6 +1062,13 @@ fn an_echo_never_goes_back() {
     play_with_full_disks(8_105_703, false);
 }
 
+/// One file has gone back, and its record has come to the very version that a sleeper last knew.
+#[test]
+fn an_incarnation_that_wakes_reads_the_record_before_it_writes() {
+    WINDOW.set(256);
+    play_with_full_disks(10_412_384, false);
+}
+
 fn play_with_full_disks(seed: u64, is_loud: bool) -> usize {
     let mut history = History::new(seed, seed % 2 == 1, is_loud);
     for _ in 0..history.random.random_range(5..40) {
