@@ -49,6 +49,17 @@ use outcome::{Exit, Outcome};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// Stops the allocator from giving memory back to the kernel, so that the heap that a lab has warmed stays warm.
+#[cfg(feature = "test-rigs")]
+fn keep_freed_memory() {
+    /// `mi_option_purge_delay` in `mimalloc.h`. The Rust bindings have no name for it.
+    const PURGE_DELAY: std::ffi::c_int = 15;
+    unsafe extern "C" {
+        safe fn mi_option_set(option: std::ffi::c_int, value: std::ffi::c_long);
+    }
+    mi_option_set(PURGE_DELAY, -1);
+}
+
 /// A relay overlay that keeps live voice and video flowing through failures.
 #[derive(Parser)]
 #[command(name = "meshline", version)]
@@ -130,6 +141,10 @@ fn main() -> ExitCode {
     let is_simulation = false;
     if !is_simulation {
         nix::sys::prctl::set_thp_disable(true).ok();
+    }
+    #[cfg(feature = "test-rigs")]
+    if matches!(command, Command::Lab(_)) {
+        keep_freed_memory();
     }
     outcome::conclude(match command {
         #[cfg(feature = "test-rigs")]

@@ -28,6 +28,7 @@ pub const TURN_SECRET: &str = "benchmark";
 
 pub struct Fleet {
     pub directory: Arc<Directory>,
+    pub lanes: u8,
     pub issuer: Issuer,
     pub ice_key: IceKey,
     /// Whether its relays run their TURN servers.
@@ -62,7 +63,7 @@ impl Fleet {
         secrets::write(&folder.path().join("fleet.key"), &root.derive(b"fleet"))?;
         secrets::write_private(&folder.path().join("turn.secret"), TURN_SECRET)?;
         let ice_key = IceKey::of_fleet(&root.derive(b"fleet"));
-        Ok(Self { directory: Arc::new(directory), issuer, ice_key, serves_turn: false, root, folder })
+        Ok(Self { directory: Arc::new(directory), lanes, issuer, ice_key, serves_turn: false, root, folder })
     }
 
     pub fn identity(&self, relay: RelayId) -> Identity {
@@ -100,6 +101,7 @@ impl Fleet {
         for (relay, process) in self.directory.relays().zip(&mut all) {
             let admin = Client::new(&format!("http://{}", self.admin_address(relay)), None);
             process.wait_until(|| admin.is_ready())?;
+            process.pin_lanes()?;
         }
         Ok(all)
     }

@@ -21,6 +21,10 @@ const NEIGHBOURS: u8 = 3;
 const PLACING_LIMIT: Span = Span::from_secs(20);
 const SETTLING: Span = Span::from_millis(600);
 
+/// The calls that join in a tenth of a second, for each lane of an edge. Their handshakes take about a fifth of its core.
+/// All at once they would overload it, since it refuses no calls here, and the climb would end far below the limit.
+const JOINING: (usize, Span) = (20, Span::from_millis(100));
+
 /// A load counts as carried if the loss is under this share and 99% of the delays are under the limit below. Without
 /// the delay limit, a queue that is still growing would pass.
 const MOST_LOSS: f64 = 0.001;
@@ -133,6 +137,8 @@ pub struct Rig {
     load: Load,
     servers: Vec<Process>,
     calls: usize,
+    /// How many calls join at once.
+    wave: usize,
     /// Its files must outlast the relays that read them.
     _fleet: Option<Fleet>,
     _network: Network,
@@ -173,7 +179,7 @@ impl Rig {
                 let load = Load::start(&network, media, network.party_threads(), |_| {
                     turn_clients::crew(&network, addresses)
                 })?;
-                Ok(Self { load, servers, calls: 0, _fleet: None, _network: network })
+                Ok(Self { load, servers, calls: 0, wave: JOINING.0, _fleet: None, _network: network })
             }
         }
     }
@@ -189,7 +195,7 @@ impl Rig {
             Neighbours::new(&fleet, places[at].0, places[at].1)
         })?;
         let servers = vec![fleet.start(&bed.program, network.host(0)?, MIDDLE)?];
-        Ok(Self { load, servers, calls: 0, _fleet: Some(fleet), _network: network })
+        Ok(Self { load, servers, calls: 0, wave: usize::MAX, _fleet: Some(fleet), _network: network })
     }
 
     /// Starts all of a fleet's relays, and a `crew` on each of the parties' threads.
@@ -201,13 +207,23 @@ impl Rig {
     ) -> Result<Self> {
         let servers = fleet.start_all(&bed.program, &network)?;
         let load = Load::start(&network, media, network.party_threads(), |_| crew(&network, &fleet, media))?;
-        Ok(Self { load, servers, calls: 0, _fleet: Some(fleet), _network: network })
+        Ok(Self {
+            load,
+            servers,
+            calls: 0,
+            wave: JOINING.0 * usize::from(fleet.lanes),
+            _fleet: Some(fleet),
+            _network: network,
+        })
     }
 
     /// Adds calls until there are so many, and lets them settle. Any that are not up by then show as loss.
     pub fn grow(&mut self, calls: usize) -> Result<()> {
-        self.calls = calls;
-        self.load.grow(calls);
+        while self.calls < calls {
+            self.calls = calls.min(self.calls.saturating_add(self.wave));
+            self.load.grow(self.calls);
+            sleep_until(now() + JOINING.1);
+        }
         await_calls(&mut self.load, calls, now() + PLACING_LIMIT)?;
         self.servers.iter().try_for_each(Process::pin_lanes)?;
         sleep_until(now() + SETTLING);

@@ -74,10 +74,14 @@ pub fn limit(
     }
 }
 
-/// The cores that a relay uses with no calls, in a fleet of twelve sites of three. On AF_XDP it is two sites of two,
-/// for want of memory.
+/// The cores that a relay uses with no calls, in a fleet of twelve sites of three. So many veths would keep the router
+/// busy polling, so that is on loopback, and on AF_XDP there are only two relays.
 pub fn idle(bed: &Testbed, lanes: u8) -> Result<f64> {
-    let relays: &[u8] = if bed.wiring == Wiring::Xdp { &[2; 2] } else { &[3; 12] };
+    let (wiring, relays) = match bed.wiring {
+        Wiring::Xdp => (Wiring::Xdp, &[1; 2][..]),
+        Wiring::Veth | Wiring::Loopback => (Wiring::Loopback, &[3; 12][..]),
+    };
+    let bed = &Testbed { wiring, ..bed.clone() };
     let mut rig = Rig::of(bed, bed.fleet(relays, lanes)?, Media::Audio, callers::crew)?;
     rig.grow(0)?;
     Ok(rig.read(STEP * 2)?.cores)

@@ -126,6 +126,8 @@ impl Handset {
 
     /// Prefetches the memory that its next packet will need.
     pub fn prefetch(&self, pass: Pass) {
+        pass.fetch(&self.watch);
+        pass.fetch(&self.last_mile);
         self.actor.prefetch(pass);
     }
 

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use memmap2::{Advice, MmapMut, MmapRaw};
+use memmap2::{MmapMut, MmapRaw};
 use parking_lot::Mutex;
 use socket2::Socket;
 
@@ -63,7 +63,6 @@ impl Queue {
 
         let (owner, memory) =
             (sockets[0].socket.try_clone()?, MmapRaw::from(MmapMut::map_anon(frames * FRAME_BYTES)?));
-        memory.advise(Advice::HugePage).ok();
         let (addr, len) = (memory.as_ptr() as u64, memory.len() as u64);
         let region = libc::xdp_umem_reg_v1 { addr, len, chunk_size: FRAME_BYTES as u32, headroom: 0 };
         ring::set_option(&owner, libc::XDP_UMEM_REG, region)?;

@@ -65,7 +65,9 @@ impl Legs for Access {
         let now = time::now();
         while let Some((due, mut batch)) = self.up.held.take(now) {
             // At a shared address the datagrams are of different callers, so they may change places.
-            batch.sort_by_key(|ends, length| (ends, Reverse(if self.shared_addresses { length } else { 0 })));
+            batch.sort_by_key(|ends, length| {
+                (ends.key(), Reverse(if self.shared_addresses { length } else { 0 }))
+            });
             self.socket.send(&batch);
             pace.note(batch.len(), time::now() - due);
             self.up.held.hand_back(batch);

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use scenario::ProfileId;
 use wire::{Credential, Instant, Party, Span};
 
-use crate::net::{Batch, Ends, Pace, Slot};
+use crate::net::{Batch, Ends, Pace};
 use crate::sizing::Sizing;
 use crate::threads::{Stop, Threads, be_punctual};
 use crate::time;
@@ -34,6 +34,10 @@ fn tick(shared_addresses: bool) -> Span {
 /// A call's handshakes cost as much as hundreds of packets, so calls that arrive all at once queue for this
 /// long before the generator counts as late. Their set-up is timed from when they really join.
 const JOINING_GRACE: Span = Span::from_secs(3);
+
+/// However long its rounds are, a load generator can start a call this often, up to so many in a round.
+const JOINING_INTERVAL: Span = Span::from_millis(2);
+const MOST_JOINS_IN_A_ROUND: u64 = 8;
 
 /// A load generator with no callers looks for new ones this often.
 const IDLE: Span = Span::from_millis(5);
@@ -124,7 +128,7 @@ impl LoadGenerators {
         legs: impl Fn() -> io::Result<L>,
     ) -> io::Result<Self> {
         let (mut loadgens, mut threads) = (Vec::new(), Threads::new());
-        for _ in 0..muster.loadgens {
+        for core in crate::usable_cores()?.into_iter().rev().cycle().take(muster.loadgens) {
             let ((order, orders), bulletin) = (channel(), Arc::<Mutex<Bulletin>>::default());
             let log = match audience {
                 Audience::Records => Log::default(),
@@ -134,6 +138,7 @@ impl LoadGenerators {
                 access: legs()?,
                 placements: Placements::new(muster.shared_addresses),
                 arriving: VecDeque::new(),
+                last_round: time::now(),
                 casting: muster.casting.clone(),
                 script: script.clone(),
                 audience: audience.clone(),
@@ -141,7 +146,12 @@ impl LoadGenerators {
                 orders,
                 log,
             };
-            threads.spawn("loadgen", |stop| loadgen.run(stop))?;
+            // In a large run each needs most of a core, and the kernel may put two on one while others are idle.
+            let own_core = muster.shared_addresses.then_some([core]);
+            threads.spawn("loadgen", move |stop| {
+                own_core.iter().try_for_each(|core| crate::confine(core))?;
+                loadgen.run(stop)
+            })?;
             loadgens.push((order, bulletin));
         }
         Ok(Self { loadgens, threads, lanes: muster.lanes, dealt: FxHashMap::default() })
@@ -205,6 +215,7 @@ struct LoadGenerator<L> {
     orders: Receiver<Order>,
     bulletin: Arc<Mutex<Bulletin>>,
     arriving: VecDeque<Call>,
+    last_round: Instant,
     placements: Placements,
     access: L,
     log: Log,
@@ -217,11 +228,10 @@ impl<L: Legs> LoadGenerator<L> {
         while !stop.is_asked() {
             let mut pace = Pace::default();
             self.take_orders();
-            self.let_one_join(&mut pace);
+            self.let_join(&mut pace);
             // Input comes before timers, or a late round would look to the callers like a silent edge.
             self.access.let_in(&mut arrived, &mut pace);
             self.placements.deliver(&mut arrived, &mut self.log, &mut pace);
-            arrived.clear();
             self.placements.advance(&mut self.access, &mut self.log, &mut pace);
             self.access.let_out(&mut pace);
             self.publish(pace);
@@ -238,13 +248,20 @@ impl<L: Legs> LoadGenerator<L> {
             match order {
                 Order::Place(call) => self.arriving.push_back(call),
                 Order::Offline(leg, offline) => self.placements.set_offline(leg, offline, &mut self.log),
-                Order::Roam(leg) => self.placements.roam(leg),
+                Order::Roam(leg) => self.placements.roam(leg, &mut self.log),
                 Order::Access(leg, profile) => self.placements.set_profile(leg, profile, &mut self.log),
             }
         }
     }
 
-    /// One call in each round, so that a surge of new calls does not hold up the packets of the old.
+    /// Lets one call join, or a few after a long round. More would hold up the packets of the calls that are up.
+    fn let_join(&mut self, pace: &mut Pace) {
+        let now = time::now();
+        let round = now - std::mem::replace(&mut self.last_round, now);
+        (0..(round.0 / JOINING_INTERVAL.0).clamp(1, MOST_JOINS_IN_A_ROUND))
+            .for_each(|_| self.let_one_join(pace));
+    }
+
     fn let_one_join(&mut self, pace: &mut Pace) {
         let now = time::now();
         let Some(call) = self.arriving.pop_front_if(|call| call.join <= now) else { return };

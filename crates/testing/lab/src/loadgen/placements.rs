@@ -9,9 +9,9 @@ use wire::prefetch::{BATCH, Pass, Way};
 use wire::{Instant, Outbox, Party, SiteId, Span};
 
 use super::access::caller_ip;
-use super::unread::Unread;
+use super::unread::{Input, Unread, can_wait};
 use super::{Delivery, Legs, tick};
-use crate::net::{ACCURACY, Batch, Pace, Wheel};
+use crate::net::{ACCURACY, Batch, Pace, Slot, Wheel};
 use crate::time;
 
 /// A party with nothing to do is still woken this often, which keeps the wheel short.
@@ -41,13 +41,14 @@ pub struct Placements {
     /// When each is next due. Entries in the wheel that disagree with it have been overtaken.
     alarms: Vec<Instant>,
     wheel: Wheel<Vec<usize>>,
-    /// For each party, the address at which one datagram may now wait for it, and that datagram.
-    may_wait_at: Vec<Option<Ipv4Addr>>,
-    unread: Vec<Option<Unread>>,
+    inputs: Vec<Input>,
+    unread: Unread,
     /// Those that have had input since they last ran.
     stirred: Vec<usize>,
-    /// The datagrams that must be handed over at once, by their place in the batch, each with its party.
-    pressing: Vec<(usize, usize)>,
+    /// The datagrams that must be handed over at once, each with its party.
+    pressing: Batch<(Delivery, usize)>,
+    /// The party of each datagram in a batch.
+    owners: Vec<Option<usize>>,
     shared_addresses: bool,
     addresses_given: u16,
     outbox: Outbox,
@@ -66,10 +67,11 @@ impl Placements {
             by_address: FxHashMap::default(),
             alarms: Vec::new(),
             wheel: Wheel::new(time::now(), tick(shared_addresses)),
-            may_wait_at: Vec::new(),
-            unread: Vec::new(),
+            inputs: Vec::new(),
+            unread: Unread::default(),
             stirred: Vec::new(),
-            pressing: Vec::new(),
+            pressing: Batch::default(),
+            owners: Vec::new(),
             shared_addresses,
             addresses_given: 0,
             outbox: Outbox::default(),
@@ -88,8 +90,7 @@ impl Placements {
         let index = self.vacant.pop().unwrap_or_else(|| {
             self.placements.push(None);
             self.alarms.push(Instant::NEVER);
-            self.may_wait_at.push(None);
-            self.unread.push(None);
+            self.inputs.push(Input::Prompt);
             self.placements.len() - 1
         });
         let (leg, home) = ((call.number, party), call.homes[party as usize]);
@@ -121,56 +122,63 @@ impl Placements {
     }
 
     /// What is sent to the party's old address is lost from now on.
-    pub fn roam(&mut self, leg: (u32, Party)) {
+    pub fn roam(&mut self, leg: (u32, Party), log: &mut Log) {
         let Some(&index) = self.by_leg.get(&leg) else { return };
+        self.read_unread(index, log);
         if let Some(mut placement) = self.placements[index].take() {
             let old = std::mem::replace(&mut placement.ip, self.fresh_ip(placement.home));
             if self.by_address.remove(&old).is_some() {
                 self.by_address.insert(placement.ip, index);
             }
-            (self.placements[index], self.may_wait_at[index]) = (Some(placement), None);
+            self.placements[index] = Some(placement);
         }
     }
 
-    /// Hands each datagram to the party whose it is.
+    /// Hands each datagram to the party whose it is, or keeps it for that party's next turn. Leaves `arrived` empty.
     pub fn deliver(&mut self, arrived: &mut Batch<Delivery>, log: &mut Log, pace: &mut Pace) {
-        let mut pressing = std::mem::take(&mut self.pressing);
-        let now = time::now();
-        for place in 0..arrived.len() {
+        let (mut owners, mut pressing) =
+            (std::mem::take(&mut self.owners), std::mem::take(&mut self.pressing));
+        // In a loop of their own, the lookups' cache misses overlap.
+        owners.extend((0..arrived.len()).map(|place| self.owner(arrived.get(place))));
+        let (now, mut waiting) = (time::now(), 0);
+        for (place, owner) in owners.drain(..).enumerate() {
             let (delivery, datagram) = arrived.get(place);
-            let owner = self.owner((delivery, datagram));
-            match owner.filter(|&index| !self.leave_unread(now, index, delivery, datagram)) {
-                Some(index) => pressing.push((place, index)),
-                None => pace.note(1, now - delivery.due),
+            match owner.filter(|&index| !self.leave_unread(index, place, delivery, datagram)) {
+                Some(index) => _ = pressing.push((delivery, index), datagram),
+                None => {
+                    waiting += usize::from(owner.is_some());
+                    pace.note(1, now - delivery.due);
+                }
             }
         }
-        for batch in pressing.chunks(BATCH) {
-            self.prefetch(Way::In, batch.iter().map(|(_, index)| index));
-            for &(place, index) in batch {
-                let (now, (delivery, datagram)) = (time::now(), arrived.get_mut(place));
-                pace.note(1, now - delivery.due);
-                self.hand_over(now, index, delivery, datagram, log);
+        self.unread.keep(now, arrived, waiting);
+        for place in 0..pressing.len() {
+            if place % BATCH == 0 {
+                self.prefetch(Way::In, (place..pressing.len()).take(BATCH).map(|it| pressing.get(it).0.1));
             }
+            let (now, ((delivery, index), datagram)) = (time::now(), pressing.get_mut(place));
+            pace.note(1, now - delivery.due);
+            self.hand_over(now, index, delivery, datagram, log);
         }
         pressing.clear();
-        self.pressing = pressing;
+        (self.owners, self.pressing) = (owners, pressing);
     }
 
-    /// Says whether the datagram can wait until its party runs. Only one can, so that their order is kept.
-    fn leave_unread(&mut self, now: Instant, index: usize, by: Delivery, datagram: &[u8]) -> bool {
-        if self.may_wait_at[index].take() != Some(by.ends.local) {
-            return false;
-        }
-        let unread = Unread::new(now, by.from, datagram);
-        unread.map(|unread| self.unread[index] = Some(unread)).is_some()
+    /// Says whether the datagram at this `place` of the batch will wait until its party runs.
+    fn leave_unread(&mut self, index: usize, place: usize, by: Delivery, datagram: &[u8]) -> bool {
+        let Input::MayWait(address) = self.inputs[index] else { return false };
+        let waits = address == by.ends.local && can_wait(datagram);
+        self.inputs[index] =
+            if waits { Input::Waiting(self.unread.next_place(place)) } else { Input::Prompt };
+        waits
     }
 
     fn read_unread(&mut self, index: usize, log: &mut Log) {
-        self.may_wait_at[index] = None;
-        if let (Some(unread), Some(placement)) = (&mut self.unread[index], &mut self.placements[index]) {
-            placement.handset.handle_datagram(unread.arrived, unread.from, &mut unread.datagram);
-            placement.handset.listen(unread.arrived, log);
-            self.unread[index] = None;
+        let Input::Waiting(place) = std::mem::replace(&mut self.inputs[index], Input::Prompt) else { return };
+        let (arrived, from, datagram) = self.unread.take(place);
+        if let Some(placement) = &mut self.placements[index] {
+            placement.handset.handle_datagram(arrived, from, datagram);
+            placement.handset.listen(arrived, log);
         }
     }
 
@@ -213,7 +221,10 @@ impl Placements {
                 is_due
             });
             for batch in sleepers.chunks(BATCH) {
-                self.prefetch(if self.shared_addresses { Way::Both } else { Way::Out }, batch.iter());
+                self.prefetch(
+                    if self.shared_addresses { Way::Both } else { Way::Out },
+                    batch.iter().copied(),
+                );
                 batch.iter().for_each(|&index| self.run(index, access, log));
             }
             pace.note(sleepers.len(), time::now() - due);
@@ -221,11 +232,19 @@ impl Placements {
         }
     }
 
-    fn prefetch<'a>(&self, way: Way, batch: impl Iterator<Item = &'a usize> + Clone) {
-        for pass in Pass::all(way, Handset::DEPTH) {
-            for &index in batch.clone() {
-                pass.fetch(&self.unread[index]);
-                self.placements[index].iter().for_each(|placement| placement.handset.prefetch(pass));
+    fn prefetch(&self, way: Way, batch: impl Iterator<Item = usize> + Clone) {
+        for pass in Pass::all(way, 1 + Handset::DEPTH) {
+            for index in batch.clone() {
+                pass.fetch(&self.inputs[index]);
+                let Some(pass) = pass.follow(&self.placements[index]) else { continue };
+                let Some(placement) = &self.placements[index] else { continue };
+                if let Input::Waiting(place) = self.inputs[index] {
+                    self.unread.prefetch(pass, place);
+                }
+                pass.follow(&placement.sessions)
+                    .into_iter()
+                    .for_each(|pass| pass.fetch_end(&placement.sessions, 0));
+                placement.handset.prefetch(pass);
             }
         }
     }
@@ -262,7 +281,9 @@ impl Placements {
             self.alarms[index] = placement.handset.deadline().clamp(now + Span(1), now + LONGEST_SLEEP);
             self.wheel.at(self.alarms[index]).push(index);
             let is_talking = self.alarms[index] <= now + NEXT_PACKET && placement.handset.is_bare_library();
-            self.may_wait_at[index] = (self.shared_addresses && is_talking).then_some(placement.ip);
+            if self.shared_addresses && is_talking {
+                self.inputs[index] = Input::MayWait(placement.ip);
+            }
         }
     }
 

@@ -3,18 +3,27 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
 
+use wire::prefetch::Pass;
+
 use super::wheel::Slot;
 
 /// The space that an emptied batch keeps however little it held: one tick at 4 Gbit/s.
 const KEPT: usize = 128 << 10;
 
 /// The two ends of a datagram. The lab's own port goes without saying: each of its sockets has one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ends {
     /// The lab's end.
     pub local: Ipv4Addr,
     /// The other process's.
     pub remote: SocketAddrV4,
+}
+
+impl Ends {
+    /// Numbers to sort by, which are quicker to compare than the addresses.
+    pub(crate) fn key(self) -> (u32, u32, u16) {
+        (self.local.to_bits(), self.remote.ip().to_bits(), self.remote.port())
+    }
 }
 
 /// Datagrams end to end in one buffer, each with a label.
@@ -56,6 +65,11 @@ impl<L: Copy> Batch<L> {
     pub(crate) fn get_mut(&mut self, index: usize) -> (L, &mut [u8]) {
         let (label, ref range) = self.entries[index];
         (label, &mut self.bytes[range.start as usize..range.end as usize])
+    }
+
+    /// Prefetches a datagram, which takes two passes.
+    pub(crate) fn prefetch(&self, pass: Pass, index: usize) {
+        pass.follow(&self.entries[index]).into_iter().for_each(|pass| pass.fetch(self.get(index).1));
     }
 
     /// Sorts by `key`, which is given each datagram's label and length. Ties keep their order.

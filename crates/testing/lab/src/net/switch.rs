@@ -63,7 +63,7 @@ impl Switch {
     fn let_out(&mut self, pace: &mut Pace) {
         let now: Instant = time::now();
         while let Some((due, mut batch)) = self.held.take(now) {
-            batch.sort_by_key(|ends, _| ends);
+            batch.sort_by_key(|ends, _| ends.key());
             self.socket.send(&batch);
             pace.note(batch.len(), time::now() - due);
             self.held.hand_back(batch);
