@@ -3,13 +3,13 @@
 **The problem.** `big-relay.toml` has 40,000 calls, or 4 million packets a second. On 32 cores that leaves 8 µs for two callers, three relays and the emulated network together.
 Three shortened runs of 20,000 calls on a quiet machine, with the trunks' fast path, were all invalid, with 15,400 to 16,700 calls hit:
 
-| run | load generators | idle | latest join |
+| run | load generators | idle | worst lateness |
 |---|---|---|---|
-| eight lanes | 33% of the machine | 16% | 8.7 s late |
+| eight lanes | 33% of the machine | 16% | 8.7 s |
 | four lanes | 46% | 6% | 7.5 s |
 | four lanes, huge pages in every process | 29% | 32% | 7.7 s |
 
-So the generators fell behind while cores were idle, and calls that joined late put their handshakes on top of the fault.
+So the generators fell behind while cores were idle, and calls that joined late probably put their handshakes on top of the fault.
 
 **The changes.** They were measured together, twice in turn, with 2,000 calls on eight cores of a busy machine, in an optimised build with assertions. Figures are µs for each packet, from a profile.
 
