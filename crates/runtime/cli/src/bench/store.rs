@@ -1,72 +1,178 @@
 //! `meshline bench store`
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::process::{Child, Command};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use clap::value_parser;
-use mailbox::Limits;
-use mailbox::bench::{self, Load, Sample};
+use mailbox::bench::{self, Sample, Stretch, Verdict};
 use mailbox::store::{Config, LocalCell};
-use wire::mail::MAX_FRAGMENT;
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::sys::signal::{Signal, kill};
+use nix::time::ClockId;
+use nix::unistd::Pid;
 
 use crate::{Exit, Outcome};
 
-/// The design's target for the whole fleet, in messages a second.
-const FLEET_RATE: f64 = 200_000.0;
-/// The size counts as level if it grows by less than this, which is the noise of ten samples of a sawtooth.
-const LEVEL: f64 = 1.05;
+/// The seconds that one row of the table covers.
+const ROW_S: u64 = 5;
+/// When a surge or a fault begins, and how long a surge lasts.
+const TROUBLE_AT_S: u64 = 10;
+const SURGE_S: u64 = 30;
 /// The rate counts as held if this share of it was: a stall across the end of the run costs a little.
-const HELD: f64 = 0.995;
+const HELD: f64 = 0.99;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Messages a second
-    #[arg(long, default_value_t = 8_000, value_parser = value_parser!(u64).range(1..))]
+    /// Calls a second, each with 12 messages
+    #[arg(long, default_value_t = 1_000, value_parser = value_parser!(u64).range(1..=100_000))]
     rate: u64,
-    /// Seconds to hold it for. The size can be level only if this is well over six times the retention
-    #[arg(long, default_value_t = 600, value_parser = value_parser!(u64).range(3..))]
+    /// Seconds to hold it for
+    #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=1_000_000))]
     duration: u64,
-    /// Bytes in each message
-    #[arg(long, default_value_t = 200, value_parser = value_parser!(u64).range(..=MAX_FRAGMENT as u64))]
-    bytes: u64,
-    /// Seconds for which a message is kept, and then remembered as expired
-    #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(10..))]
-    retention: u64,
+    /// Calls a second to offer instead, from 10 s to 40 s
+    #[arg(long, value_parser = value_parser!(u64).range(1..=100_000))]
+    surge: Option<u64>,
+    /// What goes wrong at 10 s
+    #[arg(long)]
+    fault: Option<Fault>,
+    /// Cores for the three stores together. The proxies and the load get the others, if there are any
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..))]
+    cores: u16,
     /// The folder to keep the cell under, which decides the disk that is measured
     #[arg(long, default_value = ".")]
     dir: PathBuf,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Fault {
+    /// The leader's etcd is killed, and its store starts it again
+    Crash,
+    /// Each sync of the leader takes 0.5 s. It needs strace
+    SlowLeader,
+    /// The same, of a follower
+    SlowFollower,
 }
 
 impl Args {
     pub fn run(self) -> Outcome {
         let dir = tempfile::tempdir_in(&self.dir)?;
         let mut cell = LocalCell::new(std::env::current_exe()?, Config::local(&dir.path().canonicalize()?));
+        let allowed = sched_getaffinity(Pid::from_raw(0)).map_err(io::Error::from)?;
+        let cores: Vec<_> = (0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).collect();
+        let (for_cell, others) = cores.split_at(cores.len().min(self.cores.into()));
+        run_on(for_cell)?;
         (0..3).try_for_each(|place| cell.start(place))?;
-        cell.settle(Duration::from_secs(30))?;
+        run_on(if others.is_empty() { for_cell } else { others })?;
+        cell.settle(Duration::from_secs(60))?;
 
-        let limits = Limits { retention_s: self.retention, memory_s: self.retention, ..Limits::default() };
-        let [duration, interval] = [self.duration, self.duration.div_ceil(30)].map(Duration::from_secs);
-        let load = Load { rate: self.rate, duration, bytes: self.bytes as usize, limits, interval };
-        println!("  time   stored/s   p50 ms   p99 ms   max ms   file MB   in use MB");
-        let verdict = bench::run(&cell, load, |sample| row(&format!("{} s", sample.at.as_secs()), sample))?;
-        row("all", &verdict.whole);
-
-        let bench::Verdict { verified, lost, failed, growth, whole } = verdict;
-        println!("read back {verified}, lost {lost}, failed {failed}");
-        println!("size in the last third: {growth:.3} times that in the middle third");
-        let passed = lost + failed == 0 && growth < LEVEL && whole.rate >= self.rate as f64 * HELD;
-        if passed {
-            let [some, all] = [0.05, 1.0].map(|share| (FLEET_RATE * share / whole.rate.round()).ceil());
-            println!("cells for {FLEET_RATE} messages/s: {some} if 5% are stored, {all} if all are");
-        } else {
-            println!("the cell did not hold {} messages/s at a level size", self.rate);
+        let (stretches, (sender, samples)) = (self.stretches(), mpsc::channel());
+        let (verdict, whole) = thread::scope(|scope| {
+            let watcher = scope.spawn(|| self.watch(&cell, samples));
+            let verdict = bench::run(&cell, &stretches, move |sample| _ = sender.send(sample));
+            (verdict, watcher.join().expect("watching does not panic"))
+        });
+        let Verdict { done, turned_away, abandoned, wrong, read_back } = verdict?;
+        println!(
+            "done {done}, turned away {turned_away}, abandoned {abandoned}, wrong {wrong}, read back {read_back}"
+        );
+        let is_held = whole?.rate() >= self.rate as f64 * HELD;
+        if !is_held {
+            println!("the cell did not hold {} calls a second", self.rate);
         }
-        Ok(Exit::passed(passed))
+        Ok(Exit::passed(is_held && abandoned + wrong == 0))
+    }
+
+    fn stretches(&self) -> Vec<Stretch> {
+        let stretch = |at| Stretch {
+            rate: self
+                .surge
+                .filter(|_| (TROUBLE_AT_S..TROUBLE_AT_S + SURGE_S).contains(&at))
+                .unwrap_or(self.rate),
+            length: Duration::from_secs(ROW_S.min(self.duration - at)),
+        };
+        (0..self.duration).step_by(ROW_S as usize).map(stretch).collect()
+    }
+
+    /// Prints each of the `samples`, causes the fault, and returns all samples as one.
+    fn watch(&self, cell: &LocalCell, samples: mpsc::Receiver<Option<Sample>>) -> io::Result<Sample> {
+        println!("  time  calls/s  p50 ms  p99 ms  max ms  cores     MB");
+        let (mut all, mut meter, mut cores, mut _tracer) = (Vec::new(), Meter::read(cell), 0.0, None);
+        for sample in samples {
+            let used = meter.cores_since(cell);
+            let Some(sample) = sample else { continue };
+            let at = self.duration.min(ROW_S * (all.len() as u64 + 1));
+            row(&format!("{at} s"), &sample, used, cell);
+            all.push(sample);
+            cores += used;
+            if let Some(fault) = self.fault.filter(|_| at == TROUBLE_AT_S) {
+                _tracer = fault.strike(cell)?;
+            }
+        }
+        let cores = cores / all.len() as f64;
+        let whole = all.into_iter().reduce(Sample::join).ok_or(io::Error::other("nothing was measured"))?;
+        row("all", &whole, cores, cell);
+        Ok(whole)
     }
 }
 
-fn row(label: &str, sample: &Sample) {
-    let Sample { rate, latency_ms: [median, p99, max], .. } = sample;
-    let [file, used] = [sample.bytes, sample.used_bytes].map(|bytes| bytes as f64 / 1e6);
-    println!("{label:>6} {rate:>10.0} {median:>8.1} {p99:>8.1} {max:>8.1} {file:>9.1} {used:>11.1}");
+/// Keeps this thread, and whatever it starts from now on, to these `cores`.
+fn run_on(cores: &[usize]) -> io::Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().try_for_each(|&core| set.set(core))?;
+    Ok(sched_setaffinity(Pid::from_raw(0), &set)?)
+}
+
+fn row(label: &str, sample: &Sample, cores: f64, cell: &LocalCell) {
+    let (rate, [median, p99, max]) = (sample.rate(), [0.5, 0.99, 1.0].map(|it| sample.wait_ms(it)));
+    let used = (0..3).map(|place| cell.store_status(place).used_bytes).max().unwrap_or(0) / 1_000_000;
+    println!("{label:>6} {rate:>8.0} {median:>7.0} {p99:>7.0} {max:>7.0} {cores:>6.1} {used:>6}");
+}
+
+/// The processor time that each etcd had used at some moment.
+struct Meter(Instant, [Duration; 3]);
+
+impl Meter {
+    fn read(cell: &LocalCell) -> Self {
+        let used = |place| Some(ClockId::pid_cpu_clock_id(cell.etcd(place)?).ok()?.now().ok()?.into());
+        Self(Instant::now(), [0, 1, 2].map(|place| used(place).unwrap_or_default()))
+    }
+
+    /// The cores that were busy since the last reading.
+    fn cores_since(&mut self, cell: &LocalCell) -> f64 {
+        let last = std::mem::replace(self, Self::read(cell));
+        let used: Duration = self.1.iter().zip(last.1).map(|(now, then)| now.saturating_sub(then)).sum();
+        used.div_duration_f64(self.0 - last.0)
+    }
+}
+
+/// An strace that ends with this value.
+struct Tracer(Child);
+
+impl Drop for Tracer {
+    fn drop(&mut self) {
+        _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+impl Fault {
+    fn strike(self, cell: &LocalCell) -> io::Result<Option<Tracer>> {
+        let place = (cell.settle(Duration::from_secs(10))? + usize::from(self == Self::SlowFollower)) % 3;
+        let etcd = cell.etcd(place).ok_or(io::Error::other("a store has no etcd"))?;
+        if self == Self::Crash {
+            kill(etcd, Signal::SIGKILL)?;
+            return Ok(None);
+        }
+        let mut strace = Command::new("strace");
+        strace.args([
+            "-fqq",
+            "-o/dev/null",
+            "-etrace=fsync,fdatasync",
+            "-einject=fsync,fdatasync:delay_exit=500ms",
+        ]);
+        let tracer = strace.arg(format!("-p{etcd}")).spawn();
+        Ok(Some(Tracer(tracer.map_err(|error| io::Error::other(format!("can't run strace: {error}")))?)))
+    }
 }

@@ -110,6 +110,13 @@ impl LocalCell {
         inquire(&self.configs[place].listen.gate.to_string()).unwrap_or_default()
     }
 
+    /// The process of the etcd that the store at `place` runs.
+    pub fn etcd(&self, place: usize) -> Option<Pid> {
+        let gate = self.stores[place].as_ref()?.id();
+        let children = fs::read_to_string(format!("/proc/{gate}/task/{gate}/children")).ok()?;
+        children.split(' ').next()?.parse().ok().map(Pid::from_raw)
+    }
+
     /// Waits until all three serve, and returns the leader's index.
     pub fn settle(&self, patience: Duration) -> io::Result<usize> {
         let deadline = Instant::now() + patience;

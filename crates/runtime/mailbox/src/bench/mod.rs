@@ -1,0 +1,159 @@
+//! Benchmark of a cell: replays the requests of mean calls through three proxies, and checks every answer.
+//!
+//! Calls begin on schedule however slow the cell is, and a wait counts from when its request was due. So a stall can't
+//! hide by slowing the load.
+
+mod call;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use call::{Call, End, Rig};
+use hdrhistogram::Histogram;
+use tokio::task::{JoinSet, LocalSet};
+use tokio::time::{Instant, sleep_until};
+use wire::CallId;
+
+use crate::store::LocalCell;
+use crate::{Config, Error, Mailbox};
+
+/// The time before the first sample, in which the first calls run to their end.
+const RAMP: Duration = call::LENGTH.saturating_mul(2);
+/// Calls that are read back at once.
+const READERS: usize = 1_000;
+
+/// A part of a run, which gives one [`Sample`].
+#[derive(Clone, Copy, Debug)]
+pub struct Stretch {
+    /// Calls that begin in each second.
+    pub rate: u64,
+    /// How long it lasts.
+    pub length: Duration,
+}
+
+/// What was measured over one or more stretches.
+#[derive(Clone, Debug)]
+pub struct Sample {
+    length: Duration,
+    done: u64,
+    micros: Histogram<u64>,
+}
+
+impl Sample {
+    /// Calls that ran to their end, in each second.
+    pub fn rate(&self) -> f64 {
+        self.done as f64 / self.length.as_secs_f64()
+    }
+
+    /// A quantile of the waits for an answer, in milliseconds.
+    pub fn wait_ms(&self, quantile: f64) -> f64 {
+        self.micros.value_at_quantile(quantile) as f64 / 1e3
+    }
+
+    /// Two samples as one.
+    pub fn join(self, other: Self) -> Self {
+        let micros = self.micros + other.micros;
+        Self { length: self.length + other.length, done: self.done + other.done, micros }
+    }
+}
+
+/// What became of all the calls of a run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Verdict {
+    /// All their requests were answered.
+    pub done: u64,
+    /// They gave up before the cell had acknowledged anything.
+    pub turned_away: u64,
+    /// They had begun, and then got no answer for a minute.
+    pub abandoned: u64,
+    /// They got an answer that was wrong, or lacked something that had been acknowledged.
+    pub wrong: u64,
+    /// They were read again after the run, and nothing was missing.
+    pub read_back: u64,
+}
+
+impl Verdict {
+    fn count(&mut self, end: End, success: fn(&mut Self) -> &mut u64) {
+        *match end {
+            End::Done => success(self),
+            End::TurnedAway => &mut self.turned_away,
+            End::Abandoned => &mut self.abandoned,
+            End::Wrong => &mut self.wrong,
+        } += 1;
+    }
+}
+
+struct Score {
+    /// The waits since the last sample.
+    micros: Histogram<u64>,
+    verdict: Verdict,
+    begun: Vec<Call>,
+}
+
+/// Offers `cell`, which must be serving, each of the `stretches` in turn.
+///
+/// `watch` is called as the first begins, and with the sample of each as it ends. It holds up the load until it returns.
+pub fn run(
+    cell: &LocalCell,
+    stretches: &[Stretch],
+    watch: impl FnMut(Option<Sample>),
+) -> Result<Verdict, Error> {
+    let open = |place| Mailbox::open(&Config::etcd(cell.endpoints(place)));
+    let micros = Histogram::new(3).expect("three figures are allowed");
+    let score = RefCell::new(Score { micros, verdict: Verdict::default(), begun: Vec::new() });
+    let rig = Rc::new(Rig { proxies: [open(0)?, open(1)?, open(2)?], score });
+    LocalSet::new().block_on(&crate::runtime()?, async {
+        let start = Instant::now();
+        tokio::join!(offer(&rig, stretches, start), sample(&rig, stretches, start + RAMP, watch));
+        let mut readers = JoinSet::new();
+        (0..READERS).for_each(|_| _ = readers.spawn_local(read_back(rig.clone())));
+        readers.join_all().await;
+    });
+    Ok(rig.score.borrow().verdict)
+}
+
+/// Starts calls on schedule, and waits for the last of them.
+async fn offer(rig: &Rc<Rig>, stretches: &[Stretch], mut start: Instant) {
+    let (mut calls, ramp) = (JoinSet::new(), stretches.first().map(|&it| Stretch { length: RAMP, ..it }));
+    for Stretch { rate, length } in ramp.into_iter().chain(stretches.iter().copied()) {
+        let offsets = (0..).map(|n| Duration::from_secs_f64(f64::from(n) / rate as f64));
+        for due in offsets.take_while(|&offset| offset < length).map(|offset| start + offset) {
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            calls.spawn_local(play(rig.clone(), due));
+            while calls.try_join_next().is_some() {}
+        }
+        start += length;
+    }
+    calls.join_all().await;
+}
+
+async fn play(rig: Rc<Rig>, start: Instant) {
+    let call = Call::new(CallId(rand::random()));
+    let end = call.play(&rig, start).await;
+    let mut score = rig.score.borrow_mut();
+    score.verdict.count(end, |it| &mut it.done);
+    score.begun.extend(Some(call).filter(Call::has_begun));
+}
+
+async fn sample(rig: &Rig, stretches: &[Stretch], mut at: Instant, mut watch: impl FnMut(Option<Sample>)) {
+    let mut done = 0;
+    for stretch in [None].into_iter().chain(stretches.iter().map(Some)) {
+        at += stretch.map_or(Duration::ZERO, |it| it.length);
+        sleep_until(at).await;
+        let Score { micros, verdict, .. } = &mut *rig.score.borrow_mut();
+        let micros = std::mem::replace(micros, Histogram::new_from(micros));
+        let done = verdict.done - std::mem::replace(&mut done, verdict.done);
+        watch(stretch.map(|it| Sample { length: it.length, done, micros }));
+    }
+}
+
+async fn read_back(rig: Rc<Rig>) {
+    let next = || rig.score.borrow_mut().begun.pop();
+    while let Some(call) = next() {
+        let end = call.read_back(&rig).await;
+        rig.score.borrow_mut().verdict.count(end, |it| &mut it.read_back);
+    }
+}
