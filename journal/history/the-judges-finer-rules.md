@@ -70,3 +70,19 @@ Gaps are measured on one clock and need no correction.
 the network's counters in 100 ms windows, and each `records/*.tape` the party records that one thread kept.
 A packet takes about three bytes where it is sent and three where it arrives. The checker maps the
 recordings and unpacks one call at a time on each core.
+
+## The same choices, as they stood at `6e0b1b14`
+
+| | rule |
+|---|---|
+| several failures | two relays or links fail within 3 s, a site of several relays goes dark, or a partition cuts several links. A shared risk is one failure |
+| time left out | while a party is `caller-offline`, or no path under 400 ms exists. Nothing excuses a wrong delivery |
+| an overfilled queue | one that dropped a datagram, or took 98% of its capacity, in 100 ms. It is blamed if it was near the call's path, and the call would have been usable otherwise |
+| blaming relays | by elimination: the call fared worse than its links, last miles, stalls and faults can explain. Not used on separate machines |
+| a last mile | excuses no gap and no loss. A WebRTC party's packet that is late only by what its last miles, or a late load generator, added to it counts as lost, and not in `late_delivered` |
+| withheld video | is excused above 70% of the narrowest last mile's rate, then or in the 5 s before |
+| a sample | is weighted by group, video rate and the faults that hit it. What must be 0 is never scaled |
+
+A **trickle** is a time in which no run of 25 audio packets has 80% arrive. Less is asked of a path that is known to be lossy, narrow or long.
+Packets that were sent in a call's last 400 ms do not count against it. For `admission`, a fault that hits a call also excuses a lower video rate for 3 s after its window.
+Only `reroutes`, `wire_ratio`, `calls_hit` and the choice of the busiest targets rest on paths that the system reports. Counters of the network cover time 0 to `duration_s`.

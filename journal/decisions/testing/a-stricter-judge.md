@@ -18,7 +18,7 @@ Video gaps now end only with a complete frame, and recovery is exercised only by
 | Blame a relay when its link or core looks busy | A relay that misjudges its link drops packets while the link is idle. |
 | **Elimination** | The judge knows all that the emulated world does to a call. What that can't explain, the relays did. |
 
-Elimination needs an allowance for the world's own loss, jitter and stalls ([the rule](../../../docs/test/reports.md#where-there-was-a-choice)).
+Elimination needs an allowance for the world's own loss, jitter and stalls ([the rule](../../history/the-judges-finer-rules.md#where-there-was-a-choice)).
 The first version excused packets that a link lost, but not the same packets when repair made them slow: "1 of 64 took 300 ms", on a link
 3% full with 1% loss. That wrongly blamed relays in 32 of the 76 seeds that it flagged, and was corrected. The rule still can't tell a shortage
 from a bad choice of path, and it is blind while a `degrade` or `lossy` fault is on a call's way. There only an overfilled queue counts.

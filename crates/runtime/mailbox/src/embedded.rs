@@ -316,7 +316,6 @@ mod tests {
             validity: None,
             numbering: wire::Numbering::First,
             due: tokio::time::Instant::now(),
-            doubts: 0,
             tally: tally.clone(),
             then: Some(Box::new(drop)),
         };

@@ -7,15 +7,14 @@ use std::thread::{self, JoinHandle};
 
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::Instant;
 use wire::mail::{Reply, Request, Validity};
-use wire::{Leg, Numbering, mix};
+use wire::{Leg, Numbering};
 
 use crate::embedded::Embedded;
-use crate::job::{Job, REQUEST_TIMEOUT, Tally};
+use crate::job::{Job, Tally};
 use crate::{Backend, Config, Error, History, etcd, remote, rules};
 
-/// Most queued requests: two seconds of a cell at its rated 8,000 a second, and 20 MB at most.
+/// Most open requests: two seconds of one proxy's share of a busy cell, and 20 MB at most.
 const BACKLOG: usize = 16_384;
 
 /// A proxy's connection to one cell. Clones share it, and it closes with the last of them.
@@ -23,7 +22,7 @@ const BACKLOG: usize = 16_384;
 pub struct Mailbox(Arc<Frontend>);
 
 struct Frontend {
-    queues: Vec<mpsc::Sender<Job>>,
+    queue: mpsc::Sender<Job>,
     tally: Arc<Tally>,
     role: watch::Sender<Role>,
     news: News,
@@ -63,6 +62,8 @@ pub struct Counters {
     pub fetches: u64,
     /// Requests that got no answer, because the store was down or too far behind.
     pub unanswered: u64,
+    /// Of those, the requests that an overloaded cell had no time for.
+    pub shed: u64,
 }
 
 impl Mailbox {
@@ -81,16 +82,16 @@ impl Mailbox {
         match &config.backend {
             Backend::Redb { path } => {
                 let embedded = Embedded::open(path, config.limits);
-                Self::start(1, role, news, |mut queues| embedded.serve(queues.remove(0)))
+                Self::start(role, news, |queue| embedded.serve(queue))
             }
             Backend::Remote { address } => {
                 let socket = remote::connect(*address)?;
-                Self::start(1, role, news, |mut queues| remote::forward(socket, queues.remove(0)))
+                Self::start(role, news, |queue| remote::forward(socket, queue))
             }
             Backend::Etcd { endpoints, tls } => {
                 let endpoints = etcd::endpoints(endpoints, tls.as_ref())?;
-                Self::start(etcd::WORKERS, role, news, |queues| {
-                    etcd::serve(endpoints, config.limits, roles, (send_terms, send_history), queues)
+                Self::start(role, news, |queue| {
+                    etcd::serve(endpoints, config.limits, roles, (send_terms, send_history), queue)
                 })
             }
         }
@@ -102,17 +103,16 @@ impl Mailbox {
     }
 
     fn start<F>(
-        workers: usize,
         role: watch::Sender<Role>,
         news: News,
-        serve: impl FnOnce(Vec<mpsc::Receiver<Job>>) -> F,
+        serve: impl FnOnce(mpsc::Receiver<Job>) -> F,
     ) -> Result<Self, Error>
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let (queues, receivers) = (0..workers).map(|_| mpsc::channel(BACKLOG / workers)).unzip();
+        let (queue, receiver) = mpsc::channel(BACKLOG);
         let (stop, stopped) = oneshot::channel();
-        let (runtime, serving) = (crate::runtime()?, serve(receivers));
+        let (runtime, serving) = (crate::runtime()?, serve(receiver));
         let run = move || {
             runtime.spawn(serving);
             _ = runtime.block_on(stopped);
@@ -121,7 +121,7 @@ impl Mailbox {
         };
         let thread = thread::Builder::new().name("mailbox".into()).spawn(run);
         let backend = Some((stop, thread.map_err(Error::system("start the mailbox's thread"))?));
-        Ok(Self(Arc::new(Frontend { queues, tally: Arc::default(), role, news, backend })))
+        Ok(Self(Arc::new(Frontend { queue, tally: Arc::default(), role, news, backend })))
     }
 
     /// Carries out `asker`'s request, without blocking. `then` is called once, as a rule on the mailbox's
@@ -137,17 +137,15 @@ impl Mailbox {
         request: Request,
         then: impl FnOnce(Vec<Reply>) + Send + 'static,
     ) {
-        let (then, due) = (Some(Box::new(then) as _), Instant::now() + REQUEST_TIMEOUT);
-        let mut job =
-            Job { asker, request, validity, numbering, due, doubts: 0, tally: self.0.tally.clone(), then };
+        let mut job = Job::new(asker, numbering, validity, request, self.0.tally.clone(), Box::new(then));
         if let Request::Put(fragment, _) = &job.request
             && let Err(why) = rules::check_size(fragment)
         {
             return job.finish(rules::receipt(fragment, Err(why)));
         }
-        // A sender always maps to the same worker, so that a proxy never races itself for a ledger.
-        let worker = mix(asker.call.0, asker.party as u64) as usize % self.0.queues.len();
-        _ = self.0.queues[worker].try_send(job);
+        if self.0.tally.open.load(Relaxed) <= BACKLOG as u64 {
+            _ = self.0.queue.try_send(job);
+        }
     }
 
     /// [`Mailbox::ask`], without a token, as a future for any executor.
@@ -176,6 +174,7 @@ impl Mailbox {
             rejected: tally.rejected.load(Relaxed),
             fetches: tally.fetches.load(Relaxed),
             unanswered: tally.unanswered.load(Relaxed),
+            shed: tally.shed.load(Relaxed),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use wire::mail::{Claim, MessageFragment, Reply, Request, Validity};
+use wire::mail::{Claim, MessageFragment, RECORD, Reply, Request, Validity};
 use wire::{Leg, Numbering};
 
 use crate::etcd::history::date_of_loss;
@@ -24,6 +24,9 @@ pub struct Tally {
     pub rejected: AtomicU64,
     pub fetches: AtomicU64,
     pub unanswered: AtomicU64,
+    pub shed: AtomicU64,
+    /// Requests that have no outcome yet.
+    pub open: AtomicU64,
 }
 
 /// A put's sender, fragment and claim.
@@ -39,13 +42,36 @@ pub struct Job {
     pub numbering: Numbering,
     /// The request's deadline.
     pub due: Instant,
-    /// How many nodes have given an answer that could not be relied on.
-    pub doubts: usize,
     pub tally: Arc<Tally>,
     pub then: Option<Then>,
 }
 
 impl Job {
+    pub fn new(
+        asker: Leg,
+        numbering: Numbering,
+        validity: Option<Validity>,
+        request: Request,
+        tally: Arc<Tally>,
+        then: Then,
+    ) -> Self {
+        tally.open.fetch_add(1, Relaxed);
+        Self {
+            asker,
+            request,
+            validity,
+            numbering,
+            due: Instant::now() + REQUEST_TIMEOUT,
+            tally,
+            then: Some(then),
+        }
+    }
+
+    /// Gives no answer, because the cell has no time for it.
+    pub fn shed(self) {
+        self.tally.shed.fetch_add(1, Relaxed);
+    }
+
     pub fn finish(&mut self, replies: Vec<Reply>) {
         let Some(then) = self.then.take() else { return };
         let counter = match replies.last() {
@@ -55,6 +81,7 @@ impl Job {
             Some(Reply::MessageFragment(_) | Reply::Fetched { .. }) => &self.tally.fetches,
         };
         counter.fetch_add(1, Relaxed);
+        self.tally.open.fetch_sub(1, Relaxed);
         then(replies);
     }
 
@@ -81,9 +108,9 @@ impl Job {
         self.validity.map_or(0, lifetime)
     }
 
-    /// Which replica of the store to use, counted from the nearest.
-    pub fn copy(&self) -> usize {
-        self.doubts + if let Request::Fetch { copy, .. } = self.request { copy.into() } else { 0 }
+    /// Whether it replaces its party's record.
+    pub fn is_record(&self) -> bool {
+        self.put().is_some_and(|(_, fragment, claim)| fragment.number == RECORD && claim.is_some())
     }
 
     /// Whether the job is unanswered, and its deadline has not passed.

@@ -4,6 +4,8 @@
 //! m <call> <party>            the sender's ledger
 //! m <call> <party> <number>   a fragment
 //! m <call> <party + 128>      in etcd, a copy of the record in that ledger, which only `61ee3f41` wrote
+//! s <18 bits of a call>       in etcd, a shelf: the idle ledgers of all calls that begin so
+//! k                           in etcd, the cell's clock
 //! g <group>                   in etcd, the countdown of a group of keys that expire together
 //! x <group> <key>             in etcd, the mark that a key was written in that group, with its checksum
 //! f <reason>                  in etcd, empty: the cell is full
@@ -18,10 +20,8 @@
 //! ```
 //!
 //! `61ee3f41` also left `a`, and other keys that begin with `c` or `e`. Nothing reads them.
-//!
-//! A sender's keys are neighbours, with the ledger first, so one short scan finds it and counts them.
 
-use wire::Leg;
+use wire::{CallId, Leg, Party};
 
 /// Prefix of all of the mailbox's ledgers and fragments.
 pub const MAIL: u8 = b'm';
@@ -39,6 +39,12 @@ pub const DATE_COPY: &[u8] = b"d";
 pub const EPOCH: &[u8] = b"e epoch";
 pub const CHECK: &[u8] = b"e epoch check";
 
+/// The key of the cell's clock.
+pub const CLOCK: &[u8] = b"k";
+
+/// How many bits of a call name its shelf. A day at 400 calls a second then leaves about one page of the database on each.
+pub const SHELF_BITS: u32 = 18;
+
 /// The key that says whose [stamp](crate::etcd::watermark) is the latest.
 pub const LAST_WRITER: &[u8] = b"w";
 
@@ -52,6 +58,8 @@ pub enum Kind<'a> {
     Countdown {
         group: u64,
     },
+    Shelf,
+    Clock,
     Date,
     Epoch,
     Stamp,
@@ -66,6 +74,8 @@ pub fn kind(key: &[u8]) -> Kind<'_> {
         ([MAIL, ..], _) => Kind::Mail,
         ([b'x', ..], Some((group, of @ [MAIL, ..]))) => Kind::Mark { group, of },
         ([b'g', ..], Some((group, []))) => Kind::Countdown { group },
+        ([b's', ..], _) => Kind::Shelf,
+        (CLOCK, _) => Kind::Clock,
         (DATE | DATE_COPY, _) => Kind::Date,
         (EPOCH, _) => Kind::Epoch,
         ([b'w', ..], _) => Kind::Stamp,
@@ -90,6 +100,22 @@ pub fn ledger(sender: Leg) -> Vec<u8> {
     [&[MAIL][..], &sender.call.0.to_be_bytes(), &[sender.party as u8]].concat()
 }
 
+/// Whose ledger has this `key`, if it is a ledger's.
+pub fn sender_of(key: &[u8]) -> Option<Leg> {
+    let [MAIL, call @ .., party] = key else { return None };
+    let party = *[Party::A, Party::B].get(usize::from(*party))?;
+    Some(Leg { call: CallId(u64::from_be_bytes(call.try_into().ok()?)), party })
+}
+
+pub fn shelf(call: CallId) -> Vec<u8> {
+    [&b"s"[..], &((call.0 >> (u64::BITS - SHELF_BITS)) as u32).to_be_bytes()].concat()
+}
+
+/// The range of all shelves.
+pub fn shelves() -> [Vec<u8>; 2] {
+    [b"s".into(), b"t".into()]
+}
+
 pub fn fragment(sender: Leg, number: u64) -> Vec<u8> {
     [&ledger(sender)[..], &number.to_be_bytes()].concat()
 }
@@ -97,6 +123,11 @@ pub fn fragment(sender: Leg, number: u64) -> Vec<u8> {
 /// The first key after all of the sender's.
 pub fn end(sender: Leg) -> Vec<u8> {
     [&fragment(sender, u64::MAX)[..], &[0]].concat()
+}
+
+/// The range of a call's ledgers and fragments.
+pub fn of_call(call: CallId) -> [Vec<u8>; 2] {
+    [ledger(Leg { call, party: Party::A }), end(Leg { call, party: Party::B })]
 }
 
 /// The range of the fragments that belong to the `ledger` at this key.

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use wire::mail::{
-    Assurance, Claim, MAX_FRAGMENT, MAX_RECORD, MessageFragment, RECORD, Record, Records, Rejection, Reply,
-    version_before_record,
+    Assurance, CLOSING, Claim, MAX_FRAGMENT, MAX_RECORD, MessageFragment, RECORD, Record, Records, Rejection,
+    Reply, version_before_record,
 };
 
 /// Most ranges in a ledger, which keeps it under 10 KiB even for a hostile sender. Beyond this the oldest gap is
@@ -28,17 +28,48 @@ pub struct Ledger {
     record: Option<Record>,
 }
 
+/// Appends a CRC-32C, since etcd's database has no checksums.
+pub fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+    bytes
+}
+
+/// What was given to [`with_checksum`], unless it is corrupt.
+pub fn checked(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (crc32c::crc32c(body).to_le_bytes() == *checksum).then_some(body)
+}
+
 impl Ledger {
-    /// Encodes the ledger with a CRC-32C, since etcd's database has no checksums.
     pub fn encode(&self) -> Vec<u8> {
-        let bytes = wire::encode(self);
-        [&bytes[..], &crc32c::crc32c(&bytes).to_le_bytes()].concat()
+        with_checksum(wire::encode(self))
     }
 
     /// Decodes a ledger. `None` if it is corrupt.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (body, checksum) = bytes.split_last_chunk()?;
-        (crc32c::crc32c(body).to_le_bytes() == *checksum).then(|| wire::decode(body).ok())?
+        wire::decode(checked(bytes)?).ok()
+    }
+
+    /// Its sender's record.
+    pub fn own_record(&self) -> Option<&Record> {
+        self.record.as_ref()
+    }
+
+    /// Whether that says that its party has hung up.
+    pub fn has_goodbye(&self) -> bool {
+        self.own_record().is_some_and(|it| it.body.first() == Some(&CLOSING))
+    }
+
+    /// Whether any number was stored, from this one on.
+    pub fn lists_from(&self, number: u64) -> bool {
+        self.next(number).is_some()
+    }
+
+    /// Whether it has all that an `earlier` ledger had, or a later record.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        let version = |it: &Self| it.own_record().map(|record| record.version);
+        (self.record == earlier.record || version(self) > version(earlier))
+            && earlier.runs.iter().all(|&(first, last)| self.contains(first) && self.contains(last))
     }
 
     /// Whether a proxy of `84367a9` has written this ledger back without its record, which that version does not know.

@@ -32,6 +32,9 @@ pub struct Args {
     /// Seconds to hold it for
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=1_000_000))]
     duration: u64,
+    /// Hours of calls at that rate whose ledgers the cell holds at the start. A day at 400 needs 6 GB of disk
+    #[arg(long, value_parser = value_parser!(u64).range(1..=1_000))]
+    held: Option<u64>,
     /// Calls a second to offer instead, from 10 s to 40 s
     #[arg(long, value_parser = value_parser!(u64).range(1..=100_000))]
     surge: Option<u64>,
@@ -67,6 +70,9 @@ impl Args {
         (0..3).try_for_each(|place| cell.start(place))?;
         run_on(if others.is_empty() { for_cell } else { others })?;
         cell.settle(Duration::from_secs(60))?;
+        if let Some(hours) = self.held {
+            bench::fill(&cell, self.rate, Duration::from_hours(hours))?;
+        }
 
         let (stretches, (sender, samples)) = (self.stretches(), mpsc::channel());
         let (verdict, whole) = thread::scope(|scope| {

@@ -1,7 +1,8 @@
 //! The requests of one call, as they were counted at the proxies of real callers, and the check of each answer.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::iter::repeat_n;
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::mpsc;
@@ -24,14 +25,20 @@ pub const LENGTH: Duration = Duration::from_millis(2_200);
 const RINGING: Duration = Duration::from_millis(300);
 /// The library's first and longest wait for an answer, before it asks the next proxy.
 const RETRY: [Duration; 2] = [Duration::from_millis(600), Duration::from_millis(1_500)];
-/// A call of which the cell has taken nothing after this many tries is given up. Any other goes on for about a minute.
-const TRIES_TO_BEGIN: u32 = 3;
+/// A call of which the cell has taken nothing after this long is given up. Any other tries for about a minute.
+const TO_BEGIN: Duration = Duration::from_secs(3);
 const TRIES: u32 = 40;
 
 /// The proxies, and what has been measured through them.
 pub struct Rig {
     pub proxies: [Mailbox; 3],
-    pub score: RefCell<Score>,
+    pub score: Mutex<Score>,
+}
+
+impl Rig {
+    pub fn score(&self) -> MutexGuard<'_, Score> {
+        self.score.lock().expect("nothing panics under this lock")
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -62,6 +69,7 @@ struct Writes {
 pub struct Call {
     id: CallId,
     since: u64,
+    start: Instant,
     records: [Writes; 2],
     /// Of party A's one stored message.
     message: Writes,
@@ -79,12 +87,13 @@ fn noise(seed: u64, bytes: usize) -> Vec<u8> {
 }
 
 impl Call {
-    pub fn new(id: CallId) -> Self {
-        Self { id, since: unix_time(), records: Default::default(), message: Writes::default() }
+    pub fn new(id: CallId, start: Instant) -> Self {
+        Self { id, start, since: unix_time(), records: Default::default(), message: Writes::default() }
     }
 
-    /// Plays both parties, from `start`.
-    pub async fn play(&self, rig: &Rig, start: Instant) -> End {
+    /// Plays both parties.
+    pub async fn play(&self, rig: &Rig) -> End {
+        let start = self.start;
         let (a, b) =
             tokio::join!(self.party(rig, Party::A, start), self.party(rig, Party::B, start + RINGING));
         a.max(b)
@@ -118,7 +127,7 @@ impl Call {
             if end != End::Done {
                 return end;
             }
-            rig.score.borrow_mut().micros += due.elapsed().as_micros() as u64;
+            rig.score().micros += due.elapsed().as_micros() as u64;
             due = Instant::now().max(due + LENGTH / steps.len() as u32);
         }
         End::Done
@@ -171,7 +180,7 @@ impl Call {
         let (sender, mut answers) = mpsc::unbounded_channel();
         let token = Validity { since: self.since, lasts_s: TOKEN_S, overdue_s: 0 };
         for tries in 0..TRIES {
-            if tries >= TRIES_TO_BEGIN && !self.has_begun() {
+            if self.start.elapsed() > TO_BEGIN && !self.has_begun() {
                 return End::TurnedAway;
             }
             let (sender, nearest) = (sender.clone(), mix(self.id.0, leg.party as u64) % 3);
@@ -194,7 +203,7 @@ mod tests {
 
     #[test]
     fn an_answer_that_lacks_an_acknowledged_write_is_wrong() {
-        let (call, mut store) = (Call::new(CallId(7)), MemoryStore::new(Limits::default()));
+        let (call, mut store) = (Call::new(CallId(7), Instant::now()), MemoryStore::new(Limits::default()));
         let (a, now) = (Leg { call: call.id, party: Party::A }, wire::Instant(0));
         let (first, claim) = record(a, 1);
         let mut answers = vec![store.handle(now, a.other(), Request::fetch(FIRST_NUMBER))];
@@ -207,6 +216,9 @@ mod tests {
         assert_eq!(verdicts([0, 0, 0]), [true, true, true]);
         assert_eq!(verdicts([1, 0, 0]), [false, true, true]);
         assert_eq!(verdicts([1, 0, 1]), [false, false, true]);
-        assert!(!Call::new(CallId(8)).is_fresh(a.other(), [0; 3], &answers[1]), "nobody wrote that");
+        assert!(
+            !Call::new(CallId(8), Instant::now()).is_fresh(a.other(), [0; 3], &answers[1]),
+            "nobody wrote that"
+        );
     }
 }

@@ -4,13 +4,15 @@
 //! hide by slowing the load.
 
 mod call;
+mod held;
 
-use std::cell::RefCell;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+use std::thread;
 use std::time::Duration;
 
 use call::{Call, End, Rig};
 use hdrhistogram::Histogram;
+pub use held::fill;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep_until};
 use wire::CallId;
@@ -20,6 +22,8 @@ use crate::{Config, Error, Mailbox};
 
 /// The time before the first sample, in which the first calls run to their end.
 const RAMP: Duration = call::LENGTH.saturating_mul(2);
+/// Threads that play the calls. One would fall behind in a surge, and so hide it from the cell.
+const THREADS: u32 = 4;
 /// Calls that are read back at once.
 const READERS: usize = 1_000;
 
@@ -93,7 +97,7 @@ struct Score {
 
 /// Offers `cell`, which must be serving, each of the `stretches` in turn.
 ///
-/// `watch` is called as the first begins, and with the sample of each as it ends. It holds up the load until it returns.
+/// `watch` is called as the first begins, and with the sample of each as it ends.
 pub fn run(
     cell: &LocalCell,
     stretches: &[Stretch],
@@ -101,23 +105,31 @@ pub fn run(
 ) -> Result<Verdict, Error> {
     let open = |place| Mailbox::open(&Config::etcd(cell.endpoints(place)));
     let micros = Histogram::new(3).expect("three figures are allowed");
-    let score = RefCell::new(Score { micros, verdict: Verdict::default(), begun: Vec::new() });
-    let rig = Rc::new(Rig { proxies: [open(0)?, open(1)?, open(2)?], score });
-    LocalSet::new().block_on(&crate::runtime()?, async {
-        let start = Instant::now();
-        tokio::join!(offer(&rig, stretches, start), sample(&rig, stretches, start + RAMP, watch));
+    let score = Mutex::new(Score { micros, verdict: Verdict::default(), begun: Vec::new() });
+    let rig = Arc::new(Rig { proxies: [open(0)?, open(1)?, open(2)?], score });
+    let (start, runtime) = (Instant::now(), crate::runtime()?);
+    thread::scope(|scope| {
+        for turn in 0..THREADS {
+            let (runtime, rig) = (crate::runtime()?, &rig);
+            scope.spawn(move || LocalSet::new().block_on(&runtime, offer(rig, stretches, start, turn)));
+        }
+        runtime.block_on(sample(&rig, stretches, start + RAMP, watch));
+        Ok::<_, Error>(())
+    })?;
+    LocalSet::new().block_on(&runtime, async {
         let mut readers = JoinSet::new();
         (0..READERS).for_each(|_| _ = readers.spawn_local(read_back(rig.clone())));
         readers.join_all().await;
     });
-    Ok(rig.score.borrow().verdict)
+    Ok(rig.score().verdict)
 }
 
-/// Starts calls on schedule, and waits for the last of them.
-async fn offer(rig: &Rc<Rig>, stretches: &[Stretch], mut start: Instant) {
+/// Starts the calls whose `turn` among the threads this is on schedule, and waits for the last of them.
+async fn offer(rig: &Arc<Rig>, stretches: &[Stretch], mut start: Instant, turn: u32) {
     let (mut calls, ramp) = (JoinSet::new(), stretches.first().map(|&it| Stretch { length: RAMP, ..it }));
     for Stretch { rate, length } in ramp.into_iter().chain(stretches.iter().copied()) {
-        let offsets = (0..).map(|n| Duration::from_secs_f64(f64::from(n) / rate as f64));
+        let offsets =
+            (turn..).step_by(THREADS as usize).map(|n| Duration::from_secs_f64(f64::from(n) / rate as f64));
         for due in offsets.take_while(|&offset| offset < length).map(|offset| start + offset) {
             if due > Instant::now() {
                 sleep_until(due).await;
@@ -130,10 +142,10 @@ async fn offer(rig: &Rc<Rig>, stretches: &[Stretch], mut start: Instant) {
     calls.join_all().await;
 }
 
-async fn play(rig: Rc<Rig>, start: Instant) {
-    let call = Call::new(CallId(rand::random()));
-    let end = call.play(&rig, start).await;
-    let mut score = rig.score.borrow_mut();
+async fn play(rig: Arc<Rig>, start: Instant) {
+    let call = Call::new(CallId(rand::random()), start);
+    let end = call.play(&rig).await;
+    let mut score = rig.score();
     score.verdict.count(end, |it| &mut it.done);
     score.begun.extend(Some(call).filter(Call::has_begun));
 }
@@ -143,17 +155,17 @@ async fn sample(rig: &Rig, stretches: &[Stretch], mut at: Instant, mut watch: im
     for stretch in [None].into_iter().chain(stretches.iter().map(Some)) {
         at += stretch.map_or(Duration::ZERO, |it| it.length);
         sleep_until(at).await;
-        let Score { micros, verdict, .. } = &mut *rig.score.borrow_mut();
+        let Score { micros, verdict, .. } = &mut *rig.score();
         let micros = std::mem::replace(micros, Histogram::new_from(micros));
         let done = verdict.done - std::mem::replace(&mut done, verdict.done);
         watch(stretch.map(|it| Sample { length: it.length, done, micros }));
     }
 }
 
-async fn read_back(rig: Rc<Rig>) {
-    let next = || rig.score.borrow_mut().begun.pop();
+async fn read_back(rig: Arc<Rig>) {
+    let next = || rig.score().begun.pop();
     while let Some(call) = next() {
         let end = call.read_back(&rig).await;
-        rig.score.borrow_mut().verdict.count(end, |it| &mut it.read_back);
+        rig.score().verdict.count(end, |it| &mut it.read_back);
     }
 }

@@ -1,15 +1,19 @@
 //! Which of two databases that differ is damaged. Hashes don't say, but nearly every key is vouched for by another.
 //!
-//! Mail has a mark with its checksum, a mark has a countdown, and the history has a copy. So a flipped bit leaves its
-//! database at odds with itself. A database that has missed a write of mail is no better.
+//! A fragment has a mark with its checksum, a mark has a countdown, and the history has a copy. Ledgers and shelves have
+//! checksums of their own. So a flipped bit leaves its database at odds with itself.
+//! A database that has missed a write of mail is no better.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tonic::Status;
 use wire::mail::FETCH_LIMIT;
 
+use super::clock::Clock;
 use super::history::Epoch;
+use super::kept::Kept;
 use super::proto::{KeyValue, Operation, Range, Txn};
+use super::shelf::Shelf;
 use super::watermark::Stamp;
 use super::{Client, expiry};
 use crate::keys;
@@ -94,14 +98,27 @@ async fn losses_at<D: Database>(nodes: [&D; 2], key: &[u8]) -> Result<[bool; 2],
         return Ok([false; 2]);
     }
     let are_intact = [is_intact(nodes[0], key).await?, is_intact(nodes[1], key).await?];
+    let written =
+        [last_write(nodes[0], key, entries[0]).await?, last_write(nodes[1], key, entries[1]).await?];
     if both().await? != before {
         return Ok([false; 2]);
     }
-    let matters = [keys::DATE, keys::EPOCH].contains(&key) || key.first() == Some(&keys::MAIL);
+    let matters = [keys::DATE, keys::EPOCH].contains(&key)
+        || matches!(keys::kind(key), keys::Kind::Mail | keys::Kind::Shelf);
     Ok([0, 1].map(|node| match are_intact {
-        [true, true] => matters && revision(entries[node]) <= revision(entries[1 - node]),
+        [true, true] => matters && written[node] <= written[1 - node],
         _ => !are_intact[node] && are_intact[1 - node],
     }))
+}
+
+/// The revision of a node's `entry` at `key`, or that of the shelf to which it has moved that ledger.
+async fn last_write(node: &impl Database, key: &[u8], entry: Option<&KeyValue>) -> Result<i64, Status> {
+    let Some(sender) = keys::sender_of(key).filter(|_| entry.is_none()) else { return Ok(revision(entry)) };
+    let (key, vacant) = (keys::shelf(sender.call), Kept::default());
+    let has_it = |it: &KeyValue| {
+        Shelf::at(&key, Some(it)).and_then(|it| it.get(sender)).is_some_and(|it| it != vacant)
+    };
+    Ok(revision(get(node, &key).await?.filter(has_it).as_ref()))
 }
 
 async fn get(node: &impl Database, key: &[u8]) -> Result<Option<KeyValue>, Status> {
@@ -128,6 +145,8 @@ async fn is_intact(node: &impl Database, key: &[u8]) -> Result<bool, Status> {
                 node.read(vec![Range { end, limit: 1, ..Range::of(key) }]).await?.is_empty()
             }
         },
+        keys::Kind::Shelf => Shelf::at(key, entry.as_ref()).is_some(),
+        keys::Kind::Clock => entry.is_some_and(|it| Clock::decode(&it.value).is_some()),
         keys::Kind::Epoch => entry.is_none_or(|it| Epoch::parse(&it.value).is_some()),
         keys::Kind::Date => match (get(node, keys::DATE).await?, get(node, keys::DATE_COPY).await?) {
             (Some(history), Some(copy)) => {
@@ -151,9 +170,11 @@ async fn is_mail_intact(node: &impl Database, key: &[u8]) -> Result<bool, Status
     let groups = countdowns.iter().filter(|it| expiry::time_left(&it.value).is_some());
     let marks =
         node.read(groups.map(|it| Range::of(keys::mark(keys::number(&it.key), key))).collect()).await?;
-    let Some(entry) = entry else { return Ok(marks.is_empty()) };
+    let Some(entry) = entry else { return Ok(marks.is_empty() || last_write(node, key, None).await? > 0) };
+    let needs_no_mark =
+        keys::sender_of(key).and_then(|it| Kept::decode(it, &entry.value)?.lifetimes).is_some();
     // Mail that `84367a9` stored has a lease instead.
-    if entry.lease == 0 && !marks.iter().any(|mark| expiry::vouches_for(mark, &entry)) {
+    if entry.lease == 0 && !needs_no_mark && !marks.iter().any(|mark| expiry::vouches_for(mark, &entry)) {
         return Ok(false);
     }
     if keys::ledger_of(key) != key {
@@ -174,6 +195,8 @@ mod tests {
     use super::*;
     use crate::Limits;
     use crate::etcd::expiry::Groups;
+    use crate::etcd::kept::Lifetimes;
+    use crate::etcd::proto::Put;
     use crate::rules::Account;
 
     #[derive(Clone, Default)]
@@ -205,10 +228,24 @@ mod tests {
         fn store(&mut self, revision: i64, call: u64, number: u64) {
             let (sender, mut account) = (Leg { call: CallId(call), party: Party::A }, Account::default());
             account.admit(&MessageFragment { number, body: vec![7] }, None, None, 1).unwrap();
-            let [one, other] = Groups::new(Limits::default()).take(0, 1);
-            self.apply(revision, one.put(keys::fragment(sender, number), vec![7]));
-            self.apply(revision, other.put(keys::ledger(sender), account.ledger.encode()));
-            self.apply(revision, [one.countdown(), other.countdown()].into_iter().chain(Stamp::put(9)));
+            let group = Groups::new(Limits::default()).take(0, 1);
+            let lifetimes = Some(Lifetimes::new(Limits::default(), 0));
+            let value = Kept { ledger: account.ledger, lifetimes, is_forgotten: false }.encode(sender);
+            self.apply(revision, group.put(keys::fragment(sender, number), vec![7]));
+            self.apply(
+                revision,
+                [Operation::Put(Put { key: keys::ledger(sender), value }), group.countdown()],
+            );
+            self.apply(revision, Stamp::put(9));
+        }
+
+        fn shelve(&mut self, revision: i64, call: u64) {
+            let sender = Leg { call: CallId(call), party: Party::A };
+            let (entry, mut shelf) =
+                (self.0.remove(&keys::ledger(sender)).unwrap(), Shelf::new(&keys::shelf(sender.call)));
+            shelf.insert(sender, &Kept::decode(sender, &entry.value).unwrap(), 0);
+            let clock = Operation::Put(Put { key: keys::CLOCK.into(), value: Clock::default().encode() });
+            self.apply(revision, [shelf.store(), clock]);
         }
 
         /// The same, with one `bit` flipped in the key and value of the entry at `key`.
@@ -224,9 +261,11 @@ mod tests {
     fn sound() -> Keys {
         let mut keys = Keys::default();
         for (revision, key) in [(2, keys::DATE), (3, keys::DATE_COPY)] {
-            let put = crate::etcd::proto::Put { key: key.into(), value: b"1700000000".into() };
+            let put = Put { key: key.into(), value: b"1700000000".into() };
             keys.apply(revision, [Operation::Put(put)]);
         }
+        keys.store(3, u64::MAX, 1);
+        keys.shelve(4, u64::MAX);
         keys.store(4, 1, 1);
         keys
     }
@@ -257,6 +296,14 @@ mod tests {
         ahead.store(5, 2, 1);
         assert_eq!(verdicts(&behind, &ahead).await, [Some(0), Some(1)]);
         assert_eq!(verdicts(&behind, &ahead.flipped(keys::DATE, 0)).await, [None; 2]);
+    }
+
+    #[tokio::test]
+    async fn a_database_that_has_shelved_a_ledger_has_not_lost_it() {
+        let behind = sound();
+        let mut ahead = behind.clone();
+        ahead.shelve(5, 1);
+        assert_eq!(verdicts(&behind, &ahead).await, [Some(0), Some(1)]);
     }
 
     #[tokio::test]

@@ -15,6 +15,7 @@ use super::Client;
 use super::history::{self, History, Recorded};
 use super::proto::{Compare, Delete, Operation, Put, Range, Txn};
 use crate::keys;
+use crate::rules::{checked, with_checksum};
 
 /// How long a majority waits for the rest, one of which may know of a write from the cell's last moment.
 const FOR_STRAGGLERS: Duration = Duration::from_secs(1);
@@ -50,16 +51,12 @@ enum Outcome {
 
 impl Check {
     fn put(&self) -> Operation {
-        let bytes = wire::encode(self);
-        let value = [&bytes[..], &crc32c::crc32c(&bytes).to_le_bytes()].concat();
-        Operation::Put(Put { key: keys::CHECK.into(), value })
+        Operation::Put(Put { key: keys::CHECK.into(), value: with_checksum(wire::encode(self)) })
     }
 
     /// A damaged one has no votes.
     pub fn decode(value: &[u8]) -> Self {
-        let sound =
-            value.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
-        sound.and_then(|(body, _)| wire::decode(body).ok()).unwrap_or_default()
+        checked(value).and_then(|body| wire::decode(body).ok()).unwrap_or_default()
     }
 
     fn outcome(&self, proxies: usize, waited: Duration) -> Outcome {

@@ -21,9 +21,21 @@ const POLL: Duration = Duration::from_millis(100);
 const PROBE: Duration = Duration::from_millis(500);
 /// Timeout of a poll: twice the longest RTT on Earth, and less than an election takes.
 pub const SLOWEST_ANSWER: Duration = Duration::from_millis(800);
+/// A node is slow if a read takes it twice as long as any other, and this much more. It is then used last for a while.
+const SLOWER_BY: Duration = Duration::from_millis(100);
+const SLOW_FOR: Duration = Duration::from_secs(10);
 
-/// Each node's Raft term, if it is serving.
-pub type Terms = Vec<Option<u64>>;
+/// How each node is doing, if it is serving.
+pub type Terms = Vec<Option<Serving>>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Serving {
+    /// Its Raft term.
+    term: u64,
+    is_slow: bool,
+    /// The quickest that it has ever answered.
+    round_trip: Duration,
+}
 
 /// A node, and the term in which it was picked.
 type Choice = (usize, u64);
@@ -48,10 +60,16 @@ impl Contact {
         let clients: Arc<[Client]> = endpoints.iter().map(Client::new).collect();
         news.send_replace(vec![None; clients.len()]);
         let terms = news.subscribe();
+        let probes: Arc<[Probe]> = clients.iter().cloned().map(Probe::start).collect();
         for (node, client) in clients.iter().enumerate() {
-            tokio::spawn(poll(node, client.clone(), news.clone()));
+            tokio::spawn(poll(node, client.clone(), probes.clone(), news.clone()));
         }
         Self { clients, terms }
+    }
+
+    /// The round trip to the farthest node that serves, with no queue on the way.
+    pub fn distance(&self) -> Duration {
+        self.terms.borrow().iter().flatten().map(|it| it.round_trip).max().unwrap_or_default()
     }
 
     /// Runs `work` on the node with this `rank`, from 0 for the best, once there is one. It is dropped if the
@@ -64,11 +82,9 @@ impl Contact {
         let (mut terms, choose) = (self.terms.clone(), |terms: &Terms| choose(terms, rank));
         let choice =
             terms.wait_for(|terms| choose(terms).is_some()).await.ok().and_then(|terms| choose(&terms))?;
-        let is_other = |&node: &usize| {
-            self.clients.len() == 1 || node != choice.0 && terms.borrow()[node] == Some(choice.1)
-        };
         let others =
-            (0..self.clients.len()).filter(is_other).map(|node| self.clients[node].clone()).collect();
+            ranked(&terms.borrow()).into_iter().filter(|it| self.clients.len() == 1 || it.0 != choice.0);
+        let others = others.map(|(node, _)| self.clients[node].clone()).collect();
         tokio::select! {
             output = work(Nodes { chosen: self.clients[choice.0].clone(), others }) => Some(output),
             _ = terms.wait_for(|terms| choose(terms) != Some(choice)) => None,
@@ -76,34 +92,68 @@ impl Contact {
     }
 }
 
-/// Picks the node of this `rank` among those in the latest term, nearest first and wrapping round. A node in an older
-/// term still follows a deposed leader.
+/// The nodes in the latest term, nearest first and slow ones last. One in an older term still follows a deposed leader.
+fn ranked(terms: &Terms) -> Vec<Choice> {
+    let latest = terms.iter().flatten().map(|it| it.term).max().unwrap_or(0);
+    let those = |is_slow| {
+        (0..terms.len())
+            .filter(move |&node| terms[node].is_some_and(|it| (it.term, it.is_slow) == (latest, is_slow)))
+    };
+    those(false).chain(those(true)).map(|node| (node, latest)).collect()
+}
+
+/// Picks the node of this `rank`, wrapping round.
 fn choose(terms: &Terms, rank: usize) -> Option<Choice> {
-    let latest = *terms.iter().flatten().max()?;
-    Some(((0..terms.len()).filter(|&node| terms[node] == Some(latest)).cycle().nth(rank)?, latest))
+    ranked(terms).into_iter().cycle().nth(rank)
 }
 
-/// Whether the node's last read went unanswered for as long as a request lives. One whose disk has hung, or whose leader
-/// can't hear it, goes on naming that leader in its status.
-pub fn watch_for_hangs(client: Client) -> watch::Receiver<bool> {
-    let (news, is_hung) = watch::channel(false);
-    tokio::spawn(async move {
-        while !news.is_closed() {
-            let next = Instant::now() + PROBE;
-            news.send_replace(timeout(REQUEST_TIMEOUT, client.range(Range::of(keys::DATE))).await.is_err());
-            sleep_until(next).await;
-        }
-    });
-    is_hung
+/// How long a node's last read took. One whose disk is slow, or whose leader can't hear it, shows nothing in its status.
+pub struct Probe(watch::Receiver<Duration>);
+
+impl Probe {
+    pub fn start(client: Client) -> Self {
+        let (news, took) = watch::channel(Duration::ZERO);
+        tokio::spawn(async move {
+            while !news.is_closed() {
+                let began = Instant::now();
+                let answer = timeout(REQUEST_TIMEOUT, client.range(Range::of(keys::DATE))).await;
+                // An answer that came in time counts as such, even if this process was paused before it could look.
+                news.send_replace(answer.map_or(Duration::MAX, |_| began.elapsed()));
+                sleep_until(began + PROBE).await;
+            }
+        });
+        Self(took)
+    }
+
+    fn took(&self) -> Duration {
+        *self.0.borrow()
+    }
+
+    /// Whether that read went unanswered for as long as a request lives.
+    pub fn is_hung(&self) -> bool {
+        self.took() == Duration::MAX
+    }
 }
 
-async fn poll(node: usize, client: Client, news: watch::Sender<Terms>) {
-    let is_hung = watch_for_hangs(client.clone());
+async fn poll(node: usize, client: Client, probes: Arc<[Probe]>, news: watch::Sender<Terms>) {
+    let (mut slow_until, mut round_trip) = (Instant::now(), SLOWEST_ANSWER);
     while !news.is_closed() {
+        let asked = Instant::now();
         let status = timeout(SLOWEST_ANSWER, client.status()).await.ok().and_then(Result::ok);
-        let term =
-            status.filter(|status| status.is_serving() && !*is_hung.borrow()).map(|status| status.term);
-        news.send_if_modified(|terms| std::mem::replace(&mut terms[node], term) != term);
+        if status.is_some() {
+            round_trip = round_trip.min(asked.elapsed());
+        }
+        let others = (0..probes.len()).filter(|&other| other != node).map(|other| probes[other].took());
+        if others.max().is_some_and(|slowest| probes[node].took().saturating_sub(SLOWER_BY) / 2 > slowest) {
+            slow_until = Instant::now() + SLOW_FOR;
+        }
+        let status = status.filter(|status| status.is_serving() && !probes[node].is_hung());
+        let serving = status.map(|status| Serving {
+            term: status.term,
+            is_slow: Instant::now() < slow_until,
+            round_trip,
+        });
+        news.send_if_modified(|terms| std::mem::replace(&mut terms[node], serving) != serving);
         sleep(POLL).await;
     }
 }

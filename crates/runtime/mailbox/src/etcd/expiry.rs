@@ -1,11 +1,12 @@
-//! Expiry in etcd: keys that are written at about the same time, to live equally long, form a group.
+//! Expiry of fragments in etcd: those that are written at about the same time, to live equally long, form a group.
 //!
 //! A group has a countdown, which each write to it starts afresh, and a mark for each of its keys. Only durations are
 //! involved, on monotonic clocks. etcd's leases would do the same, but the leader alone decides when they have run out.
 //! Here each deletion names its grounds as conditions, which every node tests against its own database.
+//! Until `61ee3f41`, ledgers were in groups too.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -13,6 +14,7 @@ use tonic::Status;
 
 use super::Client;
 use super::proto::{Compare, Delete, KeyValue, Operation, Put, Range, Txn};
+use crate::rules::{checked, with_checksum};
 use crate::{Limits, keys};
 
 /// Most keys in one group. etcd visits them all to list the first few.
@@ -22,11 +24,11 @@ const WINDOWS_IN_A_LIFETIME: u32 = 16;
 /// How often a store reads the countdowns.
 pub const LOOK: Duration = Duration::from_millis(500);
 /// Most time that is counted from one look to the next. It is less than the margin of a countdown.
-const LONGEST_STEP: Duration = Duration::from_secs(2);
+pub const LONGEST_STEP: Duration = Duration::from_secs(2);
 /// How often a countdown is saved. A store that starts again counts from there.
 const CHECKPOINT: Duration = Duration::from_secs(300);
 /// Timeout of one round. What it leaves undone is for the next.
-const LONGEST_ROUND: Duration = Duration::from_secs(30);
+pub const LONGEST_ROUND: Duration = Duration::from_secs(30);
 /// Keys that are deleted at once, and in each part of that transaction. etcd allows 128 operations on all levels together.
 const PAGE: usize = 1_000;
 const PART: usize = 50;
@@ -48,28 +50,19 @@ impl Groups {
         Self { limits, open: Mutex::default() }
     }
 
-    /// A group for so many `fragments` and one for their ledger, of a sender whose token lasts `token_s`.
-    pub fn take(&self, token_s: u64, fragments: usize) -> [Group; 2] {
-        let limits = self.limits.outlasting(token_s);
-        // A fragment may be kept one window too long, so its ledger's lifetime is extended by as much.
-        let for_ledger = limits.ledger_lifetime() + window(limits.fragment_lifetime());
-        let [fragments, ledger] =
-            [self.join(limits.fragment_lifetime(), fragments), self.join(for_ledger, 1)];
-        // The two kinds are wound up apart, so they must differ even if their lifetimes are the same.
-        [fragments, Group { id: !ledger.id, ..ledger }]
-    }
-
-    fn join(&self, lifetime: Duration, keys: usize) -> Group {
+    /// A group for so many `fragments`, of a sender whose token lasts `token_s`.
+    pub fn take(&self, token_s: u64, fragments: usize) -> Group {
+        let lifetime = self.limits.outlasting(token_s).fragment_lifetime();
         let (now, mut open) = (Instant::now(), self.open.lock().expect("nothing panics under this lock"));
         open.retain(|_, &mut (_, closes, taken)| now < closes && taken < MAX_KEYS);
         let (id, _, taken) =
             open.entry(lifetime).or_insert_with(|| (rand::random(), now + window(lifetime), 0));
-        *taken += keys;
+        *taken += fragments;
         Group { id: *id, lifetime }
     }
 }
 
-fn window(lifetime: Duration) -> Duration {
+pub fn window(lifetime: Duration) -> Duration {
     (lifetime / WINDOWS_IN_A_LIFETIME).max(Duration::from_secs(1))
 }
 
@@ -106,31 +99,44 @@ pub fn wind_up(groups: impl Iterator<Item = Group>) -> Operation {
 /// A countdown is the seconds that are left, a random number that tells one write from another, and a checksum.
 fn set_countdown(group: u64, left: Duration) -> Operation {
     let body = [left.as_secs_f64().ceil() as u64, rand::random()].map(u64::to_be_bytes).concat();
-    let value = [&body[..], &crc32c::crc32c(&body).to_le_bytes()].concat();
-    Operation::Put(Put { key: keys::countdown(group), value })
+    Operation::Put(Put { key: keys::countdown(group), value: with_checksum(body) })
 }
 
 pub(super) fn time_left(countdown: &[u8]) -> Option<Duration> {
-    let (body, checksum) = countdown.split_last_chunk()?;
-    let left = Duration::from_secs(u64::from_be_bytes(*body.first_chunk()?));
-    (crc32c::crc32c(body).to_le_bytes() == *checksum).then_some(left)
+    Some(Duration::from_secs(u64::from_be_bytes(*checked(countdown)?.first_chunk()?)))
 }
 
 /// Time that another store's clock has shown, and that this store has yet to count. So no one clock expires mail.
 #[derive(Default)]
-pub struct SecondClock(Mutex<Duration>);
+pub struct SecondClock(Mutex<Times>);
+
+#[derive(Default)]
+struct Times {
+    shown: Duration,
+    counted: Duration,
+}
 
 impl SecondClock {
+    fn lock(&self) -> MutexGuard<'_, Times> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+
     pub fn advance(&self, step: Duration) {
-        let mut shown = self.0.lock().expect("nothing panics under this lock");
+        let shown = &mut self.lock().shown;
         *shown = LONGEST_STEP.min(shown.saturating_add(step));
+    }
+
+    /// For how long this store has served, by both clocks.
+    pub fn counted(&self) -> Duration {
+        self.lock().counted
     }
 
     /// How much of a `step` of this store's clock may be counted.
     fn confirm(&self, step: Duration) -> Duration {
-        let mut shown = self.0.lock().expect("nothing panics under this lock");
-        let confirmed = step.min(*shown);
-        *shown -= confirmed;
+        let mut times = self.lock();
+        let confirmed = step.min(times.shown);
+        times.shown -= confirmed;
+        times.counted += confirmed;
         confirmed
     }
 }
@@ -220,12 +226,16 @@ async fn delete(own: &Client, group: u64, untouched: Compare) -> Result<(), Stat
 }
 
 /// The keys in a range, as this node has them. A `limit` of 0 is none.
-async fn list(own: &Client, [key, end]: [Vec<u8>; 2], limit: usize) -> Result<Vec<KeyValue>, Status> {
+pub(super) async fn list(
+    own: &Client,
+    [key, end]: [Vec<u8>; 2],
+    limit: usize,
+) -> Result<Vec<KeyValue>, Status> {
     Ok(own.range(Range { key, end, limit: limit as i64, serializable: true, count_only: false }).await?.found)
 }
 
 /// Carries out `operations` on each node on which the `conditions` hold, and returns whether they do on this one.
-async fn change(
+pub(super) async fn change(
     own: &Client,
     conditions: impl IntoIterator<Item = Compare>,
     operations: impl IntoIterator<Item = Operation>,

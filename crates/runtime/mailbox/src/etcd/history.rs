@@ -9,6 +9,9 @@
 //!
 //! The cell also keeps a *date*, before which it knows nothing of calls under its first number. That can only add doubt.
 //! It is how `61ee3f41` recorded a loss, and it shows a cell that was founded as new for a second time.
+//!
+//! The date's key also says whether the cell may have [shelves](super::shelf), in a way that `61ee3f41` can't parse. A proxy
+//! of that release would take a shelved call for a new one, and answers nobody while it can't read the date.
 
 use tonic::Status;
 use wire::Numbering;
@@ -20,6 +23,9 @@ use crate::{keys, unix_time};
 
 /// How many seconds a backend's clock may be ahead.
 pub const SKEW_S: u64 = 2;
+
+/// Comes before the date in a cell that may have shelves. `61ee3f41` would repair two numbers that rise, and leaves these.
+const WITH_SHELVES: &str = "shelves 0 ";
 
 /// The date of a loss that is found at `now`: later than any call from before can claim to have begun.
 pub fn date_of_loss(now: u64) -> u64 {
@@ -62,6 +68,7 @@ pub struct History {
     pub(crate) date: u64,
     /// The identifier of the check that is open.
     pub(crate) check: Option<u64>,
+    pub(crate) has_shelves: bool,
 }
 
 /// One node's answer to [`History::ranges`].
@@ -101,8 +108,9 @@ impl History {
         let value = |key| others.found.iter().find(|it| it.key == key).map(|it| &it.value[..]);
         let epoch = value(keys::EPOCH).map_or(Some(Epoch::default()), Epoch::parse);
         let check = value(keys::CHECK).map(|value| Check::decode(value).id);
+        let has_shelves = has_shelves(date);
         match (parse_date(date).filter(|_| is_like_copy), epoch) {
-            (Some(date), Some(epoch)) => Recorded::History(Self { epoch, date, check }),
+            (Some(date), Some(epoch)) => Recorded::History(Self { epoch, date, check, has_shelves }),
             _ => Recorded::Damaged,
         }
     }
@@ -111,7 +119,10 @@ impl History {
     fn changes_for_loss(self, earlier: Epoch) -> impl Iterator<Item = Operation> {
         let epoch = Epoch::draw(self.epoch.losses().max(earlier.losses()).saturating_add(1));
         let close_check = Operation::Delete(Delete { key: keys::CHECK.into() });
-        [epoch.put()].into_iter().chain(put_date(self.date_after_loss())).chain([close_check])
+        [epoch.put()]
+            .into_iter()
+            .chain(put_date(self.date_after_loss(), self.has_shelves))
+            .chain([close_check])
     }
 
     /// A proxy of `61ee3f41` goes by the date alone. A disk's label needs it to change with each loss.
@@ -124,13 +135,19 @@ impl History {
     /// Such a proxy answers nobody until it has replaced the first two numbers by its own time, kept between them.
     /// Later ones read the last number. The copy is left alone, since that proxy may act before it could be written.
     pub(super) async fn question_date(self, client: &Client) -> Result<Txn, Status> {
-        let value = format!("{} {} {}", self.date_after_loss(), u64::MAX, self.date).into();
+        let shelves = if self.has_shelves { WITH_SHELVES } else { "" };
+        let value = format!("{shelves}{} {} {}", self.date_after_loss(), u64::MAX, self.date).into();
         self.if_date_stands(client, [Operation::Put(Put { key: keys::DATE.into(), value })]).await
     }
 
     /// What undoes that, unless such a proxy has recorded its loss.
     pub(super) async fn confirm_date(self, client: &Client) -> Result<Txn, Status> {
-        self.if_date_stands(client, put_date(self.date)).await
+        self.if_date_stands(client, put_date(self.date, self.has_shelves)).await
+    }
+
+    /// Lets the cell have shelves from now on, and so shuts out the proxies of `61ee3f41`.
+    pub(crate) async fn allow_shelves(self, client: &Client) -> Result<(), Status> {
+        client.transact(self.if_date_stands(client, put_date(self.date, true)).await?).await.map(drop)
     }
 
     async fn if_date_stands(
@@ -139,7 +156,8 @@ impl History {
         changes: impl IntoIterator<Item = Operation>,
     ) -> Result<Txn, Status> {
         let entry = client.range(Range::of(keys::DATE)).await?.found.pop();
-        let stands = entry.filter(|it| parse_date(it) == Some(self.date));
+        let stands =
+            entry.filter(|it| parse_date(it) == Some(self.date) && has_shelves(it) == self.has_shelves);
         let value = stands.ok_or(Status::aborted("the cell's date has changed"))?.value;
         Ok(Txn::new(Some(Compare::holds(keys::DATE.into(), value)), changes).or_else([super::level()]))
     }
@@ -165,9 +183,14 @@ fn parse_date(entry: &KeyValue) -> Option<u64> {
     std::str::from_utf8(&entry.value).ok()?.rsplit(' ').next()?.parse().ok()
 }
 
-fn put_date(date: u64) -> [Operation; 2] {
+fn has_shelves(date: &KeyValue) -> bool {
+    date.value.starts_with(WITH_SHELVES.as_bytes())
+}
+
+fn put_date(date: u64, has_shelves: bool) -> [Operation; 2] {
+    let value = format!("{}{date}", if has_shelves { WITH_SHELVES } else { "" });
     [keys::DATE, keys::DATE_COPY]
-        .map(|key| Operation::Put(Put { key: key.into(), value: date.to_string().into() }))
+        .map(|key| Operation::Put(Put { key: key.into(), value: value.clone().into() }))
 }
 
 /// A gate's reading of its own node. It takes one range at a time, which is all that etcd allows while proxies are kept out.
@@ -185,7 +208,7 @@ pub async fn found(client: &Client, date: u64) -> Result<(), Status> {
         return Ok(());
     }
     // Both founders do this. The date comes after the epoch, since proxies wait for it.
-    let puts = [Epoch::draw(0).put()].into_iter().chain(put_date(date));
+    let puts = [Epoch::draw(0).put()].into_iter().chain(put_date(date, false));
     for (key, put) in [keys::EPOCH, keys::DATE, keys::DATE_COPY].into_iter().zip(puts) {
         let is_absent = Compare::unchanged(key.into(), 0);
         client.transact(Txn::new(Some(is_absent), [put]).or_else([super::level()])).await?;
@@ -219,7 +242,7 @@ mod tests {
     #[test]
     fn a_number_is_good_for_one_epoch_and_no_date_makes_up_for_that() {
         let [first, second] =
-            [0, 1].map(|losses| History { epoch: Epoch::draw(losses), date: 500, check: None });
+            [0, 1].map(|losses| History { epoch: Epoch::draw(losses), date: 500, ..History::default() });
         let renewed = Numbering::Renewed { epoch: second.epoch.0 };
         assert!(
             first.is_complete_for(Numbering::First, 500) && !first.is_complete_for(Numbering::First, 499)
@@ -235,7 +258,7 @@ mod tests {
 
     #[test]
     fn a_founding_that_was_dated_ahead_is_in_doubt_until_it_is_renewed() {
-        let history = History { epoch: Epoch::draw(0), date: unix_time() + 3_600, check: None };
+        let history = History { epoch: Epoch::draw(0), date: unix_time() + 3_600, ..History::default() };
         assert!(history.is_in_doubt(Numbering::First));
         assert!(!history.is_in_doubt(Numbering::Renewed { epoch: history.epoch.0 }));
     }

@@ -50,6 +50,11 @@ impl Range {
     pub fn of(key: impl Into<Vec<u8>>) -> Self {
         Self { key: key.into(), ..Self::default() }
     }
+
+    /// A read of one key, as the node that is asked has it.
+    pub fn local(key: impl Into<Vec<u8>>) -> Self {
+        Self { serializable: true, ..Self::of(key) }
+    }
 }
 
 #[derive(Clone, Message)]
@@ -249,6 +254,8 @@ pub struct Member {
     pub id: u64,
     #[prost(string, repeated, tag = "3")]
     pub peer_urls: Vec<String>,
+    #[prost(bool, tag = "5")]
+    pub learner: bool,
 }
 
 #[derive(Clone, Message)]

@@ -1,10 +1,12 @@
 //! A proxy and a real cell, whose keys the tests read and write directly.
 
-use wire::mail::Claim;
-use wire::{CallId, Numbering, Party};
+use wire::mail::{CLOSING, Claim, MessageFragment, RECORD, Rejection, Request};
+use wire::{CallId, Leg, Numbering, Party};
 
+use super::proto::{Range, Txn};
 use super::*;
 use crate::job::REQUEST_TIMEOUT;
+use crate::rules::Account;
 use crate::{Config, Mailbox, store};
 
 /// A cell, a client of its first node, and a proxy.
@@ -184,4 +186,78 @@ async fn a_request_that_fails_again_and_again_holds_up_no_other() {
         }
     }
     panic!("no put was stored while the fetch was being tried");
+}
+
+/// A cell that shelves as soon as it can, a client of its first node, and the settings of a proxy.
+fn crowded_cell(dir: &tempfile::TempDir) -> (JoinSet<impl Sized + use<>>, Client, Config) {
+    let stores = store::Config::local(dir.path()).map(|it| store::Config { shelve_above: Some(0), ..it });
+    let addresses = stores[0].nodes.clone().map(|node| node.client);
+    let client = Client::new(&endpoints(&addresses, None).unwrap()[0]);
+    (stores.into_iter().map(store::serve).collect(), client, Config::etcd(addresses.into()))
+}
+
+fn goodbye(after: u64) -> (Request, Reply) {
+    let record = MessageFragment { number: RECORD, body: vec![CLOSING, after as u8] };
+    (Request::Put(record.clone(), Some(Claim { stream: 7, after })), record.stored())
+}
+
+async fn until_gone(client: &Client, key: Vec<u8>) {
+    insist(async || client.range(Range::of(key.clone())).await.ok().filter(|it| it.count == 0)).await;
+}
+
+async fn answer(proxy: &Mailbox, leg: Leg, request: Request) -> Vec<Reply> {
+    insist(async || Some(proxy.answer(leg, request.clone()).await).filter(|it| !it.is_empty())).await
+}
+
+#[tokio::test]
+async fn a_ledger_gives_the_same_answers_from_its_shelf_and_can_be_written_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, client, config) = crowded_cell(&dir);
+    let (proxy, a) = (Mailbox::open(&config).unwrap(), Leg { call: CallId(1), party: Party::A });
+    let mail = MessageFragment { number: 1 << 44, body: vec![2] };
+    answer(&proxy, a, goodbye(0).0).await;
+    answer(&proxy, a, Request::Put(mail.clone(), Some(Claim { stream: 7, after: 0 }))).await;
+    for after in 1..3 {
+        assert_eq!(answer(&proxy, a, goodbye(after).0).await, [goodbye(after).1]);
+        let before = answer(&proxy, a.other(), Request::fetch(1)).await;
+        assert_eq!(before[0], Reply::MessageFragment(mail.clone()));
+        until_gone(&client, keys::ledger(a)).await;
+        // One proxy remembers that the ledger had a key, and the other has never seen it.
+        for proxy in [&proxy, &Mailbox::open(&config).unwrap()] {
+            let refusal = answer(proxy, a, goodbye(0).0).await;
+            assert!(matches!(refusal[..], [Reply::Rejected(RECORD, Rejection::Overtaken(_))]));
+            assert_eq!(answer(proxy, a.other(), Request::fetch(1)).await, before);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_call_leaves_one_key_for_each_party_and_once_it_is_forgotten_does_not_pass_for_new() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, client, config) = crowded_cell(&dir);
+    let open = |memory_s| {
+        Mailbox::open(&Config { limits: Limits { retention_s: 1, memory_s, quota: 1 }, ..config.clone() })
+    };
+    let (proxy, brief) = (open(600).unwrap(), open(10).unwrap());
+    let [kept, dropped] =
+        [1, u64::MAX].map(|call| [Party::A, Party::B].map(|party| Leg { call: CallId(call), party }));
+    for (proxy, leg) in kept.map(|leg| (&proxy, leg)).into_iter().chain(dropped.map(|leg| (&brief, leg))) {
+        assert_eq!(answer(proxy, leg, goodbye(0).0).await, [goodbye(0).1]);
+    }
+    let all = insist(async || expiry::list(&client, [vec![0], vec![0]], 0).await.ok()).await;
+    let of_call = all.iter().filter(|it| it.key.windows(8).any(|part| part == 1_u64.to_be_bytes()));
+    assert!(of_call.count() <= 2);
+
+    let told = async |leg| match answer(&proxy, leg, Request::fetch(1)).await.pop() {
+        Some(Reply::Fetched { assurance, records, .. }) => (assurance, records.own.is_some()),
+        other => panic!("{other:?}"),
+    };
+    insist(async || (!told(kept[0]).await.1).then_some(())).await;
+    for leg in kept {
+        assert_eq!(told(leg).await, (Assurance::Unknown, false));
+        assert!(matches!(answer(&proxy, leg, goodbye(0).0).await[..], [Reply::Carried(..)]));
+        assert_eq!(told(leg).await.0, Assurance::Unknown);
+    }
+    until_gone(&client, keys::ledger(dropped[1])).await;
+    until_gone(&client, keys::shelf(dropped[1].call)).await;
 }

@@ -27,6 +27,9 @@ pub struct Config {
     /// The size at which the cell refuses fragments. The disk needs twice this, and 1 GiB for the log.
     #[serde(default = "default_quota_mib")]
     pub quota_mib: u64,
+    /// With more ledgers than this, the cell begins to pack idle ones together, for good. The default is 50,000.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shelve_above: Option<u64>,
     /// A file on another disk, which says how far the cell has come. It tells old disks from current ones. While any of
     /// the three has one, three empty disks are treated as data loss and not as a new cell.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -102,6 +105,7 @@ impl Config {
             etcd: default_etcd(),
             election_ms: default_election_ms(),
             quota_mib: default_quota_mib(),
+            shelve_above: None,
             witness: None,
             longest_outage_s: None,
             listen,

@@ -7,23 +7,26 @@ use tokio_rustls::TlsConnector;
 use tonic::Status;
 use tracing::info;
 
-use super::port;
+use super::{Config, port};
 use crate::etcd::expiry::SecondClock;
 use crate::etcd::proto::{Alarm, AlarmRequest, Delete, Operation, Put, Range, Txn};
-use crate::etcd::{Client, expiry};
+use crate::etcd::{Client, expiry, sweep};
 use crate::keys;
 
 /// The least time between two runs of a task.
 const REST: Duration = Duration::from_secs(2);
 /// Timeout of a compaction: long enough for a file of the largest size.
 const LONGEST_CHORE: Duration = Duration::from_secs(600);
-/// A compaction is followed by a rest this many times as long, so followers keep up even if slower.
-const REST_PER_COMPACTION: u32 = 3;
+/// A compaction is followed by a rest of at least and at most so many times as long. Followers then keep up even if slower.
+const REST_PER_COMPACTION: [u32; 2] = [3, 30];
+/// The default of [`Config::shelve_above`]. So many ledgers take each node about 30 MB of memory.
+const SHELVE_ABOVE: u64 = 50_000;
 /// How often the cell's size is compared with its quota.
 const LOOK: Duration = Duration::from_millis(100);
+
 /// Maintains the node that `own` connects to, for ever.
-pub async fn tend(own: Client, quota: u64, gates: [String; 2], tls: Option<TlsConnector>) {
-    let second = SecondClock::default();
+pub async fn tend(own: Client, config: Config, gates: [String; 2], tls: Option<TlsConnector>) {
+    let (second, quota) = (SecondClock::default(), config.quota_bytes());
     let reopening = async {
         loop {
             sleep(REST).await;
@@ -37,7 +40,15 @@ pub async fn tend(own: Client, quota: u64, gates: [String; 2], tls: Option<TlsCo
         }
     };
     let following = follow_clock(&gates, tls.as_ref(), &second);
-    tokio::join!(expiry::count_down(&own, &second), following, compact(&own), reopening, limiting);
+    let sweeping = sweep::run(&own, &second, config.shelve_above.unwrap_or(SHELVE_ABOVE));
+    tokio::join!(
+        expiry::count_down(&own, &second),
+        sweeping,
+        following,
+        compact(&own, quota),
+        reopening,
+        limiting
+    );
 }
 
 /// Advances `second` by the clock of one of the other `gates` for as long as that answers, and then by the next.
@@ -66,7 +77,7 @@ async fn enforce(own: &Client, quota: u64) -> Result<(), Status> {
 }
 
 pub async fn is_flagged(own: &Client, flag: &[u8]) -> Result<bool, Status> {
-    Ok(own.range(Range { serializable: true, ..Range::of(flag) }).await?.count > 0)
+    Ok(own.range(Range::local(flag)).await?.count > 0)
 }
 
 /// Raises or lowers one of the flags that say that the cell is full.
@@ -80,7 +91,7 @@ pub async fn set_flag(own: &Client, flag: &[u8], is_up: bool) -> Result<(), Stat
 
 /// Drops old revisions, which nobody reads, while this node leads. etcd's automatic compaction is not used: each
 /// compaction visits every live key, and on a timer they queue up without end once the cell is large.
-async fn compact(own: &Client) {
+async fn compact(own: &Client, quota: u64) {
     let mut compacted = 0;
     loop {
         sleep(REST).await;
@@ -91,10 +102,20 @@ async fn compact(own: &Client) {
             let began = Instant::now();
             if let Ok(Ok(_)) = timeout(LONGEST_CHORE, own.compact(status.header.revision)).await {
                 compacted = status.header.revision;
-                sleep(began.elapsed() * REST_PER_COMPACTION).await;
+                let [least, most] = REST_PER_COMPACTION.map(|times| began.elapsed() * times);
+                _ = tokio::join!(sleep(least), timeout(most, needs_space(own, quota)));
             }
         }
     }
+}
+
+/// Returns once the database has grown by a quarter, or takes half of the `quota`.
+async fn needs_space(own: &Client, quota: u64) -> Result<(), Status> {
+    let enough = (own.status().await?.used_bytes / 4 * 5).min(quota / 2);
+    while own.status().await?.used_bytes < enough {
+        sleep(LOOK).await;
+    }
+    Ok(())
 }
 
 /// Clears etcd's own no-space alarm, which a store of `61ee3f41` may have left in the cell.

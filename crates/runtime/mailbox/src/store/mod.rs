@@ -26,6 +26,7 @@ mod port;
 mod rejoin;
 mod report;
 mod scrub;
+mod slow_disk;
 mod version;
 mod wal;
 

@@ -26,6 +26,10 @@ const LAST_WORDS: Duration = Duration::from_secs(3);
 /// the environment, so that a wrapper can change it.
 pub const SNAPSHOT_COUNT: u64 = 5_000;
 
+/// By how many percent etcd's heap may grow between two collections, unless the environment sets `GOGC`. Go's 100 costs a
+/// busy cell a quarter of its rate.
+const HEAP_GROWTH: &str = "300";
+
 /// A quota that etcd takes for none. The cell has its own, and at etcd's it could not even write the records that let mail out.
 const NO_QUOTA: i64 = -1;
 
@@ -101,6 +105,7 @@ impl Etcd {
             .args(flags(config, place, start, access))
             .args(version.flags)
             .env("ETCD_SNAPSHOT_COUNT", SNAPSHOT_COUNT.to_string());
+        command.env("GOGC", std::env::var_os("GOGC").unwrap_or(HEAP_GROWTH.into()));
         command.stdin(self.lock.try_clone().map_err(Error::file(&config.data_dir))?).stdout(Stdio::null());
         let gate = getpid();
         let die_with_gate = move || {

@@ -22,7 +22,7 @@ const SLOWEST_REPORT: Duration = Duration::from_secs(3);
 const SLOWEST_REQUEST: Duration = Duration::from_secs(2);
 
 /// Timeout for the answer of an etcd on this machine. One that is still loading its disk is asked again.
-const SLOWEST_VERSION: Duration = Duration::from_secs(1);
+const SLOWEST_PAGE: Duration = Duration::from_secs(1);
 
 /// Gives the current report to everyone who connects, and passes those who then request the log to the `lender`.
 pub async fn publish(
@@ -73,13 +73,21 @@ pub async fn ask(address: &str, tls: Option<&TlsConnector>) -> io::Result<(Repor
 
 /// Whether an etcd answers on the peer port at `address`, which the other nodes call `name`.
 pub async fn is_etcd(address: SocketAddr, name: &str, tls: Option<&TlsConnector>) -> bool {
+    get(address, name, tls, "/version").await.is_some()
+}
+
+/// The whole answer of such an etcd to an HTTP request for `path`, if that succeeds.
+pub async fn get(address: SocketAddr, name: &str, tls: Option<&TlsConnector>, path: &str) -> Option<String> {
+    let mut answer = Vec::new();
     let exchange = async {
-        let (mut etcd, mut status) = (secure(TcpStream::connect(address).await?, name, tls).await?, [0; 12]);
-        etcd.write_all(b"GET /version HTTP/1.0\r\n\r\n").await?;
+        let mut etcd = secure(TcpStream::connect(address).await?, name, tls).await?;
+        etcd.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
         etcd.flush().await?;
-        etcd.read_exact(&mut status).await.map(|_| status.ends_with(b" 200"))
+        etcd.read_to_end(&mut answer).await
     };
-    matches!(timeout(SLOWEST_VERSION, exchange).await, Ok(Ok(true)))
+    // It is no failure if the connection is closed without TLS's goodbye.
+    _ = timeout(SLOWEST_PAGE, exchange).await.ok()?;
+    String::from_utf8(answer).ok().filter(|it| it.split(' ').nth(1) == Some("200"))
 }
 
 /// Adds `tls` to a connection with the host of this `address`.

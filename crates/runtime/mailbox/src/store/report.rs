@@ -63,6 +63,9 @@ pub struct Report {
     /// Whether its database may have come as a snapshot, with no sign since that all three are the same.
     #[serde(default)]
     pub is_copy: bool,
+    /// How long a sync of its etcd's log has lately taken.
+    #[serde(default)]
+    pub sync_ms: Option<u64>,
     pub phase: Phase,
     pub store_status: StoreStatus,
 }

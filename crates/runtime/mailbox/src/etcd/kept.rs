@@ -1,0 +1,124 @@
+//! A ledger as etcd keeps it, in each form that a release has written.
+//!
+//! | written by | the value | expires by |
+//! |---|---|---|
+//! | `84367a9` | the ledger, which may have lost its record | a lease |
+//! | `857a11e`, `61ee3f41` | the ledger | a [mark](super::expiry) |
+//! | later ones | the ledger and a trailer, which earlier readers skip | the [sweep](super::sweep) |
+
+use serde::{Deserialize, Serialize};
+use tonic::Status;
+use tracing::warn;
+use wire::Leg;
+use wire::mail::{Assurance, RECORD};
+
+use super::confirm::read;
+use super::proto::{KeyValue, Range, Ranged};
+use super::shelf::Shelf;
+use super::watermark::Stamp;
+use super::{Client, expiry};
+use crate::job::REQUEST_TIMEOUT;
+use crate::rules::{Ledger, checked, with_checksum};
+use crate::{Limits, keys};
+
+/// A sender's ledger, and what a cell needs to know of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Kept {
+    pub ledger: Ledger,
+    /// There are none in an earlier form, or if the ledger has never been written.
+    pub lifetimes: Option<Lifetimes>,
+    /// The cell has dropped an earlier ledger of this sender, because its call had ended.
+    pub is_forgotten: bool,
+}
+
+/// For how many seconds after a ledger's last write each thing must be kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lifetimes {
+    pub ledger_s: u64,
+    pub mail_s: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Trailer {
+    /// Of the key, which etcd does not check either.
+    checksum: u32,
+    lifetimes: Option<Lifetimes>,
+    is_forgotten: bool,
+}
+
+impl Lifetimes {
+    /// Those of a sender whose token lasts `token_s`. The margin is for the time from the commit to the acknowledgement.
+    pub fn new(limits: Limits, token_s: u64) -> Self {
+        let mail = limits.outlasting(token_s).fragment_lifetime();
+        // A fragment may be kept one window too long, and its ledger must outlast it.
+        let mail_s = (mail + expiry::window(mail) + REQUEST_TIMEOUT).as_secs() + 1;
+        Self { ledger_s: mail_s + limits.memory_s, mail_s }
+    }
+}
+
+impl Kept {
+    pub fn encode(&self, sender: Leg) -> Vec<u8> {
+        let Self { ledger, lifetimes, is_forgotten } = self;
+        let checksum = crc32c::crc32c(&keys::ledger(sender));
+        let trailer = Trailer { checksum, lifetimes: *lifetimes, is_forgotten: *is_forgotten };
+        with_checksum(wire::encode(&(ledger, trailer)))
+    }
+
+    /// `None` if it is damaged, or is not this `sender`'s.
+    pub fn decode(sender: Leg, value: &[u8]) -> Option<Self> {
+        let Ok((ledger, Trailer { checksum, lifetimes, is_forgotten })) = wire::decode(checked(value)?)
+        else {
+            return Some(Self { ledger: Ledger::decode(value)?, ..Self::default() });
+        };
+        (checksum == crc32c::crc32c(&keys::ledger(sender))).then_some(Self {
+            ledger,
+            lifetimes,
+            is_forgotten,
+        })
+    }
+
+    /// The ledger by one node's answers for its `own` key and its `shelf`. `None` if the shelf is needed, and was not read.
+    pub fn find(sender: Leg, own: &Ranged, shelf: Option<&Ranged>) -> Result<Option<Self>, Status> {
+        // etcd finds an entry by an index in memory, and gives the key that is on its disk, even if that is damaged.
+        let decode =
+            |it: &KeyValue| Self::decode(sender, &it.value).filter(|_| it.key == keys::ledger(sender));
+        let own = own.found.first().map(|it| decode(it).ok_or_else(damaged)).transpose()?;
+        if own.as_ref().is_some_and(|it| it.lifetimes.is_some()) {
+            return Ok(own);
+        }
+        let Some(shelf) = shelf else { return Ok(None) };
+        let shelf = Shelf::at(&keys::shelf(sender.call), shelf.found.first()).ok_or_else(damaged)?;
+        let shelved = shelf.get(sender).ok_or_else(damaged)?;
+        // A proxy of `61ee3f41` answers nobody once there are shelves, but may still write a ledger without reading them.
+        Ok(Some(match own.filter(|it| it.ledger.follows(&shelved.ledger)) {
+            Some(own) => Self { is_forgotten: shelved.is_forgotten, ..own },
+            None => shelved,
+        }))
+    }
+
+    /// Gives it back a record that `84367a9` left out, from the copy that `61ee3f41` kept. It was read from `own`.
+    pub async fn mend(mut self, client: &Client, sender: Leg, own: &Ranged) -> Result<Self, Status> {
+        if let Some(entry) = own.found.first().filter(|_| self.ledger.has_lost_record()) {
+            let keys = [keys::record_copy(sender), keys::fragment(sender, RECORD)];
+            let ranges = vec![keys.map(|key| Some(Range::of(key)))];
+            for found in read(client.clone(), ranges, Stamp::default()).await?.items {
+                let [copy, latest] = found.each_ref().map(|range| range.found.first());
+                if copy.is_some_and(|copy| copy.mod_revision > entry.mod_revision) {
+                    return Err(Status::aborted("the ledger has been written again"));
+                }
+                let copy = copy.and_then(|copy| Ledger::decode(&copy.value)).unwrap_or_default();
+                self.ledger.mend(copy, latest.map(|latest| &latest.value[..]));
+            }
+        }
+        Ok(self)
+    }
+
+    pub fn assurance(&self) -> Assurance {
+        if self.is_forgotten { Assurance::Unknown } else { self.ledger.assurance() }
+    }
+}
+
+fn damaged() -> Status {
+    warn!("a ledger is damaged on one of the cell's disks");
+    Status::data_loss("a ledger is damaged")
+}
