@@ -18,7 +18,6 @@ pub mod kept;
 mod memory;
 pub mod proto;
 mod queue;
-mod ramp;
 pub mod shelf;
 mod storing;
 pub mod sweep;

@@ -11,7 +11,6 @@ use tokio::time::Instant;
 use wire::mail::{RECORD, Request};
 use wire::{CallId, Leg};
 
-use super::ramp::Ramp;
 use super::task::{Holds, Scope, Task};
 use crate::job::REQUEST_TIMEOUT;
 
@@ -124,7 +123,6 @@ impl Calls {
 pub struct Queue {
     /// The round trip to the cell.
     pub distance: Duration,
-    ramp: Ramp,
     /// By kind.
     lanes: [Lane; 3],
     calls: Calls,
@@ -203,23 +201,18 @@ impl Queue {
     /// The tasks of the next batch, and how many it had no room for.
     fn fill(&mut self, kind: Kind, now: Instant) -> (Vec<Task>, usize) {
         self.review(kind, now);
-        let behind = |kind| self.count(kind, Priority::Collecting) + self.count(kind, Priority::Begun);
-        let (puts, fetches) = (behind(Kind::Puts), behind(Kind::Fetches));
-        if puts.max(fetches) > FEW_BEGUN / 2 {
-            self.ramp.note_backlog(now);
-        }
-        let most_new = match kind {
-            Kind::Puts if fetches > FEW_BEGUN / 2 => 0,
-            Kind::Puts => self.ramp.allowance(now),
+        let fetches =
+            self.count(Kind::Fetches, Priority::Collecting) + self.count(Kind::Fetches, Priority::Begun);
+        let takes_new = match kind {
+            Kind::Puts => fetches <= FEW_BEGUN / 2,
             // The first fetch is wasted on a call whose first write is then shed.
-            Kind::Fetches if self.count(Kind::Puts, Priority::New) > FEW_NEW / 2 => 0,
-            Kind::Fetches | Kind::Detours => usize::MAX,
+            Kind::Fetches => self.count(Kind::Puts, Priority::New) <= FEW_NEW / 2,
+            Kind::Detours => true,
         };
-        let new_before = self.count(Kind::Puts, Priority::New);
         let waiting = &mut self.lanes[kind as usize].waiting;
         let (mut tasks, mut room) = (Vec::new(), BATCH);
         let mut take = |queue: &mut VecDeque<Task>, most: usize| {
-            let (mut held_back, goal) = (Vec::new(), tasks.len().saturating_add(most));
+            let (mut held_back, goal) = (Vec::new(), tasks.len() + most);
             while room >= Task::MOST_RANGES
                 && tasks.len() < goal
                 && let Some(task) = queue.pop_front()
@@ -231,14 +224,13 @@ impl Queue {
                     tasks.push(task);
                 }
             }
-            let left = queue.len().min(goal - tasks.len());
+            let left = queue.len();
             held_back.into_iter().rev().for_each(|task| queue.push_front(task));
             left
         };
         waiting.iter_mut().for_each(|queue| _ = take(queue, LEAST_SHARE));
-        let shares = [usize::MAX, usize::MAX, most_new];
-        let left = waiting.iter_mut().zip(shares).map(|(queue, most)| take(queue, most)).sum();
-        self.ramp.note_admitted(now, new_before - self.count(Kind::Puts, Priority::New));
+        let last = if takes_new { Priority::New } else { Priority::Begun };
+        let left = waiting[..=last as usize].iter_mut().map(|queue| take(queue, BATCH)).sum();
         (tasks, left)
     }
 
