@@ -17,7 +17,7 @@ pub use records::packets::Stream;
 pub use records::party_record::{Call, PartyRecord};
 pub use records::payload::MIN_PAYLOAD;
 pub use records::recording::{Recorder, Recording};
-pub use records::run::{Cargo, Mode, Run, Struck, Target};
+pub use records::run::{Cargo, LeftInCell, Mode, Run, Struck, Target};
 pub use report::*;
 
 /// Records that can't be read, or a report that can't be written.
@@ -41,6 +41,11 @@ pub enum Error {
 /// Judges one machine's records. It touches no file.
 pub fn judge(run: &Run, recordings: &[Recording]) -> Report {
     judge::report(&[(run, recordings)])
+}
+
+/// The senders of messages that were acknowledged and never delivered, each with its call.
+pub fn undelivered(run: &Run, recordings: &[Recording]) -> Vec<(Call, wire::Party)> {
+    judge::undelivered(&[(run, recordings)])
 }
 
 /// Saves a run's records in `dir`, judges them, and writes the report beside them.

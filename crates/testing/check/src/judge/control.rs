@@ -2,8 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::story::Side;
+use wire::Party;
+
+use super::story::{Side, Story};
 use super::time::Time;
+use crate::LeftInCell;
 use crate::records::party_record::Entry;
 
 /// The messages of one call.
@@ -16,6 +19,11 @@ pub struct Messages {
     pub lost: u64,
     /// Of those lost: the ones that came once the time for collecting was over.
     pub collected_late: u64,
+    /// Of those that never came: the ones that were found in their cell afterwards, and the ones that it lacked.
+    pub still_waiting: u64,
+    pub gone: u64,
+    /// The senders of those that never came.
+    pub unheard: BTreeSet<Party>,
     /// Of those lost: the ones that never came, though their receiver ended sure that it had all.
     pub lost_though_settled: u64,
     pub duplicates: u64,
@@ -26,20 +34,21 @@ pub struct Messages {
 }
 
 impl Messages {
-    pub fn of(sides: &[Side]) -> Self {
+    pub fn of(story: &Story, mail: &[LeftInCell]) -> Self {
         let mut messages = Self::default();
-        if let [a, b] = sides {
-            messages.follow("A", a, b);
-            messages.follow("B", b, a);
+        let left = |party| mail.iter().find(|it| (it.call, it.sender) == (story.call.number, party));
+        if let [a, b] = &story.sides[..] {
+            messages.follow(Party::A, a, b, left(Party::A));
+            messages.follow(Party::B, b, a, left(Party::B));
         }
         messages
     }
 
-    fn follow(&mut self, name: &str, sender: &Side, receiver: &Side) {
+    fn follow(&mut self, party: Party, sender: &Side, receiver: &Side, left: Option<&LeftInCell>) {
         let mut first_fault = self.first_fault.take();
         let mut blame = |count: &mut u64, seq: u64, what: &str| {
             *count += 1;
-            first_fault.get_or_insert_with(|| format!("{name}'s message {seq} {what}"));
+            first_fault.get_or_insert_with(|| format!("{party:?}'s message {seq} {what}"));
         };
         let (mut received, mut in_time, mut is_settled) = (BTreeSet::new(), None, false);
         for (_, entry) in &receiver.control {
@@ -73,15 +82,27 @@ impl Messages {
                     if in_time.contains(&seq) {
                         continue;
                     }
-                    let fate = if received.contains(&seq) {
-                        self.collected_late += 1;
-                        "was acknowledged, and delivered only after the time for collecting"
-                    } else if is_settled {
-                        self.lost_though_settled += 1;
-                        "was acknowledged and never delivered, though its receiver ended settled"
-                    } else {
-                        "was acknowledged and never delivered"
+                    let has_come = received.contains(&seq);
+                    self.unheard.extend((!has_come).then_some(party));
+                    let mut fate = match left.map(|it| it.seqs.contains(&seq)) {
+                        _ if has_come => {
+                            self.collected_late += 1;
+                            "was acknowledged, and delivered only after the time for collecting"
+                        }
+                        Some(true) => {
+                            self.still_waiting += 1;
+                            "was acknowledged, and was still waiting in the cell after the run"
+                        }
+                        Some(false) => {
+                            self.gone += 1;
+                            "was acknowledged and never delivered, and the cell does not have it"
+                        }
+                        None => "was acknowledged and never delivered",
                     };
+                    if is_settled && !has_come {
+                        self.lost_though_settled += 1;
+                        fate = "was acknowledged and never delivered, though its receiver ended settled";
+                    }
                     blame(&mut self.lost, seq, fate);
                 }
                 _ => {}

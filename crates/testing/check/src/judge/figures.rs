@@ -111,6 +111,8 @@ pub fn control(outcomes: &[&Outcome]) -> Control {
         acked_while_away: weighted(outcomes, |outcome| outcome.messages.acked_while_away),
         lost: seen(|messages| messages.lost),
         collected_late: seen(|messages| messages.collected_late),
+        still_waiting: seen(|messages| messages.still_waiting),
+        gone: seen(|messages| messages.gone),
         lost_though_settled: seen(|messages| messages.lost_though_settled),
         duplicates: seen(|messages| messages.duplicates),
         out_of_order: seen(|messages| messages.out_of_order),

@@ -28,7 +28,7 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 use scenario::Scenario;
 
-use crate::{Figures, Mode, Network, Report, Run, WINDOW};
+use crate::{Figures, LeftInCell, Mode, Network, Report, Run, WINDOW};
 use call::Examination;
 use census::{Concurrency, Head};
 use close_up::CloseUp;
@@ -47,6 +47,7 @@ struct Setting<'a> {
     /// Whether relays can be blamed by elimination: there is an overlay, and all that the network did is known.
     can_blame_relays: bool,
     scenario: &'a Scenario,
+    mail: &'a [LeftInCell],
     /// When sending stops.
     curtain: Time,
     faults: Faults<'a>,
@@ -70,7 +71,7 @@ pub fn report(machines: &[Machine]) -> Report {
     let overfilled = overfilled.filter(|(_, periods)| !periods.is_empty()).collect();
     let (paths, can_blame_relays) =
         (Paths::new(world, &faults, curtain), run.mode != Mode::Machines && !scenario.plain);
-    let setting = Setting { can_blame_relays, scenario, curtain, paths, faults, overfilled };
+    let setting = Setting { can_blame_relays, scenario, mail: &run.mail, curtain, paths, faults, overfilled };
 
     let heads = census::take(&record_index.dossiers(), scenario, &setting.faults, &mut invalid);
     let (outcomes, tally) = examine(&heads, &setting);
@@ -112,6 +113,16 @@ pub fn report(machines: &[Machine]) -> Report {
         timeline: tally.time_series.timeline(&up, &queues, &network.totals, world),
     };
     report.held_to(&scenario.expect)
+}
+
+/// See [`crate::undelivered`].
+pub fn undelivered(machines: &[Machine]) -> Vec<(crate::Call, wire::Party)> {
+    let (scenario, record_index) = (&machines[0].0.scenario, RecordIndex::new(machines, &mut Vec::new()));
+    let stories = record_index.dossiers().into_par_iter().filter_map(|it| story::Story::read(it, scenario));
+    let senders = |it: story::Story| {
+        control::Messages::of(&it, &[]).unheard.into_iter().map(move |party| (it.call, party))
+    };
+    stories.flat_map_iter(senders).collect()
 }
 
 /// Examines the measured calls on all cores. Only one call's packets at a time are unpacked on each.

@@ -120,7 +120,7 @@ impl<'a> Outcome<'a> {
             windows: windows.collect(),
             stretch: median.map(|median| median - call.terms.best),
             counts,
-            messages: Messages::of(&call.story.sides),
+            messages: Messages::of(&call.story, setting.mail),
             needless_edge_changes: edges::needless_changes(&call, &setting.faults),
             offline: call.offline.overlap(lifetime),
             no_path: call.no_path.overlap(lifetime),

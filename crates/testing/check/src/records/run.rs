@@ -2,7 +2,7 @@
 
 use scenario::{Action, Scenario};
 use serde::{Deserialize, Serialize};
-use wire::{Instant, Rate, RelayId, SiteId, Span};
+use wire::{Instant, Party, Rate, RelayId, SiteId, Span};
 
 use super::network::Network;
 
@@ -27,6 +27,9 @@ pub struct Run {
     pub network: Network,
     /// Readings of the user and system time that all relays and stores had used so far.
     pub cpu: Vec<(Instant, Span)>,
+    /// What the cells had afterwards, of each sender with an [undelivered](crate::undelivered) message.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mail: Vec<LeftInCell>,
     /// Reasons why the run proves nothing, such as a load generator that fell behind.
     pub invalid: Vec<String>,
     /// What was modelled rather than run.
@@ -45,10 +48,22 @@ impl Run {
             cargoes: Vec::new(),
             network: Network::default(),
             cpu: Vec::new(),
+            mail: Vec::new(),
             invalid: Vec::new(),
             modelled: Vec::new(),
         }
     }
+}
+
+/// One party's messages, as they were read from its cell after a run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeftInCell {
+    /// The call's number.
+    pub call: u32,
+    /// The party that sent them.
+    pub sender: Party,
+    /// The numbers of those that were there.
+    pub seqs: Vec<u64>,
 }
 
 /// What a scenario was run on.

@@ -123,6 +123,8 @@ pub struct Control {
     pub acked_while_away: u64,
     pub lost: u64,
     pub collected_late: u64,
+    pub still_waiting: u64,
+    pub gone: u64,
     pub lost_though_settled: u64,
     pub duplicates: u64,
     pub out_of_order: u64,

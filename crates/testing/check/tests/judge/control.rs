@@ -62,9 +62,13 @@ fn a_message_under_another_number_is_caught() {
 
 #[test]
 fn mail_that_was_only_slow_is_told_from_mail_that_is_gone_and_both_break_the_promise() {
-    for (comes_late, is_settled, counts) in
-        [(true, true, [1, 1, 0]), (false, true, [1, 0, 1]), (false, false, [1, 0, 0])]
-    {
+    for (comes_late, is_settled, in_cell, counts) in [
+        (true, true, None, [1, 1, 0, 0, 0]),
+        (false, true, None, [1, 0, 1, 0, 0]),
+        (false, false, None, [1, 0, 0, 0, 0]),
+        (false, false, Some(1), [1, 0, 0, 1, 0]),
+        (false, false, Some(2), [1, 0, 0, 0, 1]),
+    ] {
         let (mut play, mut sent) = (Play::new(), Vec::new());
         let [a, b] = play.call(prompt);
         a.offer_control(at(1_000), |body| {
@@ -77,8 +81,22 @@ fn mail_that_was_only_slow_is_told_from_mail_that_is_gone_and_both_break_the_pro
             b.control_received(at(END + 11_000), 1, &sent);
         }
         b.ended(at(END + 12_000), is_settled);
+        play.run.mail.extend(in_cell.map(|seq| meshline_check::LeftInCell {
+            call: 0,
+            sender: wire::Party::A,
+            seqs: vec![seq],
+        }));
         let Report { control, promises, .. } = play.report();
-        assert_eq!([control.lost, control.collected_late, control.lost_though_settled], counts);
+        assert_eq!(
+            [
+                control.lost,
+                control.collected_late,
+                control.lost_though_settled,
+                control.still_waiting,
+                control.gone
+            ],
+            counts
+        );
         assert_eq!(promises.control, Verdict::Broken);
     }
 }
