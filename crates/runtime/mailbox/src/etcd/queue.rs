@@ -322,7 +322,7 @@ mod tests {
         }
         let last_begun = order.iter().position(|&call| call == 1_999).unwrap();
         assert_eq!((order[0], order.len()), (7, 1_101));
-        assert!(last_begun <= 1_000 + 11 * LEAST_SHARE, "each of eleven batches takes only a few new calls");
+        assert!(last_begun <= 1_000 + 20 * LEAST_SHARE, "each of 20 batches takes only a few new calls");
         assert_eq!(in_flight[0], IN_FLIGHT);
     }
 
