@@ -26,8 +26,8 @@ const LAST_WORDS: Duration = Duration::from_secs(3);
 /// the environment, so that a wrapper can change it.
 pub const SNAPSHOT_COUNT: u64 = 5_000;
 
-/// By how many percent etcd's heap may grow between two collections, unless the environment sets `GOGC`. Go's 100 costs a
-/// busy cell a quarter of its rate.
+/// By how many percent etcd's heap may grow between two collections, unless the environment sets `GOGC`. At Go's 100, a
+/// busy cell's small heap is collected many times a second.
 const HEAP_GROWTH: &str = "300";
 
 /// A quota that etcd takes for none. The cell has its own, and at etcd's it could not even write the records that let mail out.

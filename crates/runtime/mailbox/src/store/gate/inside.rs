@@ -1,7 +1,6 @@
 //! The third phase of the start-up gate: etcd runs, until it exits or the cell needs all three logs compared.
 
 use std::fs;
-use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,12 +16,10 @@ use crate::etcd::proto::NodeStatus;
 use crate::store::node::{Access, Start};
 use crate::store::report::{Report, StoreStatus};
 use crate::store::wal::Wal;
-use crate::store::{backlog, janitor};
+use crate::store::{backlog, janitor, rejoin};
 
 /// Most restarts of a stuck etcd. Each gains at least a megabyte, so a node that needs more can't keep up anyway.
 const MOST_FRESH_STARTS: u32 = 30;
-/// The first and the longest timeout for recording the history. That takes a dozen requests, and one of two disks may be slow.
-const TO_RECORD: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(32)];
 
 impl StartupGate {
     /// Runs etcd until it exits, or until the cell needs this node back at the gate.
@@ -47,7 +44,7 @@ impl StartupGate {
         self.failures += 1;
         self.failures_as_host += u32::from(matches!(entry, Entry::Host { .. }));
         // The node does not count as serving until the cell has a record of its history.
-        let (mut has_history, mut to_record) = (false, TO_RECORD[0]);
+        let mut has_history = false;
         // Until then the other node waits for this one, whose etcd was started again to let proxies in.
         let mut back_by = Instant::now();
         loop {
@@ -56,8 +53,7 @@ impl StartupGate {
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
             if !has_history && status.as_ref().is_some_and(NodeStatus::is_serving) {
-                has_history = timeout(to_record, self.record_history()).await.is_ok_and(|it| it.is_ok());
-                to_record = TO_RECORD[1].min(to_record * 2);
+                has_history = rejoin::step(self.record_history()).await.is_ok();
             }
             if has_history {
                 self.config.mark_as_used().map_err(Error::file(&self.config.data_dir))?;
