@@ -47,3 +47,12 @@ fn a_row_finds_its_own_peak_and_says_when_it_is_not_at_it() {
     let (status, table) = row(&["--calls", "4"]);
     assert!(status == Some(2) && table.contains("NOT AT PEAK"), "{table}");
 }
+
+#[test]
+fn a_few_mean_calls_are_replayed_through_a_cell_and_read_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_meshline"));
+    command.args(["bench", "store", "--rate", "20", "--duration", "5", "--dir"]).arg(dir.path());
+    let table = String::from_utf8(command.output().unwrap().stdout).unwrap();
+    assert!(table.contains("abandoned 0, wrong 0, read back") && !table.contains("read back 0"), "{table}");
+}

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use emulation::{Act, Action, Faults, Script, StoreNode, Unresolved, Witness, Workload};
 use relay::Sighting;
 use scenario::{Disk, Fault, RelayHarm, StoreHarm};
-use wire::{CallId, Instant, RelayId, Span};
+use wire::{Instant, RelayId, Span};
 
 use crate::hosts::Hosts;
 use crate::loadgen::{Audience, LoadGenerators};
@@ -36,8 +36,8 @@ pub struct Director {
     pub zero: Instant,
     pub faults: Faults,
     pub workload: Workload,
-    /// What relays know each call as, by its number, if the run is recorded.
-    pub placed: Option<Vec<CallId>>,
+    /// Each call, by its number, if the run is recorded.
+    pub placed: Option<Vec<emulation::Call>>,
     pub operator: Operator,
     // Declared before the machinery, so that the callers are dropped before their relays.
     pub loadgens: LoadGenerators,
@@ -85,7 +85,7 @@ impl Director {
         let now = time::now();
         self.loadgens.take_news().into_iter().for_each(|news| self.workload.note(now, news));
         while let Some(call) = self.workload.next_call(now + LOOKAHEAD) {
-            self.placed.iter_mut().for_each(|placed| placed.push(call.id()));
+            self.placed.iter_mut().for_each(|placed| placed.push(call));
             self.loadgens.place(call);
         }
         while self.faults.deadline() <= now {

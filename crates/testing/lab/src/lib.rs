@@ -14,6 +14,7 @@ mod cores;
 mod demo;
 mod director;
 mod hosts;
+mod left_mail;
 mod load;
 mod loadgen;
 mod machines;

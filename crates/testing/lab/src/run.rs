@@ -12,7 +12,7 @@ use crate::loadgen::Audience;
 use crate::net::Pace;
 use crate::operator::{Uptake, seconds};
 use crate::world::World;
-use crate::{Options, Stop, Store, time};
+use crate::{Options, Stop, Store, left_mail, time};
 
 /// How often the CPU time of the relays and stores is read.
 const SAMPLE: Span = Span::from_secs(1);
@@ -68,9 +68,11 @@ pub fn run(
     let Director { loadgens, machinery, faults, placed, operator, .. } = director;
     let recordings = loadgens.finish().context("writing the callers' records")?;
     operator.finish(&Uptake::read(machinery.hosts.relays.values().map(|host| host.log())), &mut run);
+    let placed = placed.unwrap_or_default();
+    run.mail = left_mail::read(&world, &placed, &run, &recordings);
     drop(machinery);
     std::fs::write(world.options.dir.join(LANES_FILE), lanes).context("writing the lanes' table")?;
-    let ids = String::from_iter(placed.into_iter().flatten().map(|id| format!("{id}\n")));
+    let ids = String::from_iter(placed.iter().map(|call| format!("{}\n", call.id())));
     std::fs::write(world.options.dir.join("call-ids.txt"), ids).context("writing the calls' ids")?;
     run.faults = faults.records(|fault| world.network.sites().find_map(|site| site.fell_to(fault)));
     world.network.sites().for_each(|site| site.report(&mut run.network));
