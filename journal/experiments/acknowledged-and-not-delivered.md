@@ -24,4 +24,5 @@ unacknowledged, and none undelivered. It takes a cell that is slow, and yet answ
 **The answer.** Of 194 such messages, 193 were only slow. No receiver was told that it had everything when it did not.
 One had not come when the 50 s ran out. Its receiver had not ended `settled`, so it was still collecting, or had given up and said so. We did not look for that message in the cell.
 
-**What is left** is speed: a cell that is offered too much does not put collecting first, so a party can need a minute to get mail that was acknowledged.
+**Since then.** That run's cell is gone, so its one message stays unaccounted for. The lab now reads the cells after a run, for each sender with an undelivered message, and opens what it finds.
+The report counts each such message as `control.still_waiting` or `control.gone`. An overloaded cell now [puts collecting first](../decisions/mailbox/fewer-and-fuller-batches.md).

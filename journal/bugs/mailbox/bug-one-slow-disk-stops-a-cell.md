@@ -1,6 +1,6 @@
 # One slow disk stops the mail of a cell whose other two stores are healthy
 
-Status: open
+Status: partly mended
 
 **Found by** a tester.
 
@@ -13,6 +13,13 @@ At a cold start, equal logs go to the first store, whatever has failed before. I
 That worked in the one run of the case `leader`: 298 messages were acknowledged in 90 s. It was not kept, since it has no test and two risks were not ruled out.
 A cell that is merely overloaded would change its leader again and again. And the lead could pass to a damaged database just before a snapshot, which [a rejoining store takes care to prevent](bug-a-snapshot-spread-damage.md).
 
-**What is left.** To rule those out. For a cold start nothing has been tried: a host that does not serve in time could say that it is unfit, so that an equal log stands in.
+**Fix.** Each gate reads its etcd's mean time for a sync, and reports it. A leader hands over if that has been 50 ms or more for three looks, and four times another store's (`store/slow_disk.rs`).
+Overload slows all three alike, so it moves nothing. Nor does a leader hand over while another store joins. A proxy uses a node last if its reads take twice as long as the others', and 100 ms more.
 
-**Tests.** Expected to fail: the cases of `restores/slow_disk.py`.
+The case `leader` now has 293 to 299 messages acknowledged. At 1,000 calls a second, the cell stood still for about 5 s. In the four stretches of 5 s from 10 s after the fault, p99 was 116, 50, 103 and 731 ms.
+On a host that was short of processor time it was 970, 241, 707 and 1,903, and 650 before the fault. With a slow follower, p99 over the whole run was 625 ms.
+
+**What is left.** The cold start. The slow host now hands over, and an idle cell served after 40 s, once. Under calls the slow store never counts as serving, so the third does not join.
+Longer timeouts for recording the history and for etcd's status did not change that, and were taken back. A host that does not serve in time could say that it is unfit, so that an equal log stands in. That was not tried.
+
+**Tests.** `restores/slow_disk.py leader`, and `meshline bench store --fault slow-leader`. Expected to fail: its case `cold`.

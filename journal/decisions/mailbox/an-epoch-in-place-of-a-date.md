@@ -69,6 +69,16 @@ An old proxy whose clock is ahead dates the loss ahead, and calls are then told 
 - Most proxies were cut off since before a snapshot and kept running, while the others, the stores and the witnesses all went back to it. The same holds for a write in the cell's last 250 ms, if only a proxy that died with it had seen it.
 - Machines that are resumed from snapshots of their memory, with every proxy among them. No cold start happens.
 
+Each is a state that a sound cell can be in too, so a rule that tells the loss also doubts the sound cell.
+
+| rule | would mend | why it was not kept |
+|---|---|---|
+| every proxy must vote yes, and not most | the second | tried on real processes: the stores and one proxy of three were killed, and no disk was touched. The cell was in doubt, and a new call had nothing acknowledged. With a majority it went on. A proxy that is down or restarts during any cold start would stop the cell until an operator came |
+| no number is good until `meshline renew` has bound it to an epoch | the first | that is a founding without the file `new`, which works today. As the rule, every new cell would give its calls errors until a command that the released procedure lacks. Not tried |
+
+**Tried by someone who had not written it,** once each, on real processes. Eight restores in the middle of an upgrade from `61ee3f41` were all told: with mixed proxies, one new store, a snapshot from before the upgrade, and one snapshot twice.
+Five renewals kept all mail: two operators at once, a relay that was down, a released relay, `fleet` and `publish` afterwards, and `publish`, `deny` and `renew` from an old folder.
+
 ## `since`
 
 It no longer decides a loss, and a token whose `since` is ahead is now acknowledged. We meant to acknowledge tokens without it too. But it still bounds expiry: one that is minted again a day later, with neither `since` nor `first_exp`, looks new, and its ledger is gone.
