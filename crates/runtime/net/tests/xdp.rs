@@ -201,6 +201,8 @@ fn output_follows_the_routes_and_a_gateway_that_changes_its_mac_address_silently
     shell("ip route del prohibit 198.19.0.0/16");
     world.await_xdp(&remote);
 
+    // Otherwise the gateway's own ARP requests would give its address away.
+    world.afar(|| shell("ip neighbour change 198.18.0.1 dev far nud permanent"));
     shell(
         "cd /proc/sys/net/ipv4/neigh/near; echo 1 >delay_first_probe_time; echo 100 >retrans_time_ms
          ip neighbour replace 198.18.0.2 dev near lladdr 02:00:00:00:00:99 nud stale",
