@@ -8,6 +8,8 @@
 //! `handover` has both moves, and the conditions for the first.
 
 mod handover;
+#[cfg(test)]
+mod tests;
 mod unacked;
 
 use std::net::SocketAddr;
