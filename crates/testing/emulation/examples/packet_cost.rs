@@ -87,7 +87,8 @@ impl World {
                 world.callers.push(Caller::new(world.now, &credential, Options::default(), seed.0));
                 world.deadlines.push(world.now);
             }
-            world.run(u64::from(call % 3 == 0));
+            // An edge answers 4,000 hellos a second, and each caller dials both.
+            world.run(u64::from(call % 3 > 0));
         }
         world.run(1_000);
         world
