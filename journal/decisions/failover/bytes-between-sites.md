@@ -83,3 +83,17 @@ That world breaks promise 4 on 4 to 9 seeds in 100, before and after. Most are c
 On its pinned seed the judge now blames a full relay in São Paulo for two slow packets of a call from Bogotá to Chengdu, which goes by Milan and Delhi. A trace of every relay showed
 none of that call's packets in São Paulo. The test therefore passes over that one verdict, and judges the run again without São Paulo's relays, so that it hides no other.
 Our first version passed over any verdict that named a site off the call's route, and a review showed that this could hide true ones. The judge itself still suspects every site near the way.
+
+## With fuller trunks
+
+The next aim was 1.45. `many-failures.toml` has only 400 calls, so most audio travels alone. The same twenty sites were therefore simulated with 6,000 calls, two relays a site, wide links and seed 32.
+A run of 10 s without faults gave **1.39**, start-up copies included. One of 20 s with that world's first three faults gave **1.38**, and 99.5% of the 1,346 calls hit stayed usable. `61ee3f41` gave the same two figures.
+
+Relays now [count their bytes by purpose](../../../docs/design/trunk.md#bytes). In a settled second, for each byte of media:
+
+| first copies | second copies | repair | control | framing | all |
+|---|---|---|---|---|---|
+| 1.148 | 0.068 | 0.003 | 0.002 | 0.124 | 1.34 |
+
+So the aim is met by load alone, and **nothing was cut.** These trunks are still not full: framing would fall further.
+Not padding a batch's last bundle was tried again, and again four of the trunk's stories failed: two on finding a link's rate, one on the cap on repair, and one on queues in both directions. It was left out, and the cause is still not traced.

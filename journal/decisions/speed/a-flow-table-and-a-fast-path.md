@@ -30,7 +30,7 @@ By medians audio costs 2.3 and 2.2 times less, and video 1.2. The fast path gave
 Callers run the same trunks, and fell from 4,761 to 3,221 ns with 500 on each edge.
 
 The flow table was not timed by itself there. It changed no behaviour: 90 seeds of three sweeps gave the same rows before and after.
-FORTY
+With 40,000 callers on each edge, one run each on a busy machine took 3,210 ns at `61ee3f41`, and 1,444 after these changes.
 
 ## The options for the trunk
 
@@ -43,7 +43,7 @@ FORTY
 
 The record holds both keys, the next numbers, eight packets in flight, the round trip's estimator and the clock's samples. Its one timer is no later than any of the session's.
 Folding is done by the table's mutable index, so no code can change a session that is out of date. It also happens every 2 s, which refreshes the clock's bounds. Those are frozen
-meanwhile at their widest, so an age can only be overstated, by 0.2 ms more.
+meanwhile at their widest, so an age can only be overstated.
 
 With real processes and clean last miles, 90 to 93% of callers' audio took it in the first seconds of 30 calls. **What it costs:**
 
