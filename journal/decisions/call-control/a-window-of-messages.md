@@ -30,7 +30,7 @@ Now a skip that rests only on an echo must be recorded before the next message i
 
 ## What each change gave
 
-Measured with real processes, 250 ms apart, with the sender as far from the cell. These were single runs on a busy machine; [the performance page](../../../docs/test/performance.md#call-control) has the final figures.
+Measured with real processes, 250 ms apart, with the sender as far from the cell. These were single runs on a busy machine.
 
 | change | before | after |
 |---|---|---|
@@ -41,6 +41,22 @@ Measured with real processes, 250 ms apart, with the sender as far from the cell
 
 The first receipt of a burst used to start a write, and the last then waited for a second one. Now the write waits up to 40 ms for the next receipt, if the receiver has more messages and room for them.
 A receiver with a backlog also sends a receipt only every 10 ms, since 200 notes would use up its whole allowance. That was not measured by itself.
+
+## Through each interface
+
+Seconds until the last message was delivered and acknowledged, for a sender near the cell and one far from it. The window was 256, and messages had 40 bytes.
+These are single runs of `tests/outside/bursts.py`, and the worse of two of `clients/js/test/signalling.mjs`. None was repeated on a quiet machine.
+
+| | 20 | 20, state files | 200 | 200, state files |
+|---|---|---|---|---|
+| `connect` | 0.29, 0.48 | 0.31, 0.53 | 0.28, 0.49 | 0.47, 0.71 |
+| C | 0.25, 0.50 | 0.30, 0.54 | 0.34, 0.49 | 0.40, 0.78 |
+| Rust | 0.29, 0.26 | 0.31, 0.52 | 0.26, 0.49 | 0.39, 0.61 |
+| pages, in Chromium | | 0.31, 0.54 | | 0.65, 0.97 |
+
+A call that was cancelled behind 22 messages rang for under 10 ms, with `connect` and with pages.
+
+100,000 fresh random histories kept every promise at each of the windows 1, 8 and 256. Earlier rounds each found about one failure in 100,000, and so led to four fixes.
 
 ## What could not be saved
 
