@@ -145,6 +145,7 @@ impl Neighbours {
         let kept = BTreeSet::from_iter(far_gateways.clone());
         let former = std::mem::replace(&mut self.far_gateways, far_gateways.collect());
         former.into_iter().filter(|it| !kept.contains(it)).for_each(|it| self.endpoint.unlink(now, it));
+        self.endpoint.set_far_trunks(self.far_gateways.len());
 
         self.probe_siblings(now);
         for link in served {

@@ -115,6 +115,7 @@ impl Links {
         // when the site leader tells them to.
         // With no detour at all there is nothing to gain, and their probes may be what fills a narrow link.
         if !link.is_cut()
+            && link.is_watched(view)
             && !link.siblings().is_empty()
             && !self.has_way_round(view, far)
             && self.way_round(view, far, far, 0).is_some()

@@ -83,6 +83,11 @@ impl Endpoint {
         }
     }
 
+    /// Says how many of the [linked](Self::link) relays are at other sites, since their idle trunks share a budget of probes.
+    pub fn set_far_trunks(&mut self, trunks: usize) {
+        self.shared.set_far_trunks(trunks);
+    }
+
     /// Undoes [`Self::link`]. The trunks go on serving the other end, but are seldom probed, and end once it is silent.
     pub fn unlink(&mut self, now: Instant, relay: RelayId) {
         for slot in self.members(Peer::Relay(relay)) {

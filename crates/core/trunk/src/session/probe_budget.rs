@@ -8,6 +8,11 @@ use wire::{Instant, Span};
 /// 250 probes a second cost about 1% of a core, with their answers.
 const SPACING: Span = Span::from_millis(4);
 
+/// So many trunks use the whole budget for many seconds after a start. They get half of it, and less on a host that is
+/// late, down to the rate of healthy trunks. Relays that share cores would otherwise keep each other late for good.
+const MANY_TRUNKS: usize = 48;
+const WIDEST_SPACING: Span = Span::from_millis(80);
+
 /// The burst is enough to find a few dozen trunks dead with no wait.
 const BURST: Span = Span::from_secs(2);
 
@@ -15,12 +20,22 @@ const BURST: Span = Span::from_secs(2);
 #[derive(Default)]
 pub struct ProbeBudget {
     full_at: Instant,
+    trunks: usize,
+}
+
+impl super::Shared {
+    /// Notes how many trunks to other sites share the budget.
+    pub fn set_far_trunks(&mut self, trunks: usize) {
+        self.probe_budget.trunks = trunks;
+    }
 }
 
 impl ProbeBudget {
     /// Pays for a probe, and returns when its trunk may send the next.
-    pub fn spend(&mut self, now: Instant) -> Instant {
-        self.full_at = self.full_at.max(now) + SPACING;
+    /// `patience` is the [host's](super::Stall::patience).
+    pub fn spend(&mut self, now: Instant, patience: Span) -> Instant {
+        let among_many = WIDEST_SPACING.min(SPACING * 2 + patience / 2);
+        self.full_at = self.full_at.max(now) + if self.trunks < MANY_TRUNKS { SPACING } else { among_many };
         self.full_at - BURST
     }
 }
@@ -49,11 +64,12 @@ mod tests {
     use super::*;
 
     /// How many probes each of so many `trunks` sends in ten seconds, if it wants one every 50 ms.
-    fn probes(trunks: usize) -> Vec<u32> {
-        let (mut budget, mut trunks) = (ProbeBudget::default(), vec![(Instant(0), 0); trunks]);
+    fn probes(trunks: usize, patience: Span) -> Vec<u32> {
+        let (mut budget, mut trunks) =
+            (ProbeBudget { trunks, ..ProbeBudget::default() }, vec![(Instant(0), 0); trunks]);
         for now in (10_000..20_000).map(|ms| Instant(ms * 1_000)) {
             for (next, sent) in trunks.iter_mut().filter(|(next, _)| now >= *next) {
-                (*next, *sent) = (budget.spend(now).max(now + Span::from_millis(50)), *sent + 1);
+                (*next, *sent) = (budget.spend(now, patience).max(now + Span::from_millis(50)), *sent + 1);
             }
         }
         trunks.into_iter().map(|(_, sent)| sent).collect()
@@ -61,7 +77,13 @@ mod tests {
 
     #[test]
     fn a_few_trunks_never_wait_and_hundreds_share_the_budget_equally() {
-        assert_eq!(probes(12), [200; 12]);
-        assert!(probes(260).iter().all(|sent| (12..=13).contains(sent)), "{:?}", probes(260));
+        assert_eq!(probes(12, Span::from_millis(450)), [200; 12]);
+        let sent = probes(260, Span::ZERO);
+        assert!(sent.iter().all(|sent| (6..=7).contains(sent)), "{sent:?}");
+    }
+
+    #[test]
+    fn many_trunks_on_a_late_host_send_little_more_than_healthy_ones() {
+        assert!(probes(80, Span::from_millis(150)).iter().sum::<u32>() <= 80 + 150);
     }
 }

@@ -278,7 +278,7 @@ impl Session {
             outflow.budget.spend_on_probe(DATAGRAM_OVERHEAD + ack_len);
         }
         if ack_now && self.is_idle_link(now) {
-            self.probe_turn = shared.probe_budget.spend(now);
+            self.probe_turn = shared.probe_budget.spend(now, shared.stall.patience(now));
             if now < self.liveness.probe_at(self.side, false) {
                 self.sample_turn = shared.sample_budget.spend(now, shared.stall.patience(now));
             }
