@@ -17,6 +17,5 @@ So a call that is admitted a little later waits 0.8 s more for nothing.
 Chromium's callee then heard audio after 1.40 to 1.49 s, and its caller after 1.54 s. Firefox took 1.8 to 2.0 s, partly since relays then dropped its longest DTLS datagrams.
 
 **Why it is not in.** With it, the pinned world `slow-last-miles` no longer had four WebRTC calls admitted without a lost packet. That was not traced. Perhaps media then begins before the edge has measured the last mile.
-An expected failure on one seed, `webrtc-mtu-falls-2`, also stopped showing.
 
 **Not tried.** The hello could pass before admission, with only its answer held back, which would save another 0.1 s. And the caller could connect ICE while it rings.
