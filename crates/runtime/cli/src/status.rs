@@ -62,9 +62,10 @@ fn print_relay(name: &str, answer: &Result<Report, Problem>, all: &[&Report]) {
     };
     let (state, mbps) = (report.state(), report.mbps());
     let trunks = format!("{}/{}", report.good_trunks(), status.trunks.len());
+    let vote = if report.directory.is_voter { "  voter" } else { "" };
     let role = if status.leader { "  leader" } else { "" };
     println!(
-        "{name:<20} {state:<9} {:>9} {:>9.0} {:>8} {:>8} {trunks:>8} {mbps:>8.1}{role}",
+        "{name:<20} {state:<9} {:>9} {:>9.0} {:>8} {:>8} {trunks:>8} {mbps:>8.1}{vote}{role}",
         report.directory_serial, status.uptime_s, status.callers, status.standbys
     );
     if let Some(problem) = &reloads.problem {

@@ -54,6 +54,9 @@ pub struct DirectoryReport {
     /// Whether that is only that it has yet to hear from enough relays.
     #[serde(default)]
     pub is_waiting: bool,
+    /// Whether the one in force makes it a voter.
+    #[serde(default)]
+    pub is_voter: bool,
     /// Directories that were refused: forged, older or invalid.
     pub refused: u64,
     /// The totals of its spread.
