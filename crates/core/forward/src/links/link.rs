@@ -60,8 +60,8 @@ impl Link {
         self.bandwidth.iter_mut().for_each(|bandwidth| bandwidth.set_capacity(capacity));
     }
 
-    /// Adds substitutes for the gateways that are listed but have never run, and works out whether this relay serves
-    /// the link. Returns whether anything has changed.
+    /// Adds substitutes for the gateways that are listed but have never run, or have all stopped, and works out
+    /// whether this relay serves the link. Returns whether anything has changed.
     pub(super) fn review_gateways(
         &mut self,
         now: Instant,
@@ -73,13 +73,20 @@ impl Link {
         for (gateways, other, end) in [(&mut self.near, far, 0), (&mut self.far, me.site, 1)] {
             let before = gateways.ranked.split_off(gateways.ranked.len() - self.substitutes[end]);
             let wait = if before.is_empty() { Span::ZERO } else { HANDOVER };
+            let has_stopped =
+                |&it: &RelayId| neighbours.health(it) == Health::Down || neighbours.is_leaving(now, it);
+            // A relay that hears no sibling may be the one that is cut off.
+            let all_stopped = gateways.ranked.iter().all(has_stopped)
+                && (!before.is_empty()
+                    || neighbours.siblings.iter().any(|&it| neighbours.health(it) < Health::Down)
+                    || end == 1);
             let has_run =
                 |it| it == me || neighbours.endpoint.up_since(it).is_some_and(|since| now >= since + wait);
-            let is_running = |it| neighbours.health(it) < Health::Down;
+            let is_running = |it| !has_stopped(&it);
             let is_needed =
                 if end == 0 { now >= neighbours.started + view.time_to_connect() } else { self.is_served };
             let substitutes = if is_needed {
-                gateways.substitutes(&view.directory, other, has_run, is_running)
+                gateways.substitutes(&view.directory, other, |it| !all_stopped && has_run(it), is_running)
             } else {
                 Vec::new()
             };

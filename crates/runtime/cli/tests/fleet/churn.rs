@@ -127,9 +127,10 @@ fn assert_unbroken(calls: impl IntoIterator<Item = Conversation>) {
     }
 }
 
+/// Hosts that are not ephemeral stay listed. They get no votes that the fleet would miss.
 #[test]
 fn a_fleet_trebles_and_shrinks_back() {
-    for (options, each) in [("--ephemeral", 1), ("--ephemeral", 2)] {
+    for (options, each) in [("--ephemeral", 1), ("", 2)] {
         let sites = ["london", "paris", "rome"].repeat(each);
         let mut fleet = start(&sites);
         let (registrar, before) = (Registrar::with(&fleet, ""), (fleet.names(), hosts(&fleet)));
@@ -206,7 +207,7 @@ fn silent_voters_are_replaced_so_that_a_fleet_outlives_most_of_its_first_ones() 
     let mut fleet = start(&["london"; 9]);
     let _registrar = Registrar::with(&fleet, "");
     let mut first = voters(&fleet).unwrap();
-    assert_eq!(first.len(), 5);
+    assert_eq!((first.len(), fleet.run("status").matches("voter").count()), (5, 5));
     first.retain(|it| it != "london/0");
     for pair in first[..4].chunks(2) {
         pair.iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
