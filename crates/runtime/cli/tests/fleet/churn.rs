@@ -284,6 +284,7 @@ fn a_host_leaves_by_its_own_key_and_by_no_other() {
         serde_json::json!({ "key": rome, "challenge": challenge, "signature": vec![0; 64] }).to_string();
     let answer = ureq::post(format!("{url}/v1/leave")).config().proxy(None).build().send(forgery);
     assert!(matches!(answer, Err(ureq::Error::StatusCode(403))));
+    leave("london/0");
     assert!(
         String::from_utf8(leave("london/0").stderr).unwrap().contains("last proxy")
             && fleet.names().len() == 3

@@ -28,14 +28,18 @@ impl Challenges {
         self.at(self.began.elapsed().as_secs())
     }
 
-    /// Whether a `request` that is genuine, and holds this `challenge`, is recent and new.
+    /// When a `challenge` was issued, if that was here and not long ago.
+    pub fn issued(&self, challenge: &[u8]) -> Option<u64> {
+        let issued = u64::from_be_bytes(*challenge.first_chunk()?);
+        verify_slices_are_equal(challenge, &self.at(issued)).ok()?;
+        (self.began.elapsed().as_secs() <= issued + LIFETIME_S).then_some(issued)
+    }
+
+    /// Whether a `request` that was sealed with the token, and holds this `challenge`, is recent and new.
     pub fn redeem(&mut self, challenge: &[u8], request: &[u8]) -> bool {
-        let Some(issued) = challenge.first_chunk().copied().map(u64::from_be_bytes) else { return false };
         let now = self.began.elapsed().as_secs();
         self.used.retain(|it| now <= it.0 + LIFETIME_S);
-        verify_slices_are_equal(challenge, &self.at(issued)).is_ok()
-            && now <= issued + LIFETIME_S
-            && self.used.insert((issued, request.to_vec()))
+        self.issued(challenge).is_some_and(|issued| self.used.insert((issued, request.to_vec())))
     }
 
     fn at(&self, second: u64) -> Vec<u8> {

@@ -146,13 +146,15 @@ async fn take_out(desk: &Arc<Desk>, request: &[u8]) -> Result<(), Problem> {
     let departure: Departure = serde_json::from_slice(request).map_err(|_| unknown())?;
     let fleet = desk.fleet().await.ok_or_else(unknown)?;
     let (directory, record) = (&fleet.0.listing.directory, &fleet.1);
-    let Some(member) = with_key(directory, departure.key).and_then(|id| directory.member(id)) else {
-        return record.former_owner(departure.key, directory).map(drop).ok_or_else(unknown);
-    };
-    if !departure.is_signed_by(member.signing_key)
-        || !lock(&desk.challenges).redeem(&departure.challenge, &departure.key.0)
-    {
-        return Err(Problem::new("the request to leave is forged, or was made before", "run this again"));
+    match with_key(directory, departure.key).and_then(|id| directory.member(id)) {
+        // A key leaves only once, so a request may be repeated.
+        Some(member) => {
+            let issued = lock(&desk.challenges).issued(&departure.challenge);
+            let forged = || Problem::new("the request to leave is forged, or too old", "run this again");
+            issued.filter(|_| departure.is_signed_by(member.signing_key)).ok_or_else(forged)?;
+        }
+        // Its removal may have been published and not confirmed, so it still takes its turn.
+        None => _ = record.former_owner(departure.key, directory).ok_or_else(unknown)?,
     }
     let (reply, outcome) = oneshot::channel();
     desk.queue.send(Request::Leave(departure.key, reply)).ok();
