@@ -64,3 +64,21 @@ A command asks the voters and 120 other relays, where it asked all. If it has no
 An old relay answers only announcements. Its reply stands for the answer to a poll, and for a grant if it has a lease by its own rules.
 New leaders no longer count missing voters or name versions in link state. So while old relays remain, one that is cut off with *part* of a large site, or behind a narrow path, can keep its lease.
 In a large fleet it may also take longer than 5 s to notice a cut. If the whole of a mixed fleet restarts, it comes up only if its voters are neighbours.
+
+## What was run
+
+`sim/tests/membership` runs the replicas, leases and proposers under crashes, pauses, partitions, loss, late copies, and old and empty disks. It models the network between them, and not the trunks.
+1,400 fresh seeds held, with 36,989 confirmed changes, 5,464 sets of voters and 42,938 disks that went back. The relay's stories in `renewals.rs` run the lease on real trunks, and so does every simulated world of 200 relays or more.
+
+Six faults were put into the code, to test the checkers:
+
+| fault | found |
+|---|---|
+| a grant is dated at its arrival | by seed 2 |
+| no joint consensus | by seed 3 |
+| a lease from before the start counts | by seed 20 |
+| voters count before they have caught up; promises are not learnt again; one round confirms | not in 25 to 35 s of processor time each. They need rarer coincidences. The first two have stories in `spread.rs`, and the third has no test |
+
+`upkeep/upgrade_keeps_leases.py` upgraded fleets of 5 and 12 relays of `61ee3f41`, with denials after each relay. None lost its lease, and the call's longest gaps were 40 and 100 ms.
+
+**Not run:** the world of 8,400 relays with the lease. On shared cores it was still starting after seven minutes of processor time.

@@ -30,3 +30,20 @@ So a reused number has a `generation`, which is part of the name that tokens go 
 
 Removed keys are all remembered, at 50 bytes each. The directory's limit of 32 MB is then reached after about 600,000 hosts. Forgetting the oldest would be safe against accidents, since a host knows that it has left,
 but it would end the plain rule that a removed key never returns. That is left open.
+
+## What was run
+
+Real processes, on two cores that other tests shared (`cli/tests/fleet/churn.rs`). One run each.
+
+| | |
+|---|---|
+| 1,000 hosts pass through one site, ten at a time | 1,745 new calls, none refused. 101 conversations lost one frame between them, and the longest gap was 135 ms. All 1,000 keys were refused afterwards |
+| sixty joins at once, in a fleet of three | 3.5 s, in three changes |
+| a fleet trebles and shrinks back | no call refused and no frame lost, with ephemeral hosts and with lasting ones. In an earlier run, beside a dozen other fleets, one call was refused for capacity |
+| random operators, with leaves, drains and reuse | 2,000 fresh steps held |
+
+Two bugs were found so:
+
+- **A link lost all its gateways.** With lasting hosts, the fleet kept its leases and still refused calls. It seems that all four gateways of a link were newcomers, and substitutes came only for gateways that had *never* run.
+  Now they also come when all have stopped. A link that loses them all at both ends stays down until they leave.
+- **A repeated `leave` was taken for a replay,** if it came within the same second. Nine of twenty random histories showed that. A key leaves only once, so repeats are now allowed.

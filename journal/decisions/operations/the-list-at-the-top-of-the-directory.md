@@ -23,3 +23,18 @@ The last step is safe because every message of the lease names a version. A rela
 What remains in proportion to the fleet is one pass over 2,500 hashes, to build the new tree's index.
 
 Drains are keys of TOML, and not comments, though `61ee3f41` refuses a key that it does not know. It could not obey a drain anyway, and backends can read a key. So the commands refuse to publish one while an old relay answers.
+
+## What was measured
+
+`tests/outside/denial_cost.py 20`: 8,400 listed and 40 running, on two cores of a busy machine, in the dev profile and under `perf`. It has not been run on quiet cores, nor beside `61ee3f41`.
+
+| denial | in force at all 40 | the median relay's processor time |
+|---|---|---|
+| first | 0.9 s | 10.7 ms |
+| second | 0.6 s | 8.8 ms |
+| third | 0.8 s | 15.7 ms |
+
+**That misses the aim of 5 ms.** Before lanes skipped an unchanged fleet it was 19 to 34 ms, with 60 running.
+The guess was that the pass over the hashes would take 1 ms. With cold caches it takes over 3, and leads the profile. Sharing the index between versions, as the sites are shared, should end that.
+
+A join still changes the tables, so each relay parses them all. In that run sixty joins took 16.6 s, about half of it while the 40 relays parsed two changes on the two cores.
