@@ -33,7 +33,7 @@ the others, which a spread can't arrange. Now it is stopped and started, and sti
 **Wrong guesses.** A small change was expected to cost about 10 kB for each relay, as it does in a fleet of twelve. With over 100 neighbours it costs 58 kB, which must be
 mostly announcements and their replies. A whole new directory was expected to take about 7 s, and after 12.2 s had reached only half the fleet.
 With 64 pieces awaited from one neighbour, that is 36 round trips on each long link. With 256 it reached half in 7.8 s, in a run with a tenth of the calls, but still
-not all in 10 ([the figures](../../../docs/operate/directory.md#measured)). On links of 12 Mbit/s the wider window took 8.5 s against 10.6, and sent 21% more bytes.
+not all in 10 (the removal of one relay reached all in 2.6 s). On links of 12 Mbit/s the wider window took 8.5 s against 10.6, and sent 21% more bytes.
 The first of those large runs also dropped 16 packets of 72 million as late, where a small change dropped none, and the second 3 of 6 million. The cause was not found.
 
 **Fuzzing.** `signed` and `spread` ran for 10 CPU-minutes each (666,000 and 84,000 inputs), and `join` for over 4 (1.2 million). None failed.

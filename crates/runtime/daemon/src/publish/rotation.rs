@@ -61,7 +61,14 @@ pub(crate) fn check<'a>(
     folder: &Path,
     files: impl IntoIterator<Item = &'a str>,
 ) -> Result<(), Problem> {
-    let record = preamble::record(&fleet.file);
+    check_by(&preamble::record(&fleet.file), folder, files)
+}
+
+fn check_by<'a>(
+    record: &BTreeMap<String, String>,
+    folder: &Path,
+    files: impl IntoIterator<Item = &'a str>,
+) -> Result<(), Problem> {
     let is_unlisted = |file: &&str| {
         let own = document::read_text(&folder.join(file)).ok();
         own.zip(record.get(&key(file)))
@@ -72,13 +79,13 @@ pub(crate) fn check<'a>(
 
 /// Refuses a `next` directory that adds to the `old` one a relay whose folder in `out` has a former secret.
 pub(super) fn check_new_relays(old: &Edition, next: &Edition, out: &Path) -> Result<(), Problem> {
-    let directory = &next.listing.directory;
+    let (directory, record) = (&next.listing.directory, &preamble::record(&next.file));
     for id in directory.relays().filter(|&id| old.listing.directory.member(id).is_none()) {
         let folder = crate::fleet::folder(out, directory, id);
         // A folder that has been moved to its host was made from the secrets here.
-        check(next, if folder.exists() { &folder } else { out }, COPIED)?;
+        check_by(record, if folder.exists() { &folder } else { out }, COPIED)?;
         if let [Ok(secret), Ok(token)] = [out, &folder].map(|it| secrets::read(&it.join(ADMIN))) {
-            check(next, out, [ADMIN])?;
+            check_by(record, out, [ADMIN])?;
             if token != token_of(&secret, &directory.unique_name(id)) {
                 return Err(outdated(&folder.join(ADMIN)));
             }
