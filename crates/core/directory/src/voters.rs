@@ -57,7 +57,7 @@ impl Voters {
         let seats = seats(sites).min(pool.len());
         let (share, has_choice) = (seats.div_ceil(sites), pool.len() > seats);
 
-        let (mut present, mut at_site) = (BTreeSet::new(), BTreeMap::<SiteId, usize>::new());
+        let (mut present, mut at_site) = (Vec::new(), BTreeMap::<SiteId, usize>::new());
         while present.len() < seats {
             let rank = |it: &Candidate| {
                 let siblings = at_site.get(&it.id.site).copied().unwrap_or(0);
@@ -67,16 +67,17 @@ impl Voters {
             let best =
                 (0..candidates.len()).min_by_key(|&at| rank(&candidates[at])).expect("there are enough");
             let id = candidates.swap_remove(best).id;
-            let count = at_site.entry(id.site).or_default();
-            *count += 1;
-            // A seat stays empty if it would give one site a majority.
-            if has_choice && present.len() > FEWEST_VOTERS && *count > share && *count * 2 > present.len() + 1
-            {
-                break;
-            }
-            present.insert(id);
+            *at_site.entry(id.site).or_default() += 1;
+            present.push(id);
         }
-        Self { present, former: BTreeSet::new() }
+        // A seat stays empty if it would give one site a majority.
+        while has_choice && sites > 1 && present.len() > FEWEST_VOTERS + 1 {
+            let has_majority =
+                |id: &RelayId| present.iter().filter(|it| it.site == id.site).count() * 2 > present.len();
+            let Some(last) = present.iter().rposition(has_majority) else { break };
+            present.remove(last);
+        }
+        Self { present: present.into_iter().collect(), former: BTreeSet::new() }
     }
 
     /// Those of a new fleet of these `relays`.
