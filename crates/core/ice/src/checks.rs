@@ -2,11 +2,10 @@
 
 use std::net::SocketAddr;
 
-use stun_types::message::TransactionId;
 use wire::{Directory, Instant};
 
 use crate::session::{self, Session};
-use crate::stun::{self, Check};
+use crate::stun::{self, Check, Echo};
 use crate::{Action, Agent};
 
 impl Agent {
@@ -85,8 +84,13 @@ impl Agent {
 
     /// Handles an echo, and only now binds its address. Otherwise a forged check could divert another party's media, or
     /// a relay's trunk.
-    pub(crate) fn handle_echo(&mut self, now: Instant, from: SocketAddr, id: TransactionId) {
+    pub(crate) fn handle_echo(&mut self, now: Instant, from: SocketAddr, echo: &Echo) {
+        let id = echo.id();
         let slot = session::slot_of_challenge(id);
+        let signer = self.sessions.get(slot).and_then(|it| it.paths.at(from)?.signer.as_deref());
+        if !echo.is_from_party(signer) {
+            return self.shared.counters.malformed += 1;
+        }
         // Another call's party also echoes for a session that has only heard of its address.
         let is_taken = self.sessions.is_anothers(slot, from);
         if is_taken && self.sessions.get_mut(slot).is_some_and(|it| it.paths.is_unproved(now, from)) {

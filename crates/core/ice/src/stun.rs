@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use stun_types::attribute::{AttributeType, AttributeWrite, ErrorCode, Username, XorMappedAddress};
+use stun_types::attribute::{
+    AttributeType, AttributeWrite, ErrorCode, RawAttribute, Username, XorMappedAddress,
+};
 use stun_types::message::{
     BINDING, IntegrityAlgorithm, IntegrityKey, Message, MessageClass, MessageType, MessageWrite,
     MessageWriteExt, MessageWriteVec, ShortTermCredentials, TransactionId,
@@ -19,6 +21,10 @@ const ICE_CONTROLLING: AttributeType = AttributeType::new(0x802a);
 /// Only libwebrtc sends this, and it does so in every check.
 const GOOG_NETWORK_INFO: AttributeType = AttributeType::new(0xc057);
 
+/// A party whose own ufrag begins so has made its credential's password its own too. It is sent signed challenges, since
+/// pion, libdatachannel and werift ignore any others. No credential's ufrag begins so, and so no relay answers one.
+const SHARES_PASSWORD: &str = "meshline";
+
 /// The call that `datagram` claims to be a check of, for a shell that must choose a lane. Nothing is verified.
 pub fn call_of_check(datagram: &[u8]) -> Option<CallId> {
     let Incoming::Check(check) = Incoming::parse(datagram)? else { return None };
@@ -28,8 +34,8 @@ pub fn call_of_check(datagram: &[u8]) -> Option<CallId> {
 /// What a party may send.
 pub enum Incoming<'a> {
     Check(Check<'a>),
-    /// Its answer to the [`challenge`] with this identifier.
-    Echo(TransactionId),
+    /// What may be its answer to a challenge.
+    Echo(Echo<'a>),
 }
 
 impl<'a> Incoming<'a> {
@@ -37,11 +43,46 @@ impl<'a> Incoming<'a> {
         let message = Message::from_bytes(datagram).ok().filter(|message| message.has_method(BINDING))?;
         match message.class() {
             MessageClass::Request => Check::parse(message).map(Self::Check),
-            // An ICE agent must reject an unsigned request. A public STUN server would answer with success,
-            // and must not be taken for a party by someone who forges its address.
-            MessageClass::Error => Some(Self::Echo(message.transaction_id())),
-            MessageClass::Success | MessageClass::Indication => None,
+            MessageClass::Error | MessageClass::Success => Some(Self::Echo(Echo(message))),
+            MessageClass::Indication => None,
         }
+    }
+}
+
+/// A response to a Binding request.
+pub struct Echo<'a>(Message<'a>);
+
+impl Echo<'_> {
+    pub fn id(&self) -> TransactionId {
+        self.0.transaction_id()
+    }
+
+    /// Whether it is from a party, and not from a STUN server whose address someone has forged. Such a server grants an
+    /// unsigned request, which an ICE agent must reject. It may reject a signed one, but can't sign its response.
+    pub fn is_from_party(&self, signer: Option<&ChallengeSigner>) -> bool {
+        match signer {
+            Some(signer) => self.0.validate_integrity_with_key(&signer.key).is_ok(),
+            None => self.0.has_class(MessageClass::Error),
+        }
+    }
+}
+
+/// Writes challenges for a party whose password is known.
+pub struct ChallengeSigner {
+    username: Username,
+    key: IntegrityKey,
+}
+
+impl ChallengeSigner {
+    /// A check of a controlled agent. It is no longer than the party's own, so one of those pays for it.
+    pub fn challenge(&self, id: TransactionId) -> Vec<u8> {
+        let mut check = begin(MessageClass::Request, id);
+        check.push_attribute_unchecked(&self.username);
+        // The lowest tie-breaker, so that the party takes the controlling role in a conflict.
+        check.push_attribute_unchecked(&RawAttribute::new(ICE_CONTROLLED, &[0; 8]));
+        check.push_attribute_unchecked(&RawAttribute::new(PRIORITY, &[110, 255, 255, 255]));
+        check.add_message_integrity_with_key(&self.key, IntegrityAlgorithm::Sha1).expect("it is signed once");
+        finish(check)
     }
 }
 
@@ -52,6 +93,7 @@ pub struct Check<'a> {
     pub origin: Origin,
     /// Its ufrag is too short for an issuer's signature.
     pub is_short: bool,
+    shares_password: bool,
 }
 
 impl<'a> Check<'a> {
@@ -65,6 +107,7 @@ impl<'a> Check<'a> {
             claims: IceClaims::parse(ours)?,
             message,
             is_short,
+            shares_password: theirs.starts_with(SHARES_PASSWORD),
             origin: Origin { generation, priority },
         })
     }
@@ -76,6 +119,16 @@ impl<'a> Check<'a> {
 
     pub fn is_signed_with(&self, key: &Key) -> bool {
         self.message.validate_integrity_with_key(&key.integrity).is_ok()
+    }
+
+    /// The signer of its challenges, if the party [asks for one](SHARES_PASSWORD).
+    pub fn challenge_signer(&self, key: &Key) -> Option<Box<ChallengeSigner>> {
+        let username = self.shares_password.then(|| self.message.attribute::<Username>())?.ok()?;
+        let (ours, theirs) = username.username().split_once(':')?;
+        Some(Box::new(ChallengeSigner {
+            username: Username::new(&format!("{theirs}:{ours}")).ok()?,
+            key: key.integrity.clone(),
+        }))
     }
 
     /// Whether the party sends to whichever edge last sent it media, as long as it is controlled and no pair is

@@ -19,6 +19,7 @@ use stun_types::message::TransactionId;
 use wire::{IP_UDP_OVERHEAD, Instant, Span, UserId};
 
 pub use self::set::Paths;
+use crate::stun::ChallengeSigner;
 
 /// An address that has answered no challenge for this long gets no more media (RFC 7675).
 const CONSENT: Span = Span::from_secs(30);
@@ -70,6 +71,8 @@ pub struct Origin {
 pub struct Path {
     pub address: SocketAddr,
     pub origin: Origin,
+    /// There is one if its last check has asked for signed challenges.
+    pub signer: Option<Box<ChallengeSigner>>,
     /// The users whose credentials have been shown from it. Only a check shows one.
     users: Vec<UserId>,
     /// When it loses consent, if no check has come from it.
@@ -119,6 +122,12 @@ impl Path {
     /// Whether a challenge is due, to complete the RTT samples or to renew consent.
     pub fn needs_challenge(&self, now: Instant) -> bool {
         self.round_trips.contains(&None) || self.echoed.is_none_or(|echoed| now >= echoed + CONSENT / 3)
+    }
+
+    /// Whether a challenge is due to renew the consent of a party that sends no checks, as GStreamer does.
+    pub fn needs_consent(&self, now: Instant) -> bool {
+        self.echoed.is_some_and(|echoed| now >= echoed + CONSENT / 2)
+            && self.challenges.back().is_none_or(|&(_, sent)| now >= sent + PROOF)
     }
 
     /// Whether a challenge is due, to show that what is sent to the party still arrives.
@@ -178,6 +187,14 @@ impl Path {
         let left = self.credit.checked_sub(datagram.len() + IP_UDP_OVERHEAD);
         self.credit = left.unwrap_or(self.credit);
         left.is_some() || self.has_consent(now)
+    }
+
+    /// A change voids the open challenges. Otherwise a STUN server's rejection of a signed one would pass for an echo.
+    pub fn set_signer(&mut self, signer: Option<Box<ChallengeSigner>>) {
+        if self.signer.is_some() != signer.is_some() {
+            self.challenges.clear();
+        }
+        self.signer = signer;
     }
 
     pub fn note_challenge(&mut self, now: Instant, id: TransactionId) {

@@ -68,6 +68,7 @@ impl Paths {
             None => self.all.push_mut(Path {
                 address,
                 origin,
+                signer: None,
                 users: Vec::new(),
                 lapses: Some(now),
                 heard: now,
@@ -221,9 +222,13 @@ impl Paths {
         })
     }
 
+    pub fn at(&self, address: SocketAddr) -> Option<&Path> {
+        self.all.iter().find(|path| path.address == address)
+    }
+
     /// When the party was last heard at `address`, or else zero.
     pub fn heard_at(&self, address: SocketAddr) -> Instant {
-        self.all.iter().find(|path| path.address == address).map_or(Instant(0), |path| path.heard)
+        self.at(address).map_or(Instant(0), |path| path.heard)
     }
 
     /// The path at `address`, if the party's media last came from there.

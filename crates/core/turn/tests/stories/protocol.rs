@@ -180,3 +180,16 @@ fn the_port_above_an_even_one_is_kept_for_a_while_and_given_once() {
     assert_eq!(world.host(LONDON).wires.open.len(), 3);
     assert_eq!(User::new(LONDON, 4).allocate(&mut world, &[&unused]), Err(508));
 }
+
+/// Chromium names none.
+#[test]
+fn a_request_that_names_no_family_gets_the_relays_own() {
+    let mut world = World::lone(Rules::default());
+    let host = world.host(LONDON);
+    let site = std::sync::Arc::make_mut(&mut host.settings.directory).sites.get_mut(&LONDON.site).unwrap();
+    site.relays.get_mut(&0).unwrap().address = "[2001:db8::1]:7400".parse().unwrap();
+    host.server.follow(host.settings.clone());
+    assert!(User::allocated(&mut world, LONDON, 1).relayed.is_ipv6());
+    let ipv4 = RequestedAddressFamily::new(AddressFamily::IPV4);
+    assert_eq!(User::new(LONDON, 2).allocate(&mut world, &[&ipv4]), Err(440));
+}
