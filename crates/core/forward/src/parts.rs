@@ -111,6 +111,7 @@ impl Parts {
     pub fn prefetch(&self, pass: Pass, slot: usize) {
         self.neighbours.endpoint.prefetch_trunk(pass, slot);
         self.flows.prefetch(pass, slot);
+        self.webrtc.agent.prefetch(pass, slot);
     }
 
     pub fn control(&mut self) -> Control<'_> {

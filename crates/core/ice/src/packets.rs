@@ -12,18 +12,20 @@ impl Agent {
     /// Gives the slot of a party's `flow` in the relay's table, and returns its own here.
     pub fn link_flow(&mut self, leg: Leg, flow: u32) -> Option<u32> {
         let slot = self.sessions.of(leg)?;
-        self.sessions[slot].flow = flow;
+        self.sessions.link_flow(slot, flow);
         Some(slot as u32)
     }
 
-    /// The slot of the party that has validated `address`.
-    pub fn slot_at(&self, address: SocketAddr) -> Option<usize> {
-        self.sessions.at(address)
+    /// The slot of the flow whose party has validated `address`.
+    #[inline]
+    pub fn flow_at(&self, address: SocketAddr) -> Option<usize> {
+        self.sessions.flow_at(address)
     }
 
-    /// Prefetches the party in `slot`.
-    pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
-        self.sessions.get(slot)?.prefetch(pass)
+    /// Prefetches the party of the `flow` in this slot, if it is here.
+    #[inline]
+    pub fn prefetch(&self, pass: Pass, flow: usize) -> Option<()> {
+        self.sessions.of_flow(flow)?.prefetch(pass)
     }
 
     /// Whether a datagram is for the agent, and not for the trunks that share its port.

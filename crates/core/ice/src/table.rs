@@ -14,6 +14,10 @@ use crate::session::Session;
 #[derive(Default)]
 pub struct Table {
     slots: Vec<Option<Box<Session>>>,
+    /// A copy of each session's `flow`, which can be read before the session has been prefetched.
+    flows: Vec<u32>,
+    /// The reverse, for prefetching only. An entry may be out of date.
+    by_flow: Vec<u32>,
     free: Vec<usize>,
     by_leg: FxHashMap<Leg, usize>,
     by_address: FxHashMap<SocketAddr, usize>,
@@ -38,6 +42,23 @@ impl Table {
 
     pub fn at(&self, address: SocketAddr) -> Option<usize> {
         self.by_address.get(&address).copied()
+    }
+
+    #[inline]
+    pub fn flow_at(&self, address: SocketAddr) -> Option<usize> {
+        self.flows.get(self.at(address)?).map(|&flow| flow as usize)
+    }
+
+    #[inline]
+    pub fn of_flow(&self, flow: usize) -> Option<&Session> {
+        self.get(*self.by_flow.get(flow)? as usize)
+    }
+
+    pub fn link_flow(&mut self, slot: usize, flow: u32) {
+        self.by_flow.resize(self.by_flow.len().max(flow as usize + 1), u32::MAX);
+        self.by_flow[flow as usize] = slot as u32;
+        self.flows.resize(self.slots.len(), 0);
+        (self.flows[slot], self[slot].flow) = (flow, flow);
     }
 
     /// The sessions that send this `ssrc`. An app may use one for all its calls.

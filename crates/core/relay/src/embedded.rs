@@ -2,23 +2,25 @@
 
 use wire::access::Down;
 use wire::embedded::{Batch, Envelope, Item, ToEdge};
-use wire::prefetch::{BATCH, Pass, Way};
-use wire::{Instant, Leg, Span};
+use wire::prefetch::{Pipeline, Way};
+use wire::{Instant, Span};
 
 use crate::Relay;
+
+const PIPELINE: Pipeline = Pipeline { way: Way::In, depth: 2, stride: 2 };
 
 impl Relay {
     /// Takes all of a `batch` from embedded parties, whose calls must be in this lane.
     pub fn handle_embedded_batch(&mut self, now: Instant, batch: &mut Batch<ToEdge>) {
-        let prefetch = |relay: &Self, legs: [Option<Leg>; BATCH]| {
-            let slots = legs.map(|leg| relay.parts.flows.slot_of(&leg?));
-            for pass in Pass::all(Way::In, 2) {
-                slots.iter().flatten().for_each(|&slot| relay.parts.prefetch(pass, slot));
-            }
-        };
-        batch.drain_into(self, prefetch, |relay, item| match item {
-            Item::Message(envelope) => relay.handle_embedded(now, envelope),
-            Item::Packet(packet, body) => relay.edge.on_embedded_packet(now, &mut relay.parts, packet, body),
+        let find = |relay: &Self, item: &Item<_>| relay.parts.flows.slot_of(&item.leg());
+        let fetch = |relay: &Self, pass, slot| _ = relay.parts.flows.prefetch(pass, slot);
+        batch.drain_with(|items| {
+            PIPELINE.run(self, items, find, fetch, |relay, item| match item {
+                Item::Message(envelope) => relay.handle_embedded(now, *envelope),
+                Item::Packet(packet, body) => {
+                    relay.edge.on_embedded_packet(now, &mut relay.parts, packet, body)
+                }
+            })
         });
         self.handle_signals(now);
     }

@@ -64,8 +64,13 @@ impl Relay {
     }
 
     /// The slot of the party that a datagram claims to be from, unless it will be dropped unread.
-    fn sender_of(&self, _from: SocketAddr, datagram: &[u8]) -> Option<usize> {
-        let slot = self.parts.neighbours.endpoint.slot_of(datagram);
+    fn sender_of(&self, from: SocketAddr, datagram: &[u8]) -> Option<usize> {
+        let slot = self
+            .parts
+            .webrtc
+            .agent
+            .flow_at(from)
+            .or_else(|| self.parts.neighbours.endpoint.slot_of(datagram));
         slot.filter(|&slot| !self.parts.load.cpu_overload.suspension.has_caller(slot))
     }
 

@@ -230,7 +230,8 @@ impl Allocations {
 
     /// Prefetches what a packet to or from the client at `port` will need.
     pub fn prefetch(&self, pass: Pass, port: u16) -> Option<()> {
-        let allocation = self.by_port.get(port)?.as_deref()?;
+        let entry = self.by_port.get(port)?;
+        let (pass, allocation) = (pass.follow(entry)?, entry.as_deref()?);
         let pass = pass.follow(allocation)?;
         pass.fetch(&allocation.channels[..]);
         pass.receives().then(|| pass.fetch(&allocation.user.traffic))

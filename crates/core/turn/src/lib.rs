@@ -39,8 +39,8 @@ use turn_types::channel::ChannelData;
 use turn_types::message::SEND;
 use wire::access::Down;
 use wire::embedded::{Batch, Item, ToEdge};
-use wire::prefetch::{BATCH, Pass, Way, in_batches};
-use wire::{Instant, Leg, WallClock};
+use wire::prefetch::{Pass, Pipeline, Way};
+use wire::{Instant, WallClock};
 
 use crate::allocation::Allocations;
 use crate::authenticator::Authenticator;
@@ -54,6 +54,9 @@ pub use crate::settings::{Rules, Settings};
 
 /// The most requests that wait while a server catches up, and the longest. Each connection has one at a time.
 const MOST_WAITING: (usize, usize) = (4_096, 1_024);
+
+const FROM_CLIENTS: Pipeline = Pipeline { way: Way::In, depth: 3, stride: 1 };
+const TO_CLIENTS: Pipeline = Pipeline { way: Way::Out, depth: 4, stride: 1 };
 
 /// A client, identified by its transport address and connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -158,14 +161,9 @@ impl Server {
         sockets: &mut dyn Sockets,
     ) {
         let client = |address| Client { address, connection: None };
-        in_batches(datagrams, |few| {
-            self.prefetch(
-                Way::In,
-                std::array::from_fn(|at| self.allocations.port_of(client(few.get(at)?.1))),
-            );
-            few.iter().for_each(|(arrived, from, bytes)| {
-                self.handle_client(now, *arrived, client(*from), bytes, sockets)
-            });
+        let find = |server: &Self, &(_, from, _): &(_, _, _)| server.allocations.port_of(client(from));
+        FROM_CLIENTS.run(self, datagrams, find, Self::prefetch, |server, (arrived, from, bytes)| {
+            server.handle_client(now, arrived, client(from), bytes, sockets)
         });
     }
 
@@ -213,22 +211,20 @@ impl Server {
 
     /// Takes all of a `batch` from the edge.
     pub fn handle_edge(&mut self, now: Instant, batch: &mut Batch<Down>, sockets: &mut dyn Sockets) {
-        let prefetch = |server: &Self, legs: [Option<Leg>; BATCH]| {
-            server.prefetch(Way::Out, legs.map(|leg| server.overlay.port_of(leg?)))
-        };
-        batch.drain_into(self, prefetch, |server, item| match item {
-            Item::Message(it) => server.overlay.handle_signal(now, it.leg, it.message, &mut server.counters),
-            Item::Packet(packet, body) => server.handle_overlay(now, packet, body, sockets),
+        let find = |server: &Self, item: &Item<_>| server.overlay.port_of(item.leg());
+        batch.drain_with(|items| {
+            TO_CLIENTS.run(self, items, find, Self::prefetch, |server, item| match item {
+                Item::Message(it) => {
+                    server.overlay.handle_signal(now, it.leg, it.message, &mut server.counters)
+                }
+                Item::Packet(packet, body) => server.handle_overlay(now, packet, body, sockets),
+            })
         });
     }
 
-    fn prefetch(&self, way: Way, ports: [Option<u16>; BATCH]) {
-        for pass in Pass::all(way, 3) {
-            for port in ports.into_iter().flatten() {
-                self.allocations.prefetch(pass, port);
-                self.overlay.prefetch(pass, port);
-            }
-        }
+    fn prefetch(&self, pass: Pass, port: u16) {
+        self.allocations.prefetch(pass, port);
+        self.overlay.prefetch(pass, port);
     }
 
     /// Runs the timers that are due. The shell must then empty the [outboxes](Self::outboxes).

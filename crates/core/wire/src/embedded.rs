@@ -2,7 +2,6 @@
 //! its TURN server do. They trust each other and share a clock, and no signal is lost, so they need no trunk.
 
 use crate::access::Up;
-use crate::prefetch::{BATCH, in_batches};
 use crate::{Instant, Kind, Leg, SiteId, Span, VideoRate};
 
 /// A message to or from one embedded party.
@@ -47,10 +46,20 @@ pub struct Packet {
 
 /// One of the things in a [`Batch`].
 pub enum Item<'a, M> {
-    /// A message.
-    Message(Envelope<M>),
+    /// A message. It is boxed, since it is large and rare.
+    Message(Box<Envelope<M>>),
     /// A packet and its body. One for a party may be a duplicate.
     Packet(Packet, &'a [u8]),
+}
+
+impl<M> Item<'_, M> {
+    /// The party that it is from, or for.
+    pub fn leg(&self) -> Leg {
+        match self {
+            Self::Message(envelope) => envelope.leg,
+            Self::Packet(packet, _) => packet.leg,
+        }
+    }
 }
 
 /// Messages and packets, in the order in which they were written. It is reused, so a packet allocates nothing.
@@ -90,27 +99,17 @@ impl<M> Batch<M> {
     }
 
     /// Gives every item to `take`, and keeps the memory.
-    pub fn drain(&mut self, mut take: impl FnMut(Item<M>)) {
-        self.drain_into(&mut (), |(), _| (), |(), item| take(item));
+    pub fn drain(&mut self, take: impl FnMut(Item<M>)) {
+        self.drain_with(|items| items.for_each(take));
     }
 
-    /// The same for a `receiver` that will [`prefetch`](crate::prefetch) the state of each few packets' legs.
-    pub fn drain_into<R>(
-        &mut self,
-        receiver: &mut R,
-        prefetch: impl Fn(&R, [Option<Leg>; BATCH]),
-        mut take: impl FnMut(&mut R, Item<M>),
-    ) {
+    /// The same for a reader that looks ahead.
+    pub fn drain_with(&mut self, read: impl for<'a> FnOnce(&mut dyn Iterator<Item = Item<'a, M>>)) {
         let mut messages = self.messages.drain(..);
-        in_batches(self.items.iter(), |few| {
-            prefetch(receiver, std::array::from_fn(|at| Some(few.get(at)?.0?.leg)));
-            for &(packet, body) in &*few {
-                match packet {
-                    Some(packet) => take(receiver, Item::Packet(packet, body)),
-                    None => take(receiver, Item::Message(messages.next().expect("each has its place"))),
-                }
-            }
-        });
+        read(&mut self.items.iter().map(|(packet, body)| match packet {
+            Some(packet) => Item::Packet(packet, body),
+            None => Item::Message(messages.next().expect("each has its place").into()),
+        }));
         self.items.clear();
     }
 }

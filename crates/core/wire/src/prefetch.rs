@@ -11,6 +11,9 @@ use arrayvec::ArrayVec;
 /// How many callers are prefetched together. Their state fits in the L1 cache; twelve were slower, as was one.
 pub const BATCH: usize = 6;
 
+/// The most items in one run of a pipeline.
+const RUN: usize = 64;
+
 /// The bytes of an audio packet, with its seal and headers.
 pub const USUAL_PACKET: usize = 128;
 
@@ -100,14 +103,6 @@ impl Pass {
     }
 }
 
-/// Hands `items` to `work` a batch at a time.
-pub fn in_batches<T>(items: impl IntoIterator<Item = T>, mut work: impl FnMut(&mut [T])) {
-    let mut items = items.into_iter().peekable();
-    while items.peek().is_some() {
-        work(&mut items.by_ref().take(BATCH).collect::<ArrayVec<_, BATCH>>());
-    }
-}
-
 /// A software pipeline over a list of items. While one is worked on, each of the next few gets one more pass.
 #[derive(Clone, Copy)]
 pub struct Pipeline {
@@ -120,6 +115,26 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
+    /// Has `owner` `work` on each of `items`. First it `find`s where their state is, which it `fetch`es a few items ahead.
+    pub fn run<O: ?Sized, I, T: Copy>(
+        self,
+        owner: &mut O,
+        items: impl Iterator<Item = I>,
+        find: impl Fn(&O, &I) -> Option<T>,
+        fetch: impl Fn(&O, Pass, T),
+        mut work: impl FnMut(&mut O, I),
+    ) {
+        let mut items = items.peekable();
+        while items.peek().is_some() {
+            let run: ArrayVec<_, RUN> = items.by_ref().take(RUN).collect();
+            let places: ArrayVec<_, RUN> = run.iter().map(|item| find(owner, item)).collect();
+            for (index, item) in run.into_iter().enumerate() {
+                self.step::<T>(&places, index, |pass, place| fetch(owner, pass, place));
+                work(owner, item);
+            }
+        }
+    }
+
     /// Makes the passes that are due before the work on `items[index]`.
     #[inline(always)]
     pub fn step<T>(self, items: &[impl Copy + Into<Option<T>>], index: usize, fetch: impl Fn(Pass, T)) {

@@ -51,6 +51,14 @@ pub(super) struct Whereabouts {
     announced: Bucket,
 }
 
+/// Makes `set` these `items`, sorted and each once. It keeps its memory, since every edge does this ten times a second.
+fn refill<T: Ord>(set: &mut Vec<T>, items: impl Iterator<Item = T>) {
+    set.clear();
+    set.extend(items);
+    set.sort_unstable();
+    set.dedup();
+}
+
 impl Session {
     /// As the edge, looks where the party is.
     pub(super) fn locate_party(&mut self, now: Instant) {
@@ -59,12 +67,10 @@ impl Session {
         let whereabouts = &mut self.election.whereabouts;
         whereabouts.is_present = heard.is_some() && self.paths.is_kept_to(now, self.follows_media);
         if let Some(origin) = heard {
-            let addresses = self.paths.own_addresses(now);
-            let mut ports: Vec<_> = self.paths.own_paths(now).map(|it| it.address.port()).collect();
-            ports.sort_unstable();
-            ports.dedup();
-            whereabouts.vouched =
-                Sighting { addresses, generation: origin.generation, ports, streams: Vec::new() };
+            let Sighting { addresses, generation, ports, .. } = &mut whereabouts.vouched;
+            *generation = origin.generation;
+            refill(addresses, self.paths.own_paths(now).map(Path::ip));
+            refill(ports, self.paths.own_paths(now).map(|it| it.address.port()));
         }
     }
 

@@ -23,6 +23,9 @@ impl Paths {
     }
 
     pub(super) fn best_index(&self, now: Instant) -> Option<usize> {
+        if let [only] = &self.all[..] {
+            return only.has_consent(now).then_some(0);
+        }
         let favourite = self.favourite(now)?;
         // Whoever has been given an old address may echo too, so the party must also have been checking from it.
         let works = |&index: &usize| {
@@ -81,14 +84,6 @@ impl Paths {
             self.all[index].has_consent(now) && self.originals(now, index).next().is_none()
         };
         (0..self.all.len()).filter(is_own).chain(self.best_index(now)).map(|index| &self.all[index])
-    }
-
-    /// Their IP addresses.
-    pub fn own_addresses(&self, now: Instant) -> Vec<IpAddr> {
-        let mut own: Vec<_> = self.own_paths(now).map(Path::ip).collect();
-        own.sort_unstable();
-        own.dedup();
-        own
     }
 
     /// Of two paths of one socket, makes the one at these `addresses` the original. An observer may have come first.

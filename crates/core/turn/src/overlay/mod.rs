@@ -249,7 +249,9 @@ impl Overlay {
 
     /// Prefetches the pair that the client at `port` uses.
     pub fn prefetch(&self, pass: Pass, port: u16) -> Option<()> {
-        self.pairs.get(port)?.last()?.prefetch(pass)
+        let pairs = self.pairs.get(port)?;
+        let pass = pass.follow(pairs)?;
+        pairs.last()?.prefetch(pass)
     }
 
     /// The allocation at `port` has ended, perhaps because its user `is_denied`.

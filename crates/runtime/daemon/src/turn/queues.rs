@@ -41,7 +41,7 @@ impl<M> Queue<M> {
             return self.bell.ring();
         }
         batch.drain(|item| match item {
-            Item::Message(envelope) => waiting.tell(envelope),
+            Item::Message(envelope) => waiting.tell(*envelope),
             Item::Packet(packet, body) if has_room(waiting.len(), packet.kind) => {
                 waiting.send(packet, &[], body)
             }

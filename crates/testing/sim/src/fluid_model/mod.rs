@@ -15,7 +15,7 @@ use std::sync::Arc;
 use emulation::{Fleet, SiteNet};
 use scenario::Scenario;
 use serde::{Deserialize, Serialize};
-use wire::embedded::{self, Item};
+use wire::embedded::Item;
 use wire::{Instant, RelayId, SiteId, Span};
 
 use self::currents::{Current, Currents};
@@ -116,8 +116,14 @@ impl FluidModel {
         let Some((relay, _)) = ground.machines[index].running(ground.now) else { return };
         let mut batch = relay.embedded_outboxes().first_mut().map(std::mem::take).unwrap_or_default();
         batch.drain(|item| {
-            if let Item::Message(embedded::Envelope { leg, message, .. }) = item {
-                self.extras.obey(ground, index as u8, (leg, message), &self.serving, &mut self.currents);
+            if let Item::Message(it) = item {
+                self.extras.obey(
+                    ground,
+                    index as u8,
+                    (it.leg, it.message),
+                    &self.serving,
+                    &mut self.currents,
+                );
             }
         });
     }
