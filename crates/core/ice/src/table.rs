@@ -1,12 +1,11 @@
 //! The session table, indexed by slot, leg, address, audio SSRC and timer.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::{Index, IndexMut, Range};
 
 use rustc_hash::FxHashMap;
-use wire::{Instant, Leg};
+use wire::{Instant, Leg, Timers};
 
 use crate::Handle;
 use crate::session::Session;
@@ -26,7 +25,7 @@ pub struct Table {
     by_ssrc: BTreeSet<(u32, usize)>,
     /// All the streams that each session knew when it last heard from its edge.
     by_name: BTreeSet<(u32, usize)>,
-    alarms: BinaryHeap<Reverse<(Instant, usize)>>,
+    alarms: Timers,
 }
 
 impl Table {
@@ -125,6 +124,7 @@ impl Table {
         self.by_leg.remove(&session.leg());
         session.paths.addresses().for_each(|address| self.unbind(slot, address));
         self.change_ssrc(slot, session.ssrc(), None);
+        self.alarms.set(slot as u32, Instant::NEVER);
         self.free.push(slot);
         session
     }
@@ -157,24 +157,20 @@ impl Table {
     pub fn wake_by(&mut self, slot: usize, time: Instant) {
         if time < self[slot].alarm {
             self[slot].alarm = time;
-            self.alarms.push(Reverse((time, slot)));
+            self.alarms.set(slot as u32, time);
         }
     }
 
     pub fn deadline(&self) -> Instant {
-        self.alarms.peek().map_or(Instant::NEVER, |Reverse((time, _))| *time)
+        self.alarms.deadline()
     }
 
     /// The next session that is due. Its alarm is cleared.
     pub fn pop_due(&mut self, now: Instant) -> Option<usize> {
-        while self.deadline() <= now {
-            let Reverse((time, slot)) = self.alarms.pop()?;
-            if let Some(session) = self.get_mut(slot).filter(|session| session.alarm == time) {
-                session.alarm = Instant::NEVER;
-                return Some(slot);
-            }
-        }
-        None
+        let slot = self.alarms.due(now)?;
+        self.alarms.set(slot, Instant::NEVER);
+        self[slot as usize].alarm = Instant::NEVER;
+        Some(slot as usize)
     }
 }
 

@@ -12,7 +12,7 @@ use wire::{Instant, Span};
 
 use crate::Client;
 use crate::authenticator::Login;
-use crate::by_port::ByPort;
+use crate::by_port::{ByPort, PortTimers};
 use crate::message::{Code, Question};
 use crate::overlay::Near;
 use crate::ports::Grant;
@@ -61,7 +61,6 @@ pub struct Allocation {
     pub held: Vec<Held>,
     permissions: Vec<(IpAddr, Instant)>,
     channels: Vec<Channel>,
-    alarm: Instant,
 }
 
 /// A request whose answer waits for the overlay to admit or refuse a call.
@@ -108,7 +107,6 @@ impl Allocation {
             held: Vec::new(),
             permissions: Vec::new(),
             channels: Vec::new(),
-            alarm: Instant::NEVER,
         }
     }
 
@@ -208,7 +206,7 @@ impl Allocation {
 pub struct Allocations {
     by_port: ByPort<Option<Box<Allocation>>>,
     ports: FxHashMap<Client, u16>,
-    alarms: BTreeSet<(Instant, u16)>,
+    alarms: PortTimers,
 }
 
 impl Allocations {
@@ -245,14 +243,14 @@ impl Allocations {
     }
 
     pub fn remove(&mut self, port: u16) {
-        let Some(Allocation { client, alarm, .. }) = self.by_port.take(port).map(|it| *it) else { return };
+        let Some(Allocation { client, .. }) = self.by_port.take(port).map(|it| *it) else { return };
         self.ports.remove(&client);
-        self.alarms.remove(&(alarm, port));
+        self.alarms.set(port, Instant::NEVER);
     }
 
     /// Has the allocations of some logins expire at once.
     pub fn expire(&mut self, is_meant: impl Fn(&Login) -> bool) {
-        for (_, port) in self.alarms.clone() {
+        for port in 0..=u16::MAX {
             if let Some(allocation) = self.at(port).filter(|allocation| is_meant(&allocation.login)) {
                 allocation.expires = Instant(0);
                 self.set_alarm(port);
@@ -263,18 +261,16 @@ impl Allocations {
     /// Call this after changing an allocation's expiry or its held requests.
     pub fn set_alarm(&mut self, port: u16) {
         let Some(Some(allocation)) = self.by_port.get_mut(port) else { return };
-        self.alarms.remove(&(allocation.alarm, port));
-        allocation.alarm =
-            allocation.held.iter().map(|held| held.until).fold(allocation.expires, Instant::min);
-        self.alarms.insert((allocation.alarm, port));
+        self.alarms
+            .set(port, allocation.held.iter().map(|held| held.until).fold(allocation.expires, Instant::min));
     }
 
     /// An allocation whose timer is due. It is returned again until its timer is set anew.
     pub fn next_due(&self, now: Instant) -> Option<u16> {
-        self.alarms.first().filter(|(at, _)| *at <= now).map(|&(_, port)| port)
+        self.alarms.due(now)
     }
 
     pub fn deadline(&self) -> Instant {
-        self.alarms.first().map_or(Instant::NEVER, |&(at, _)| at)
+        self.alarms.deadline()
     }
 }

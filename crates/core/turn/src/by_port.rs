@@ -1,5 +1,7 @@
 //! A table with a place for each relayed port, so that a packet needs no hash to find what belongs to one.
 
+use wire::{Instant, Timers};
+
 /// It grows to the highest port in use, counted down from 65,535, where the usual range ends.
 pub struct ByPort<T>(Vec<T>);
 
@@ -28,5 +30,24 @@ impl<T: Default> ByPort<T> {
 
     pub fn take(&mut self, port: u16) -> T {
         self.get_mut(port).map(std::mem::take).unwrap_or_default()
+    }
+}
+
+/// One timer for each port.
+#[derive(Default)]
+pub struct PortTimers(Timers);
+
+impl PortTimers {
+    pub fn set(&mut self, port: u16, at: Instant) {
+        self.0.set((!port).into(), at);
+    }
+
+    /// A port whose timer is due. It is returned again until that is set anew.
+    pub fn due(&self, now: Instant) -> Option<u16> {
+        self.0.due(now).map(|slot| !(slot as u16))
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.0.deadline()
     }
 }

@@ -15,7 +15,6 @@ mod random;
 mod responder;
 mod sending;
 mod table;
-mod timers;
 mod trunk;
 
 use std::collections::{HashMap, VecDeque};
@@ -25,8 +24,8 @@ use membership::Membership;
 use responder::Responder;
 use rustc_hash::FxSeededState;
 use table::Table;
-use timers::Timers;
 use trunk::Trunk;
+use wire::Timers;
 use wire::prefetch::Pass;
 use wire::{Directory, Identity, Instant, LaneId, Secret, Span};
 

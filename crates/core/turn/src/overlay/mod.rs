@@ -14,7 +14,7 @@ mod pair;
 mod video;
 
 use std::borrow::Cow;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
@@ -29,7 +29,7 @@ use wire::{Instant, Leg, SiteId, Span};
 use self::hello::Hellos;
 use self::last_mile::LastMile;
 use self::pair::Pair;
-use crate::by_port::ByPort;
+use crate::by_port::{ByPort, PortTimers};
 use crate::users::CallQuotas;
 use crate::{Commons, Counters, Settings};
 
@@ -98,7 +98,7 @@ pub struct Packet<'a> {
 pub struct Overlay {
     /// The last of an allocation's is the one on which its client last sent data.
     pairs: ByPort<Vec<Pair>>,
-    alarms: BTreeSet<(Instant, PairId)>,
+    alarms: PortTimers,
     shared: SharedState,
 }
 
@@ -145,7 +145,7 @@ impl Overlay {
             outboxes: vec![Batch::default()],
             random: ChaCha20Rng::from_seed(seed),
         };
-        Self { pairs: ByPort::default(), alarms: BTreeSet::new(), shared }
+        Self { pairs: ByPort::default(), alarms: PortTimers::default(), shared }
     }
 
     pub fn follow(&mut self, settings: &Settings) {
@@ -256,21 +256,24 @@ impl Overlay {
 
     /// The allocation at `port` has ended, perhaps because its user `is_denied`.
     pub fn release(&mut self, now: Instant, port: u16, is_denied: bool, counters: &mut Counters) {
+        self.alarms.set(port, Instant::NEVER);
         for mut pair in self.pairs.take(port) {
-            self.alarms.remove(&(pair.alarm, (port, pair.far.address)));
             pair.hang_up(&mut Context { now, shared: &mut self.shared, counters }, is_denied);
         }
     }
 
     pub fn advance(&mut self, now: Instant, counters: &mut Counters) {
-        while let Some(&(_, id)) = self.alarms.first().filter(|(at, _)| *at <= now) {
-            self.with(now, id, counters, Pair::review);
+        while let Some(port) = self.alarms.due(now) {
+            let pairs = self.pairs.entry(port);
+            let cx = &mut Context { now, shared: &mut self.shared, counters };
+            pairs.iter_mut().filter(|pair| now >= pair.alarm).for_each(|pair| pair.review(cx));
+            self.alarms.set(port, earliest_alarm(pairs));
         }
     }
 
     pub fn deadline(&self) -> Instant {
         match self.shared.news.is_empty() && self.shared.outboxes.iter().all(Batch::is_empty) {
-            true => self.alarms.first().map_or(Instant::NEVER, |&(at, _)| at),
+            true => self.alarms.deadline(),
             false => Instant(0),
         }
     }
@@ -292,7 +295,7 @@ impl Overlay {
     fn with<T>(
         &mut self,
         now: Instant,
-        id @ (port, peer): PairId,
+        (port, peer): PairId,
         counters: &mut Counters,
         act: impl FnOnce(&mut Pair, &mut Context) -> T,
     ) -> Option<T> {
@@ -300,8 +303,7 @@ impl Overlay {
         let alarm = pair.alarm;
         let outcome = act(pair, &mut Context { now, shared: &mut self.shared, counters });
         if pair.alarm != alarm {
-            self.alarms.remove(&(alarm, id));
-            self.alarms.extend((!pair.is_idle()).then_some((pair.alarm, id)));
+            self.alarms.set(port, earliest_alarm(self.pairs.entry(port)));
         }
         Some(outcome)
     }
@@ -324,6 +326,10 @@ impl Overlay {
             .for_each(|index| pairs[index].last_mile.by_nonce = near.by_nonce);
         (near.port, far.address)
     }
+}
+
+fn earliest_alarm(pairs: &[Pair]) -> Instant {
+    pairs.iter().map(|pair| pair.alarm).min().unwrap_or(Instant::NEVER)
 }
 
 fn index_of(pairs: &[Pair], peer: SocketAddr) -> Option<usize> {

@@ -1,10 +1,10 @@
-//! One timer for each trunk, in a tournament tree.
+//! One timer for each slot of a table, such as a trunk or an ICE session, in a tournament tree.
 //!
 //! Every packet postpones its trunk's timer, and few timers ever expire. In a heap that moves the entry from near the top
 //! to the bottom. Here it mostly writes one cache line, since few timers are the earliest of their group.
 
-use wire::Instant;
-use wire::prefetch::Pass;
+use crate::Instant;
+use crate::prefetch::Pass;
 
 /// The timers in a group, which fill a cache line.
 const GROUP: usize = 8;
@@ -25,6 +25,7 @@ impl Group {
     }
 }
 
+/// The deadlines of a table's slots.
 pub struct Timers {
     /// The levels of the tree, from the root down. Entry `n` is the earliest of group `n + 1`.
     groups: Vec<Group>,
@@ -40,6 +41,7 @@ impl Default for Timers {
 }
 
 impl Timers {
+    /// The earliest of them.
     pub fn deadline(&self) -> Instant {
         self.earliest
     }
@@ -53,6 +55,7 @@ impl Timers {
         Some((group - 1 - self.first_leaf) as u32)
     }
 
+    /// Prefetches what [`Self::set`] will need.
     #[inline]
     pub fn prefetch(&self, pass: Pass, slot: usize) {
         self.groups.get((self.first_leaf + slot) / GROUP).into_iter().for_each(|group| pass.fetch(group));
