@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use caller::{Caller, Event, Options, Stream};
-use meshline_emulation::Fleet;
+use meshline_emulation::{Fleet, WebRtcClient};
 use relay::{Policy, Relay, Setup};
 use scenario::{Atlas, Scenario};
 use wire::{Identity, Instant, Outbox, RelayId, Secret, SiteId, Span, VideoRate};
@@ -41,6 +41,8 @@ struct World {
     now: Instant,
     relays: Vec<Relay>,
     callers: Vec<Caller>,
+    /// A world has either these or callers.
+    browsers: Vec<WebRtcClient>,
     in_flight: Vec<(SocketAddr, SocketAddr, Vec<u8>)>,
     outbox: Outbox,
     /// Made by the relays.
@@ -54,7 +56,7 @@ fn address(place: usize) -> SocketAddr {
 
 impl World {
     /// Two sites of six relays, so that packets pass gateways as well as edges.
-    fn with_calls() -> Self {
+    fn with_calls(is_webrtc: bool) -> Self {
         let text = "duration_s = 10\n[world]\nsites = ['london', 'paris']\nrelays_per_site = 6\n\
                     relay_mbps = 1000\nlink_mbps = 1000";
         let scenario = Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap();
@@ -81,12 +83,24 @@ impl World {
         };
         let (relays, (callers, in_flight, outbox)) =
             (fleet.directory.relays().map(start).collect(), Default::default());
-        let mut world = Self { now, relays, callers, in_flight, outbox, allocations: 0, heard: 0 };
+        let mut world =
+            Self { now, relays, callers, browsers: Vec::new(), in_flight, outbox, allocations: 0, heard: 0 };
         world.run(5_000, 0);
         let mint =
             |call: usize| fleet.mint(&call.to_string(), VideoRate::USUAL, [SiteId(0), SiteId(1)], [0, 100]);
         for (credential, seed) in (0..CALLS).flat_map(mint).zip(100..) {
-            world.callers.push(Caller::new(world.now, &credential, Options::default(), [seed; 32]));
+            if is_webrtc {
+                let credential = credential.with_ice(&fleet.ice_key(), &fleet.issuer);
+                world.browsers.push(WebRtcClient::new(
+                    world.now,
+                    &credential,
+                    "far",
+                    seed % 2 == 0,
+                    seed.into(),
+                ));
+            } else {
+                world.callers.push(Caller::new(world.now, &credential, Options::default(), [seed; 32]));
+            }
         }
         world
     }
@@ -99,8 +113,11 @@ impl World {
             for caller in self.callers.iter_mut().filter(|_| step % 20 == 0) {
                 (0..packets).for_each(|_| caller.send_media(self.now, Stream::Video, &[7; 300]).unwrap());
             }
+            for browser in self.browsers.iter_mut().filter(|_| step % 20 == 0) {
+                (0..packets).for_each(|_| browser.send_media(self.now, Stream::Video, &[7; 300]));
+            }
             let mut arriving = std::mem::take(&mut self.in_flight);
-            for place in 0..self.relays.len() + self.callers.len() {
+            for place in 0..self.relays.len() + self.callers.len() + self.browsers.len() {
                 let input = arriving.iter_mut().filter(|(_, to, _)| *to == address(place));
                 self.turn(place, input.map(|(from, _, datagram)| (*from, &mut datagram[..])));
                 self.in_flight
@@ -117,6 +134,12 @@ impl World {
             input.for_each(|(from, datagram)| relay.handle_datagram(self.now, from, datagram));
             relay.advance(self.now, &mut self.outbox);
             self.allocations += ALLOCATIONS.get() - before;
+        } else if let Some(browser) = self.browsers.get_mut(place - self.relays.len()) {
+            input.for_each(|(from, datagram)| browser.handle_datagram(self.now, from, datagram));
+            browser.advance(self.now, &mut self.outbox);
+            self.heard += std::iter::from_fn(|| browser.poll_event())
+                .filter(|event| matches!(event, Event::Media { .. }))
+                .count() as u64;
         } else {
             let caller = &mut self.callers[place - self.relays.len()];
             input.for_each(|(from, datagram)| caller.handle_datagram(self.now, from, datagram));
@@ -129,7 +152,15 @@ impl World {
 
 #[test]
 fn eight_times_the_frames_cost_the_relays_no_more_allocations() {
-    let mut world = World::with_calls();
+    compare(World::with_calls(false));
+}
+
+#[test]
+fn nor_do_they_from_webrtc_parties() {
+    compare(World::with_calls(true));
+}
+
+fn compare(mut world: World) {
     world.run(1_000, 0);
     world.run(8_000, 8);
     let (few, chores) = world.run(10_000, 1);

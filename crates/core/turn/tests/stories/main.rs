@@ -2,6 +2,7 @@
 
 mod authenticator;
 mod client;
+mod load;
 mod overlay;
 mod protocol;
 mod quotas;

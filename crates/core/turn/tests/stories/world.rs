@@ -66,6 +66,8 @@ pub struct Host {
     pub server: Server,
     pub settings: Settings,
     pub wires: Wires,
+    /// How long the server's input waits, if it has piled up.
+    pub backlog: Option<Span>,
 }
 
 pub struct World {
@@ -141,7 +143,7 @@ impl World {
             );
             let server =
                 Server::new(START, unix_time, settings.clone(), Commons::new(rules, 1).into(), other_seed);
-            (id, Host { relay, server, settings, wires: Wires::default() })
+            (id, Host { relay, server, settings, wires: Wires::default(), backlog: None })
         };
         Self {
             now: START,
@@ -195,7 +197,8 @@ impl World {
 
     fn advance(&mut self, id: RelayId) {
         let (now, mut relayed) = (self.now, Outbox::default());
-        let Host { relay, server, wires, .. } = self.hosts.get_mut(&id).unwrap();
+        let Host { relay, server, wires, backlog, .. } = self.hosts.get_mut(&id).unwrap();
+        backlog.iter().for_each(|&wait| relay.note_embedded_backlog(wait));
         server.advance(now, wires);
         relay.handle_embedded_batch(now, &mut server.outboxes()[0]);
         relay.advance(now, &mut relayed);
