@@ -14,7 +14,7 @@ pion, libjuice and werift drop it, so they never connected by ICE.
 
 **What keeps it safe.**
 
-- A signed challenge is no longer than the check that pays for it. So the first check gets no answer, and the call begins one retransmission later.
+- A signed challenge is no longer than the check that pays for it. So the answer to the first check waits for the echo. The first version waited for the check to be repeated, and werift then never connected.
 - Only a *signed* response counts. A public STUN server rejects a check with 420, and that would pass for the echo of an unsigned challenge.
 - For the same reason, a check that changes the kind voids the open challenges. The first version lacked that.
 - Another relay would answer a challenge whose user name began with a credential's ufrag, and so validate its own address. None begins with `meshline`.

@@ -98,6 +98,9 @@ impl Agent {
         }
         if self.with(Some(slot), |session, shared| session.on_echo(now, shared, from, id)) == Some(true) {
             self.sessions.bind(slot, from);
+            if let Some(answer) = self.sessions[slot].paths.take_owed_answer(from) {
+                self.shared.outbox.push(from, &answer);
+            }
         }
     }
 

@@ -69,6 +69,8 @@ impl Echo<'_> {
 
 /// Writes challenges for a party whose password is known.
 pub struct ChallengeSigner {
+    /// The answer to a check that could pay only for a challenge. It is sent when the echo comes.
+    pub owed_answer: Option<Vec<u8>>,
     username: Username,
     key: IntegrityKey,
 }
@@ -78,8 +80,8 @@ impl ChallengeSigner {
     pub fn challenge(&self, id: TransactionId) -> Vec<u8> {
         let mut check = begin(MessageClass::Request, id);
         check.push_attribute_unchecked(&self.username);
-        // The lowest tie-breaker, so that the party takes the controlling role in a conflict.
-        check.push_attribute_unchecked(&RawAttribute::new(ICE_CONTROLLED, &[0; 8]));
+        // The lowest tie-breaker, so that the party takes the controlling role in a conflict. libjuice takes 0 for none.
+        check.push_attribute_unchecked(&RawAttribute::new(ICE_CONTROLLED, &1_u64.to_be_bytes()));
         check.push_attribute_unchecked(&RawAttribute::new(PRIORITY, &[110, 255, 255, 255]));
         check.add_message_integrity_with_key(&self.key, IntegrityAlgorithm::Sha1).expect("it is signed once");
         finish(check)
@@ -126,6 +128,7 @@ impl<'a> Check<'a> {
         let username = self.shares_password.then(|| self.message.attribute::<Username>())?.ok()?;
         let (ours, theirs) = username.username().split_once(':')?;
         Some(Box::new(ChallengeSigner {
+            owed_answer: None,
             username: Username::new(&format!("{theirs}:{ours}")).ok()?,
             key: key.integrity.clone(),
         }))
@@ -137,13 +140,16 @@ impl<'a> Check<'a> {
         self.message.has_attribute(GOOG_NETWORK_INFO)
     }
 
+    pub fn has_wrong_role(&self) -> bool {
+        self.message.has_attribute(if self.follows_media() { ICE_CONTROLLING } else { ICE_CONTROLLED })
+    }
+
     /// The answer to a check that came `from` there.
     ///
     /// A role conflict makes the party change role. One that follows media must be controlled. Any other must
     /// control and nominate, since an edge does not know the party's password and so can send no checks.
     pub fn answer(&self, from: SocketAddr, key: &Key) -> Vec<u8> {
-        let wrong_role = if self.follows_media() { ICE_CONTROLLING } else { ICE_CONTROLLED };
-        if self.message.has_attribute(wrong_role) {
+        if self.has_wrong_role() {
             return self.reject(ErrorCode::ROLE_CONFLICT, "", key);
         }
         let from = SocketAddr::new(from.ip().to_canonical(), from.port());

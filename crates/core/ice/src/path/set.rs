@@ -226,6 +226,10 @@ impl Paths {
         self.all.iter().find(|path| path.address == address)
     }
 
+    pub fn take_owed_answer(&mut self, address: SocketAddr) -> Option<Vec<u8>> {
+        self.all.iter_mut().find(|path| path.address == address)?.signer.as_mut()?.owed_answer.take()
+    }
+
     /// When the party was last heard at `address`, or else zero.
     pub fn heard_at(&self, address: SocketAddr) -> Instant {
         self.at(address).map_or(Instant(0), |path| path.heard)

@@ -52,7 +52,7 @@ fn grants(request: &Message, _: &IceCredential) -> Option<Vec<u8>> {
 fn call(ufrag: &str, answer: Answer, seconds: u16) -> (usize, isize) {
     let mut world = World::new(directory(&[1, 1], 100.0));
     let credentials = world.mint_ice(VideoRate::NONE, [0, 1]);
-    let (mut heard, mut surplus) = (0, 0);
+    let (mut heard, mut surplus, mut connected) = (0, 0, Vec::new());
     for n in 0..seconds * 50 {
         let tap = world.tap.replace(Vec::new()).unwrap_or_default();
         for (credential, port) in credentials.iter().zip(1..) {
@@ -60,7 +60,12 @@ fn call(ufrag: &str, answer: Answer, seconds: u16) -> (usize, isize) {
             let ice = credential.ice.as_ref().unwrap();
             for (.., datagram) in tap.iter().filter(|it| it.1 == own) {
                 surplus += (datagram.len() + IP_UDP_OVERHEAD).cast_signed();
-                heard += usize::from(datagram[0] == 0x80 && n >= (seconds - 1) * 50);
+                heard +=
+                    usize::from(datagram[0] == 0x80 && connected.contains(&own) && n >= (seconds - 1) * 50);
+                // werift does not repeat its first check.
+                if datagram.starts_with(&[1, 1]) && datagram[8..20] == [0; 12] {
+                    connected.push(own);
+                }
                 let request =
                     Message::from_bytes(datagram).ok().filter(|it| it.has_class(MessageClass::Request));
                 request.and_then(|it| answer(&it, ice)).inspect(|echo| world.inject(own, edge, echo));
