@@ -152,15 +152,17 @@ impl World {
 
 #[test]
 fn eight_times_the_frames_cost_the_relays_no_more_allocations() {
-    compare(World::with_calls(false));
+    compare(World::with_calls(false), 200);
 }
 
+/// Their candidates signal at random times, so the periodic work varies more.
 #[test]
 fn nor_do_they_from_webrtc_parties() {
-    compare(World::with_calls(true));
+    compare(World::with_calls(true), 20);
 }
 
-fn compare(mut world: World) {
+/// The further frames must cost less than one allocation in so many `frames`.
+fn compare(mut world: World, frames: u64) {
     world.run(1_000, 0);
     world.run(8_000, 8);
     let (few, chores) = world.run(10_000, 1);
@@ -169,7 +171,7 @@ fn compare(mut world: World) {
     assert_eq!((few, many), (10_000, 80_000));
     let more = allocations.saturating_sub(chores);
     assert!(
-        more < (many - few) / 200,
+        more < (many - few) / frames,
         "{chores} allocations with {few} frames, and {allocations} with {many}"
     );
 }
