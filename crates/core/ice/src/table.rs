@@ -1,11 +1,12 @@
 //! The session table, indexed by slot, leg, address, audio SSRC and timer.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::net::SocketAddr;
 use std::ops::{Index, IndexMut, Range};
 
 use rustc_hash::FxHashMap;
-use wire::{Instant, Leg, Timers};
+use wire::{Instant, Leg};
 
 use crate::Handle;
 use crate::session::Session;
@@ -25,7 +26,7 @@ pub struct Table {
     by_ssrc: BTreeSet<(u32, usize)>,
     /// All the streams that each session knew when it last heard from its edge.
     by_name: BTreeSet<(u32, usize)>,
-    alarms: Timers,
+    alarms: BinaryHeap<Reverse<(Instant, usize)>>,
 }
 
 impl Table {
@@ -124,7 +125,6 @@ impl Table {
         self.by_leg.remove(&session.leg());
         session.paths.addresses().for_each(|address| self.unbind(slot, address));
         self.change_ssrc(slot, session.ssrc(), None);
-        self.alarms.set(slot as u32, Instant::NEVER);
         self.free.push(slot);
         session
     }
@@ -157,20 +157,24 @@ impl Table {
     pub fn wake_by(&mut self, slot: usize, time: Instant) {
         if time < self[slot].alarm {
             self[slot].alarm = time;
-            self.alarms.set(slot as u32, time);
+            self.alarms.push(Reverse((time, slot)));
         }
     }
 
     pub fn deadline(&self) -> Instant {
-        self.alarms.deadline()
+        self.alarms.peek().map_or(Instant::NEVER, |Reverse((time, _))| *time)
     }
 
     /// The next session that is due. Its alarm is cleared.
     pub fn pop_due(&mut self, now: Instant) -> Option<usize> {
-        let slot = self.alarms.due(now)?;
-        self.alarms.set(slot, Instant::NEVER);
-        self[slot as usize].alarm = Instant::NEVER;
-        Some(slot as usize)
+        while self.deadline() <= now {
+            let Reverse((time, slot)) = self.alarms.pop()?;
+            if let Some(session) = self.get_mut(slot).filter(|session| session.alarm == time) {
+                session.alarm = Instant::NEVER;
+                return Some(slot);
+            }
+        }
+        None
     }
 }
 

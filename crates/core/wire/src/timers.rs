@@ -1,4 +1,4 @@
-//! One timer for each slot of a table, such as a trunk or an ICE session, in a tournament tree.
+//! One timer for each slot of a table, such as a trunk or a TURN allocation, in a tournament tree.
 //!
 //! Every packet postpones its trunk's timer, and few timers ever expire. In a heap that moves the entry from near the top
 //! to the bottom. Here it mostly writes one cache line, since few timers are the earliest of their group.
