@@ -21,6 +21,9 @@ pion, libjuice and werift drop it, so they never connected by ICE.
 
 **Consent.** GStreamer sends no checks once it is connected, and the edge renewed consent only on a check, so its calls ended after 30 s. Now its media prompts a challenge after 15 s.
 
-**What is left.** These stacks still die with their edge. A GStreamer party that only listens proves nothing after 20 s, and is then sent no media. A party that never echoes shows in no counter of its own.
+**With the real stacks,** each at both ends, in calls of 35 to 50 s: pion 4.2, libdatachannel 0.24, aiortc 1.18 and GStreamer 1.22 carried audio, video and data. werift 0.24 carried audio and video for the 5 s that it was tried.
+
+**What is left.** With a data channel, two werift parties finish DTLS and then stay `connecting`. Both seem to begin SCTP, probably because both are ICE's controlling agent.
+These stacks still die with their edge. A GStreamer party that only listens proves nothing after 20 s, and is then sent no media. A party that never echoes shows in no counter of its own.
 
 **Tests.** `relay/tests/stories/other_stacks.rs`.
