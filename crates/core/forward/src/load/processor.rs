@@ -25,10 +25,6 @@ pub const WAKING: f64 = 0.05;
 /// catches up with their replays. See journal/decisions/admission/admitting-against-the-burst.md.
 const BURST: f64 = 1.2;
 
-/// The share of bundling's saving that is counted on for a sibling's death. It pays for most of the burst, and the
-/// calls still fit without it afterwards.
-const BUNDLING_COUNTED: f64 = 0.25;
-
 /// Every lane keeps time for at least this much more work: a large site may lose a sixth of its relays at once.
 const LEAST_INHERITED: f64 = 0.2;
 
@@ -114,8 +110,7 @@ impl Processor {
         let (busy, (siblings, theirs)) = (self.usual_busy(callers), self.siblings);
         let sibling = busy.max(self.least_busy(theirs));
         let part = if siblings == 0 { 0.0 } else { (sibling - WAKING) / f64::from(siblings) };
-        let relief = (1.0 - callers.share_if_bundled()) * BUNDLING_COUNTED;
-        scaled(busy + part.max(0.0) * BURST, 1.0 - relief).max(scaled(busy, 1.0 + LEAST_INHERITED * BURST))
+        busy + part.max((busy - WAKING) * LEAST_INHERITED).max(0.0) * BURST
     }
 
     /// Whether there is time for `more` beside these `callers`, and beside those that are about to come. A caller in

@@ -295,6 +295,7 @@ impl Session {
         if payload.class.is_admitted() && self.is_suspended() {
             return false;
         } else if payload.class.is_admitted() {
+            self.end_gap(now);
             (self.spoke, self.probe_turn, self.sample_turn) = (now, Instant(0), Instant(0));
         }
         if payload.content != crate::Content::LinkState

@@ -48,6 +48,13 @@ impl Session {
         self.side == Side::Edge && self.told_overload.is_some_and(|told| arrived < told + self.rtt.path)
     }
 
+    /// Lets the first media after a gap leave at once, although a signal may only just have left.
+    pub(super) fn end_gap(&mut self, now: Instant) {
+        if self.is_bundling() && now >= self.spoke + BUNDLE_AFTER {
+            self.outflow.iter_mut().for_each(|outflow| outflow.flushed = Instant(0));
+        }
+    }
+
     /// Flushes the open bundle, unless the payload of this `class` that has joined it is audio that may wait. Returns
     /// whether it did.
     pub(super) fn complete_bundle(&mut self, now: Instant, class: TrafficClass) -> bool {

@@ -129,6 +129,23 @@ fn a_relay_that_is_overloaded_itself_finds_a_dead_peer_late_only_by_its_backlog(
 }
 
 #[test]
+fn audio_that_ends_a_gap_waits_for_no_bundle() {
+    for seed in seeds() {
+        let mut rig = caller(seed);
+        let (edge, now) = rig.at(FAR);
+        edge.note_overload(now + ms(2_000));
+        rig.run(ms(500));
+        rig.stop_calls();
+        rig.run(ms(100));
+        rig.send_as(FAR, 100, wire::TrafficClass::Control);
+        rig.run(ms(5));
+        rig.send(FAR, 100);
+        rig.run(ms(25));
+        assert!(rig.packets.last().is_some_and(|it| it.ages.is_some()));
+    }
+}
+
+#[test]
 fn a_suspended_caller_sends_no_media_until_its_edge_has_time_again() {
     for seed in seeds() {
         let mut rig = caller(seed);

@@ -58,12 +58,15 @@ impl Rig {
 
     /// Hands one payload to a trunk.
     pub fn send(&mut self, from: usize, payload: usize) -> bool {
+        self.send_as(from, payload, if payload > 100 { TrafficClass::Video } else { TrafficClass::Audio })
+    }
+
+    pub fn send_as(&mut self, from: usize, payload: usize, class: TrafficClass) -> bool {
         let (id, peer) = (self.packets.len() as u64, self.ends[from].peer);
         self.packets.push(Packet { from, sent_at: self.now - ACCESS, payload, ages: None });
         let head = if self.marks_audio { id << 8 | Kind::Audio as u64 } else { id };
         let (endpoint, now) = self.at(from);
         let (sent_at, body) = (now - ACCESS, &[id as u8; 1_300][..payload + HEADERS - 8]);
-        let class = if payload > 100 { TrafficClass::Video } else { TrafficClass::Audio };
         let payload = Payload {
             sent_at: sent_at.into(),
             deadline: sent_at + LIFETIME - ACCESS,
