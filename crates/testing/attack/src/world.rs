@@ -189,7 +189,7 @@ impl World {
 
     /// The credentials of a new call between two sites.
     pub fn mint(&mut self, video: VideoRate, homes: [u8; 2]) -> [Credential; 2] {
-        self.mint_named(format!("call-{}", self.serial), video, homes)
+        self.mint_named(format!("call-{}", self.serial + 1), video, homes)
     }
 
     /// The same for a `call` of this name.
