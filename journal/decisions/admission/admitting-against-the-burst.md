@@ -1,5 +1,7 @@
 # Admitting against the burst
 
+*[Bundling under overload](bundling-under-overload.md) has since changed some of these rules.*
+
 **The problem.** A lane admitted calls until a sibling's death would have made it 90% busy, by a rule that took 15% for the cost of waking. Measured, that cost is about 5%:
 100 calls took 9% of a lane, 550 took 30% and 1,050 took 51%. So a lane that refused at 53% ended at 100%, before any replay. Nothing was kept for callers from other sites,
 and callers went back to a relay whether or not it had room.

@@ -1,5 +1,7 @@
 # Overload makes less work
 
+*[Bundling under overload](bundling-under-overload.md) has since changed some of these rules.*
+
 **The problem.** At `61ee3f41` a lane that passed 100% did not degrade. It collapsed, and could stay collapsed
 ([the baseline](../../experiments/61ee3f41-at-peak-load.md)). Two lone relays at 84% busy lost 35 to 74% of their packets in every second after one pause of 150 ms.
 At 1.3 times its work a lane lost 79 to 93%, audio included. The counters showed why:

@@ -45,3 +45,7 @@ So replays are not the cause. The false alarms are the model's: it gives all of 
 But without them 5.7% were still unusable. The two that the report names are video calls within Tokyo, some of whose frames took over 300 ms, and it counts 32,000 needless changes of edge. A busy edge tells party B to follow party A, which may be why; we did not confirm it.
 
 We left the model as it is. The change in the last row makes it more lenient, and would have been made only because a run had failed.
+
+**Later** that change was made, for the signals of single calls only, since real lanes each handle their own. Link state and reservations keep their few cores.
+With 14 sites and 300,000 calls, and audio [bundled under overload](../admission/bundling-under-overload.md), it took the dead edge's calls from 93.3% usable to 99.3%. So the model, and not the relay, made that last difference.
+The scenario's London and New York also went from 30 relays to 7. With 30 their link had 16 gateways, and none had the 40,000 calls that it expects. At full size both faults then left every measured call usable.
