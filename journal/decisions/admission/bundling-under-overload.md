@@ -57,7 +57,7 @@ The least of a second's readings let calls in during a core's best second, and t
 | work counted in packets, and the median of four seconds | 68 |
 | the lower quartile, and a quarter of bundling's saving counted on | 73 |
 
-Counting on bundling raised a site of two's limit from 44% to 48%. On real lanes the longest gap then came to 180 to 193 ms, so it was taken out again. Siblings now report packets, since their bandwidth overstated video.
+Counting on bundling raised a site of two's limit from 44% to 48%. On real lanes the longest gap then came to 180 to 193 ms, so it was taken out again, though one run without it still had 188. Siblings now report packets, since their bandwidth overstated video.
 No rule helps against a core that slows after its calls are admitted: in one run of `two-crash` the same calls went from 50% of a core to 77%, and 80% of those hit stayed usable.
 
 ## Attacks
@@ -82,11 +82,21 @@ No rule helps against a core that slows after its calls are admitted: in one run
 | `two-crash-webrtc-video`: usable | 96.5 and 99.5% | 98.3% |
 | `three-crash-webrtc-video`: usable | 92 and 98% | 96.4% |
 
+## The sweeps
+
+| 750 fresh seeds each, from 9,201,000, 9,202,000 and 9,203,000 | usable of the calls hit, at `61ee3f41` and after | seeds that failed |
+|---|---|---|
+| plain | 86.2%, 86.9% | 6, 6 |
+| `--realistic` | 82.0%, 81.9% | 7, 8 |
+
+The new side has every change since that release. `last-mile`, `lossy-links` and `lossy-long-haul` keep 97, 100 and 100% usable on both sides. But `last-mile` now loses 376 packets of 5.8 million, against 35, which was not traced.
+
 ## What is left
 
 - **The rows with a crash and WebRTC video can meet 99% only by luck.** A party loses what it sends for about 70 ms, of which 20 are its round trip and 25 the margin. A key frame in that time is over 1% of a call of 16 s.
   There is one every 2 s in each direction, so 7% of video calls, or 1.75% of all, are unusable at any load. A browser would resend those packets, but the emulated client does not.
 - WebRTC parties can't bundle, and go on sending while suspended. At twice the work 30% stayed usable, up from none once their keepalives were rarer and a second step could come sooner. At 1.3 times with video, 66% kept their audio: video was too small a part of the cost.
-- `one-double` keeps either all calls or about 40%, by whether its first backlog reaches 130 ms.
+- `one-double` keeps either all calls or 34 to 40%, by whether its first backlog reaches 130 ms. Its aim is 35%.
+  Suspending fewer at first, by half of what bundling saves, left none usable in its one run, and was taken out.
 - Admission does not count the takeover's own 26 µs for each caller. A lane with several times as many callers would need that.
 - The repair allowance and the deferred tickets were not measured alone again.

@@ -25,7 +25,6 @@ use self::rush::Rush;
 use self::suspension::Suspension;
 use self::video::{SPARED_UNTIL, VideoShedding};
 use crate::LaneLoad;
-use crate::load::Work;
 use crate::switch::Packet;
 
 /// A lane is overloaded while its backlog stands, or its socket overflows. It says so for this long afterwards, so that
@@ -134,11 +133,9 @@ impl CpuOverload {
         }
     }
 
-    /// Takes the count of all legs that the lane has `resumed`, and its callers' `work`. A busy lane says that it is
+    /// Takes the count of all legs that the lane has `resumed`, and that of its `callers`. A busy lane says that it is
     /// overloaded as soon as a rush begins. Later its own callers would hear that too late, and flee too.
-    pub fn note_arrivals(&mut self, now: Instant, resumed: u64, work: Work, endpoint: &mut Endpoint) {
-        let callers = work.callers();
-        self.suspension.saved_by_bundling = 1.0 - work.share_if_bundled();
+    pub fn note_arrivals(&mut self, now: Instant, resumed: u64, callers: u64, endpoint: &mut Endpoint) {
         self.guests_rush.note(now, self.guests, callers);
         if self.rush.note(now, resumed, callers) && self.busy >= BUSY_FOR_A_RUSH {
             self.declare(now, endpoint);

@@ -47,8 +47,6 @@ pub const WEBRTC_KEEPALIVE: Span = Span::from_millis(380);
 pub struct Suspension {
     /// The percentage of calls that are suspended.
     pub percent: f64,
-    /// The share of the callers' CPU time that bundling saves.
-    pub(super) saved_by_bundling: f64,
     /// Only the callers of a rush that began then are among them.
     rush: Option<Instant>,
     /// The percentage of this edge's legs that are newer than each call.
@@ -75,13 +73,7 @@ impl Suspension {
         let is_news = std::mem::replace(&mut self.busy, busy) != busy || now >= self.stepped + BUSY_EVERY * 2;
         let kept = 1.0 - self.percent / 100.0;
         let kept = if sample.backlog >= FROM && is_short && is_settled {
-            // What now waits was sent before the callers began to bundle, so only half of the saving is counted on.
-            let relief = if self.percent == 0.0 && sample.backlog < PRESSING {
-                self.saved_by_bundling / 2.0
-            } else {
-                0.0
-            };
-            kept * (1.0 - sample.growth - DRAIN) / (1.0 - relief)
+            kept * (1.0 - sample.growth - DRAIN)
         } else if sample.backlog == Span::ZERO && is_news {
             Some(kept * (REFILL_TO - WAKING) / (busy - WAKING).max(0.01))
                 .filter(|&it| it < NEARLY_ALL && busy >= HALF_IDLE)

@@ -113,7 +113,7 @@ fn the_backlog_of_a_rush_costs_only_its_own_callers_and_only_until_it_is_gone() 
     let mut lane = Lane::new();
     [0, 40].into_iter().for_each(|resumed| {
         lane.overload.guests = resumed;
-        lane.overload.note_arrivals(lane.now, resumed, Work::default(), &mut lane.endpoint)
+        lane.overload.note_arrivals(lane.now, resumed, 100, &mut lane.endpoint)
     });
     assert!(lane.is_overloaded());
     let Lane { now, overload, .. } = lane.turns((0..=200).step_by(18));
