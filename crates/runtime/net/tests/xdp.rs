@@ -238,6 +238,30 @@ fn a_lane_that_stops_reading_knows_how_long_and_how_much_it_lost_and_costs_the_o
 }
 
 #[test]
+fn arrivals_are_dated_by_the_lanes_own_clock() {
+    let Some(mut world) = World::new(1, 1) else { return };
+    let (peer, before) = (world.peer("198.18.0.2"), since_boot());
+    peer.send_to(b"hello", at("198.18.0.1", 7_400)).unwrap();
+    let (came, by_xdp) = world.receive(0, 1);
+    assert!(by_xdp == 1 && (before..=since_boot()).contains(&came[0].0), "sent at {before:?}: {came:?}");
+}
+
+/// Only a new process can enter one, so the test above is run again.
+#[test]
+fn arrivals_are_dated_rightly_in_a_time_namespace() {
+    if !is_root() || !Command::new("unshare").args(["--time", "true"]).status().is_ok_and(|it| it.success()) {
+        return eprintln!("skipped: it needs root, and time namespaces");
+    }
+    let (tests, name) = (std::env::current_exe().unwrap(), "arrivals_are_dated_by_the_lanes_own_clock");
+    for seconds in [100, -5] {
+        let mut command = Command::new("unshare");
+        command.args(["--time", "--fork", &format!("--boottime={seconds}")]);
+        let output = command.arg(&tests).args(["--exact", name]).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    }
+}
+
+#[test]
 fn frames_are_used_again_without_end() {
     let Some(mut world) = World::new(2, 1) else { return };
     let peer = world.peer("198.18.0.2");

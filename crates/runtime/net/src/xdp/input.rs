@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::clock::Offset;
 use super::device::Device;
 use super::frame;
 use super::queue::{HELD_FRAMES, Queue};
@@ -18,6 +19,7 @@ const RUN: usize = 16;
 /// A lane's rings, and the batch that it last took from them.
 pub struct Input {
     device: u32,
+    clock_offset: Offset,
     sources: Vec<Source>,
     frames: Vec<*mut [u8]>,
     datagrams: Vec<(Duration, SocketAddr, *mut [u8])>,
@@ -58,7 +60,13 @@ impl Source {
 
 impl Input {
     pub(super) fn new(device: &Device) -> Self {
-        Self { device: device.index, sources: Vec::new(), frames: Vec::new(), datagrams: Vec::new() }
+        Self {
+            device: device.index,
+            clock_offset: Offset::read(),
+            sources: Vec::new(),
+            frames: Vec::new(),
+            datagrams: Vec::new(),
+        }
     }
 
     pub(super) fn add(&mut self, queue: Arc<Queue>, receiver: RingSocket) {
@@ -90,7 +98,8 @@ impl Input {
             // SAFETY: this lane holds the frame until the next batch.
             let frame = unsafe { &mut *frame };
             if let Some((from, payload)) = frame::parse(frame, self.device) {
-                self.datagrams.push((frame::stamp(frame), from, &raw mut frame[payload]));
+                let arrived = self.clock_offset.convert(frame::stamp(frame));
+                self.datagrams.push((arrived, from, &raw mut frame[payload]));
             }
         }
         self

@@ -12,6 +12,7 @@
 //! See `journal/decisions/speed/af-xdp.md`.
 
 mod bpf;
+mod clock;
 mod device;
 mod frame;
 mod input;
